@@ -1,0 +1,1 @@
+//! Sockets, TLS, the store and the HTTP API around the protocol.

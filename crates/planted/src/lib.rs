@@ -1,0 +1,34 @@
+//! Bugs that tests plant to prove that the checkers can fail.
+//!
+//! Without the `armed` feature, [`is_planted`] is always false and the bugs compile away.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    AcceptBeforeSync,
+    SkipTagsAndDigest,
+    RetryOffLedger,
+    RelayReroutes,
+    ReleaseOutOfOrder,
+    TooFewRelays,
+}
+
+#[cfg(feature = "armed")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants `bug` on this thread, or with `None` removes it.
+#[cfg(feature = "armed")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+#[cfg(feature = "armed")]
+pub fn is_planted(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+#[cfg(not(feature = "armed"))]
+pub const fn is_planted(_: Bug) -> bool {
+    false
+}

@@ -1,0 +1,1 @@
+//! Offices and relays as state machines with no I/O.

@@ -1,0 +1,1 @@
+//! The signed membership of a network.

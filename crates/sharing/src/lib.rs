@@ -1,0 +1,1 @@
+//! Ramp sharing of a message, and the tags on its shares.

@@ -1,1 +1,32 @@
 //! Ramp sharing of a message, and the tags on its shares.
+//!
+//! `z` pieces of fresh random key and `k` pieces of payload become `n` shares. Any `z` shares are
+//! independent of the payload, and any `z + k` rebuild it.
+//!
+//! ```
+//! use splitmesh_sharing::{Envelope, Key, OsEntropy, Shape, join, payload_len, split};
+//!
+//! let (envelope, body) = (Envelope::default(), b"water at the north camp");
+//! let shape = Shape::new(76, 33, 31, payload_len(&envelope, body.len()))?;
+//! let key = Key::draw(&shape, &mut OsEntropy)?;
+//! let shares = split(&shape, &key, &envelope, body)?;
+//!
+//! let arrived: Vec<_> = (12..76).map(|index| (index, shares.get(index))).collect();
+//! assert_eq!(join(&shape, &arrived)?.1, body);
+//! # Ok::<(), splitmesh_sharing::Error>(())
+//! ```
+
+mod codec;
+mod error;
+mod key;
+mod payload;
+mod ramp;
+mod shape;
+mod tag;
+
+pub use error::Error;
+pub use key::{Entropy, Key, OsEntropy};
+pub use payload::{Envelope, MAX_BODY, payload_len};
+pub use ramp::{Shares, join, split};
+pub use shape::{MAX_SHARES, Shape};
+pub use tag::{TAG_LEN, TagKey};

@@ -1,0 +1,47 @@
+//! The random key pieces, on which all secrecy rests.
+
+use crate::{Error, Shape};
+use std::fmt;
+
+/// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.
+pub trait Entropy {
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error>;
+}
+
+/// The operating system's generator, with nothing in between.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsEntropy;
+
+impl Entropy for OsEntropy {
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
+        getrandom::fill(bytes).map_err(|error| Error::Entropy(error.to_string()))
+    }
+}
+
+/// The `z` key pieces of one sharing, end to end. A key must never serve two payloads.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Key(Vec<u8>);
+
+impl Key {
+    pub fn draw(shape: &Shape, entropy: &mut dyn Entropy) -> Result<Key, Error> {
+        shape.validate()?;
+        let mut bytes = vec![0; shape.key_len()];
+        entropy.fill(&mut bytes)?;
+        Ok(Key(bytes))
+    }
+
+    /// Restores a key that was drawn earlier and stored.
+    pub fn from_bytes(bytes: Vec<u8>) -> Key {
+        Key(bytes)
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Key({} bytes, redacted)", self.0.len())
+    }
+}

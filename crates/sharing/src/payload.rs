@@ -1,0 +1,123 @@
+//! The bytes that are shared. All that depends on a message's content lives in here, out of the relays' sight.
+//!
+//! ```text
+//! digest: 32 | body length: u32 LE | envelope length: u16 LE | envelope | body | zeros
+//! ```
+//!
+//! The digest is BLAKE3 of the two lengths, the envelope and the body. The envelope is a list of fields,
+//! `kind: u8 | length: u8 | value`, and a reader skips the kinds that it does not know.
+
+use crate::Error;
+use serde::{Deserialize, Serialize};
+use splitmesh_planted::{Bug, is_planted};
+
+pub const MAX_BODY: usize = 8 << 20;
+/// Every short message looks the same size.
+pub(crate) const MIN_PAYLOAD: usize = 4096;
+pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_BODY;
+
+/// Leaves room for fields that a later version adds, so that this one still accepts its largest message.
+const MAX_ENVELOPE: usize = 4096;
+const DIGEST_LEN: usize = blake3::OUT_LEN;
+const HEADER_LEN: usize = DIGEST_LEN + size_of::<u32>() + size_of::<u16>();
+const FIELD_HEADER_LEN: usize = 2;
+const FILENAME: u8 = 1;
+const CONTENT_TYPE: u8 = 2;
+
+/// What the sender says about a body. The recipient must treat it as untrusted text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub filename: Option<String>,
+    pub content_type: Option<String>,
+}
+
+impl Envelope {
+    pub fn validate(&self) -> Result<(), Error> {
+        self.encode().map(drop)
+    }
+
+    fn fields(&self) -> impl Iterator<Item = (u8, &'static str, &str)> {
+        [(FILENAME, "file name", &self.filename), (CONTENT_TYPE, "content type", &self.content_type)]
+            .into_iter()
+            .filter_map(|(kind, name, value)| Some((kind, name, value.as_deref()?)))
+    }
+
+    fn encode(&self) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        for (kind, field, value) in self.fields() {
+            let len = u8::try_from(value.len()).map_err(|_| Error::FieldTooLong { field, len: value.len() })?;
+            bytes.extend([kind, len]);
+            bytes.extend(value.as_bytes());
+        }
+        Ok(bytes)
+    }
+
+    fn decode(mut bytes: &[u8]) -> Option<Envelope> {
+        let mut envelope = Envelope::default();
+        while let [kind, len, rest @ ..] = bytes {
+            let value;
+            (value, bytes) = rest.split_at_checked(usize::from(*len))?;
+            let field = match *kind {
+                FILENAME => &mut envelope.filename,
+                CONTENT_TYPE => &mut envelope.content_type,
+                _ => continue,
+            };
+            if field.replace(str::from_utf8(value).ok()?.to_owned()).is_some() {
+                return None;
+            }
+        }
+        bytes.is_empty().then_some(envelope)
+    }
+}
+
+/// How many bytes must be shared to carry this envelope and a body of `body_len` bytes.
+pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {
+    let envelope_len: usize = envelope.fields().map(|(_, _, value)| FIELD_HEADER_LEN + value.len()).sum();
+    (HEADER_LEN + envelope_len).saturating_add(body_len).max(MIN_PAYLOAD)
+}
+
+/// Lays a message out as exactly `capacity` bytes.
+pub(crate) fn pack(envelope: &Envelope, body: &[u8], capacity: usize) -> Result<Vec<u8>, Error> {
+    if body.len() > MAX_BODY {
+        return Err(Error::BodyTooLarge(body.len()));
+    }
+    let fields = envelope.encode()?;
+    let len = payload_len(envelope, body.len());
+    if len > capacity {
+        return Err(Error::PayloadDoesNotFit { len, capacity });
+    }
+    let mut payload = Vec::with_capacity(capacity);
+    payload.extend([0; DIGEST_LEN]);
+    payload.extend((body.len() as u32).to_le_bytes());
+    payload.extend((fields.len() as u16).to_le_bytes());
+    payload.extend(fields);
+    payload.extend(body);
+    let digest = blake3::hash(&payload[DIGEST_LEN..]);
+    payload[..DIGEST_LEN].copy_from_slice(digest.as_bytes());
+    payload.resize(capacity, 0);
+    Ok(payload)
+}
+
+/// Checks a rebuilt payload, and turns its buffer into the body.
+pub(crate) fn unpack(mut payload: Vec<u8>) -> Result<(Envelope, Vec<u8>), Error> {
+    // Lengths that point outside the payload can only be the noise of a wrong decoding.
+    let (body_start, body_end) = body_bounds(&payload).ok_or(Error::DigestMismatch)?;
+    let intact = blake3::hash(&payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];
+    if !intact && !is_planted(Bug::SkipTagsAndDigest) {
+        return Err(Error::DigestMismatch);
+    }
+    if body_end - body_start > MAX_BODY {
+        return Err(Error::BodyTooLarge(body_end - body_start));
+    }
+    let envelope = Envelope::decode(&payload[HEADER_LEN..body_start]).ok_or(Error::MalformedEnvelope)?;
+    payload.truncate(body_end);
+    payload.drain(..body_start);
+    Ok((envelope, payload))
+}
+
+fn body_bounds(payload: &[u8]) -> Option<(usize, usize)> {
+    let (body_len, rest) = payload.get(DIGEST_LEN..)?.split_first_chunk()?;
+    let start = HEADER_LEN + usize::from(u16::from_le_bytes(*rest.first_chunk()?));
+    let end = start.checked_add(u32::from_le_bytes(*body_len) as usize)?;
+    (end <= payload.len()).then_some((start, end))
+}

@@ -1,0 +1,60 @@
+//! Splitting a message into shares, and joining shares into the message.
+
+use crate::{Envelope, Error, Key, Shape, payload};
+use std::fmt;
+
+/// All `n` shares of one sharing.
+#[derive(Clone)]
+pub struct Shares {
+    bytes: Vec<u8>,
+    share_len: usize,
+}
+
+impl Shares {
+    /// # Panics
+    /// If `index` is not below the shape's `n`.
+    pub fn get(&self, index: u16) -> &[u8] {
+        &self.bytes[usize::from(index) * self.share_len..][..self.share_len]
+    }
+}
+
+impl fmt::Debug for Shares {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Shares({} of {} bytes, redacted)", self.bytes.len() / self.share_len, self.share_len)
+    }
+}
+
+/// Makes every share. The same arguments give the same bytes on every machine and in every version.
+pub fn split(shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
+    let codec = shape.checked_codec()?;
+    let key = key.as_bytes();
+    if key.len() != shape.key_len() {
+        return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
+    }
+    let payload = payload::pack(envelope, body, shape.capacity())?;
+    Ok(Shares { bytes: codec.encode(shape, key, &payload), share_len: shape.piece_len() })
+}
+
+/// Rebuilds a message from at least `z + k` shares, given with their indices in any order, and checks its digest.
+pub fn join(shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>), Error> {
+    let codec = shape.checked_codec()?;
+    payload::unpack(codec.decode(shape, &choose(shape, shares)?))
+}
+
+/// Checks all the shares, and keeps the `z + k` with the lowest indices, in order.
+fn choose<'a>(shape: &Shape, shares: &[(u16, &'a [u8])]) -> Result<Vec<(u16, &'a [u8])>, Error> {
+    let mut by_index = vec![None; shape.n.into()];
+    for &(index, bytes) in shares {
+        let place = by_index.get_mut(usize::from(index)).ok_or(Error::IndexOutOfRange { index, n: shape.n })?;
+        if bytes.len() != shape.piece_len() {
+            return Err(Error::WrongShareLen { index, len: bytes.len(), expected: shape.piece_len() });
+        }
+        if place.replace((index, bytes)).is_some() {
+            return Err(Error::DuplicateIndex(index));
+        }
+    }
+    if shares.len() < shape.needed() {
+        return Err(Error::TooFewShares { have: shares.len(), needed: shape.needed() });
+    }
+    Ok(by_index.into_iter().flatten().take(shape.needed()).collect())
+}

@@ -1,0 +1,76 @@
+//! The public dimensions of a sharing.
+
+use crate::Error;
+use crate::codec::Codec;
+use crate::payload::{MAX_PAYLOAD, MIN_PAYLOAD};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_SHARES: u16 = 2048;
+
+/// With the key and the message, a shape fixes every share's bytes for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    pub codec: u8,
+    /// All the shares that will ever exist.
+    pub n: u16,
+    /// Key pieces: this many shares reveal nothing.
+    pub z: u16,
+    /// Payload pieces.
+    pub k: u16,
+    pub share_len: u32,
+}
+
+impl Shape {
+    /// Picks the codec and the share length for a payload of [`payload_len`](crate::payload_len) bytes.
+    pub fn new(n: u16, z: u16, k: u16, payload_len: usize) -> Result<Shape, Error> {
+        check_counts(n, z, k)?;
+        if payload_len > MAX_PAYLOAD {
+            return Err(Error::BodyTooLarge(payload_len));
+        }
+        let codec = Codec::best_for(n, k);
+        let share_len = piece_len(codec, k, payload_len.max(MIN_PAYLOAD)) as u32;
+        Ok(Shape { codec: codec as u8, n, z, k, share_len })
+    }
+
+    /// Checks a shape that came from a peer or a disk. One that passes bounds the memory that it can claim.
+    pub fn validate(&self) -> Result<(), Error> {
+        self.checked_codec().map(drop)
+    }
+
+    /// How many shares rebuild the message.
+    pub fn needed(&self) -> usize {
+        usize::from(self.z) + usize::from(self.k)
+    }
+
+    pub(crate) fn checked_codec(&self) -> Result<Codec, Error> {
+        let Shape { codec, n, z, k, share_len } = *self;
+        check_counts(n, z, k)?;
+        let codec = Codec::from_id(codec)?;
+        let permitted = piece_len(codec, k, MIN_PAYLOAD)..=piece_len(codec, k, MAX_PAYLOAD);
+        if !permitted.contains(&self.piece_len()) || !self.piece_len().is_multiple_of(codec.symbol_len()) {
+            return Err(Error::BadShareLen { k, share_len });
+        }
+        Ok(codec)
+    }
+
+    pub(crate) fn piece_len(&self) -> usize {
+        self.share_len as usize
+    }
+
+    pub(crate) fn key_len(&self) -> usize {
+        usize::from(self.z) * self.piece_len()
+    }
+
+    pub(crate) fn capacity(&self) -> usize {
+        usize::from(self.k) * self.piece_len()
+    }
+}
+
+fn check_counts(n: u16, z: u16, k: u16) -> Result<(), Error> {
+    let fits = z >= 1 && k >= 1 && z.saturating_add(k) <= n && n <= MAX_SHARES;
+    if fits { Ok(()) } else { Err(Error::BadCounts { n, z, k }) }
+}
+
+fn piece_len(codec: Codec, k: u16, payload_len: usize) -> usize {
+    payload_len.div_ceil(k.into()).next_multiple_of(codec.symbol_len())
+}

@@ -1,10 +1,10 @@
-use crate::{MAX_BODY, MAX_SHARES};
+use crate::MAX_BODY;
 
 /// Why a message could not be split or joined. No variant holds message or key bytes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    #[error("n={n}, z={z}, k={k} is not a sharing: z and k must be at least 1, and z+k <= n <= {MAX_SHARES}")]
-    BadCounts { n: u16, z: u16, k: u16 },
+    #[error("n={n}, z={z}, k={k} is not a sharing: z and k must be at least 1, and z+k <= n <= {max}")]
+    BadCounts { n: u16, z: u16, k: u16, max: u16 },
     #[error("codec {0} is unknown: the message comes from a newer splitmesh, so upgrade this office")]
     UnknownCodec(u8),
     #[error("no payload of a permitted size has {k} pieces of {share_len} bytes")]

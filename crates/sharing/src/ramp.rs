@@ -1,5 +1,6 @@
 //! Splitting a message into shares, and joining shares into the message.
 
+use crate::codec::Share;
 use crate::{Envelope, Error, Key, Shape, payload};
 use std::fmt;
 
@@ -42,7 +43,7 @@ pub fn join(shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>
 }
 
 /// Checks all the shares, and keeps the `z + k` with the lowest indices, in order.
-fn choose<'a>(shape: &Shape, shares: &[(u16, &'a [u8])]) -> Result<Vec<(u16, &'a [u8])>, Error> {
+fn choose<'a>(shape: &Shape, shares: &[Share<'a>]) -> Result<Vec<Share<'a>>, Error> {
     let mut by_index = vec![None; shape.n.into()];
     for &(index, bytes) in shares {
         let place = by_index.get_mut(usize::from(index)).ok_or(Error::IndexOutOfRange { index, n: shape.n })?;

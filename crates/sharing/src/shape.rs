@@ -23,11 +23,11 @@ pub struct Shape {
 impl Shape {
     /// Picks the codec and the share length for a payload of [`payload_len`](crate::payload_len) bytes.
     pub fn new(n: u16, z: u16, k: u16, payload_len: usize) -> Result<Shape, Error> {
-        check_counts(n, z, k)?;
+        let codec = Codec::best_for(n);
+        check_counts(codec, n, z, k)?;
         if payload_len > MAX_PAYLOAD {
             return Err(Error::BodyTooLarge(payload_len));
         }
-        let codec = Codec::best_for(n, k);
         let share_len = piece_len(codec, k, payload_len.max(MIN_PAYLOAD)) as u32;
         Ok(Shape { codec: codec as u8, n, z, k, share_len })
     }
@@ -44,8 +44,8 @@ impl Shape {
 
     pub(crate) fn checked_codec(&self) -> Result<Codec, Error> {
         let Shape { codec, n, z, k, share_len } = *self;
-        check_counts(n, z, k)?;
         let codec = Codec::from_id(codec)?;
+        check_counts(codec, n, z, k)?;
         let permitted = piece_len(codec, k, MIN_PAYLOAD)..=piece_len(codec, k, MAX_PAYLOAD);
         if !permitted.contains(&self.piece_len()) || !self.piece_len().is_multiple_of(codec.symbol_len()) {
             return Err(Error::BadShareLen { k, share_len });
@@ -66,9 +66,10 @@ impl Shape {
     }
 }
 
-fn check_counts(n: u16, z: u16, k: u16) -> Result<(), Error> {
-    let fits = z >= 1 && k >= 1 && z.saturating_add(k) <= n && n <= MAX_SHARES;
-    if fits { Ok(()) } else { Err(Error::BadCounts { n, z, k }) }
+fn check_counts(codec: Codec, n: u16, z: u16, k: u16) -> Result<(), Error> {
+    let max = codec.max_shares();
+    let fits = z >= 1 && k >= 1 && z.saturating_add(k) <= n && n <= max;
+    if fits { Ok(()) } else { Err(Error::BadCounts { n, z, k, max }) }
 }
 
 fn piece_len(codec: Codec, k: u16, payload_len: usize) -> usize {

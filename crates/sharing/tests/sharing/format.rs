@@ -1,0 +1,113 @@
+//! Stored messages are split again after an upgrade, and must give the very shares that were sent before it.
+//! If a vector here fails, do not change it: restore the old bytes, and give the new code a new codec id.
+
+use crate::support::*;
+use splitmesh_sharing::{Envelope, Error, Key, Shape, TagKey, join, payload_len, split};
+
+/// Codec, `(n, z, k)`, body length, and the start of the BLAKE3 of all the shares.
+const GOLDEN: [(u8, (u16, u16, u16), usize, &str); 10] = [
+    (NARROW, (2, 1, 1), 0, "9d7804327bc9585e839032ad9b2e7f14"),
+    (NARROW, (76, 33, 31), 4096, "8c90371f83b6f372f306ac717abfca43"),
+    (NARROW, (120, 36, 68), 32 << 10, "056e99cfbaae401017f1c2c698baae69"),
+    (NARROW, (240, 46, 168), 256 << 10, "f8c0e48d0ff41d9a0b5ff58e32dade5b"),
+    (NARROW, (256, 200, 56), 9999, "8e02bd9575fae028688cebb9d063362e"),
+    (WIDE, (76, 33, 31), 4096, "5f676333f565df3cb283fe849b1dd526"),
+    // The library has one code for few recovery pieces and another for many.
+    (WIDE, (600, 76, 468), 256 << 10, "8182a62dcad425558ac69c881823ec15"),
+    (WIDE, (600, 76, 100), 32 << 10, "2ba2253a651fa9d59f2d484b68c8c087"),
+    (WIDE, (600, 400, 100), 32 << 10, "891a4cd05dd9f955bcf0323e4da7596b"),
+    (WIDE, (2048, 200, 1700), 4096, "715ab833dfcbadb3fc6d04d243fbfa77"),
+];
+
+#[test]
+fn share_bytes_never_change() {
+    let envelope = Envelope { filename: Some("list.csv".into()), content_type: Some("text/csv".into()) };
+    let found = GOLDEN.map(|(codec, (n, z, k), body_len, _)| {
+        let mut random = Seeded::new("golden");
+        let shape = with_codec(codec, Shape::new(n, z, k, payload_len(&envelope, body_len)).unwrap());
+        let key = Key::draw(&shape, &mut random).unwrap();
+        let shares = split(&shape, &key, &envelope, &random.bytes(body_len)).unwrap();
+        let all: Vec<_> = (0..n).map(|index| shares.get(index)).collect();
+        blake3::hash(&all.concat()).to_hex()[..32].to_owned()
+    });
+    assert_eq!(found, GOLDEN.map(|(.., digest)| digest));
+}
+
+#[test]
+fn tags_never_change() {
+    let key = TagKey::derive(&[1; 32], b"golden");
+    let found = [0, 150, 3000].map(|len| format!("{:032x}", u128::from_be_bytes(key.tag(&vec![7; len]))));
+    assert_eq!(
+        found,
+        ["8b5b9b3f8f9f40d5034040ddb522ef69", "a4ddb88627fb013e5010a41b13a06291", "b44057806722ec445417046b43aa7466"]
+    );
+}
+
+#[test]
+fn the_narrow_codec_is_chosen_wherever_it_fits() {
+    assert_eq!([2, 256, 257].map(|n| shape_for((n, 1, 1), 0).codec), [NARROW, NARROW, WIDE]);
+}
+
+/// Multiplies polynomials over GF(2), modulo x^8 + x^4 + x^3 + x + 1.
+fn times(a: u8, b: u8) -> u8 {
+    let wide = (0..8).filter(|bit| b >> bit & 1 == 1).fold(0, |sum, bit| sum ^ u16::from(a) << bit);
+    (0..7).rev().fold(wide, |rest, bit| if rest >> (bit + 8) == 1 { rest ^ 0x11b << bit } else { rest }) as u8
+}
+
+/// One share of the narrow codec, straight from its definition, with no transform.
+fn share_by_definition(pieces: &[&[u8]], index: u16) -> Vec<u8> {
+    let fold = |x: u8| times(x, x) ^ x;
+    let cantor_basis = std::iter::successors(Some(1), |&last| (0..=255).find(|&x| fold(x) == last));
+    let point = (0..8).zip(cantor_basis).fold(0, |sum, (bit, element)| sum ^ (element * (index >> bit & 1) as u8));
+    let mut share = vec![0; pieces[0].len()];
+    for (degree, piece) in pieces.iter().enumerate() {
+        let folds = (0..8).zip(std::iter::successors(Some(point), |&x| Some(fold(x))));
+        let weight = folds.filter(|(bit, _)| degree >> bit & 1 == 1).fold(1, |product, (_, s)| times(product, s));
+        share.iter_mut().zip(*piece).for_each(|(sum, &byte)| *sum ^= times(weight, byte));
+    }
+    share
+}
+
+/// All shares of a payload that is laid out here, around any envelope bytes.
+fn shares_by_definition(shape: &Shape, key: &[u8], fields: &[u8], body: &[u8]) -> Vec<Vec<u8>> {
+    let signed = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), fields, body].concat();
+    let mut pieces = [key, blake3::hash(&signed).as_bytes(), &signed].concat();
+    pieces.resize(shape.needed() * shape.share_len as usize, 0);
+    let pieces: Vec<_> = pieces.chunks(shape.share_len as usize).collect();
+    (0..shape.n).map(|index| share_by_definition(&pieces, index)).collect()
+}
+
+#[test]
+fn the_narrow_codec_matches_its_definition() {
+    let mut random = Seeded::new("definition");
+    for counts in [(5, 2, 2), (76, 33, 31), (256, 48, 208)] {
+        let shape = shape_for(counts, 9000);
+        let (key, body) = (random.bytes(key_len(&shape)), random.bytes(9000));
+        let shares = split_with(&shape, &key, &body);
+        for (index, expected) in (0..).zip(shares_by_definition(&shape, &key, &[], &body)) {
+            assert!(shares.get(index) == expected, "{shape:?}, share {index}");
+        }
+    }
+}
+
+fn read_envelope(fields: &[u8]) -> Result<Envelope, Error> {
+    let shape = shape_for((3, 1, 2), 0);
+    let shares = shares_by_definition(&shape, &vec![5; key_len(&shape)], fields, b"body");
+    let (envelope, body) = join(&shape, &(0..).zip(shares.iter().map(Vec::as_slice)).collect::<Vec<_>>())?;
+    assert_eq!(body, b"body");
+    Ok(envelope)
+}
+
+#[test]
+fn envelope_fields_from_a_later_version_are_skipped() {
+    let expected = Envelope { filename: Some("a".into()), content_type: Some("b/c".into()) };
+    assert_eq!(read_envelope(b"\x09\x02\xff\xff\x01\x01a\x40\x00\x02\x03b/c"), Ok(expected));
+}
+
+#[test]
+fn a_malformed_envelope_is_an_error_even_under_a_good_digest() {
+    let (cut_short, no_length, not_text, repeated) = (b"\x01\x05abc", b"\x01", b"\x01\x01\xff", b"\x01\x01a\x01\x01b");
+    for fields in [&cut_short[..], no_length, not_text, repeated] {
+        assert_eq!(read_envelope(fields), Err(Error::MalformedEnvelope));
+    }
+}

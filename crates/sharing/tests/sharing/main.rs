@@ -1,0 +1,8 @@
+//! Tests of the real encoder, through its public interface.
+
+mod bad_input;
+mod decoding;
+mod format;
+mod secrecy;
+mod support;
+mod tags;

@@ -1,0 +1,220 @@
+//! Checking an update, and taking it into the roster.
+
+use crate::cards::{CardClaim, short_hash};
+use crate::error::require;
+use crate::identity::encode;
+use crate::list::{List, SignedDelta};
+use crate::update::{FORMAT, Kind, Signed};
+use crate::{Enrolment, Error, MAX_OFFICES, MAX_UPDATE, NetworkId, OfficeEntry, Proposal, PublicKey};
+use crate::{Roster, Signer, Update};
+use splitmesh_flow::{OperatorId, Slot};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Applied {
+    New,
+    /// Nothing changed, and no signature was checked.
+    Known,
+}
+
+impl Roster {
+    /// Builds a roster from updates that came from elsewhere, checking each. The first charter must come first.
+    pub fn verified(updates: &[Update]) -> Result<Self, Error> {
+        let first = first_charter(updates)?;
+        first.charter.validate(None)?;
+        first.verify(&first.charter.roots)?;
+        let mut roster = Self::trusted(&updates[..1])?;
+        roster.apply_all(updates)?;
+        Ok(roster)
+    }
+
+    /// Builds a roster from updates that this machine has checked or signed before.
+    pub(crate) fn trusted(updates: &[Update]) -> Result<Self, Error> {
+        let mut roster = Self {
+            network: NetworkId(first_charter(updates)?.charter.fingerprint()),
+            charters: Arc::default(),
+            rules: Arc::default(),
+            relays: Arc::default(),
+            offices: Arc::new(List::new(0)),
+            cards: Arc::default(),
+            contested: BTreeSet::new(),
+            digest: 0,
+        };
+        updates.iter().for_each(|update| roster.admit(update));
+        let mut keys: Vec<_> = roster.relays().map(|(_, relay)| relay.key).collect();
+        keys.sort_unstable();
+        roster.settle(keys.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
+        Ok(roster)
+    }
+
+    /// Checks an update and takes it in. An error leaves the roster as it was.
+    pub fn apply(&mut self, update: &Update) -> Result<Applied, Error> {
+        let applied = self.judge(update)?;
+        if applied == Applied::New {
+            self.admit(update);
+            let relay = if let Kind::Relays(delta) = &update.kind { delta.body.items[0].1.as_ref() } else { None };
+            self.settle(relay.map(|relay| relay.entry.key));
+        }
+        Ok(applied)
+    }
+
+    /// Applies all the updates or none, passing over those that were overtaken. Returns how many were new.
+    pub fn apply_all(&mut self, updates: &[Update]) -> Result<usize, Error> {
+        let (mut roster, mut new) = (self.clone(), 0);
+        for update in updates {
+            match roster.apply(update) {
+                Ok(applied) => new += usize::from(applied == Applied::New),
+                Err(error) if error.is_outdated() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        *self = roster;
+        Ok(new)
+    }
+
+    fn judge(&self, update: &Update) -> Result<Applied, Error> {
+        if update.format != FORMAT {
+            return Err(Error::Format(update.format));
+        }
+        let applied = match &update.kind {
+            Kind::Charter(proposal) => self.judge_charter(proposal),
+            Kind::Relays(delta) => self.judge_relays(delta),
+            Kind::Offices(delta) => self.judge_offices(delta),
+            Kind::Card(card) => self.judge_card(card),
+        }?;
+        let fits = applied == Applied::Known || encode(update).len() <= MAX_UPDATE;
+        require!(fits, "an update takes at most {MAX_UPDATE} bytes");
+        Ok(applied)
+    }
+
+    fn judge_charter(&self, proposal: &Proposal) -> Result<Applied, Error> {
+        let version = proposal.charter.version;
+        let held = |version: u32| Some(&self.charters.get(version.checked_sub(1)? as usize)?.charter);
+        if held(version) == Some(&proposal.charter) {
+            return Ok(Applied::Known);
+        }
+        if version <= 1 {
+            return Err(Error::OtherNetwork);
+        }
+        let previous = held(version - 1).ok_or(Error::Gap(Signer::Root))?;
+        proposal.verify(&previous.roots)?;
+        if held(version).is_some() {
+            return Err(Error::Fork { signer: Signer::Root, version });
+        }
+        proposal.charter.validate(Some(previous))?;
+        Ok(Applied::New)
+    }
+
+    fn judge_relays(&self, signed: &SignedDelta<Option<Enrolment>>) -> Result<Applied, Error> {
+        let delta = &signed.body;
+        delta.validate()?;
+        let (id, (place, relay)) = (OperatorId(delta.list), &delta.items[0]);
+        let signer = Signer::Operator(id);
+        let operator = self.charter().operator(id).ok_or(Error::Gap(signer))?;
+        if operator.removed {
+            return Err(Error::Outdated { signer, version: delta.version });
+        }
+        let index = u16::try_from(*place).ok().filter(|index| *index < operator.slots).ok_or(Error::Gap(signer))?;
+        self.relays[usize::from(id.0)].judge(delta, signer, || {
+            signed.verify(self.network, operator.signer.key, signer)?;
+            relay.iter().try_for_each(|relay| self.verify_relay(relay, Slot { operator: id, index }))
+        })
+    }
+
+    fn verify_relay(&self, relay: &Enrolment, slot: Slot) -> Result<(), Error> {
+        relay.verify(self.network, slot)?;
+        // A clash between two operators is settled in `settle`: refusing the later claim would depend on order.
+        let key = relay.entry.key;
+        match self.slots_of(key).find(|held| held.operator == slot.operator && *held != slot) {
+            Some(slot) => Err(Error::KeyInTwoSlots { key, slot }),
+            None => Ok(()),
+        }
+    }
+
+    fn judge_offices(&self, signed: &SignedDelta<OfficeEntry>) -> Result<Applied, Error> {
+        signed.body.validate()?;
+        self.offices.judge(&signed.body, Signer::Delegate, || {
+            signed.verify(self.network, self.charter().delegate.key, Signer::Delegate)?;
+            signed.body.items.iter().try_for_each(|(id, office)| {
+                require!(*id < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
+                office.validate()
+            })
+        })
+    }
+
+    fn judge_card(&self, signed: &Signed<CardClaim>) -> Result<Applied, Error> {
+        let claim = &signed.body;
+        let signer = Signer::Office(claim.office);
+        let office = self.enrolled_office(claim.office).ok_or(Error::Gap(signer))?;
+        if office.key != claim.key && !office.former_keys.contains(&claim.key) {
+            return Err(Error::Gap(signer));
+        }
+        if office.key != claim.key || office.revoked {
+            return Err(Error::Outdated { signer, version: claim.version });
+        }
+        // Cards are compared by the bucket, so a peer in good faith sends some that are older than ours.
+        if self.cards.get(claim.office).is_some_and(|held| held.rank >= claim.rank()) {
+            return Ok(Applied::Known);
+        }
+        claim.card.validate()?;
+        signed.verify(self.network, office.key, signer)?;
+        Ok(Applied::New)
+    }
+
+    /// Takes in an update with no checks. [`Self::settle`] must follow.
+    fn admit(&mut self, update: &Update) {
+        match &update.kind {
+            Kind::Charter(proposal) => self.admit_charter(proposal),
+            Kind::Relays(delta) => {
+                if let Some(list) = Arc::make_mut(&mut self.relays).get_mut(usize::from(delta.body.list)) {
+                    Arc::make_mut(list).insert(delta);
+                }
+            }
+            Kind::Offices(delta) => {
+                Arc::make_mut(&mut self.offices).insert(delta);
+                if !self.cards.is_empty() {
+                    self.cards = Arc::new(self.cards.under(&self.offices));
+                }
+            }
+            Kind::Card(card) => Arc::make_mut(&mut self.cards).insert(card, &self.offices),
+        }
+    }
+
+    fn admit_charter(&mut self, proposal: &Arc<Proposal>) {
+        let charter = &proposal.charter;
+        if charter.version as usize != self.charters.len() + 1 {
+            return;
+        }
+        let lists = Arc::make_mut(&mut self.relays);
+        lists.resize_with(charter.operators.len(), || Arc::new(List::new(0)));
+        for (operator, list) in charter.operators.iter().zip(lists) {
+            if operator.removed {
+                *list = Arc::new(List::new(operator.signer.epoch));
+            } else if list.mark().epoch != operator.signer.epoch {
+                Arc::make_mut(list).begin_epoch(operator.signer.epoch);
+            }
+        }
+        if self.offices.mark().epoch != charter.delegate.epoch {
+            Arc::make_mut(&mut self.offices).begin_epoch(charter.delegate.epoch);
+        }
+        self.rules = Arc::new(charter.rules());
+        Arc::make_mut(&mut self.charters).push(proposal.clone());
+    }
+
+    /// Works out again what follows from the lists, given the relay keys that may have come to be listed twice.
+    fn settle(&mut self, suspects: impl IntoIterator<Item = PublicKey>) {
+        let suspects = self.contested_keys().chain(suspects);
+        self.contested = suspects.filter(|&key| self.slots_of(key).count() > 1).collect();
+        let relays: Vec<_> = self.relays.iter().map(|list| list.summary()).collect();
+        let state = (self.network, self.charters.len(), relays, self.offices.summary(), self.cards.sum());
+        self.digest = short_hash(blake3::hash(&encode(&state)).into());
+    }
+}
+
+fn first_charter(updates: &[Update]) -> Result<&Proposal, Error> {
+    match updates.first().map(|update| &update.kind) {
+        Some(Kind::Charter(first)) if first.charter.version == 1 => Ok(first),
+        _ => Err(Error::Damaged("it does not start with the network's first charter")),
+    }
+}

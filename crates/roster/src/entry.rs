@@ -1,0 +1,144 @@
+//! What the roster says about one relay or one office.
+
+use crate::error::require;
+use crate::identity::{Signature, Statement};
+use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey};
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::{OperatorId, Slot};
+
+pub const MAX_OFFICES: u32 = 250_000;
+const MAX_NAME: usize = 100;
+const MAX_ADDRESS: usize = 255;
+const FORMER_KEYS_KEPT: usize = 8;
+
+/// Given at enrolment, and kept through every change of name and key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OfficeId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Member {
+    Relay(Slot),
+    Office(OfficeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayEntry {
+    pub name: String,
+    pub key: PublicKey,
+    /// `host:port`
+    pub address: String,
+    pub site: String,
+    pub mbit_s: u32,
+}
+
+impl RelayEntry {
+    pub fn validate(&self) -> Result<(), Error> {
+        check_name(&self.name)?;
+        check_address(&self.address)?;
+        check_text("site", &self.site)?;
+        require!(self.mbit_s > 0, "a relay must carry at least 1 Mbit/s");
+        Ok(())
+    }
+}
+
+/// A relay's own signature on its entry and its slot. Without it, an operator could list another's key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub slot: Slot,
+    pub entry: RelayEntry,
+    countersignature: Signature,
+}
+
+impl Statement for (Slot, &RelayEntry) {
+    const PURPOSE: &'static str = "splitmesh roster 1 relay countersignature";
+}
+
+impl Enrolment {
+    pub fn new(relay: &Identity, network: NetworkId, slot: Slot, entry: RelayEntry) -> Self {
+        Self { countersignature: relay.sign(network, &(slot, &entry)), slot, entry }
+    }
+
+    /// Checks that the relay asked for this very slot.
+    pub fn verify(&self, network: NetworkId, slot: Slot) -> Result<(), Error> {
+        self.entry.validate()?;
+        let is_signed =
+            self.slot == slot && self.entry.key.signed(network, &(slot, &self.entry), self.countersignature);
+        if is_signed { Ok(()) } else { Err(Error::NotCountersigned(slot)) }
+    }
+}
+
+/// What senders need to know to find an office.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Card {
+    pub site: String,
+    /// How many standing links it keeps. `None`: one to every slot, as a hub does.
+    pub links: Option<u16>,
+    /// `Some`: it is known to reach all operators but these. `None`: unknown, so senders ask first.
+    pub blocked: Option<Vec<OperatorId>>,
+}
+
+impl Card {
+    pub fn validate(&self) -> Result<(), Error> {
+        check_text("site", &self.site)?;
+        require!(self.links != Some(0), "an office needs at least one link");
+        let blocked = self.blocked.as_ref().map_or(0, Vec::len);
+        require!(blocked <= MAX_OPERATORS, "a card lists at most {MAX_OPERATORS} blocked operators");
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OfficeEntry {
+    pub name: String,
+    pub key: PublicKey,
+    /// The key is void. The id and the name wait for a successor.
+    pub revoked: bool,
+    /// From enrolment, or the office's own later one.
+    pub card: Card,
+    /// The last few keys that it had, oldest first, so that their holders can be told why they are refused.
+    pub former_keys: Vec<PublicKey>,
+}
+
+impl OfficeEntry {
+    pub fn new(name: String, key: PublicKey, card: Card) -> Self {
+        Self { name, key, revoked: false, card, former_keys: Vec::new() }
+    }
+
+    /// The same office under a new key.
+    pub fn succeeded_by(&self, key: PublicKey) -> Self {
+        let mut former_keys = self.former_keys.clone();
+        former_keys.push(self.key);
+        former_keys.drain(..former_keys.len().saturating_sub(FORMER_KEYS_KEPT));
+        Self { key, revoked: false, former_keys, ..self.clone() }
+    }
+
+    pub fn validate(&self) -> Result<(), Error> {
+        check_name(&self.name)?;
+        require!(self.former_keys.len() <= FORMER_KEYS_KEPT, "an entry keeps at most {FORMER_KEYS_KEPT} former keys");
+        self.card.validate()
+    }
+}
+
+/// Checks the name of a network, an operator, a relay or an office.
+pub fn check_name(name: &str) -> Result<(), Error> {
+    require!(!name.is_empty(), "a name cannot be empty");
+    check_text("name", name)
+}
+
+fn check_text(what: &str, text: &str) -> Result<(), Error> {
+    require!(text.len() <= MAX_NAME, "a {what} is at most {MAX_NAME} bytes long, and this one has {}", text.len());
+    require!(!text.contains(char::is_control), "the {what} {text:?} holds a control character");
+    require!(text.trim() == text, "the {what} {text:?} starts or ends with a space");
+    Ok(())
+}
+
+/// Checks that an address has the form `host:port`.
+pub fn check_address(address: &str) -> Result<(), Error> {
+    require!(address.len() <= MAX_ADDRESS, "an address is at most {MAX_ADDRESS} bytes long");
+    let is_host =
+        |host: &str| !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_:[]".contains(c));
+    let is_port = |port: &str| port.parse::<u16>().is_ok_and(|port| port > 0);
+    let is_whole = address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port));
+    require!(is_whole, "the address {address:?} is not host:port, such as relay1.example.org:7400");
+    Ok(())
+}

@@ -1,0 +1,126 @@
+//! Keys and signatures.
+
+use crate::{Error, OfficeEntry};
+use ed25519_dalek::pkcs8::{EncodePrivateKey, KeypairBytes};
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
+
+/// An Ed25519 public key, written as 64 hex digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// The hash of a network's first charter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NetworkId(pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Signature([[u8; 32]; 2]);
+
+/// Something that can be signed. The purpose keeps a signature on one kind from passing for another.
+pub(crate) trait Statement: Serialize {
+    const PURPOSE: &'static str;
+
+    fn hash(&self, network: NetworkId) -> [u8; 32] {
+        blake3::derive_key(Self::PURPOSE, &encode(&(network, self)))
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes into memory")
+}
+
+impl PublicKey {
+    /// False for bytes that are no curve point, or a point that anyone could sign for.
+    pub fn is_usable(&self) -> bool {
+        self.point().is_some()
+    }
+
+    fn point(&self) -> Option<VerifyingKey> {
+        VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
+    }
+
+    pub(crate) fn signed(&self, network: NetworkId, statement: &impl Statement, signature: Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
+        self.point().is_some_and(|key| key.verify_strict(&statement.hash(network), &signature).is_ok())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "PublicKey({self})")
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let mut key = Self([0; 32]);
+        match hex::decode_to_slice(text, &mut key.0) {
+            Ok(()) if key.is_usable() => Ok(key),
+            Ok(()) => Err(Error::Invalid("not an Ed25519 public key: copy it again".into())),
+            Err(_) => Err(Error::Invalid("a public key is 64 hex digits".into())),
+        }
+    }
+}
+
+impl fmt::Display for NetworkId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+/// A private key: a node's, an operator's, the delegate's or a root's.
+#[derive(Clone)]
+pub struct Identity(SigningKey);
+
+impl Identity {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    pub fn generate() -> Result<Self, Error> {
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed).map_err(Error::Entropy)?;
+        Ok(Self::from_seed(seed))
+    }
+
+    /// The secret, for the key file alone.
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// The secret in PKCS#8 DER, for TLS.
+    pub fn pkcs8(&self) -> Vec<u8> {
+        let pair = KeypairBytes { secret_key: self.seed(), public_key: None };
+        pair.to_pkcs8_der().expect("32 bytes always encode").as_bytes().to_vec()
+    }
+
+    /// The X25519 secret that this office shares with another, or `None` if the other's key is weak.
+    pub fn agree(&self, peer: &OfficeEntry) -> Option<[u8; 32]> {
+        Some(peer.key.point()?.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
+
+    pub(crate) fn sign(&self, network: NetworkId, statement: &impl Statement) -> Signature {
+        let signature = self.0.sign(&statement.hash(network));
+        Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Identity({}, secret redacted)", self.public())
+    }
+}

@@ -1,0 +1,140 @@
+//! The roster, and the questions that it answers.
+
+use crate::cards::Cards;
+use crate::list::List;
+use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
+use splitmesh_flow::{OperatorId, Rules, Slot};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+pub(crate) type RelayList = List<Option<Enrolment>>;
+
+/// Who belongs to a network. A clone shares all that it has not changed.
+#[derive(Clone)]
+pub struct Roster {
+    pub(crate) network: NetworkId,
+    /// Version 1 first, and never empty.
+    pub(crate) charters: Arc<Vec<Arc<Proposal>>>,
+    pub(crate) rules: Arc<Rules>,
+    /// One for each operator, empty once it is removed.
+    pub(crate) relays: Arc<Vec<Arc<RelayList>>>,
+    pub(crate) offices: Arc<List<OfficeEntry>>,
+    pub(crate) cards: Arc<Cards>,
+    pub(crate) contested: BTreeSet<PublicKey>,
+    pub(crate) digest: u64,
+}
+
+impl Roster {
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.charters[self.charters.len() - 1].charter
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn operator_name(&self, id: OperatorId) -> Option<&str> {
+        self.charter().operator(id).map(|operator| operator.name.as_str())
+    }
+
+    /// By slot.
+    pub fn relays(&self) -> impl Iterator<Item = (Slot, &RelayEntry)> {
+        let listed = self.relays.iter().flat_map(|list| list.iter()).filter_map(|(_, relay)| relay.as_ref());
+        listed.filter(|relay| !self.contested.contains(&relay.entry.key)).map(|relay| (relay.slot, &relay.entry))
+    }
+
+    pub fn relay(&self, slot: Slot) -> Option<&RelayEntry> {
+        let relay = self.relays.get(usize::from(slot.operator.0))?.get(slot.index.into())?.as_ref()?;
+        (!self.contested.contains(&relay.entry.key)).then_some(&relay.entry)
+    }
+
+    /// The operators' lasting `host:port` names, for an office that slept through all churn.
+    pub fn seeds(&self) -> impl Iterator<Item = &str> {
+        let operators = self.charter().operators.iter().filter(|operator| !operator.removed);
+        operators.flat_map(|operator| &operator.seeds).map(String::as_str)
+    }
+
+    /// By id, revoked ones included.
+    pub fn offices(&self) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
+        (0..self.offices.end()).map(OfficeId).filter_map(|id| Some((id, self.office(id)?)))
+    }
+
+    pub fn office(&self, id: OfficeId) -> Option<&OfficeEntry> {
+        self.cards.get(id).map(|held| &held.entry).or_else(|| self.enrolled_office(id))
+    }
+
+    /// The entry as the delegate signed it, without the office's own card.
+    pub fn enrolled_office(&self, id: OfficeId) -> Option<&OfficeEntry> {
+        self.offices.get(id.0)
+    }
+
+    /// Ignores letter case. A revoked office keeps its name, so that mail can wait for its successor.
+    pub fn office_named(&self, name: &str) -> Option<OfficeId> {
+        self.offices.named(name).map(OfficeId)
+    }
+
+    /// The id that the next office to be enrolled gets.
+    pub fn next_office_id(&self) -> OfficeId {
+        OfficeId(self.offices.end())
+    }
+
+    /// `None` for a stranger, and for a key that was revoked or replaced.
+    pub fn member(&self, key: &PublicKey) -> Option<Member> {
+        // A relay proves that it holds its key and an office does not, so a relay's claim comes first.
+        match self.slots_of(*key).next() {
+            Some(slot) => self.relay(slot).map(|_| Member::Relay(slot)),
+            None => {
+                let id = OfficeId(self.offices.with_key(*key)?);
+                (!self.enrolled_office(id)?.revoked).then_some(Member::Office(id))
+            }
+        }
+    }
+
+    /// Whether the key was an office's, and no longer is.
+    pub fn was_revoked(&self, key: &PublicKey) -> bool {
+        let has_lost = |office: &OfficeEntry| office.revoked && office.key == *key || office.former_keys.contains(key);
+        self.member(key).is_none() && self.offices.iter().any(|(_, office)| has_lost(office))
+    }
+
+    /// Relay keys that countersigned for two operators. They hold no slot while both list them.
+    pub fn contested_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.contested.iter().copied()
+    }
+
+    /// The slots whose operators list this key.
+    pub fn slots_of(&self, key: PublicKey) -> impl Iterator<Item = Slot> {
+        self.relays.iter().filter_map(move |list| Some(list.get(list.with_key(key)?)?.as_ref()?.slot))
+    }
+
+    /// The list that this key signs: the delegate's, or an operator's.
+    pub fn signer_with(&self, key: PublicKey) -> Option<Signer> {
+        let operator = self.charter().operators().find(|(_, entry)| entry.signer.key == key && !entry.removed);
+        let delegate = (self.charter().delegate.key == key).then_some(Signer::Delegate);
+        delegate.or(operator.map(|(id, _)| Signer::Operator(id)))
+    }
+
+    /// Whether the signer has a new key, and its list still stands on the old key's signatures.
+    pub fn awaits_reissue(&self, signer: Signer) -> bool {
+        match signer {
+            Signer::Delegate => self.offices.awaits_reissue(),
+            Signer::Operator(id) => self.relays.get(usize::from(id.0)).is_some_and(|list| list.awaits_reissue()),
+            Signer::Root | Signer::Office(_) => false,
+        }
+    }
+
+    /// Equal rosters have equal digests.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+}
+
+impl fmt::Debug for Roster {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Roster({}, charter {}, digest {:016x})", self.network, self.charter().version, self.digest)
+    }
+}

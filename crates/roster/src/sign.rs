@@ -1,0 +1,102 @@
+//! Making updates. Each builds on this copy of the roster, and leaves it to the caller to apply them.
+
+use crate::cards::CardClaim;
+use crate::error::require;
+use crate::update::{Kind, Signed};
+use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
+use splitmesh_flow::{OperatorId, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Roster {
+    /// An office's own word on where it is and what it reaches.
+    pub fn sign_card(&self, identity: &Identity, card: Card) -> Result<Update, Error> {
+        let key = identity.public();
+        let Some(Member::Office(office)) = self.member(&key) else { return Err(Error::NotASigner(key)) };
+        card.validate()?;
+        let version = self.cards.get(office).map_or(0, |held| held.rank.0).saturating_add(1);
+        Ok(Update::new(Kind::Card(Signed::new(identity, self.network, CardClaim { office, key, version, card }))))
+    }
+
+    /// Puts a relay in the slot that it countersigned for, in place of any that is there.
+    pub fn sign_relay(&self, operator: &Identity, relay: Enrolment) -> Result<Update, Error> {
+        relay.verify(self.network, relay.slot)?;
+        let key = relay.entry.key;
+        if let Some(slot) = self.slots_of(key).find(|slot| *slot != relay.slot) {
+            return Err(Error::KeyInTwoSlots { key, slot });
+        }
+        require!(self.offices.with_key(key).is_none(), "the key {key} is an office's");
+        self.sign_slot(operator, relay.slot, Some(relay))
+    }
+
+    /// Leaves a slot with no relay.
+    pub fn sign_vacancy(&self, operator: &Identity, slot: Slot) -> Result<Update, Error> {
+        self.sign_slot(operator, slot, None)
+    }
+
+    fn sign_slot(&self, operator: &Identity, slot: Slot, relay: Option<Enrolment>) -> Result<Update, Error> {
+        let items = BTreeMap::from([(slot.index.into(), relay)]);
+        Ok(self.sign_slots(operator, slot.operator, items)?.remove(0))
+    }
+
+    pub(crate) fn sign_slots(
+        &self,
+        identity: &Identity,
+        id: OperatorId,
+        items: BTreeMap<u32, Option<Enrolment>>,
+    ) -> Result<Vec<Update>, Error> {
+        let signer = self.as_signer(identity, Signer::Operator(id))?;
+        let operator = &self.charter().operators[usize::from(id.0)];
+        let (name, last) = (&operator.name, operator.slots - 1);
+        require!(items.keys().all(|&index| index <= last.into()), "operator {name:?} has only slots 0 to {last}");
+        let deltas = self.relays[usize::from(id.0)].sign(signer, self.network, items)?;
+        Ok(deltas.into_iter().map(Kind::Relays).map(Update::new).collect())
+    }
+
+    /// Enrols, changes or revokes offices: each entry takes the place of the one with its id.
+    pub fn sign_offices(
+        &self,
+        delegate: &Identity,
+        entries: BTreeMap<OfficeId, OfficeEntry>,
+    ) -> Result<Vec<Update>, Error> {
+        let signer = self.as_signer(delegate, Signer::Delegate)?;
+        self.check_offices(&entries)?;
+        let items = entries.into_iter().map(|(id, entry)| (id.0, entry)).collect();
+        Ok(self.offices.sign(signer, self.network, items)?.into_iter().map(Kind::Offices).map(Update::new).collect())
+    }
+
+    fn check_offices(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
+        let untouched = || self.offices.iter().filter(|(id, _)| !entries.contains_key(&OfficeId(*id)));
+        let mut names: BTreeSet<_> = untouched().map(|(_, office)| office.name.to_lowercase()).collect();
+        let mut keys: BTreeSet<_> = untouched().map(|(_, office)| office.key).collect();
+        for (id, office) in entries {
+            let (name, key) = (&office.name, office.key);
+            require!(id.0 < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
+            office.validate()?;
+            require!(names.insert(name.to_lowercase()), "there is already an office named {name:?}");
+            require!(keys.insert(key), "the key of office {name:?} is already another office's");
+            let is_new_key = self.offices.get(id.0).is_none_or(|enrolled| enrolled.key != key);
+            require!(!is_new_key || self.slots_of(key).next().is_none(), "the key of office {name:?} is a relay's");
+        }
+        Ok(())
+    }
+
+    /// Signs a whole list again as this copy has it: a new key's first act, and the cure for a forked list.
+    pub fn reissue(&self, identity: &Identity) -> Result<Vec<Update>, Error> {
+        match self.signer_with(identity.public()) {
+            Some(Signer::Operator(id)) => {
+                let list = &self.relays[usize::from(id.0)];
+                let slots = 0..u32::from(self.charter().operators[usize::from(id.0)].slots);
+                self.sign_slots(identity, id, slots.map(|at| (at, list.get(at).cloned().flatten())).collect())
+            }
+            _ => {
+                let entries = self.offices.iter().map(|(id, office)| (OfficeId(id), office.clone()));
+                self.sign_offices(identity, entries.collect())
+            }
+        }
+    }
+
+    fn as_signer<'a>(&self, identity: &'a Identity, signer: Signer) -> Result<(&'a Identity, Signer), Error> {
+        let key = identity.public();
+        if self.signer_with(key) == Some(signer) { Ok((identity, signer)) } else { Err(Error::NotASigner(key)) }
+    }
+}

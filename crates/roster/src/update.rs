@@ -1,0 +1,64 @@
+//! The signed changes that travel between nodes.
+
+use crate::cards::CardClaim;
+use crate::identity::{Signature, Statement};
+use crate::list::SignedDelta;
+use crate::{Enrolment, Error, Identity, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The most bytes that an update takes in postcard, so that one always fits a frame.
+pub const MAX_UPDATE: usize = 60_000;
+pub(crate) const FORMAT: u8 = 1;
+
+/// One signed change. It means nothing until [`crate::Roster::apply`] has checked it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Update {
+    pub(crate) format: u8,
+    pub(crate) kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Charter(Arc<Proposal>),
+    /// `None` leaves a slot vacant.
+    Relays(SignedDelta<Option<Enrolment>>),
+    Offices(SignedDelta<OfficeEntry>),
+    Card(Arc<Signed<CardClaim>>),
+}
+
+impl Update {
+    pub(crate) fn new(kind: Kind) -> Self {
+        Self { format: FORMAT, kind }
+    }
+
+    /// Any office can sign cards as fast as it likes, so nodes ration them.
+    pub fn is_card(&self) -> bool {
+        matches!(self.kind, Kind::Card(_))
+    }
+
+    pub fn signer(&self) -> Signer {
+        match &self.kind {
+            Kind::Charter(_) => Signer::Root,
+            Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
+            Kind::Offices(_) => Signer::Delegate,
+            Kind::Card(card) => Signer::Office(card.body.office),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Signed<T> {
+    pub body: T,
+    signature: Signature,
+}
+
+impl<T: Statement> Signed<T> {
+    pub fn new(identity: &Identity, network: NetworkId, body: T) -> Arc<Self> {
+        Arc::new(Self { signature: identity.sign(network, &body), body })
+    }
+
+    pub fn verify(&self, network: NetworkId, key: PublicKey, signer: Signer) -> Result<(), Error> {
+        if key.signed(network, &self.body, self.signature) { Ok(()) } else { Err(Error::BadSignature(signer)) }
+    }
+}

@@ -5,7 +5,7 @@ use crate::support::*;
 use splitmesh_sharing::{Envelope, Error, Key, Shape, TagKey, join, payload_len, split};
 
 /// Codec, `(n, z, k)`, body length, and the start of the BLAKE3 of all the shares.
-const GOLDEN: [(u8, (u16, u16, u16), usize, &str); 10] = [
+const GOLDEN: [(u8, Counts, usize, &str); 10] = [
     (NARROW, (2, 1, 1), 0, "9d7804327bc9585e839032ad9b2e7f14"),
     (NARROW, (76, 33, 31), 4096, "8c90371f83b6f372f306ac717abfca43"),
     (NARROW, (120, 36, 68), 32 << 10, "056e99cfbaae401017f1c2c698baae69"),

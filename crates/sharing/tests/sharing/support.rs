@@ -3,8 +3,11 @@ use splitmesh_sharing::{Entropy, Envelope, Error, Key, Shape, Shares, join, payl
 pub const WIDE: u8 = 1;
 pub const NARROW: u8 = 2;
 
-/// `(n, z, k)` as the planner chooses them, and at the edges of each codec and transform size.
-pub const REAL_COUNTS: [(u16, u16, u16); 9] = [
+/// `(n, z, k)`.
+pub type Counts = (u16, u16, u16);
+
+/// As the planner chooses them, and at the edges of each codec and transform size.
+pub const REAL_COUNTS: [Counts; 9] = [
     (39, 32, 1),
     (76, 33, 31),
     (120, 36, 68),
@@ -60,7 +63,7 @@ pub fn all_subsets(n: u16, count: usize) -> impl Iterator<Item = Vec<u16>> {
 }
 
 /// The shape that a sender would choose for a body with no envelope.
-pub fn shape_for((n, z, k): (u16, u16, u16), body_len: usize) -> Shape {
+pub fn shape_for((n, z, k): Counts, body_len: usize) -> Shape {
     Shape::new(n, z, k, payload_len(&Envelope::default(), body_len)).unwrap()
 }
 

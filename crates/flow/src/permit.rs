@@ -1,0 +1,82 @@
+//! The steps from a checked ledger to a share on the wire. Each type comes only from the one before it.
+
+use crate::{Lane, Ledger};
+use splitmesh_planted::{Bug, is_planted};
+
+/// A ledger that has passed [`Ledger::check`].
+#[derive(Debug)]
+pub struct Checked(Ledger);
+
+/// A checked ledger on its way to the disk.
+#[derive(Debug)]
+pub struct Unsynced {
+    ledger: Ledger,
+    write: u64,
+}
+
+/// A ledger that is both checked and durable.
+#[derive(Debug)]
+pub struct Permit(Ledger);
+
+/// Leave to send one share along one lane. Only a [`Permit`] can give it:
+///
+/// ```compile_fail,E0451
+/// use splitmesh_flow::{Clearance, Lane};
+/// fn forge(lane: Lane) -> Clearance {
+///     Clearance { index: 0, lane }
+/// }
+/// ```
+#[derive(Debug)]
+pub struct Clearance {
+    index: u16,
+    lane: Lane,
+}
+
+impl Checked {
+    pub(crate) fn new(ledger: Ledger) -> Self {
+        Self(ledger)
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.0
+    }
+
+    /// Names the write that stores this ledger. One that was read from the store is write 0.
+    pub fn written_as(self, write: u64) -> Unsynced {
+        Unsynced { ledger: self.0, write }
+    }
+}
+
+impl Unsynced {
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Yields the permit once the ledger's write is among the first `durable_writes`.
+    pub fn synced(self, durable_writes: u64) -> Result<Permit, Unsynced> {
+        if durable_writes >= self.write { Ok(Permit(self.ledger)) } else { Err(self) }
+    }
+}
+
+impl Permit {
+    pub fn ledger(&self) -> &Ledger {
+        &self.0
+    }
+
+    /// Clears share `index` for `lane`, if the ledger gives that share to each slot on it.
+    pub fn clear(&self, index: u16, lane: Lane) -> Option<Clearance> {
+        let planned = *self.0.lanes().get(usize::from(index))?;
+        let allowed = lane == planned || lane.slots().all(|slot| self.0.share_at(slot) == Some(index));
+        (allowed || is_planted(Bug::RetryOffLedger)).then_some(Clearance { index, lane })
+    }
+}
+
+impl Clearance {
+    pub fn index(&self) -> u16 {
+        self.index
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+}

@@ -1,0 +1,93 @@
+//! From two offices' links to a ledger.
+
+use crate::classes::{Classes, mix};
+use crate::program::{Flow, Program};
+use crate::routes::{Route, Routes};
+use crate::{Lane, Ledger, NoPlan, Rules, Slot, width};
+use std::collections::BTreeMap;
+
+/// The cache is emptied when its programs have this many classes in all, which is about 300 KB.
+const CACHED_CLASSES: usize = 16_384;
+
+/// A relay that an office is linked to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct End {
+    pub slot: Slot,
+    pub mbit_s: u32,
+    /// Equal for relays in the same place.
+    pub site: u16,
+    /// One way, from the office to the relay.
+    pub delay_ms: u16,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    pub rules: &'a Rules,
+    /// Both lists are best sorted by slot. Ends that the rules have no slot for are passed over.
+    pub sender: &'a [End],
+    pub recipient: &'a [End],
+    pub payload_len: usize,
+    /// The slower of the sender's uplink and the recipient's downlink, if known.
+    pub kbit_s: Option<u32>,
+    /// Spreads load: messages with different seeds take different lanes of a class.
+    pub seed: u64,
+}
+
+/// Plans messages, and remembers the programs that it has solved. What it remembers never changes a plan.
+#[derive(Debug, Default)]
+pub struct Planner {
+    solved: BTreeMap<Program, Flow>,
+    cached_classes: usize,
+    solves: u64,
+}
+
+impl Planner {
+    /// Finds a plan whenever the two offices' links hold a safe one with one share a slot.
+    pub fn plan(&mut self, request: &Request) -> Result<Ledger, NoPlan> {
+        self.find(request).ok_or_else(|| NoPlan::new(request.rules.policy, &Routes::between(request)))
+    }
+
+    /// How many plans were not in the cache.
+    pub fn solves(&self) -> u64 {
+        self.solves
+    }
+
+    fn find(&mut self, request: &Request) -> Option<Ledger> {
+        let policy = request.rules.policy.enforced();
+        let routes = Routes::between(request);
+        let width = width::choose(request, policy, &routes)?;
+        let classes = Classes::new(routes, &width, request.seed);
+        let flow = self.solve(&classes.program)?;
+
+        let z = flow.cap + policy.coalition_relays();
+        let k = width::pieces(policy, width.first_wave, flow.cap, width.margin.slack)?;
+        let lanes = in_sending_order(&classes.draw(flow, request.seed), width.first_wave, request.seed)?;
+        let slots_of = |operator| request.rules.slots(operator);
+        Some(Ledger::propose(z as u16, k as u16, width.first_wave as u16, lanes, slots_of))
+    }
+
+    fn solve(&mut self, program: &Program) -> Option<&Flow> {
+        if !self.solved.contains_key(program) {
+            if self.cached_classes >= CACHED_CLASSES {
+                self.solved.clear();
+                self.cached_classes = 0;
+            }
+            self.solves += 1;
+            self.solved.insert(program.clone(), program.solve()?);
+            self.cached_classes += program.classes.len();
+        }
+        self.solved.get(program)
+    }
+}
+
+/// The nearest lanes, slowest first, so that the last share to leave has the shortest way. Then the rest, nearest first.
+fn in_sending_order(routes: &[Route], first_wave: usize, seed: u64) -> Option<Vec<Lane>> {
+    // Ties go by lot, or the same operator would always be the reserve.
+    let key = |(route, place): (&Route, u32)| {
+        u64::from(route.delay_ms) << 32 | mix(seed, place) >> 48 << 16 | u64::from(place)
+    };
+    let mut order: Vec<u64> = routes.iter().zip(0..).map(key).collect();
+    order.sort_unstable();
+    order.get_mut(..first_wave)?.reverse();
+    Some(order.into_iter().map(|key| routes[usize::from(key as u16)].lane).collect())
+}

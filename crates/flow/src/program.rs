@@ -1,0 +1,128 @@
+//! The linear program: how many shares each class of lanes carries.
+//!
+//! It counts in shares. A relay carries one at most, so the 26 busiest relays see 26 and the 6 busiest lose 6, and the
+//! sums over the largest flows are constants. With `x` the shares on a class and `cap` those on the largest owner:
+//!
+//! ```text
+//! minimise   cap + Σ cost · x                each share less on the largest owner is one more piece of message
+//! secrecy    Σ x touching o ≤ cap            for every owner o; z = cap + spies + jammers
+//! decoding   Σ x ≥ first wave                k = first wave − jammers − slack − z
+//! reserve    Σ x − cap ≥ first wave − short  still a first wave without the largest owner
+//! delay      Σ x within the horizon ≥ timely
+//! capacity   0 ≤ x ≤ the lanes in the class
+//! ```
+
+use microlp::{ComparisonOp, OptimizationDirection, Problem, Solution, Variable};
+
+/// Costs of a share, as parts of one piece of message. They are small, so they choose among plans with the same `k`.
+const SHARE_COST: f64 = 0.000_4;
+const SECOND_RELAY_COST: f64 = 0.000_15;
+const COST_PER_DISTANCE: f64 = 0.000_2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Distance {
+    /// In the nearer half of the way to the horizon.
+    Near,
+    WithinHorizon,
+    Beyond,
+}
+
+/// Lanes that are alike to the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Class {
+    /// The owners of the first and the last relay.
+    pub owners: [u16; 2],
+    pub distance: Distance,
+    pub two_relays: bool,
+    pub lanes: u16,
+}
+
+impl Class {
+    pub fn cost(&self) -> f64 {
+        let distance = f64::from(self.distance as u8);
+        SHARE_COST + COST_PER_DISTANCE * distance + if self.two_relays { SECOND_RELAY_COST } else { 0.0 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Program {
+    pub first_wave: usize,
+    pub timely: usize,
+    pub reserve_short_by: Option<usize>,
+    /// A cap under which whole shares are known to fit.
+    pub highest_cap: usize,
+    pub classes: Vec<Class>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Flow {
+    pub cap: usize,
+    /// By class.
+    pub shares: Vec<u16>,
+}
+
+struct Model {
+    problem: Problem,
+    cap: Variable,
+    shares: Vec<Variable>,
+}
+
+impl Program {
+    /// The best flow in whole shares. `None` if the solver finds none.
+    pub fn solve(&self) -> Option<Flow> {
+        let model = self.model(0, false);
+        let relaxed = model.problem.solve().ok()?.into_solution().ok()?;
+        let cap = (relaxed.var_value(model.cap) - 1e-6).ceil();
+        let at_whole_cap = relaxed.fix_var(model.cap, cap).ok()?.into_solution().ok()?;
+        // With the cap fixed this is a network flow, whose corners are whole. Only lanes across owners can spoil that.
+        model.whole_flow(&at_whole_cap).or_else(|| {
+            let model = self.model(cap as usize, true);
+            model.whole_flow(&model.problem.solve().ok()?.into_solution().ok()?)
+        })
+    }
+
+    fn model(&self, lowest_cap: usize, whole: bool) -> Model {
+        let mut problem = Problem::new(OptimizationDirection::Minimize);
+        let mut variable = |cost: f64, low: usize, high: usize| match whole {
+            true => problem.add_integer_var(cost, (low as f64, high as f64)),
+            false => problem.add_var(cost, (low as f64, high as f64)),
+        };
+        let shares: Vec<_> = self.classes.iter().map(|class| variable(class.cost(), 0, class.lanes.into())).collect();
+        let cap = variable(1.0, lowest_cap, self.highest_cap);
+        let terms = || self.classes.iter().zip(&shares).map(|(class, &shares)| (class, (shares, 1.0)));
+
+        let owners = self.classes.iter().flat_map(|class| class.owners).max().map_or(0, |last| usize::from(last) + 1);
+        let mut touching = vec![Vec::new(); owners];
+        for (class, term) in terms() {
+            let [first, last] = class.owners.map(usize::from);
+            touching[first].push(term);
+            if last != first {
+                touching[last].push(term);
+            }
+        }
+        let less_cap = || std::iter::once((cap, -1.0));
+        for owner in touching.into_iter().filter(|terms| !terms.is_empty()) {
+            problem.add_constraint(owner.into_iter().chain(less_cap()), ComparisonOp::Le, 0.0);
+        }
+
+        let all = || terms().map(|(_, term)| term);
+        problem.add_constraint(all(), ComparisonOp::Ge, self.first_wave as f64);
+        if let Some(short) = self.reserve_short_by {
+            problem.add_constraint(all().chain(less_cap()), ComparisonOp::Ge, self.first_wave as f64 - short as f64);
+        }
+        let timely = terms().filter(|(class, _)| class.distance != Distance::Beyond).map(|(_, term)| term);
+        problem.add_constraint(timely, ComparisonOp::Ge, self.timely as f64);
+        Model { problem, cap, shares }
+    }
+}
+
+impl Model {
+    fn whole_flow(&self, solution: &Solution) -> Option<Flow> {
+        let whole = |variable: Variable| {
+            let value = solution.var_value(variable);
+            ((value - value.round()).abs() < 1e-4).then_some(value.round() as u16)
+        };
+        let shares = self.shares.iter().map(|&variable| whole(variable)).collect::<Option<_>>()?;
+        Some(Flow { cap: whole(self.cap)?.into(), shares })
+    }
+}

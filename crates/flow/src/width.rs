@@ -1,0 +1,203 @@
+//! How many shares suit a message, how far they may travel, and how much slack and reserve it can afford.
+//!
+//! More shares are smaller ones, so they save bytes and time on the uplink. But each costs a header and a frame's work,
+//! and the nearest lanes run out. Every width is priced by counting lanes, in milliseconds of waiting.
+
+use crate::routes::Routes;
+use crate::{MAX_SHARES, Policy, Request};
+
+/// The price of a byte on the sender's uplink, beyond the time that it takes.
+const MS_PER_BYTE: f64 = 0.000_2;
+/// The price of sending the whole message's length once more. It keeps small messages lean, whose bytes cost little.
+const MS_PER_COPY: f64 = 40.0;
+/// The price of the processor time that one share takes through one relay. A second relay adds half.
+const MS_PER_FRAME: f64 = 1.0;
+/// Assumed of an office that does not state its rate.
+const UNKNOWN_KBIT_S: u32 = 100_000;
+
+/// First-wave shares beyond those that jammers can take.
+const SLACK: usize = 2;
+/// First-wave shares that should be in time beyond those that decode. The others are there for the worst case.
+const LIKELY_LOST: usize = 2;
+/// Slack, reserve and narrowness together may add this part to the least share bytes that are safe,
+const MOST_ADDED: f64 = 0.15;
+/// or this many bytes if that is more.
+const BYTES_ALWAYS_AFFORDED: f64 = 131_072.0;
+
+/// Header, tag, TLS record and the first TCP/IP segment.
+const SHARE_OVERHEAD: usize = 115;
+const SEGMENT_OVERHEAD: usize = 52;
+const SEGMENT: usize = 1448;
+
+/// About how many bytes one share puts on an office's link.
+pub fn wire_bytes(share_len: usize) -> usize {
+    SHARE_OVERHEAD + share_len + (SHARE_OVERHEAD - SEGMENT_OVERHEAD + share_len) / SEGMENT * SEGMENT_OVERHEAD
+}
+
+/// What a plan holds beyond what the policy demands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Margin {
+    pub slack: usize,
+    /// The reserve is this many shares short of the largest owner's. `None`: there is no reserve.
+    pub reserve_short_by: Option<usize>,
+}
+
+impl Margin {
+    /// From the fullest to none. The second still survives any owner with every jammer at work, the third with none.
+    fn all(policy: Policy) -> [Self; 6] {
+        let reserves = [Some(0), Some(SLACK), Some(SLACK + usize::from(policy.jammers))];
+        let [a, b, c] = reserves.map(|reserve_short_by| Self { slack: SLACK, reserve_short_by });
+        let [d, e, f] = [SLACK, 1, 0].map(|slack| Self { slack, reserve_short_by: None });
+        [a, b, c, d, e, f]
+    }
+
+    fn reserve(self, cap: usize) -> usize {
+        self.reserve_short_by.map_or(0, |short| cap.saturating_sub(short))
+    }
+}
+
+/// A width that the lanes are known to support.
+#[derive(Clone, Copy, Debug)]
+pub struct Width {
+    pub first_wave: usize,
+    /// This many of the first wave are to take no longer than `horizon_ms`.
+    pub timely: usize,
+    pub horizon_ms: u32,
+    /// Shares on any one owner that are enough for this width.
+    pub cap: usize,
+    pub margin: Margin,
+}
+
+/// The cheapest width with the fullest margin that the message can afford. `None` if no width is safe.
+pub fn choose(request: &Request, policy: Policy, routes: &Routes) -> Option<Width> {
+    let payload_len = request.payload_len.max(1);
+    let least_bytes = least_copies(policy, routes)? * payload_len as f64;
+    let two_relay = routes.all.iter().filter(|route| route.lane.second.is_some()).count();
+    let ms_per_byte_sent = 8.0 / f64::from(request.kbit_s.unwrap_or(UNKNOWN_KBIT_S).max(1));
+    let search = Search {
+        policy,
+        bands: Bands::of(routes),
+        payload_len,
+        most_share_bytes: least_bytes + (least_bytes * MOST_ADDED).max(BYTES_ALWAYS_AFFORDED),
+        ms_per_byte_sent,
+        ms_per_byte_spent: MS_PER_BYTE + MS_PER_COPY / payload_len as f64,
+        ms_per_frame: MS_PER_FRAME * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
+    };
+    Margin::all(policy).into_iter().find_map(|margin| search.cheapest(margin))
+}
+
+/// The pieces of message that a first wave carries with `cap` shares on its largest owner, if any.
+pub fn pieces(policy: Policy, first_wave: usize, cap: usize, slack: usize) -> Option<usize> {
+    first_wave.checked_sub(cap + slack + policy.lanes_needed()).map(|spare| spare + 1)
+}
+
+/// The least share bytes per message byte of any safe plan.
+fn least_copies(policy: Policy, routes: &Routes) -> Option<f64> {
+    let copies = routes.up_to_each_level().into_iter().zip(1..).filter_map(|(lanes, cap)| {
+        let shares = lanes.min(MAX_SHARES);
+        Some(shares as f64 / pieces(policy, shares, cap, 0)? as f64)
+    });
+    copies.min_by(f64::total_cmp)
+}
+
+/// Lanes counted by level and by band of delay. Bands are 8 ms wide at first, and wider farther out.
+struct Bands {
+    /// The longest delay in each band that has a lane, nearest first.
+    delays_ms: Vec<u32>,
+    /// A row for each level: the lanes up to that level and up to each band.
+    lanes: Vec<usize>,
+}
+
+impl Bands {
+    fn of(routes: &Routes) -> Self {
+        let nearest = routes.all.iter().map(|route| route.delay_ms).min().unwrap_or(0);
+        let step_of = |delay_ms: u32| {
+            let detour = delay_ms - nearest + 64;
+            let doublings = detour.ilog2() - 6;
+            (doublings * 8 + (detour >> (doublings + 3)) - 8) as usize
+        };
+        let mut longest = [None; 128];
+        for route in &routes.all {
+            let step = step_of(route.delay_ms);
+            longest[step] = longest[step].max(Some(route.delay_ms));
+        }
+        let mut delays_ms = Vec::new();
+        let band_of_step = longest.map(|delay_ms| {
+            let band = delays_ms.len();
+            delays_ms.extend(delay_ms);
+            band
+        });
+
+        let bands = delays_ms.len();
+        let levels = routes.all.iter().map(|route| route.level as usize).max().unwrap_or(0);
+        let mut lanes = vec![0; levels * bands];
+        for route in &routes.all {
+            lanes[(route.level as usize - 1) * bands + band_of_step[step_of(route.delay_ms)]] += 1;
+        }
+        for level in 0..levels {
+            let mut in_level = 0;
+            for place in level * bands..(level + 1) * bands {
+                in_level += lanes[place];
+                lanes[place] = in_level + place.checked_sub(bands).map_or(0, |below| lanes[below]);
+            }
+        }
+        Self { delays_ms, lanes }
+    }
+}
+
+struct Search {
+    policy: Policy,
+    bands: Bands,
+    payload_len: usize,
+    most_share_bytes: f64,
+    ms_per_byte_sent: f64,
+    ms_per_byte_spent: f64,
+    ms_per_frame: f64,
+}
+
+impl Search {
+    fn cheapest(&self, margin: Margin) -> Option<Width> {
+        let late = (usize::from(self.policy.jammers) + margin.slack).saturating_sub(LIKELY_LOST);
+        let (mut best, mut best_price) = (None, f64::INFINITY);
+        let mut widest_below = 0;
+        for (lanes, cap) in self.bands.lanes.chunks(self.bands.delays_ms.len()).zip(1..) {
+            let widest = lanes[lanes.len() - 1].min(MAX_SHARES).saturating_sub(margin.reserve(cap));
+            // Each band filled, all lanes, and, where a level adds many lanes, steps down to the level before.
+            let band_ends = lanes.iter().map(|timely| timely + late).take_while(|&width| width < widest);
+            let steps = std::iter::successors(Some(widest), |width| Some(width * 7 / 8).filter(|&w| w > widest_below));
+            for first_wave in band_ends.chain(steps) {
+                let Some(k) = pieces(self.policy, first_wave, cap, margin.slack) else { continue };
+                let timely = first_wave - late;
+                if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price) {
+                    (best, best_price) = (Some(Width { first_wave, timely, horizon_ms, cap, margin }), price);
+                }
+            }
+            widest_below = widest;
+        }
+        best
+    }
+
+    /// The price and horizon of the `first_wave` nearest lanes, if they are affordable and cheaper than `to_beat`.
+    fn price(&self, lanes: &[usize], first_wave: usize, timely: usize, k: usize, to_beat: f64) -> Option<(f64, u32)> {
+        if self.payload_len as f64 * first_wave as f64 > self.most_share_bytes * k as f64 {
+            return None;
+        }
+        let bytes = wire_bytes(self.payload_len.div_ceil(k)) as f64;
+        let spent = first_wave as f64 * (bytes * self.ms_per_byte_spent + self.ms_per_frame);
+        let (mut wait_ms, mut nearer) = (0.0_f64, 0);
+        // The slowest lanes are sent first, so a band's last share leaves when only nearer bands are left.
+        for (&delay_ms, &up_to_band) in self.bands.delays_ms.iter().zip(lanes) {
+            if up_to_band > nearer {
+                wait_ms = wait_ms.max(f64::from(delay_ms) + (timely - nearer) as f64 * bytes * self.ms_per_byte_sent);
+            }
+            if spent + wait_ms >= to_beat {
+                return None;
+            }
+            if up_to_band >= timely {
+                return Some((spent + wait_ms, delay_ms));
+            }
+            nearer = up_to_band;
+        }
+        None
+    }
+}

@@ -1,0 +1,179 @@
+//! Promises 1, 2 and 4: what readers got, against what senders were told.
+
+use super::history::History;
+use super::{Promise, Verdict};
+use crate::record::{Received, Record, Sent, Sha256, State};
+use crate::workload::{Message, Workload};
+use rustc_hash::FxHashMap;
+
+/// Each traffic row with what its client recorded.
+pub struct Rows<'a> {
+    pub workload: &'a Workload,
+    pub sent: Vec<&'a Sent>,
+    pub by_id: FxHashMap<&'a str, usize>,
+    by_sha256: FxHashMap<Sha256, Vec<usize>>,
+}
+
+impl<'a> Rows<'a> {
+    /// `None` if `sent.csv` does not fit the workload.
+    pub fn index(workload: &'a Workload, record: &'a Record, verdict: &mut Verdict) -> Option<Self> {
+        let mut sent: Vec<_> = record.sent.iter().collect();
+        sent.sort_by_key(|sent| sent.row);
+        if !sent.iter().map(|sent| sent.row).eq(0..workload.traffic.len()) {
+            let detail = format!("sent.csv must hold each of the {} traffic rows once", workload.traffic.len());
+            verdict.breach(Promise::WholeRecord, detail);
+            return None;
+        }
+        let mut rows = Self { workload, sent, by_id: FxHashMap::default(), by_sha256: FxHashMap::default() };
+        for &sent in &rows.sent {
+            rows.by_sha256.entry(sent.sha256).or_default().push(sent.row);
+            if sent.id.is_empty() {
+                if !matches!(sent.state, State::Refused | State::Unknown) {
+                    verdict
+                        .breach(Promise::WholeRecord, format!("row {} is {:?}, and has no id", sent.row, sent.state));
+                }
+            } else if let Some(other) = rows.by_id.insert(&sent.id, sent.row) {
+                verdict.breach(Promise::ExactlyOnce, format!("rows {other} and {} share the id {}", sent.row, sent.id));
+            }
+        }
+        Some(rows)
+    }
+
+    pub fn message(&self, row: usize) -> Message {
+        self.workload.traffic[row]
+    }
+
+    pub fn label(&self, row: usize) -> String {
+        let (message, offices) = (self.message(row), &self.workload.offices);
+        format!("row {row} ({}, {} to {})", self.sent[row].id, offices[message.from].name, offices[message.to].name)
+    }
+
+    fn is_between(&self, row: usize, read: &Received) -> bool {
+        let (message, offices) = (self.message(row), &self.workload.offices);
+        offices[message.from].name == read.from && offices[message.to].name == read.office
+    }
+
+    /// Whether the office may have taken this row under an id that its client never learned: it never answered, or it
+    /// lost its disk while the client was trying, and took the same bytes again.
+    fn may_have_another_id(&self, row: usize, history: &History) -> bool {
+        let (message, sent) = (self.message(row), self.sent[row]);
+        (sent.id.is_empty() && sent.state == State::Unknown)
+            || history.disks_lost_between(message.from, message.at_ms, sent.accepted_ms.unwrap_or(f64::INFINITY)) > 0
+    }
+}
+
+pub fn check(rows: &Rows, received: &[Received], history: &History, verdict: &mut Verdict) {
+    let mut reads = Reads { rows, history, verdict, repeats: FxHashMap::default(), latest: FxHashMap::default() };
+    received.iter().for_each(|read| reads.check_read(read));
+    (0..rows.sent.len()).for_each(|row| reads.check_outcome(row));
+}
+
+struct Reads<'a> {
+    rows: &'a Rows<'a>,
+    history: &'a History,
+    verdict: &'a mut Verdict,
+    repeats: FxHashMap<usize, usize>,
+    /// The highest row that each pair has read.
+    latest: FxHashMap<(usize, usize), usize>,
+}
+
+impl Reads<'_> {
+    fn breach(&mut self, promise: Promise, row: usize, what: &str) {
+        self.verdict.breach(promise, format!("{} {what}", self.rows.label(row)));
+    }
+
+    fn check_read(&mut self, read: &Received) {
+        let Some(row) = self.identify(read) else { return };
+        if read.sha256 != self.rows.sent[row].sha256 {
+            self.breach(Promise::SameBytes, row, "was read with other bytes than were sent");
+        }
+        if !self.rows.is_between(row, read) {
+            return self.breach(Promise::SameBytes, row, &format!("was read at {} as from {}", read.office, read.from));
+        }
+        match self.verdict.read_ms[row] {
+            Some(first_ms) => self.check_repeat(row, first_ms, read.at_ms),
+            None => {
+                self.verdict.read_ms[row] = Some(read.at_ms);
+                self.check_order(row);
+            }
+        }
+    }
+
+    fn identify(&mut self, read: &Received) -> Option<usize> {
+        if let Some(&row) = self.rows.by_id.get(read.id.as_str()) {
+            return Some(row);
+        }
+        let same_bytes = self.rows.by_sha256.get(&read.sha256).into_iter().flatten().copied();
+        let twins: Vec<_> = same_bytes.filter(|&row| self.rows.is_between(row, read)).collect();
+        let excused = twins.iter().copied().filter(|&row| self.rows.may_have_another_id(row, self.history));
+        let row = excused.min_by_key(|&row| self.verdict.read_ms[row].is_some());
+        match (row, twins.first()) {
+            (Some(_), _) => {}
+            (None, Some(&twin)) => {
+                self.breach(Promise::ExactlyOnce, twin, &format!("was read as {}, which was never accepted", read.id));
+            }
+            (None, None) => {
+                self.verdict.breach(Promise::SameBytes, format!("{} read {}, which nobody sent", read.office, read.id));
+            }
+        }
+        row
+    }
+
+    fn check_repeat(&mut self, row: usize, first_ms: f64, again_ms: f64) {
+        let message = self.rows.message(row);
+        let accepted_ms = self.rows.sent[row].accepted_ms.unwrap_or(again_ms);
+        let allowed = self.history.disks_lost_between(message.to, first_ms, again_ms)
+            + self.history.disks_lost_between(message.from, message.at_ms, accepted_ms);
+        let repeats = self.repeats.entry(row).or_default();
+        *repeats += 1;
+        if *repeats <= allowed {
+            self.verdict.excused.repeated += 1;
+        } else {
+            self.breach(Promise::ExactlyOnce, row, &format!("was read at {first_ms:.0} ms and at {again_ms:.0} ms"));
+        }
+    }
+
+    fn check_order(&mut self, row: usize) {
+        let message = self.rows.message(row);
+        let latest = self.latest.entry((message.from, message.to)).or_insert(row);
+        if *latest > row {
+            let what = format!("was read after row {latest}");
+            self.breach(Promise::Order, row, &what);
+        } else {
+            *latest = row;
+        }
+    }
+
+    /// A message that is still on its way when the run ends is late, which breaks no promise.
+    fn check_outcome(&mut self, row: usize) {
+        let (message, sent, history) = (self.rows.message(row), self.rows.sent[row], self.history);
+        let forgot_since_due = |office| history.may_have_forgotten(office, message.at_ms, f64::INFINITY);
+        match (sent.state, self.verdict.read_ms[row]) {
+            (State::Failed, Some(_)) if forgot_since_due(message.to) || forgot_since_due(message.from) => {}
+            (State::Failed | State::Refused, Some(_)) => {
+                self.breach(Promise::ExactlyOnce, row, &format!("was reported {:?}, and was read", sent.state));
+            }
+            (State::Collected, None) => {
+                self.breach(Promise::ExactlyOnce, row, "was reported collected, and never read")
+            }
+            (State::Delivered, None) if history.ends_down(message.to) => {}
+            (State::Delivered, None) if forgot_since_due(message.to) => self.verdict.excused.lost += 1,
+            (State::Delivered, None) => {
+                self.breach(Promise::ExactlyOnce, row, "was reported delivered, and never read")
+            }
+            (State::Unknown, None) if !sent.id.is_empty() => {
+                if history.may_have_forgotten(message.from, message.at_ms, sent.accepted_ms.unwrap_or(message.at_ms)) {
+                    self.verdict.excused.lost += 1;
+                } else {
+                    self.breach(Promise::ExactlyOnce, row, "was accepted, and then lost");
+                }
+            }
+            (State::Waiting | State::Sending, None) if !history.ends_down(message.from) => {
+                if let Some(later) = self.latest.get(&(message.from, message.to)).filter(|&&latest| latest > row) {
+                    self.breach(Promise::Order, row, &format!("is still on its way, and row {later} has been read"));
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Starts from a record that holds, and spoils it in one way at a time.
+
+use super::*;
+use crate::record::{Observed, Received, Sent, Sharing, State};
+use crate::workload::tests::parse;
+
+const TRAFFIC: &str = "10000,a,b,100\n11000,a,b,100\n12000,a,b,100\n";
+
+struct Case {
+    workload: Workload,
+    record: Record,
+}
+
+/// Six shares at each of 12 operators, with `z` at exactly the worst coalition.
+fn sharing(row: usize, key: &str) -> Sharing {
+    Sharing { id: format!("m{row}"), sharing: key.to_owned(), z: 32, k: 34, n: Some(72) }
+}
+
+impl Case {
+    fn new(faults: &str) -> Self {
+        let mut case = Self { workload: parse(120, TRAFFIC, faults).unwrap(), record: Record::default() };
+        for row in 0..3 {
+            let (id, sha256, at_ms) = (format!("m{row}"), [row as u8; 32], case.workload.traffic[row].at_ms);
+            case.record.sent.push(Sent {
+                row,
+                id: id.clone(),
+                sha256,
+                accepted_ms: Some(at_ms),
+                state: State::Collected,
+            });
+            case.record.received.push(Received {
+                office: "b".into(),
+                from: "a".into(),
+                id,
+                sha256,
+                at_ms: at_ms + 90.0,
+            });
+            case.spread(&sharing(row, "first"), 72);
+        }
+        case.record.run.observe = 1;
+        case
+    }
+
+    fn see(&mut self, sharing: &Sharing, relay: &str, index: u16) {
+        let observed = &mut self.record.observed;
+        let (sharing, relay) = (observed.sharing(sharing), observed.relay(relay).unwrap());
+        observed.see(sharing, relay, index);
+    }
+
+    fn spread(&mut self, sharing: &Sharing, shares: u16) {
+        (0..shares).for_each(|index| self.see(sharing, &format!("r{index}"), index));
+    }
+
+    /// Leaves the taps with nothing but this one sharing.
+    fn observe_only(&mut self, sharing: &Sharing, shares: u16) {
+        (self.record.observed, self.record.run.observe) = (Observed::default(), 3);
+        self.spread(sharing, shares);
+    }
+
+    fn read_again(&mut self, row: usize, at_ms: f64) {
+        self.record.received.push(Received { at_ms, ..self.record.received[row].clone() });
+    }
+
+    fn never_read_last(&mut self, state: State) {
+        self.record.received.pop();
+        self.record.sent[2].state = state;
+    }
+}
+
+#[track_caller]
+fn expect(broken: &[Promise], faults: &str, spoil: impl FnOnce(&mut Case)) -> Verdict {
+    let mut case = Case::new(faults);
+    spoil(&mut case);
+    let dir = tempfile::tempdir().unwrap();
+    case.record.write(dir.path()).unwrap();
+    let verdict = check(&case.workload, &Record::read(dir.path()).unwrap());
+    assert_eq!(verdict.breach_counts.keys().copied().collect::<Vec<_>>(), broken, "{:#?}", verdict.breaches);
+    verdict
+}
+
+#[test]
+fn a_faithful_record_holds() {
+    let verdict = expect(&[], "", |_| {});
+    assert_eq!(verdict.exposures, [Exposure { z: 32, worst_coalition: 32 }; 3]);
+    assert_eq!(verdict.read_ms, [Some(10_090.0), Some(11_090.0), Some(12_090.0)]);
+}
+
+#[test]
+fn a_loss_a_repeat_or_a_false_report_breaks_promise_1() {
+    let broken = [Promise::ExactlyOnce];
+    expect(&broken, "", |case| case.read_again(0, 30_000.0));
+    for state in [State::Unknown, State::Delivered, State::Collected] {
+        expect(&broken, "", |case| case.never_read_last(state));
+    }
+    expect(&broken, "", |case| case.record.sent[1].state = State::Failed);
+    expect(&broken, "", |case| {
+        let sent = &mut case.record.sent[2];
+        (sent.id, sent.accepted_ms, sent.state) = (String::new(), None, State::Refused);
+    });
+}
+
+#[test]
+fn a_late_or_failed_message_breaks_nothing() {
+    for state in [State::Waiting, State::Sending, State::Overdue, State::Failed] {
+        assert_eq!(expect(&[], "", |case| case.never_read_last(state)).read_ms[2], None);
+    }
+    expect(&[], "12050,kill,b,\n", |case| case.never_read_last(State::Delivered));
+}
+
+#[test]
+fn only_the_recipients_lost_disk_excuses_a_repeat_and_only_once() {
+    let again = |case: &mut Case| case.read_again(0, 30_000.0);
+    assert_eq!(expect(&[], "20000,wipe,b,\n", again).excused.repeated, 1);
+    expect(&[], "0,snapshot,b,\n20000,restore,b,\n", again);
+    for faults in [
+        "20000,kill,b,\n21000,start,b,\n",
+        "20000,wipe,a,\n",
+        "20000,wipe,c,\n",
+        "1000,wipe,b,\n",
+        "40000,snapshot,b,\n50000,restore,b,\n",
+    ] {
+        expect(&[Promise::ExactlyOnce], faults, again);
+    }
+    expect(&[Promise::ExactlyOnce], "20000,wipe,b,\n", |case| (0..2).for_each(|_| again(case)));
+}
+
+#[test]
+fn only_a_senders_disk_that_alone_held_a_message_excuses_its_loss() {
+    let lose = |case: &mut Case| case.never_read_last(State::Unknown);
+    assert_eq!(expect(&[], "20000,wipe,a,\n", lose).excused.lost, 1);
+    expect(&[], "5000,snapshot,a,\n20000,restore,a,\n", lose);
+    for faults in ["20000,wipe,b,\n", "1000,wipe,a,\n", "18000,snapshot,a,\n20000,restore,a,\n"] {
+        expect(&[Promise::ExactlyOnce], faults, lose);
+    }
+}
+
+#[test]
+fn a_client_that_retried_across_a_wipe_may_be_read_under_two_ids() {
+    let twin = |case: &mut Case| {
+        case.read_again(2, 13_000.0);
+        case.record.received[2].id = "unanswered".into();
+        case.spread(&Sharing { id: "unanswered".into(), ..sharing(2, "first") }, 72);
+    };
+    expect(&[], "12000,wipe,a,\n", twin);
+    expect(&[Promise::ExactlyOnce], "12000,kill,a,\n12100,start,a,\n", twin);
+}
+
+#[test]
+fn other_bytes_or_other_names_break_promise_2() {
+    expect(&[Promise::SameBytes], "", |case| case.record.received[1].sha256[31] ^= 1);
+    expect(&[Promise::ExactlyOnce, Promise::SameBytes], "", |case| case.record.received[2].office = "c".into());
+    expect(&[Promise::ExactlyOnce, Promise::SameBytes], "", |case| case.record.received[2].from = "c".into());
+    expect(&[Promise::SameBytes, Promise::WholeRecord], "", |case| {
+        let forged = Received { id: "forged".into(), sha256: [9; 32], ..case.record.received[0].clone() };
+        case.record.received.push(forged);
+    });
+}
+
+#[test]
+fn one_share_too_many_for_a_coalition_breaks_promise_3() {
+    let first = sharing(0, "first");
+    // A seventh share at op0, and then a second share at one relay of it.
+    expect(&[Promise::Secrecy], "", |case| case.see(&first, "r72", 1));
+    expect(&[Promise::Secrecy], "", |case| case.see(&first, "r0", 1));
+    // No operator has more than six, and one relay brings two to any coalition.
+    expect(&[Promise::Secrecy], "", |case| case.see(&first, "r0", 12));
+    expect(&[Promise::Secrecy], "", |case| case.workload.operators[1].owner = 0);
+    expect(&[Promise::Secrecy], "1,leave,r0,\n2,join,next,op0 north 1\n", |case| case.see(&first, "next", 1));
+}
+
+#[test]
+fn copies_and_retries_within_an_operator_expose_nothing() {
+    let first = sharing(0, "first");
+    expect(&[], "1,leave,r0,\n2,join,next,op0 north 1\n", |case| {
+        ["r0", "r0", "r72", "r84", "next"].iter().for_each(|relay| case.see(&first, relay, 0));
+    });
+}
+
+#[test]
+fn only_a_senders_restore_excuses_a_second_sharing() {
+    let again = |case: &mut Case| case.spread(&sharing(0, "second"), 72);
+    assert_eq!(expect(&[], "10001,snapshot,a,\n20000,restore,a,\n", again).excused.shared_again, 1);
+    for faults in ["", "20000,wipe,a,\n", "0,snapshot,a,\n20000,restore,a,\n", "10001,snapshot,b,\n20000,restore,b,\n"]
+    {
+        expect(&[Promise::Secrecy], faults, again);
+    }
+    expect(&[Promise::Secrecy], "", |case| case.see(&Sharing { z: 31, ..sharing(0, "first") }, "r0", 0));
+}
+
+#[test]
+fn overtaking_breaks_promise_4() {
+    expect(&[Promise::Order], "", |case| case.record.received.swap(0, 1));
+    expect(&[Promise::Order], "20000,wipe,b,\n", |case| case.record.received.swap(1, 2));
+    expect(&[Promise::Order], "", |case| {
+        case.record.received.remove(1);
+        case.record.sent[1].state = State::Sending;
+    });
+}
+
+#[test]
+fn a_plan_that_six_jammers_could_stop_breaks_promise_5() {
+    let broken = [Promise::NeverWeaker];
+    expect(&broken, "", |case| case.observe_only(&Sharing { k: 35, ..sharing(0, "first") }, 72));
+    expect(&broken, "", |case| case.observe_only(&Sharing { n: None, ..sharing(0, "first") }, 71));
+    expect(&[], "", |case| case.observe_only(&Sharing { n: None, ..sharing(0, "first") }, 72));
+    expect(&[], "", |case| case.observe_only(&sharing(0, "first"), 66));
+    expect(&broken, "", |case| case.observe_only(&Sharing { k: 0, ..sharing(0, "first") }, 72));
+    expect(&broken, "", |case| case.workload.offices[0].blocked_operators = (0..8).collect());
+}
+
+#[test]
+fn a_record_with_holes_proves_nothing() {
+    let broken = [Promise::WholeRecord];
+    expect(&broken, "", |case| drop(case.record.sent.pop()));
+    expect(&broken, "", |case| case.record.observed = Observed::default());
+    expect(&broken, "", |case| case.observe_only(&sharing(0, "first"), 65));
+    expect(&broken, "", |case| case.see(&sharing(0, "first"), "stranger", 0));
+}

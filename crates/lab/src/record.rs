@@ -1,0 +1,89 @@
+//! What a run leaves behind: what clients sent and read, what relays saw, and what nodes used.
+
+mod files;
+mod observed;
+pub mod parts;
+
+pub use observed::{Observed, RelayRef, Sharing, SharingRef, Sighting};
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub type Sha256 = [u8; 32];
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// One for each traffic row.
+    pub sent: Vec<Sent>,
+    /// Each office's are in the order that it read them.
+    pub received: Vec<Received>,
+    pub observed: Observed,
+    pub nodes: Vec<NodeUse>,
+    pub run: RunFacts,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sent {
+    pub row: usize,
+    /// Empty unless the office accepted it.
+    pub id: String,
+    pub sha256: Sha256,
+    pub accepted_ms: Option<f64>,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Waiting,
+    Sending,
+    Overdue,
+    Delivered,
+    Collected,
+    Failed,
+    /// The office answered, and did not accept it.
+    Refused,
+    /// The office no longer knows the id, or never answered.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Received {
+    pub office: String,
+    pub from: String,
+    pub id: String,
+    pub sha256: Sha256,
+    pub at_ms: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeUse {
+    pub name: String,
+    pub cpu_s: f64,
+    pub peak_rss_mb: f64,
+    pub up_bytes: u64,
+    pub down_bytes: u64,
+    pub jammed: u64,
+}
+
+/// How the record was made. It is kept in `run.json`, and a record without one has the defaults.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RunFacts {
+    /// The command and the machine, in words.
+    pub description: String,
+    /// The taps kept one message in this many; 0 if that is not known.
+    pub observe: u32,
+    /// A host was lost with its taps, so a share may have gone by unrecorded.
+    pub taps_incomplete: bool,
+    /// When the run ended.
+    pub end_ms: f64,
+    /// How long the network took to come up before time 0.
+    pub setup_s: f64,
+    /// The CPU time of the lab's own clients.
+    pub lab_cpu_s: f64,
+    /// What offices say that they sent from time 0, in their last run.
+    pub bytes_by_purpose: BTreeMap<String, u64>,
+    /// Nodes that ended without being told to.
+    pub crashes: Vec<String>,
+}

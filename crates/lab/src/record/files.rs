@@ -1,0 +1,114 @@
+//! A record as a folder of CSV files.
+
+use super::{NodeUse, Observed, Received, Record, Sent, Sha256, Sharing, State};
+use crate::table::{self, amount, parse};
+use anyhow::{Context, Result};
+use hex::FromHex;
+use serde::Deserialize;
+use serde::de::value::StrDeserializer;
+use std::collections::HashMap;
+use std::fs;
+use std::path::Path;
+
+const SENT: [&str; 5] = ["row", "id", "sha256", "accepted_ms", "state"];
+const RECEIVED: [&str; 5] = ["office", "from", "id", "sha256", "at_ms"];
+const OBSERVED: [&str; 6] = ["relay", "id", "sharing", "index", "z", "k"];
+const SHARINGS: [&str; 3] = ["id", "sharing", "n"];
+const NODES: [&str; 6] = ["name", "cpu_s", "peak_rss_mb", "up_bytes", "down_bytes", "jammed"];
+
+impl Record {
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let ms = |ms: f64| format!("{ms:.3}");
+        let sent = self.sent.iter().map(|s| (s.row, &s.id, hex::encode(s.sha256), s.accepted_ms.map(ms), s.state));
+        table::write(&dir.join("sent.csv"), &SENT, sent)?;
+        let received = self.received.iter().map(|r| (&r.office, &r.from, &r.id, hex::encode(r.sha256), ms(r.at_ms)));
+        table::write(&dir.join("received.csv"), &RECEIVED, received)?;
+        table::write(&dir.join("nodes.csv"), &NODES, &self.nodes)?;
+        write_observed(&self.observed, dir)?;
+        Ok(fs::write(dir.join("run.json"), serde_json::to_string_pretty(&self.run)?)?)
+    }
+
+    pub fn read(dir: &Path) -> Result<Self> {
+        let mut record = Self { observed: read_observed(dir)?, ..Self::default() };
+        table::read(&dir.join("sent.csv"), SENT, |[row, id, sha256, accepted_ms, state]| {
+            record.sent.push(Sent {
+                row: parse("row", row)?,
+                id: id.to_owned(),
+                sha256: digest(sha256)?,
+                accepted_ms: (!accepted_ms.is_empty()).then(|| amount("accepted_ms", accepted_ms)).transpose()?,
+                state: State::deserialize(StrDeserializer::<serde::de::value::Error>::new(state))?,
+            });
+            Ok(())
+        })?;
+        table::read(&dir.join("received.csv"), RECEIVED, |[office, from, id, sha256, at_ms]| {
+            let [office, from, id] = [office, from, id].map(str::to_owned);
+            record.received.push(Received {
+                office,
+                from,
+                id,
+                sha256: digest(sha256)?,
+                at_ms: amount("at_ms", at_ms)?,
+            });
+            Ok(())
+        })?;
+        table::read(&dir.join("nodes.csv"), NODES, |[name, cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed]| {
+            record.nodes.push(NodeUse {
+                name: name.to_owned(),
+                cpu_s: amount("cpu_s", cpu_s)?,
+                peak_rss_mb: amount("peak_rss_mb", peak_rss_mb)?,
+                up_bytes: parse("up_bytes", up_bytes)?,
+                down_bytes: parse("down_bytes", down_bytes)?,
+                jammed: parse("jammed", jammed)?,
+            });
+            Ok(())
+        })?;
+        let facts = dir.join("run.json");
+        if facts.exists() {
+            record.run = serde_json::from_slice(&fs::read(&facts)?).with_context(|| facts.display().to_string())?;
+        }
+        Ok(record)
+    }
+}
+
+fn digest(text: &str) -> Result<Sha256> {
+    Sha256::from_hex(text).with_context(|| format!("sha256 is {text:?}, not 64 hex digits"))
+}
+
+fn write_observed(observed: &Observed, dir: &Path) -> Result<()> {
+    let rows = observed.sightings().iter().map(|seen| {
+        let Sharing { id, sharing, z, k, .. } = &observed.sharings()[seen.sharing.0 as usize];
+        (&observed.relays()[usize::from(seen.relay.0)], id, sharing, seen.index, z, k)
+    });
+    table::write(&dir.join("observed.csv"), &OBSERVED, rows)?;
+    let widths = observed.sharings().iter().filter_map(|each| Some((&each.id, &each.sharing, each.n?)));
+    table::write(&dir.join("sharings.csv"), &SHARINGS, widths)
+}
+
+fn read_observed(dir: &Path) -> Result<Observed> {
+    let mut observed = Observed::default();
+    let mut last = Sharing { id: String::new(), sharing: String::new(), z: 0, k: 0, n: None };
+    let mut last_ref = None;
+    table::read(&dir.join("observed.csv"), OBSERVED, |[relay, id, sharing, index, z, k]| {
+        let (z, k) = (parse("z", z)?, parse("k", k)?);
+        // Rows of one message usually come together, which saves a look-up on all but the first.
+        if (id, sharing, z, k) != (&last.id, &last.sharing, last.z, last.k) {
+            id.clone_into(&mut last.id);
+            sharing.clone_into(&mut last.sharing);
+            (last.z, last.k, last_ref) = (z, k, None);
+        }
+        let sharing = *last_ref.get_or_insert_with(|| observed.sharing(&last));
+        let relay = observed.relay(relay)?;
+        observed.see(sharing, relay, parse("index", index)?);
+        Ok(())
+    })?;
+    if dir.join("sharings.csv").exists() {
+        let mut widths = HashMap::new();
+        table::read(&dir.join("sharings.csv"), SHARINGS, |[id, sharing, n]| {
+            widths.insert((id.to_owned(), sharing.to_owned()), parse("n", n)?);
+            Ok(())
+        })?;
+        observed.set_widths(|each| widths.get(&(each.id.clone(), each.sharing.clone())).copied());
+    }
+    Ok(observed)
+}

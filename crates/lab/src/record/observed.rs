@@ -1,0 +1,113 @@
+//! Which relay saw which share, at eight bytes a sighting: a full run has 20 million of them.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RelayRef(pub u16);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SharingRef(pub u32);
+
+/// One message under one key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sharing {
+    pub id: String,
+    pub sharing: String,
+    pub z: u16,
+    pub k: u16,
+    /// How many shares there are. `observed.csv` has no such column, so it is kept in `sharings.csv`.
+    pub n: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sighting {
+    pub sharing: SharingRef,
+    pub relay: RelayRef,
+    pub index: u16,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Observed {
+    relays: Vec<String>,
+    sharings: Vec<Sharing>,
+    sightings: Vec<Sighting>,
+    #[serde(skip)]
+    relay_refs: FxHashMap<String, RelayRef>,
+    #[serde(skip)]
+    sharing_refs: FxHashMap<Sharing, SharingRef>,
+}
+
+impl Observed {
+    /// The same name always gives the same reference.
+    pub fn relay(&mut self, name: &str) -> anyhow::Result<RelayRef> {
+        if let Some(&known) = self.relay_refs.get(name) {
+            return Ok(known);
+        }
+        let Ok(place) = u16::try_from(self.relays.len()) else { anyhow::bail!("a record holds 65,536 relays at most") };
+        self.relays.push(name.to_owned());
+        self.relay_refs.insert(name.to_owned(), RelayRef(place));
+        Ok(RelayRef(place))
+    }
+
+    /// An equal sharing always gives the same reference.
+    pub fn sharing(&mut self, sharing: &Sharing) -> SharingRef {
+        if let Some(&known) = self.sharing_refs.get(sharing) {
+            return known;
+        }
+        let new = SharingRef(self.sharings.len() as u32);
+        self.sharings.push(sharing.clone());
+        self.sharing_refs.insert(sharing.clone(), new);
+        new
+    }
+
+    /// Repeats are kept, and change no verdict.
+    pub fn see(&mut self, sharing: SharingRef, relay: RelayRef, index: u16) {
+        self.sightings.push(Sighting { sharing, relay, index });
+    }
+
+    /// Adds all that `other` holds.
+    pub fn absorb(&mut self, other: &Self) -> anyhow::Result<()> {
+        let relays = other.relays.iter().map(|name| self.relay(name)).collect::<Result<Vec<_>, _>>()?;
+        let sharings: Vec<_> = other.sharings.iter().map(|sharing| self.sharing(sharing)).collect();
+        for seen in &other.sightings {
+            let known = sharings.get(seen.sharing.0 as usize).zip(relays.get(usize::from(seen.relay.0)));
+            let Some((&sharing, &relay)) = known else { anyhow::bail!("a sighting names no known relay or sharing") };
+            self.see(sharing, relay, seen.index);
+        }
+        Ok(())
+    }
+
+    /// Orders everything by message, which makes it quick to read back and small to compress.
+    pub fn sort(&mut self) {
+        self.sharings.sort_unstable();
+        let mut renumbered = vec![SharingRef(0); self.sharings.len()];
+        for (place, sharing) in self.sharings.iter().enumerate() {
+            if let Some(known) = self.sharing_refs.get_mut(sharing) {
+                renumbered[known.0 as usize] = SharingRef(place as u32);
+                *known = SharingRef(place as u32);
+            }
+        }
+        self.sightings.iter_mut().for_each(|seen| seen.sharing = renumbered[seen.sharing.0 as usize]);
+        self.sightings.sort_unstable();
+    }
+
+    /// By [`RelayRef`].
+    pub fn relays(&self) -> &[String] {
+        &self.relays
+    }
+
+    /// By [`SharingRef`].
+    pub fn sharings(&self) -> &[Sharing] {
+        &self.sharings
+    }
+
+    pub fn sightings(&self) -> &[Sighting] {
+        &self.sightings
+    }
+
+    pub(super) fn set_widths(&mut self, mut n: impl FnMut(&Sharing) -> Option<u16>) {
+        self.sharings.iter_mut().for_each(|sharing| sharing.n = n(sharing));
+        self.sharing_refs = self.sharings.iter().cloned().zip((0..).map(SharingRef)).collect();
+    }
+}

@@ -1,0 +1,162 @@
+//! A network, its traffic and its faults. Regions, operators, relays and offices are named by their place in a list.
+
+mod read;
+mod write;
+
+use serde::{Deserialize, Serialize};
+
+const HUB_MBIT_S: f64 = 100.0;
+/// A hub's link is at least this many times the median office's, so that fast links everywhere make no hubs.
+const HUB_OVER_MEDIAN: f64 = 4.0;
+/// So few offices can all link to every relay.
+const FEW_OFFICES: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Workload {
+    pub regions: Vec<String>,
+    /// One way, by region and region.
+    pub delays_ms: Vec<Vec<f64>>,
+    pub operators: Vec<Operator>,
+    /// Those of `relays.csv`, and then those that join.
+    pub relays: Vec<Relay>,
+    pub offices: Vec<Office>,
+    pub traffic: Vec<Message>,
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Operator {
+    pub name: String,
+    /// Itself, unless `owners.csv` says otherwise.
+    pub owner: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Relay {
+    pub name: String,
+    pub operator: usize,
+    pub region: usize,
+    pub mbit_s: f64,
+    /// Its slot at its operator. One that joins takes over from one that has left, if there is one.
+    pub slot: u16,
+    pub joins_later: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Office {
+    pub name: String,
+    pub region: usize,
+    pub up_mbit_s: f64,
+    pub down_mbit_s: f64,
+    pub delay_ms: f64,
+    pub blocked_operators: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Message {
+    pub at_ms: f64,
+    pub from: usize,
+    pub to: usize,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    pub at_ms: f64,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Jam { relay: usize, jam: Jam },
+    Honest { relay: usize },
+    Leave { relay: usize },
+    Join { relay: usize },
+    Kill(Target),
+    Start(Target),
+    Pause(Target),
+    Resume(Target),
+    Cut(Target),
+    Heal(Target),
+    Snapshot { office: usize },
+    Restore { office: usize },
+    Wipe { office: usize },
+    Skew { office: usize, ms: i64 },
+}
+
+/// One way for a relay to misbehave.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Jam {
+    Drop { fraction: f64 },
+    Alter { fraction: f64 },
+    Hold { ms: u64 },
+    Replay,
+    Forge,
+    Misroute,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Node(Node),
+    /// Stands for all its relays.
+    Operator(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Relay(usize),
+    Office(usize),
+}
+
+impl Workload {
+    /// Every relay, also those yet to join, and then every office.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.relays.len()).map(Node::Relay).chain((0..self.offices.len()).map(Node::Office))
+    }
+
+    /// A node's place in [`Self::nodes`].
+    pub fn place_of(&self, node: Node) -> usize {
+        match node {
+            Node::Relay(relay) => relay,
+            Node::Office(office) => self.relays.len() + office,
+        }
+    }
+
+    pub fn name_of(&self, node: Node) -> &str {
+        match node {
+            Node::Relay(relay) => &self.relays[relay].name,
+            Node::Office(office) => &self.offices[office].name,
+        }
+    }
+
+    /// The nodes that a target stands for, with relays that have left or are yet to join.
+    pub fn nodes_of(&self, target: Target) -> Vec<Node> {
+        match target {
+            Target::Node(node) => vec![node],
+            Target::Operator(operator) => {
+                (0..self.relays.len()).filter(|&r| self.relays[r].operator == operator).map(Node::Relay).collect()
+            }
+        }
+    }
+
+    /// For each office, whether a deployment would set it up as a hub. That follows from links, never from traffic.
+    pub fn hubs(&self) -> Vec<bool> {
+        let rates: Vec<_> = self.offices.iter().map(|office| office.up_mbit_s.min(office.down_mbit_s)).collect();
+        let mut sorted = rates.clone();
+        sorted.sort_by(f64::total_cmp);
+        let stands_out = |rate: f64| rates.len() <= FEW_OFFICES || rate >= HUB_OVER_MEDIAN * sorted[rates.len() / 2];
+        rates.iter().map(|&rate| rate >= HUB_MBIT_S && stands_out(rate)).collect()
+    }
+
+    /// When the last message is due, or the last fault if that is later.
+    pub fn last_event_ms(&self) -> f64 {
+        self.last_due_ms().max(self.faults.last().map_or(0.0, |fault| fault.at_ms))
+    }
+
+    pub fn last_due_ms(&self) -> f64 {
+        self.traffic.last().map_or(0.0, |message| message.at_ms)
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests;

@@ -1,0 +1,235 @@
+//! Reads a workload's folder, and refuses whatever could not be played as written.
+
+use super::{Action, Fault, Jam, Message, Node, Office, Operator, Relay, Target, Workload};
+use crate::table::{self, amount, parse};
+use anyhow::{Context, Result, bail, ensure};
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::path::Path;
+
+pub(super) const REGIONS: [&str; 3] = ["a", "b", "delay_ms"];
+pub(super) const RELAYS: [&str; 4] = ["name", "operator", "region", "mbit_s"];
+pub(super) const OWNERS: [&str; 2] = ["operator", "owner"];
+pub(super) const OFFICES: [&str; 6] = ["name", "region", "up_mbit_s", "down_mbit_s", "delay_ms", "blocked_operators"];
+pub(super) const TRAFFIC: [&str; 4] = ["at_ms", "from", "to", "bytes"];
+pub(super) const FAULTS: [&str; 4] = ["at_ms", "action", "target", "arg"];
+
+/// Eight times what an office accepts: room to try a refusal, and none to exhaust the lab's memory.
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+/// Ten years.
+const MAX_TIME_MS: f64 = 3.2e11;
+
+impl Workload {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let mut reader = Reader::default();
+        reader.read_regions(&dir.join("regions.csv"))?;
+        table::read(&dir.join("relays.csv"), RELAYS, |row| reader.add_relay(row, false).map(drop))?;
+        table::read(&dir.join("offices.csv"), OFFICES, |row| reader.add_office(row))?;
+        table::read(&dir.join("traffic.csv"), TRAFFIC, |row| reader.add_message(row))?;
+        table::read(&dir.join("faults.csv"), FAULTS, |row| reader.add_fault(row))?;
+        if dir.join("owners.csv").exists() {
+            table::read(&dir.join("owners.csv"), OWNERS, |row| reader.set_owner(row))?;
+        }
+        Ok(reader.workload)
+    }
+}
+
+#[derive(Default)]
+struct Reader {
+    workload: Workload,
+    names: HashMap<String, Target>,
+    slots: HashMap<usize, Slots>,
+    left: HashSet<usize>,
+    snapshots: HashSet<usize>,
+}
+
+#[derive(Default)]
+struct Slots {
+    count: u16,
+    vacated: VecDeque<u16>,
+}
+
+impl Reader {
+    fn read_regions(&mut self, path: &Path) -> Result<()> {
+        let regions = &mut self.workload.regions;
+        let mut delays = HashMap::new();
+        table::read(path, REGIONS, |[a, b, delay]| {
+            let [a, b] = [a, b].map(|name| {
+                regions.iter().position(|known| known == name).unwrap_or_else(|| {
+                    regions.push(name.to_owned());
+                    regions.len() - 1
+                })
+            });
+            let delay = time("delay_ms", delay)?;
+            let earlier = delays.insert((a.min(b), a.max(b)), delay);
+            ensure!(earlier.is_none_or(|earlier| earlier == delay), "this pair already has another delay");
+            Ok(())
+        })?;
+        let delay = |a: usize, b: usize| {
+            let found = delays.get(&(a.min(b), a.max(b))).copied();
+            found.with_context(|| format!("{} has no row for {} and {}", path.display(), regions[a], regions[b]))
+        };
+        let all = 0..regions.len();
+        self.workload.delays_ms =
+            all.clone().map(|a| all.clone().map(|b| delay(a, b)).collect()).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    fn name(&mut self, name: &str, target: Target) -> Result<String> {
+        ensure!(!name.is_empty(), "a name is empty");
+        ensure!(self.names.insert(name.to_owned(), target).is_none(), "the name {name:?} is used twice");
+        Ok(name.to_owned())
+    }
+
+    fn add_relay(&mut self, [name, operator, region, mbit_s]: [&str; 4], joins_later: bool) -> Result<usize> {
+        if !self.names.contains_key(operator) {
+            let owner = self.workload.operators.len();
+            let name = self.name(operator, Target::Operator(owner))?;
+            self.workload.operators.push(Operator { name, owner });
+        }
+        let operator = self.operator(operator)?;
+        let slots = self.slots.entry(operator).or_default();
+        let slot = slots.vacated.pop_front().unwrap_or(slots.count);
+        slots.count = slots.count.max(slot.checked_add(1).context("this operator has too many relays")?);
+        let place = self.workload.relays.len();
+        let name = self.name(name, Target::Node(Node::Relay(place)))?;
+        let (region, mbit_s) = (self.region(region)?, rate("mbit_s", mbit_s)?);
+        self.workload.relays.push(Relay { name, operator, region, mbit_s, slot, joins_later });
+        Ok(place)
+    }
+
+    fn set_owner(&mut self, [operator, owner]: [&str; 2]) -> Result<()> {
+        let operators = [self.operator(operator)?, self.operator(owner)?];
+        let [from, to] = operators.map(|operator| self.workload.operators[operator].owner);
+        self.workload.operators.iter_mut().filter(|each| each.owner == from).for_each(|each| each.owner = to);
+        Ok(())
+    }
+
+    fn add_office(&mut self, [name, region, up, down, delay, blocked]: [&str; 6]) -> Result<()> {
+        let office = Office {
+            name: self.name(name, Target::Node(Node::Office(self.workload.offices.len())))?,
+            region: self.region(region)?,
+            up_mbit_s: rate("up_mbit_s", up)?,
+            down_mbit_s: rate("down_mbit_s", down)?,
+            delay_ms: time("delay_ms", delay)?,
+            blocked_operators: blocked.split_whitespace().map(|name| self.operator(name)).collect::<Result<_>>()?,
+        };
+        self.workload.offices.push(office);
+        Ok(())
+    }
+
+    fn add_message(&mut self, [at_ms, from, to, bytes]: [&str; 4]) -> Result<()> {
+        let at_ms = time_after(at_ms, self.workload.last_due_ms())?;
+        let bytes = parse("bytes", bytes)?;
+        ensure!(bytes <= MAX_MESSAGE_BYTES, "the lab makes no message of over {MAX_MESSAGE_BYTES} bytes");
+        self.workload.traffic.push(Message { at_ms, from: self.office(from)?, to: self.office(to)?, bytes });
+        Ok(())
+    }
+
+    fn add_fault(&mut self, [at_ms, action, target, arg]: [&str; 4]) -> Result<()> {
+        let at_ms = time_after(at_ms, self.workload.faults.last().map_or(0.0, |fault| fault.at_ms))?;
+        let takes_arg = matches!(action, "drop" | "alter" | "hold" | "join" | "skew");
+        let parsed = self.action(action, target, arg)?;
+        ensure!(takes_arg || arg.is_empty(), "`{action}` takes no arg");
+        self.workload.faults.push(Fault { at_ms, action: parsed });
+        Ok(())
+    }
+
+    fn action(&mut self, action: &str, target: &str, arg: &str) -> Result<Action> {
+        let jam = |jam| self.relay(target).map(|relay| Action::Jam { relay, jam });
+        Ok(match action {
+            "drop" => jam(Jam::Drop { fraction: fraction(arg)? })?,
+            "alter" => jam(Jam::Alter { fraction: fraction(arg)? })?,
+            "hold" => jam(Jam::Hold { ms: time("the time to hold", arg)? as u64 })?,
+            "replay" => jam(Jam::Replay)?,
+            "forge" => jam(Jam::Forge)?,
+            "misroute" => jam(Jam::Misroute)?,
+            "honest" => Action::Honest { relay: self.relay(target)? },
+            "leave" => self.leave(target)?,
+            "join" => self.join(target, arg)?,
+            "kill" => Action::Kill(self.target(target)?),
+            "start" => Action::Start(self.target(target)?),
+            "pause" => Action::Pause(self.target(target)?),
+            "resume" => Action::Resume(self.target(target)?),
+            "cut" => Action::Cut(self.target(target)?),
+            "heal" => Action::Heal(self.target(target)?),
+            "snapshot" => {
+                let office = self.office(target)?;
+                self.snapshots.insert(office);
+                Action::Snapshot { office }
+            }
+            "restore" => {
+                let office = self.office(target)?;
+                ensure!(self.snapshots.contains(&office), "{target} has no earlier snapshot to restore");
+                Action::Restore { office }
+            }
+            "wipe" => Action::Wipe { office: self.office(target)? },
+            "skew" => Action::Skew { office: self.office(target)?, ms: parse("the skew", arg)? },
+            _ => bail!("there is no action {action:?}"),
+        })
+    }
+
+    fn leave(&mut self, name: &str) -> Result<Action> {
+        let relay = self.relay(name)?;
+        ensure!(self.left.insert(relay), "{name} has already left");
+        let Relay { operator, slot, .. } = self.workload.relays[relay];
+        self.slots.entry(operator).or_default().vacated.push_back(slot);
+        Ok(Action::Leave { relay })
+    }
+
+    fn join(&mut self, name: &str, arg: &str) -> Result<Action> {
+        let [operator, region, mbit_s] = arg.split_whitespace().collect::<Vec<_>>()[..] else {
+            bail!("`join` takes `operator region mbit_s`, not {arg:?}");
+        };
+        Ok(Action::Join { relay: self.add_relay([name, operator, region, mbit_s], true)? })
+    }
+
+    fn region(&self, name: &str) -> Result<usize> {
+        let found = self.workload.regions.iter().position(|region| region == name);
+        found.with_context(|| format!("regions.csv has no region {name:?}"))
+    }
+
+    fn target(&self, name: &str) -> Result<Target> {
+        self.names.get(name).copied().with_context(|| format!("no relay, office or operator is named {name:?}"))
+    }
+
+    fn operator(&self, name: &str) -> Result<usize> {
+        let Some(&Target::Operator(operator)) = self.names.get(name) else { bail!("no operator is named {name:?}") };
+        Ok(operator)
+    }
+
+    fn relay(&self, name: &str) -> Result<usize> {
+        let Some(&Target::Node(Node::Relay(relay))) = self.names.get(name) else { bail!("no relay is named {name:?}") };
+        Ok(relay)
+    }
+
+    fn office(&self, name: &str) -> Result<usize> {
+        let Some(&Target::Node(Node::Office(office))) = self.names.get(name) else {
+            bail!("no office is named {name:?}")
+        };
+        Ok(office)
+    }
+}
+
+fn time(what: &str, text: &str) -> Result<f64> {
+    let ms = amount(what, text)?;
+    ensure!(ms <= MAX_TIME_MS, "{what} is {text} ms, which is over ten years");
+    Ok(ms)
+}
+
+fn time_after(text: &str, previous_ms: f64) -> Result<f64> {
+    let at_ms = time("at_ms", text)?;
+    ensure!(at_ms >= previous_ms, "rows must be sorted by at_ms");
+    Ok(at_ms)
+}
+
+fn rate(what: &str, text: &str) -> Result<f64> {
+    let rate = amount(what, text)?;
+    ensure!(rate >= 0.001, "{what} is {text}, and must be at least 0.001");
+    Ok(rate)
+}
+
+fn fraction(text: &str) -> Result<f64> {
+    let fraction = if text.is_empty() { 1.0 } else { amount("the fraction", text)? };
+    ensure!(fraction <= 1.0, "the fraction is {text}, and must be at most 1");
+    Ok(fraction)
+}

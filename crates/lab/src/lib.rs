@@ -1,6 +1,7 @@
 //! Plays workloads on real processes or in a simulator, and checks the record.
 
 pub mod check;
+pub mod deployment;
 pub mod record;
 pub mod report;
 mod table;

@@ -25,7 +25,7 @@ pub fn check(rows: &Rows, record: &Record, history: &History, verdict: &mut Verd
     for group in sightings.chunk_by(|a, b| a.sharing == b.sharing) {
         let sharing = &record.observed.sharings()[group[0].sharing.0 as usize];
         let view = View::of(group, &owners);
-        let (worst, owner) = view.worst_coalition();
+        let (worst, owner) = view.worst_coalition(COALITION_RELAYS);
         if worst > usize::from(sharing.z) {
             let (Sharing { id, z, .. }, owner) = (sharing, &rows.workload.operators[owner].name);
             let detail =
@@ -41,9 +41,9 @@ pub fn check(rows: &Rows, record: &Record, history: &History, verdict: &mut Verd
 }
 
 /// The most shares of one sharing that a coalition holds. `owners` is by `RelayRef`.
-pub fn worst_coalition(sightings: &mut [Sighting], owners: &[usize]) -> usize {
+pub fn worst_coalition(sightings: &mut [Sighting], owners: &[usize], coalition_relays: usize) -> usize {
     sightings.sort_unstable();
-    View::of(sightings, owners).worst_coalition().0
+    View::of(sightings, owners).worst_coalition(coalition_relays).0
 }
 
 /// By `RelayRef`.
@@ -80,14 +80,14 @@ impl View {
         Self { shares, by_owner, several }
     }
 
-    /// The most shares that one owner and 26 other relays hold, and that owner. It is exact unless relays that saw
+    /// The most shares that one owner and so many other relays hold, and that owner. It is exact unless relays that saw
     /// several shares have some in common: those count twice, so it can be too high and never too low.
-    fn worst_coalition(&self) -> (usize, usize) {
+    fn worst_coalition(&self, relays: usize) -> (usize, usize) {
         let with_owner = |own: &Vec<u16>| {
             let news = |indexes: &Vec<u16>| indexes.iter().filter(|index| own.binary_search(index).is_err()).count();
             let mut beyond_one: Vec<_> = self.several.iter().map(|indexes| news(indexes).saturating_sub(1)).collect();
             beyond_one.sort_unstable();
-            let others = COALITION_RELAYS + beyond_one.iter().rev().take(COALITION_RELAYS).sum::<usize>();
+            let others = relays + beyond_one.iter().rev().take(relays).sum::<usize>();
             (own.len() + others).min(self.shares)
         };
         self.by_owner.iter().map(|(&owner, own)| (with_owner(own), owner)).max().unwrap_or_default()

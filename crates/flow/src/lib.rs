@@ -21,4 +21,4 @@ pub use no_plan::NoPlan;
 pub use permit::{Checked, Clearance, Permit, Unsynced};
 pub use planner::{End, Planner, Request};
 pub use rules::{Lane, Operator, OperatorId, Policy, Rules, Slot};
-pub use width::wire_bytes;
+pub use width::{Prices, wire_bytes};

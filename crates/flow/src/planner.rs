@@ -3,7 +3,7 @@
 use crate::classes::{Classes, mix};
 use crate::program::{Flow, Program};
 use crate::routes::{Route, Routes};
-use crate::{Lane, Ledger, NoPlan, Rules, Slot, width};
+use crate::{Lane, Ledger, NoPlan, Prices, Rules, Slot, width};
 use std::collections::BTreeMap;
 
 /// The cache is emptied when its programs have this many classes in all, which is about 300 KB.
@@ -36,12 +36,17 @@ pub struct Request<'a> {
 /// Plans messages, and remembers the programs that it has solved. What it remembers never changes a plan.
 #[derive(Debug, Default)]
 pub struct Planner {
+    prices: Prices,
     solved: BTreeMap<Program, Flow>,
     cached_classes: usize,
     solves: u64,
 }
 
 impl Planner {
+    pub fn with_prices(prices: Prices) -> Self {
+        Self { prices, ..Self::default() }
+    }
+
     /// Finds a plan whenever the two offices' links hold a safe one with one share a slot.
     pub fn plan(&mut self, request: &Request) -> Result<Ledger, NoPlan> {
         self.find(request).ok_or_else(|| NoPlan::new(request.rules.policy, &Routes::between(request)))
@@ -55,7 +60,7 @@ impl Planner {
     fn find(&mut self, request: &Request) -> Option<Ledger> {
         let policy = request.rules.policy.enforced();
         let routes = Routes::between(request);
-        let width = width::choose(request, policy, &routes)?;
+        let width = width::choose(request, policy, self.prices, &routes)?;
         let classes = Classes::new(routes, &width, request.seed);
         let flow = self.solve(&classes.program)?;
 

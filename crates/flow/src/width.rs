@@ -6,12 +6,23 @@
 use crate::routes::Routes;
 use crate::{MAX_SHARES, Policy, Request};
 
-/// The price of a byte on the sender's uplink, beyond the time that it takes.
-const MS_PER_BYTE: f64 = 0.000_2;
-/// The price of sending the whole message's length once more. It keeps small messages lean, whose bytes cost little.
-const MS_PER_COPY: f64 = 40.0;
-/// The price of the processor time that one share takes through one relay. A second relay adds half.
-const MS_PER_FRAME: f64 = 1.0;
+/// What a plan's costs are worth, in milliseconds of waiting. They choose among safe plans, and cannot make one unsafe.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Prices {
+    /// A kilobyte on the sender's uplink, beyond the time that it takes.
+    pub kilobyte: f64,
+    /// The whole message's length once more on the uplink. It keeps small messages lean, whose bytes cost little.
+    pub copy: f64,
+    /// The processor time that one share takes through one relay. A second relay adds half.
+    pub frame: f64,
+}
+
+impl Default for Prices {
+    fn default() -> Self {
+        Self { kilobyte: 0.2, copy: 40.0, frame: 1.0 }
+    }
+}
+
 /// Assumed of an office that does not state its rate.
 const UNKNOWN_KBIT_S: u32 = 100_000;
 
@@ -69,7 +80,7 @@ pub struct Width {
 }
 
 /// The cheapest width with the fullest margin that the message can afford. `None` if no width is safe.
-pub fn choose(request: &Request, policy: Policy, routes: &Routes) -> Option<Width> {
+pub fn choose(request: &Request, policy: Policy, prices: Prices, routes: &Routes) -> Option<Width> {
     let payload_len = request.payload_len.max(1);
     let least_bytes = least_copies(policy, routes)? * payload_len as f64;
     let two_relay = routes.all.iter().filter(|route| route.lane.second.is_some()).count();
@@ -80,8 +91,8 @@ pub fn choose(request: &Request, policy: Policy, routes: &Routes) -> Option<Widt
         payload_len,
         most_share_bytes: least_bytes + (least_bytes * MOST_ADDED).max(BYTES_ALWAYS_AFFORDED),
         ms_per_byte_sent,
-        ms_per_byte_spent: MS_PER_BYTE + MS_PER_COPY / payload_len as f64,
-        ms_per_frame: MS_PER_FRAME * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
+        ms_per_byte_spent: prices.kilobyte / 1000.0 + prices.copy / payload_len as f64,
+        ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
     };
     Margin::all(policy).into_iter().find_map(|margin| search.cheapest(margin))
 }

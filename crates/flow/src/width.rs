@@ -19,7 +19,7 @@ pub struct Prices {
 
 impl Default for Prices {
     fn default() -> Self {
-        Self { kilobyte: 0.2, copy: 40.0, frame: 1.0 }
+        Self { kilobyte: 2.0, copy: 60.0, frame: 1.5 }
     }
 }
 

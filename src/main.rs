@@ -1,6 +1,7 @@
 //! The `splitmesh` command. Each subcommand is a module with its `Args` and a `run`.
 
 mod completions;
+mod spreadsheet;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;

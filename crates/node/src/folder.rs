@@ -1,0 +1,205 @@
+//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`.
+
+use crate::settings::{OfficeSettings, RelaySettings, Settings};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use splitmesh_roster::{Identity, Roster, file};
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+/// Keys, tokens and settings are a few lines each.
+const MAX_TEXT: u64 = 64 << 10;
+const SHORTEST_TOKEN: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct Folder {
+    path: PathBuf,
+}
+
+/// While this lives, no other node starts on the folder. The kernel releases it however the process ends.
+#[derive(Debug)]
+#[must_use]
+pub struct Lock {
+    _folder: File,
+}
+
+impl Folder {
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into() }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn identity_path(&self) -> PathBuf {
+        self.path.join("identity.key")
+    }
+
+    pub fn settings_path(&self) -> PathBuf {
+        self.path.join("settings.toml")
+    }
+
+    pub fn roster_path(&self) -> PathBuf {
+        self.path.join("roster")
+    }
+
+    pub fn token_path(&self) -> PathBuf {
+        self.path.join("token")
+    }
+
+    pub fn data_path(&self) -> PathBuf {
+        self.path.join("data")
+    }
+
+    pub fn create_relay(&self, identity: &Identity, roster: &Roster, settings: &RelaySettings) -> Result<()> {
+        self.create_node(identity, roster, settings)
+    }
+
+    /// Returns the new API token.
+    pub fn create_office(&self, identity: &Identity, roster: &Roster, settings: &OfficeSettings) -> Result<String> {
+        self.create_node(identity, roster, settings)?;
+        self.create_token()
+    }
+
+    fn create_node(&self, identity: &Identity, roster: &Roster, settings: &impl Settings) -> Result<()> {
+        settings.validate()?;
+        self.create_identity(identity)?;
+        self.create_settings(settings)?;
+        Ok(file::save(&self.roster_path(), roster)?)
+    }
+
+    pub fn create_identity(&self, identity: &Identity) -> Result<()> {
+        create_key(&self.identity_path(), identity)
+    }
+
+    pub fn create_token(&self) -> Result<String> {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
+        let token = hex::encode(secret);
+        create_private(&self.token_path(), &format!("{token}\n"))?;
+        Ok(token)
+    }
+
+    pub fn create_settings(&self, settings: &impl Settings) -> Result<()> {
+        settings.validate()?;
+        create_private(&self.settings_path(), &toml::to_string(settings)?)
+    }
+
+    pub fn identity(&self) -> Result<Identity> {
+        read_key(&self.identity_path())
+    }
+
+    pub fn token(&self) -> Result<String> {
+        let path = self.token_path();
+        let token = read_text(&path)?.trim().to_owned();
+        let sound = token.len() >= SHORTEST_TOKEN && token.bytes().all(|byte| byte.is_ascii_graphic());
+        ensure!(sound, "{} must hold one token of at least {SHORTEST_TOKEN} ASCII characters", path.display());
+        Ok(token)
+    }
+
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(file::load(&self.roster_path())?)
+    }
+
+    pub fn settings<S: Settings>(&self) -> Result<S> {
+        let path = self.settings_path();
+        S::parse(&read_text(&path)?).with_context(|| format!("{} needs correcting", path.display()))
+    }
+
+    /// Locks the directory itself, which needs no free space and leaves no file to delete by mistake.
+    pub fn lock(&self) -> Result<Lock> {
+        let name = self.path.display();
+        let folder = File::open(&self.path).with_context(|| format!("cannot open the node's folder {name}"))?;
+        match folder.try_lock() {
+            Ok(()) => Ok(Lock { _folder: folder }),
+            Err(TryLockError::WouldBlock) => bail!("a node is already running on {name}; stop it first"),
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
+        }
+    }
+}
+
+/// A key file holds the seed as 64 hex digits.
+pub fn create_key(path: &Path, identity: &Identity) -> Result<()> {
+    create_private(path, &format!("{}\n", hex::encode(identity.seed())))
+}
+
+pub fn read_key(path: &Path) -> Result<Identity> {
+    let mut seed = [0; 32];
+    // The decoder's own error would quote a part of the secret.
+    let decoded = hex::decode_to_slice(read_text(path)?.trim(), &mut seed).is_ok();
+    ensure!(decoded, "{} is not a private key (64 hex digits); restore it from a backup", path.display());
+    Ok(Identity::from_seed(seed))
+}
+
+/// The file appears whole and durable, with mode 0600, or not at all.
+fn create_private(path: &Path, text: &str) -> Result<()> {
+    let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let create = || -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(path)?;
+        File::open(dir)?.sync_all()
+    };
+    match create() {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.symlink_metadata().is_ok() => {
+            bail!("{} already exists, and is never overwritten", path.display())
+        }
+        created => created.with_context(|| format!("cannot create {}", path.display())),
+    }
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_TEXT + 1).read_to_string(&mut text))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(text.len() as u64 <= MAX_TEXT, "{} is over 64 KiB, so it is not the file that was meant", path.display());
+    Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn secrets_are_private_and_never_overwritten() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path().join("node"));
+        let identity = Identity::from_seed([1; 32]);
+        folder.create_identity(&identity).unwrap();
+        let token = folder.create_token().unwrap();
+
+        assert!(folder.create_identity(&Identity::from_seed([2; 32])).unwrap_err().to_string().contains("exists"));
+        assert!(folder.create_token().is_err());
+        assert_eq!((folder.identity().unwrap().public(), folder.token().unwrap()), (identity.public(), token));
+        let modes = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().permissions());
+        assert_eq!(modes.map(|mode| mode.mode() & 0o777).collect::<Vec<_>>(), [0o600, 0o600]);
+    }
+
+    #[test]
+    fn damaged_secrets_are_refused_and_not_quoted() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path());
+        fs::write(folder.identity_path(), "abcdef".repeat(10)).unwrap();
+        fs::write(folder.token_path(), "\n").unwrap();
+        let error = format!("{:#}", folder.identity().unwrap_err());
+        assert!(error.contains("identity.key") && !error.contains("abcdef"), "{error}");
+        assert!(folder.token().is_err());
+    }
+
+    #[test]
+    fn a_folder_has_one_holder_at_a_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path());
+        let lock = folder.lock().unwrap();
+        assert!(folder.lock().unwrap_err().to_string().contains("already running"));
+        drop(lock);
+        assert!(folder.lock().is_ok());
+    }
+}

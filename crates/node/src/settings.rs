@@ -1,0 +1,131 @@
+//! What a node's `settings.toml` may say. Unknown keys and impossible values are refused.
+
+use anyhow::{Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::net::{Ipv4Addr, SocketAddr};
+
+pub trait Settings: Serialize + DeserializeOwned {
+    /// Refuses values that parse but cannot work.
+    fn validate(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let settings: Self = toml::from_str(text)?;
+        settings.validate()?;
+        Ok(settings)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelaySettings {
+    /// Where offices and other relays connect.
+    pub listen: SocketAddr,
+    /// Where to serve `/metrics` and `/healthz`, if anywhere.
+    pub metrics: Option<SocketAddr>,
+}
+
+impl Settings for RelaySettings {
+    fn validate(&self) -> Result<()> {
+        ensure!(self.listen.port() != 0, "`listen` needs a fixed port, the one in this relay's roster entry");
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct OfficeSettings {
+    /// Where the HTTP API listens.
+    pub api: SocketAddr,
+    /// How many relays to stay linked to. `None`, written `"all"`, is for hubs.
+    #[serde(with = "count_or_all")]
+    pub links: Option<u16>,
+    pub uplink_kbit_s: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
+    /// The budget for messages in flight.
+    pub memory_mb: u32,
+    /// Extra threads that split and join messages.
+    pub threads: u16,
+    pub outbox_mb: u64,
+    pub outbox_messages: u64,
+    /// How long a ledger outlives its message.
+    pub ledger_retention_days: u32,
+}
+
+impl Default for OfficeSettings {
+    fn default() -> Self {
+        Self {
+            api: (Ipv4Addr::LOCALHOST, 7480).into(),
+            links: Some(240),
+            uplink_kbit_s: None,
+            downlink_kbit_s: None,
+            memory_mb: 40,
+            threads: 0,
+            outbox_mb: 10_240,
+            outbox_messages: 1_000_000,
+            ledger_retention_days: 90,
+        }
+    }
+}
+
+impl Settings for OfficeSettings {
+    fn validate(&self) -> Result<()> {
+        ensure!(self.links != Some(0), "`links` must be at least 1, or \"all\"");
+        ensure!(self.uplink_kbit_s != Some(0), "`uplink_kbit_s` must be at least 1; leave it out if it is unknown");
+        ensure!(self.downlink_kbit_s != Some(0), "`downlink_kbit_s` must be at least 1; leave it out if it is unknown");
+        ensure!(self.memory_mb >= 1, "`memory_mb` must be at least 1");
+        ensure!(self.threads <= 256, "`threads` must be at most 256");
+        ensure!(self.outbox_mb >= 1, "`outbox_mb` must be at least 1");
+        ensure!(self.outbox_messages >= 1, "`outbox_messages` must be at least 1");
+        Ok(())
+    }
+}
+
+/// TOML has no null, and a missing key must mean the default, so "no limit" needs a word.
+mod count_or_all {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(count: &Option<u16>, serializer: S) -> Result<S::Ok, S::Error> {
+        match count {
+            Some(count) => serializer.serialize_u16(*count),
+            None => serializer.serialize_str("all"),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u16>, D::Error> {
+        let value = toml::Value::deserialize(deserializer)?;
+        if value.as_str() == Some("all") {
+            return Ok(None);
+        }
+        let count = value.as_integer().and_then(|count| u16::try_from(count).ok());
+        count.map(Some).ok_or_else(|| D::Error::custom("expected a number up to 65535, or \"all\""))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settings_survive_being_written_and_read() {
+        for links in [None, Some(120)] {
+            let settings = OfficeSettings { links, uplink_kbit_s: Some(384), ..OfficeSettings::default() };
+            assert_eq!(OfficeSettings::parse(&toml::to_string(&settings).unwrap()).unwrap(), settings);
+        }
+        assert_eq!(OfficeSettings::parse("").unwrap(), OfficeSettings::default());
+    }
+
+    #[test]
+    fn a_mistake_is_refused_by_name() {
+        for text in ["linsk = 3", "links = 0", "links = 70000", "links = \"many\"", "api = \"here\"", "memory_mb = -1"]
+        {
+            let error = OfficeSettings::parse(text).unwrap_err().to_string();
+            assert!(error.contains(text.split(' ').next().unwrap()), "{text}: {error}");
+        }
+        assert!(RelaySettings::parse("").unwrap_err().to_string().contains("listen"));
+        assert!(RelaySettings::parse("listen = \"127.0.0.1:0\"").is_err());
+    }
+}

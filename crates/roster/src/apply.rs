@@ -213,8 +213,6 @@ impl Roster {
 }
 
 fn first_charter(updates: &[Update]) -> Result<&Proposal, Error> {
-    match updates.first().map(|update| &update.kind) {
-        Some(Kind::Charter(first)) if first.charter.version == 1 => Ok(first),
-        _ => Err(Error::Damaged("it does not start with the network's first charter")),
-    }
+    let first = updates.first().and_then(Update::as_proposal).filter(|first| first.charter.version == 1);
+    first.ok_or(Error::Damaged("it does not start with the network's first charter"))
 }

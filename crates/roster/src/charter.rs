@@ -199,7 +199,8 @@ impl Proposal {
         roots.keys.iter().copied().filter(has_signed).collect()
     }
 
-    pub(crate) fn verify(&self, roots: &Roots) -> Result<(), Error> {
+    /// Checks that a quorum of the roots has signed it.
+    pub fn verify(&self, roots: &Roots) -> Result<(), Error> {
         let (have, need) = (self.signers(roots).len(), usize::from(roots.quorum));
         if have < need {
             return Err(Error::NoQuorum { have, need });

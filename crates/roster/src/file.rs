@@ -36,10 +36,15 @@ pub fn read_updates(path: &Path) -> Result<Vec<Update>, Error> {
 
 /// Replaces the file in one durable step.
 pub fn save(path: &Path, roster: &Roster) -> Result<(), Error> {
-    at(path, || replace(path, &encode_updates(&roster.snapshot())))
+    at(path, || replace(path, &export(roster)))
 }
 
-/// The whole roster, as an updates file for another machine.
+/// Like [`save`], for updates that need not apply yet.
+pub fn save_updates(path: &Path, updates: &[Update]) -> Result<(), Error> {
+    at(path, || replace(path, &encode_updates(updates)))
+}
+
+/// The bytes of the roster's file.
 pub fn export(roster: &Roster) -> Vec<u8> {
     encode_updates(&roster.updates_since(&Versions::default()))
 }
@@ -51,7 +56,7 @@ pub fn append(path: &Path, update: &Update) -> Result<(), Error> {
         if !is_fit_to_grow(&mut file)? {
             let mut updates = decode_updates(&read(path)?)?;
             updates.push(update.clone());
-            return replace(path, &encode_updates(&Roster::trusted(&updates)?.snapshot()));
+            return replace(path, &export(&Roster::trusted(&updates)?));
         }
         file.write_all(&frame(update))?;
         // A revocation or a tighter policy must outlive a power cut. Churn is only fetched again.

@@ -18,6 +18,8 @@ mod list;
 mod roster;
 mod sign;
 mod sync;
+#[cfg(test)]
+mod tests;
 mod update;
 
 pub use apply::Applied;

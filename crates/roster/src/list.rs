@@ -172,18 +172,11 @@ impl<T: Item> List<T> {
 
     /// The deltas that a copy at the mark may lack, oldest first.
     pub fn since(&self, mark: Mark) -> Vec<SignedDelta<T>> {
-        let mark = mark.max(Mark { epoch: self.whole.epoch, version: 0 });
         let mark = (mark.epoch, mark.version);
-        if (self.whole.epoch, self.head) <= mark { Vec::new() } else { self.deltas_after(mark) }
-    }
-
-    /// Leftovers included.
-    pub fn all(&self) -> Vec<SignedDelta<T>> {
-        self.deltas_after((0, 0))
-    }
-
-    fn deltas_after(&self, stamp: (u32, u32)) -> Vec<SignedDelta<T>> {
-        let later = self.places.iter().flatten().filter(|delta| delta.body.stamp() > stamp);
+        if (self.whole.epoch, self.head) <= mark {
+            return Vec::new();
+        }
+        let later = self.places.iter().flatten().filter(|delta| delta.body.stamp() > mark);
         let distinct: BTreeMap<_, _> = later.map(|delta| (delta.body.stamp(), delta)).collect();
         distinct.into_values().cloned().collect()
     }
@@ -228,9 +221,7 @@ impl<T: Item> List<T> {
                 self.places[place as usize] = Some(signed.clone());
             }
         }
-        if delta.epoch < self.whole.epoch {
-            self.has_leftovers = true;
-        } else if delta.version > self.head {
+        if delta.version > self.head {
             (self.head, self.seal) = (delta.version, delta.seal);
         }
         if self.seal == Some(self.sum) {

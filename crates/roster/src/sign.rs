@@ -1,5 +1,6 @@
 //! Making updates. Each builds on this copy of the roster, and leaves it to the caller to apply them.
 
+use crate::PublicKey;
 use crate::cards::CardClaim;
 use crate::error::require;
 use crate::update::{Kind, Signed};
@@ -80,23 +81,31 @@ impl Roster {
         Ok(())
     }
 
-    /// Signs a whole list again as this copy has it: a new key's first act, and the cure for a forked list.
-    pub fn reissue(&self, identity: &Identity) -> Result<Vec<Update>, Error> {
-        match self.signer_with(identity.public()) {
-            Some(Signer::Operator(id)) => {
-                let list = &self.relays[usize::from(id.0)];
-                let slots = 0..u32::from(self.charter().operators[usize::from(id.0)].slots);
-                self.sign_slots(identity, id, slots.map(|at| (at, list.get(at).cloned().flatten())).collect())
-            }
-            _ => {
-                let entries = self.offices.iter().map(|(id, office)| (OfficeId(id), office.clone()));
-                self.sign_offices(identity, entries.collect())
-            }
+    /// Signs a whole list again: a new key's first act, and the cure for a forked list.
+    ///
+    /// The entries come from `good`, which is this roster, or an earlier copy from before a key was stolen.
+    pub fn reissue(&self, identity: &Identity, good: &Roster) -> Result<Vec<Update>, Error> {
+        if good.network != self.network {
+            return Err(Error::OtherNetwork);
         }
+        let Some(Signer::Operator(id)) = self.signer_with(identity.public()) else {
+            let since = self.offices.iter().map(|(id, office)| (OfficeId(id), disowned(id, office)));
+            let trusted = good.offices.iter().map(|(id, office)| (OfficeId(id), office.clone()));
+            return self.sign_offices(identity, since.chain(trusted).collect());
+        };
+        let relay_at = |place| good.relays.get(usize::from(id.0))?.get(place)?.clone();
+        let slots = 0..u32::from(self.charter().operators[usize::from(id.0)].slots);
+        self.sign_slots(identity, id, slots.map(|place| (place, relay_at(place))).collect())
     }
 
     fn as_signer<'a>(&self, identity: &'a Identity, signer: Signer) -> Result<(&'a Identity, Signer), Error> {
         let key = identity.public();
         if self.signer_with(key) == Some(signer) { Ok((identity, signer)) } else { Err(Error::NotASigner(key)) }
     }
+}
+
+/// Holds the id of an office that nobody vouches for, so that mail queued for it never reaches a later office.
+fn disowned(id: u32, office: &OfficeEntry) -> OfficeEntry {
+    let nobodys_key = PublicKey(blake3::derive_key("splitmesh roster 1 disowned office", &id.to_le_bytes()));
+    OfficeEntry { name: format!("disowned-{id}"), revoked: true, ..office.succeeded_by(nobodys_key) }
 }

@@ -2,8 +2,9 @@
 
 use crate::list::Mark;
 use crate::update::Kind;
-use crate::{Roster, Update};
+use crate::{Charter, Roster, Update};
 use serde::{Deserialize, Serialize};
+use splitmesh_flow::OperatorId;
 use std::collections::BTreeMap;
 
 /// How far a roster has come with each signer: about 2 bytes an operator, and at most 7 KiB for all cards.
@@ -33,15 +34,23 @@ impl Roster {
         let offices = self.offices.since(theirs.offices).into_iter().map(Kind::Offices);
         let relays = self.relays.iter().zip(marks).flat_map(|(list, mark)| list.since(mark)).map(Kind::Relays);
         let cards = self.cards.unlike(&theirs.cards).into_iter().map(Kind::Card);
-        charters.chain(offices).chain(relays).chain(cards).map(Update::new).collect()
+        let mut kinds: Vec<_> = charters.chain(offices).chain(relays).chain(cards).collect();
+        kinds.retain(|kind| self.last_charter_for(kind) >= theirs.charter.min(self.charter().version));
+        kinds.sort_by_key(|kind| self.last_charter_for(kind));
+        kinds.into_iter().map(Update::new).collect()
     }
 
-    /// All that a node's own file needs. Unlike a peer, it trusts entries that a retired key signed.
-    pub(crate) fn snapshot(&self) -> Vec<Update> {
-        let charters = self.charters.iter().cloned().map(Kind::Charter);
-        let offices = self.offices.all().into_iter().map(Kind::Offices);
-        let relays = self.relays.iter().flat_map(|list| list.all()).map(Kind::Relays);
-        let cards = self.cards.unlike(&BTreeMap::new()).into_iter().map(Kind::Card);
-        charters.chain(offices).chain(relays).chain(cards).map(Update::new).collect()
+    /// The last charter under which an update is taken. What a retired key signed must go before its retirement.
+    fn last_charter_for(&self, kind: &Kind) -> u32 {
+        let holds = |charter: &Charter| match kind {
+            Kind::Charter(proposal) => charter.version == proposal.charter.version,
+            Kind::Offices(delta) => charter.delegate.epoch == delta.body.epoch,
+            Kind::Relays(delta) => {
+                let operator = charter.operator(OperatorId(delta.body.list));
+                operator.is_some_and(|operator| operator.signer.epoch == delta.body.epoch)
+            }
+            Kind::Card(_) => true,
+        };
+        self.charters.iter().rfind(|held| holds(&held.charter)).map_or(0, |held| held.charter.version)
     }
 }

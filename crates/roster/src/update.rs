@@ -37,6 +37,10 @@ impl Update {
         matches!(self.kind, Kind::Card(_))
     }
 
+    pub fn as_proposal(&self) -> Option<&Proposal> {
+        if let Kind::Charter(proposal) = &self.kind { Some(proposal) } else { None }
+    }
+
     pub fn signer(&self) -> Signer {
         match &self.kind {
             Kind::Charter(_) => Signer::Root,

@@ -1,0 +1,63 @@
+//! These sit inside the crate because they sign what the public API refuses to.
+
+mod charters;
+mod convergence;
+mod files;
+mod keys;
+mod refusals;
+
+use crate::founding::{Blueprint, Founded, Keys, RelaySpec};
+use crate::*;
+use splitmesh_flow::{OperatorId, Slot};
+
+/// Three operators with four relays each, and five offices.
+fn network() -> Founded {
+    Founded::new(&Blueprint::uniform(3, 12, 5), Keys::Seeded(1)).unwrap()
+}
+
+fn slot(operator: u16, index: u16) -> Slot {
+    Slot { operator: OperatorId(operator), index }
+}
+
+fn identity(number: u8) -> Identity {
+    Identity::from_seed([number; 32])
+}
+
+fn relay_at(slot: Slot) -> RelaySpec {
+    RelaySpec { name: "new".into(), slot, address: "new.invalid:7400".into(), site: String::new(), mbit_s: 100 }
+}
+
+fn enrolment(roster: &Roster, relay: &Identity, slot: Slot) -> Enrolment {
+    let RelaySpec { name, address, site, mbit_s, .. } = relay_at(slot);
+    Enrolment::new(relay, roster.network(), slot, RelayEntry { name, key: relay.public(), address, site, mbit_s })
+}
+
+/// An operator's signature on any entry in any slot, with none of the signing tool's checks.
+fn listed(roster: &Roster, operator: &Identity, slot: Slot, relay: Enrolment) -> Update {
+    roster.sign_slots(operator, slot.operator, [(slot.index.into(), Some(relay))].into()).unwrap().remove(0)
+}
+
+fn card_at(site: &str) -> Card {
+    Card { site: site.into(), ..Card::default() }
+}
+
+fn catch_up(roster: &mut Roster, peer: &Roster) {
+    roster.apply_all(&peer.updates_since(&roster.versions())).unwrap();
+}
+
+/// Applies an update that must fail, and checks that it changed nothing.
+fn refusal(roster: &Roster, update: &Update) -> Error {
+    let mut copy = roster.clone();
+    let error = copy.apply(update).unwrap_err();
+    assert_same(&copy, roster);
+    error
+}
+
+#[track_caller]
+fn assert_same(a: &Roster, b: &Roster) {
+    assert_eq!(a.charter(), b.charter());
+    assert_eq!(a.rules(), b.rules());
+    assert_eq!(a.relays().collect::<Vec<_>>(), b.relays().collect::<Vec<_>>());
+    assert_eq!(a.offices().collect::<Vec<_>>(), b.offices().collect::<Vec<_>>());
+    assert_eq!(a.digest(), b.digest());
+}

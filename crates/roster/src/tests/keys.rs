@@ -1,0 +1,81 @@
+use super::*;
+use crate::founding::OfficeSpec;
+
+#[test]
+fn an_office_keeps_its_id_and_name_through_revocation_and_succession() {
+    let mut net = network();
+    let (id, seized) = (OfficeId(2), net.offices[2].public());
+    assert_eq!((net.roster.member(&seized), net.roster.was_revoked(&seized)), (Some(Member::Office(id)), false));
+    net.revoke(id).unwrap();
+    assert_eq!((net.roster.member(&seized), net.roster.was_revoked(&seized)), (None, true));
+    assert_eq!(net.roster.office_named("Office-2"), Some(id));
+
+    let (successor, _) = net.succeed(id).unwrap();
+    assert_eq!(net.roster.member(&successor.public()), Some(Member::Office(id)));
+    assert_eq!((net.roster.member(&seized), net.roster.was_revoked(&seized)), (None, true));
+    assert_eq!(net.roster.office_named("office-2"), Some(id));
+    assert!(!net.roster.was_revoked(&identity(9).public()));
+}
+
+#[test]
+fn rotating_a_signer_drops_no_member_at_any_step() {
+    let mut net = Founded::new(&Blueprint::uniform(3, 12, 100), Keys::Seeded(1)).unwrap();
+    let (delegate, operator) = (identity(1), identity(2));
+    net.amend(|charter| {
+        charter.delegate = charter.appoint(delegate.public());
+        charter.operators[0].signer = charter.appoint(operator.public());
+    })
+    .unwrap();
+    assert!(matches!(net.roster.sign_vacancy(&operator, slot(0, 0)), Err(Error::NeedsReissue(_))));
+
+    let updates = [&delegate, &operator].map(|signer| net.roster.reissue(signer, &net.roster).unwrap()).concat();
+    for update in &updates {
+        assert!(net.roster.awaits_reissue(update.signer()));
+        let newcomer = Roster::verified(&net.roster.updates_since(&Versions::default())).unwrap();
+        assert_same(&newcomer, &net.roster);
+        net.roster.apply(update).unwrap();
+        assert_eq!((net.roster.relays().count(), net.roster.offices().count()), (12, 100));
+    }
+    assert!(updates.iter().all(|update| !net.roster.awaits_reissue(update.signer())));
+}
+
+#[test]
+fn what_a_stolen_key_signed_is_undone_on_every_node() {
+    let mut net = network();
+    let (good, mut thief) = (net.roster.clone(), net.clone());
+    let planted = |name: &str| OfficeSpec { name: name.into(), card: Card::default() };
+    let (seen, _) = thief.enrol_office(&planted("seen")).unwrap();
+    thief.succeed(OfficeId(0)).unwrap();
+    catch_up(&mut net.roster, &thief.roster);
+    thief.enrol_office(&planted("unseen")).unwrap();
+    let too_late = thief.clone().revoke(OfficeId(1)).unwrap();
+
+    let delegate = identity(1);
+    net.amend(|charter| charter.delegate = charter.appoint(delegate.public())).unwrap();
+    assert!(refusal(&net.roster, &too_late).is_outdated());
+    net.roster.apply_all(&net.roster.reissue(&delegate, &good).unwrap()).unwrap();
+    catch_up(&mut thief.roster, &net.roster);
+
+    assert_same(&thief.roster, &net.roster);
+    assert_eq!(net.roster.member(&net.offices[0].public()), Some(Member::Office(OfficeId(0))));
+    assert!(net.roster.was_revoked(&seen.public()));
+    assert_eq!(net.roster.next_office_id(), OfficeId(6));
+}
+
+#[test]
+fn two_offices_agree_on_a_secret_but_never_with_a_weak_key() {
+    let net = network();
+    let entry = |id| net.roster.office(OfficeId(id)).unwrap();
+    let secret = net.offices[0].agree(entry(1)).unwrap();
+    assert_eq!(net.offices[1].agree(entry(0)), Some(secret));
+    assert_ne!(net.offices[2].agree(entry(0)), Some(secret));
+    let weak = OfficeEntry { key: PublicKey([0; 32]), ..entry(1).clone() };
+    assert_eq!(net.offices[0].agree(&weak), None);
+    assert!(weak.key.to_string().parse::<PublicKey>().is_err());
+}
+
+#[test]
+fn a_secret_key_stays_out_of_debug_output() {
+    let shown = format!("{:?}", identity(0xab));
+    assert!(shown.contains(&identity(0xab).public().to_string()) && !shown.contains("abab") && !shown.contains("171"));
+}

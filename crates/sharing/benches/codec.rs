@@ -30,6 +30,45 @@ fn main() {
             }
         }
     }
+    for codec in [WIDE, NARROW] {
+        size_mix(codec);
+    }
+}
+
+/// Log-normal sizes from 4 KiB to 2 MiB with a median of 32 KiB, each message taken once through every step.
+fn size_mix(codec: u8) {
+    const COUNT: u32 = 4000;
+    let tag_key = TagKey::derive(&[1; 32], b"bench");
+    let (mut sending, mut receiving, mut bytes) = (Duration::ZERO, Duration::ZERO, 0);
+    for number in 0..COUNT {
+        let len = ((32768.0 * (1.5 * standard_normal(number)).exp()) as usize).clamp(4 << 10, 2 << 20);
+        let (n, z, k, _) = CASES[if len < 12 << 10 {
+            0
+        } else if len < 128 << 10 {
+            1
+        } else {
+            3
+        }];
+        let message = Message::new(codec, n, z, k, len);
+        let start = Instant::now();
+        let shares = message.split(&message.draw_key());
+        let tags: Vec<_> = (0..n).map(|index| tag_key.tag(shares.get(index))).collect();
+        let sent = Instant::now();
+        let arrivals = message.arrivals(&shares);
+        assert!(arrivals.iter().all(|&(index, share)| tag_key.verify(share, &tags[usize::from(index)])));
+        black_box(join(&message.shape, &arrivals).expect("enough shares"));
+        (sending, receiving, bytes) = (sending + (sent - start), receiving + sent.elapsed(), bytes + len);
+    }
+    let (sending, receiving, mean) = (sending / COUNT, receiving / COUNT, bytes / COUNT as usize);
+    println!("codec {codec}, mean of {mean} bytes: key, split and tag {sending:.0?}; verify and join {receiving:.0?}");
+}
+
+/// The Box-Muller transform of a hash.
+fn standard_normal(seed: u32) -> f64 {
+    let hash = blake3::hash(&seed.to_le_bytes());
+    let [a, b] =
+        [0, 1].map(|at| (f64::from(u32::from_le_bytes(hash.as_bytes().as_chunks().0[at])) + 0.5) / 2f64.powi(32));
+    (-2.0 * a.ln()).sqrt() * (std::f64::consts::TAU * b).cos()
 }
 
 /// What a process pays for its first message.

@@ -1,31 +1,41 @@
 //! Tags that only the two offices of a conversation can make or check.
+//!
+//! A tag is AES-256-GCM-SIV (RFC 8452) of an empty plaintext, with the bytes as associated data. That mode stays
+//! unforgeable when its nonce repeats, so the nonce is fixed, and a disk that is rolled back has nothing to reuse.
 
-use constant_time_eq::constant_time_eq_n;
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
+use std::sync::Arc;
 
 pub const TAG_LEN: usize = 16;
 
-/// A keyed BLAKE3 authenticator. It has no nonce, so a disk that is rolled back cannot reuse one.
 #[derive(Clone)]
-pub struct TagKey([u8; 32]);
+pub struct TagKey(Arc<LessSafeKey>);
 
 impl TagKey {
     /// Derives a key from an agreed secret. Tags made under one `context` are worthless under any other.
     pub fn derive(secret: &[u8; 32], context: &[u8]) -> TagKey {
-        let mut hasher = blake3::Hasher::new_derive_key("splitmesh tag key v1");
-        TagKey(hasher.update(secret).update(context).finalize().into())
+        let key = blake3::Hasher::new_derive_key("splitmesh tag key v1").update(secret).update(context).finalize();
+        let key = UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).expect("any 32 bytes are a key");
+        TagKey(Arc::new(LessSafeKey::new(key)))
     }
 
     pub fn tag(&self, bytes: &[u8]) -> [u8; TAG_LEN] {
-        let hash = blake3::keyed_hash(&self.0, bytes);
-        std::array::from_fn(|at| hash.as_bytes()[at])
+        let tag = self.0.seal_in_place_separate_tag(fixed_nonce(), Aad::from(bytes), &mut []);
+        tag.expect("an empty plaintext is never too long").as_ref().try_into().expect("this mode's tags have 16 bytes")
     }
 
+    /// Compares in constant time.
     #[must_use]
     pub fn verify(&self, bytes: &[u8], tag: &[u8; TAG_LEN]) -> bool {
-        is_planted(Bug::SkipTagsAndDigest) || constant_time_eq_n(&self.tag(bytes), tag)
+        let mut sealed = *tag;
+        is_planted(Bug::SkipTagsAndDigest) || self.0.open_in_place(fixed_nonce(), Aad::from(bytes), &mut sealed).is_ok()
     }
+}
+
+fn fixed_nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; NONCE_LEN])
 }
 
 impl fmt::Debug for TagKey {

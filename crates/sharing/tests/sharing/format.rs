@@ -5,7 +5,7 @@ use crate::support::*;
 use splitmesh_sharing::{Envelope, Error, Key, Shape, TagKey, join, payload_len, split};
 
 /// Codec, `(n, z, k)`, body length, and the start of the BLAKE3 of all the shares.
-const GOLDEN: [(u8, Counts, usize, &str); 10] = [
+const GOLDEN: [(u8, Counts, usize, &str); 11] = [
     (NARROW, (2, 1, 1), 0, "9d7804327bc9585e839032ad9b2e7f14"),
     (NARROW, (76, 33, 31), 4096, "8c90371f83b6f372f306ac717abfca43"),
     (NARROW, (120, 36, 68), 32 << 10, "056e99cfbaae401017f1c2c698baae69"),
@@ -16,6 +16,7 @@ const GOLDEN: [(u8, Counts, usize, &str); 10] = [
     (WIDE, (600, 76, 468), 256 << 10, "8182a62dcad425558ac69c881823ec15"),
     (WIDE, (600, 76, 100), 32 << 10, "2ba2253a651fa9d59f2d484b68c8c087"),
     (WIDE, (600, 400, 100), 32 << 10, "891a4cd05dd9f955bcf0323e4da7596b"),
+    (WIDE, (600, 76, 468), 2 << 20, "07e60ef1b9e1a14f76a2b7d6bb1f78ca"),
     (WIDE, (2048, 200, 1700), 4096, "715ab833dfcbadb3fc6d04d243fbfa77"),
 ];
 
@@ -39,13 +40,13 @@ fn tags_never_change() {
     let found = [0, 150, 3000].map(|len| format!("{:032x}", u128::from_be_bytes(key.tag(&vec![7; len]))));
     assert_eq!(
         found,
-        ["8b5b9b3f8f9f40d5034040ddb522ef69", "a4ddb88627fb013e5010a41b13a06291", "b44057806722ec445417046b43aa7466"]
+        ["c6691604c461d435fe906fc700b3878a", "9c774c387786f075e24a7786f5d281dc", "84de65df99e0aab6d2b96987828a48ed"]
     );
 }
 
 #[test]
 fn the_narrow_codec_is_chosen_wherever_it_fits() {
-    assert_eq!([2, 256, 257].map(|n| shape_for((n, 1, 1), 0).codec), [NARROW, NARROW, WIDE]);
+    assert_eq!([2, 256, 257].map(|n| shape_for((n, n - 1, 1), 0).codec), [NARROW, NARROW, WIDE]);
 }
 
 /// Multiplies polynomials over GF(2), modulo x^8 + x^4 + x^3 + x + 1.

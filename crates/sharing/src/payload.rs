@@ -76,8 +76,8 @@ pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {
     (HEADER_LEN + envelope_len).saturating_add(body_len).max(MIN_PAYLOAD)
 }
 
-/// Lays a message out as exactly `capacity` bytes.
-pub(crate) fn pack(envelope: &Envelope, body: &[u8], capacity: usize) -> Result<Vec<u8>, Error> {
+/// Appends a payload to `out`, all but its padding, if it fits in `capacity` bytes.
+pub(crate) fn pack(envelope: &Envelope, body: &[u8], capacity: usize, out: &mut Vec<u8>) -> Result<(), Error> {
     if body.len() > MAX_BODY {
         return Err(Error::BodyTooLarge(body.len()));
     }
@@ -86,16 +86,15 @@ pub(crate) fn pack(envelope: &Envelope, body: &[u8], capacity: usize) -> Result<
     if len > capacity {
         return Err(Error::PayloadDoesNotFit { len, capacity });
     }
-    let mut payload = Vec::with_capacity(capacity);
-    payload.extend([0; DIGEST_LEN]);
-    payload.extend((body.len() as u32).to_le_bytes());
-    payload.extend((fields.len() as u16).to_le_bytes());
-    payload.extend(fields);
-    payload.extend(body);
-    let digest = blake3::hash(&payload[DIGEST_LEN..]);
-    payload[..DIGEST_LEN].copy_from_slice(digest.as_bytes());
-    payload.resize(capacity, 0);
-    Ok(payload)
+    let start = out.len();
+    out.extend([0; DIGEST_LEN]);
+    out.extend((body.len() as u32).to_le_bytes());
+    out.extend((fields.len() as u16).to_le_bytes());
+    out.extend(fields);
+    out.extend(body);
+    let (digest, digested) = out[start..].split_at_mut(DIGEST_LEN);
+    digest.copy_from_slice(blake3::hash(digested).as_bytes());
+    Ok(())
 }
 
 /// Checks a rebuilt payload, and turns its buffer into the body.

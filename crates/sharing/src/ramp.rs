@@ -32,8 +32,13 @@ pub fn split(shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Resu
     if key.len() != shape.key_len() {
         return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
     }
-    let payload = payload::pack(envelope, body, shape.capacity())?;
-    Ok(Shares { bytes: codec.encode(shape, key, &payload), share_len: shape.piece_len() })
+    let total_len = usize::from(shape.n) * shape.piece_len();
+    let mut bytes = Vec::with_capacity(total_len);
+    bytes.extend(key);
+    payload::pack(envelope, body, shape.capacity(), &mut bytes)?;
+    bytes.resize(total_len, 0);
+    codec.encode(shape, &mut bytes);
+    Ok(Shares { bytes, share_len: shape.piece_len() })
 }
 
 /// Rebuilds a message from at least `z + k` shares, given with their indices in any order, and checks its digest.

@@ -6,6 +6,8 @@ use crate::payload::{MAX_PAYLOAD, MIN_PAYLOAD};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_SHARES: u16 = 2048;
+/// Joining costs time in proportion to `n`, but a sender pays for only `z + k` shares.
+const MAX_SHARES_PER_NEEDED: u16 = 8;
 
 /// With the key and the message, a shape fixes every share's bytes for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,7 +34,8 @@ impl Shape {
         Ok(Shape { codec: codec as u8, n, z, k, share_len })
     }
 
-    /// Checks a shape that came from a peer or a disk. One that passes bounds the memory that it can claim.
+    /// Checks a shape that came from a peer or a disk. Its `z + k` shares may still be large: the caller
+    /// budgets for them, and [`join`](crate::join) adds only the payload and a few MiB.
     pub fn validate(&self) -> Result<(), Error> {
         self.checked_codec().map(drop)
     }
@@ -67,9 +70,9 @@ impl Shape {
 }
 
 fn check_counts(codec: Codec, n: u16, z: u16, k: u16) -> Result<(), Error> {
-    let max = codec.max_shares();
-    let fits = z >= 1 && k >= 1 && z.saturating_add(k) <= n && n <= max;
-    if fits { Ok(()) } else { Err(Error::BadCounts { n, z, k, max }) }
+    let needed = z.saturating_add(k);
+    let max = codec.max_shares().min(needed.saturating_mul(MAX_SHARES_PER_NEEDED));
+    if z >= 1 && k >= 1 && (needed..=max).contains(&n) { Ok(()) } else { Err(Error::BadCounts { n, z, k, max }) }
 }
 
 fn piece_len(codec: Codec, k: u16, payload_len: usize) -> usize {

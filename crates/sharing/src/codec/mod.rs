@@ -45,11 +45,11 @@ impl Codec {
         }
     }
 
-    /// Turns the `z` key pieces and `k` payload pieces of a valid shape into its `n` shares, end to end.
-    pub fn encode(self, shape: &Shape, key: &[u8], payload: &[u8]) -> Vec<u8> {
+    /// Overwrites `n` pieces with the shares. The first `z` hold the key, and the next `k` the payload.
+    pub fn encode(self, shape: &Shape, pieces: &mut [u8]) {
         match self {
-            Codec::Wide => wide::encode(shape, key, payload),
-            Codec::Narrow => narrow::encode(Level::new(), shape, key, payload),
+            Codec::Wide => wide::encode(shape, pieces),
+            Codec::Narrow => narrow::encode(Level::new(), shape, pieces),
         }
     }
 

@@ -10,8 +10,8 @@ use super::{Share, fft};
 use crate::Shape;
 use fearless_simd::{Level, dispatch, prelude::*};
 
-pub fn encode(level: Level, shape: &Shape, key: &[u8], payload: &[u8]) -> Vec<u8> {
-    dispatch!(level, simd => encode_strips(simd, shape, key, payload))
+pub fn encode(level: Level, shape: &Shape, pieces: &mut [u8]) {
+    dispatch!(level, simd => encode_strips(simd, shape, pieces));
 }
 
 pub fn decode(level: Level, shape: &Shape, shares: &[Share]) -> Vec<u8> {
@@ -20,21 +20,19 @@ pub fn decode(level: Level, shape: &Shape, shares: &[Share]) -> Vec<u8> {
 }
 
 #[inline(always)]
-fn encode_strips<S: Simd>(simd: S, shape: &Shape, key: &[u8], payload: &[u8]) -> Vec<u8> {
+fn encode_strips<S: Simd>(simd: S, shape: &Shape, pieces: &mut [u8]) {
     let (n, len) = (usize::from(shape.n), shape.piece_len());
-    let mut shares = vec![0; n * len];
     let mut rows = vec![strip::zero(simd); n.next_power_of_two()];
     for column in (0..len).step_by(strip::row_len::<S>()) {
-        for (row, piece) in rows.iter_mut().zip(key.chunks(len).chain(payload.chunks(len))) {
+        for (row, piece) in rows.iter_mut().zip(pieces.chunks(len).take(shape.needed())) {
             strip::load(simd, &piece[column..], row);
         }
         rows[shape.needed()..].fill(strip::zero(simd));
         fft::evaluate(simd, &mut rows, n);
-        for (row, share) in rows.iter().zip(shares.chunks_mut(len)) {
+        for (row, share) in rows.iter().zip(pieces.chunks_mut(len)) {
             strip::store::<S>(row, &mut share[column..]);
         }
     }
-    shares
 }
 
 #[inline(always)]
@@ -141,13 +139,18 @@ mod tests {
         let best = Level::new();
         let lesser = [best.as_avx2().map(Level::Avx2), best.as_sse4_2().map(Level::Sse4_2), Some(Level::baseline())];
         let shape = Shape::new(240, 46, 168, 100_000).unwrap();
-        let mut pieces = vec![0; shape.key_len() + shape.capacity()];
+        let mut pieces = vec![0; usize::from(shape.n) * shape.piece_len()];
         blake3::Hasher::new().finalize_xof().fill(&mut pieces);
-        let (key, payload) = pieces.split_at(shape.key_len());
-        let shares = encode(best, &shape, key, payload);
+        let payload = &pieces[shape.key_len()..][..shape.capacity()];
+        let encoded = |level| {
+            let mut shares = pieces.clone();
+            encode(level, &shape, &mut shares);
+            shares
+        };
+        let shares = encoded(best);
         let arrived: Vec<_> = (0..).zip(shares.chunks(shape.piece_len())).skip(26).collect();
         for level in lesser.into_iter().flatten() {
-            assert!(encode(level, &shape, key, payload) == shares, "{level:?}");
+            assert!(encoded(level) == shares, "{level:?}");
             assert!(decode(level, &shape, &arrived) == payload, "{level:?}");
         }
     }

@@ -1,7 +1,7 @@
 //! Vector arithmetic on a strip: the same few columns of every piece, small enough to stay in cache.
 //!
-//! Everything here is inlined so that it is compiled with the instruction set that the caller chose. No secret
-//! byte ever picks a branch or an address: products come from shuffles inside registers.
+//! Everything here is inlined so that it is compiled with the instruction set that the caller chose. Products come
+//! from byte shuffles of two 16-byte tables, so no secret byte picks a branch or a cache line.
 
 use super::gf256::NIBBLE_PRODUCTS;
 use fearless_simd::{prelude::*, u8x16};

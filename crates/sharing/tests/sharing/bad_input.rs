@@ -88,6 +88,7 @@ fn a_peers_shape_is_refused_unless_some_payload_has_it() {
         Shape { z: 0, ..good },
         Shape { k: 0, ..good },
         Shape { n: 213, ..good },
+        Shape { z: 1, k: 28, ..good },
         Shape { n: 257, ..good },
         Shape { z: u16::MAX, k: 2, ..good },
         Shape { n: MAX_SHARES + 1, codec: WIDE, ..good },

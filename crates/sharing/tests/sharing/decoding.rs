@@ -36,8 +36,9 @@ fn random_shapes_and_lengths_decode() {
     let mut random = Seeded::new("random shapes");
     for _ in 0..600 {
         let n = 2 + random.below(300);
-        let z = 1 + random.below(n - 1);
-        let k = 1 + random.below(n - z);
+        let needed = (n - random.below(n * 7 / 8)).max(2);
+        let z = 1 + random.below(needed - 1);
+        let k = needed - z;
         let body_len = random.below(12_000);
         let shape = shape_for((n as u16, z as u16, k as u16), body_len);
         let subsets = random.sample_subsets(shape.n, shape.needed(), 2);

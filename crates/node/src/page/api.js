@@ -5,10 +5,12 @@
  * @typedef {{ name: string, site: string, revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares
  * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
- * @typedef {{ id: string, bytes: number, filename: string | null }} Message
- * @typedef {Message & { from: string, content_type: string | null, redelivered: boolean }} Received
- * @typedef {Message & {
- *   to: string, state: string, reason: string | null, maybe_delivered?: boolean, exposure: Exposure | null
+ * @typedef {{
+ *   id: string, from: string, bytes: number, filename: string | null, content_type: string | null, redelivered: boolean
+ * }} Received
+ * @typedef {{
+ *   id: string, to: string, bytes: number, accepted_at: number, state: string, reason: string | null,
+ *   maybe_delivered?: boolean, exposure: Exposure | null
  * }} Sent
  */
 

@@ -3,7 +3,7 @@
 /** @import { Received } from "./api.js" */
 import * as api from "./api.js";
 import { actionButton, byId, el, keyedList, say } from "./dom.js";
-import { plainName, summary } from "./words.js";
+import { plainName, size } from "./words.js";
 
 const SHOWN = 100;
 const MAX_READ_BYTES = 512 * 1024;
@@ -51,7 +51,8 @@ function makeRow(message) {
     await refreshInbox();
   });
 
-  const title = el("div", "", el("h2", "", `From ${message.from}`), el("p", "hint", summary(message)));
+  const name = el("bdi", "", message.filename ? plainName(message.filename) : "Message");
+  const title = el("div", "", el("h2", "", `From ${message.from}`), el("p", "hint", name, ` · ${size(message.bytes)}`));
   if (message.redelivered) title.append(el("p", "hint slow", "You may have seen this one before."));
   const saveButton = actionButton("Save", problem, () => save(message));
   return { element: el("li", "card", el("div", "row", title, read, saveButton, remove), letter, problem) };

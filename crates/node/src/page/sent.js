@@ -4,7 +4,7 @@
 import * as api from "./api.js";
 import { actionButton, byId, el, keyedList, say } from "./dom.js";
 import { picture } from "./picture.js";
-import { stateInWords, summary } from "./words.js";
+import { size, stateInWords, when } from "./words.js";
 
 const STEP = 50;
 const MOST = 1000;
@@ -24,7 +24,12 @@ function makeRow(message) {
     await api.cancel(message.id);
     await refreshSent();
   });
-  const title = el("div", "", el("h2", "", `To ${message.to}`), el("p", "hint", summary(message)));
+  const title = el(
+    "div",
+    "",
+    el("h2", "", `To ${message.to}`),
+    el("p", "hint", `${when(message.accepted_at)} · ${size(message.bytes)}`),
+  );
 
   /** @param {Sent} latest */
   function update(latest) {

@@ -1,6 +1,6 @@
 // States, sizes and names in plain words.
 
-/** @import { Message, Sent } from "./api.js" */
+/** @import { Sent } from "./api.js" */
 /** @typedef {{ label: string, tone: "good" | "moving" | "slow" | "bad", detail: string }} Wording */
 
 /** @type {Record<string, string>} */
@@ -71,7 +71,7 @@ export function plainName(name) {
   return name.replace(/[\p{Cc}\p{Bidi_Control}]/gu, "_");
 }
 
-/** @param {Message} message */
-export function summary({ filename, bytes }) {
-  return `${filename ? plainName(filename) : "Message"} · ${size(bytes)}`;
+/** @param {number} unixSeconds */
+export function when(unixSeconds) {
+  return new Date(unixSeconds * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 }

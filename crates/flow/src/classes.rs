@@ -1,6 +1,7 @@
 //! Collapses lanes into the program's classes, and expands its solution back into lanes.
 
-use crate::program::{Class, Distance, Flow, Program};
+use crate::lot::lot;
+use crate::program::{Class, Flow, Program};
 use crate::routes::{Route, Routes};
 use crate::width::Width;
 use std::ops::Range;
@@ -18,24 +19,18 @@ pub struct Classes {
 
 impl Classes {
     pub fn new(routes: Routes, width: &Width, seed: u64) -> Self {
-        let nearest = routes.all.iter().map(|route| route.delay_ms).min().unwrap_or(0);
-        let kind = |route: &Route| {
-            let distance = match route.delay_ms {
-                delay if delay > width.horizon_ms => Distance::Beyond,
-                delay if delay > nearest.midpoint(width.horizon_ms) => Distance::WithinHorizon,
-                _ => Distance::Near,
-            };
-            (route.owners, distance, route.lane.second.is_some())
-        };
+        let kind = |route: &Route| (route.owners, route.delay_ms > width.horizon_ms, route.lane.second.is_some());
         let mut all = routes.all;
+        // A lane across owners counts twice, so it is offered only where their own lanes leave room.
+        all.retain(|route| route.owners[0] == route.owners[1] || route.level as usize <= width.cap);
         all.sort_by_key(kind);
 
         let mut classes = Vec::new();
         let mut start = 0;
         for members in all.chunk_by(|a, b| kind(a) == kind(b)) {
-            let (owners, distance, two_relays) = kind(&members[0]);
+            let (owners, late, two_relays) = kind(&members[0]);
             let lanes = members.len().min(width.cap) as u16;
-            classes.push((Class { owners, distance, two_relays, lanes }, start..start + members.len()));
+            classes.push((Class { owners, late, two_relays, lanes }, start..start + members.len()));
             start += members.len();
         }
         drop_outdone(&mut classes, width.cap as u16);
@@ -60,8 +55,7 @@ impl Classes {
             let strongest = members.iter().map(|route| route.mbit_s).max().unwrap_or(1) as f32;
             lots.clear();
             lots.extend(members.iter().zip(0_u32..).map(|(route, place)| {
-                let lot = (mix(seed, route.lane.last().rank()) >> 40) as f32 / (1 << 24) as f32;
-                let seeming_ms = route.delay_ms as f32 + lot * LOAD_SPREAD_MS * strongest / route.mbit_s as f32;
+                let seeming_ms = route.delay_ms as f32 + LOAD_SPREAD_MS * strongest * route.lot(seed);
                 (seeming_ms.to_bits(), place)
             }));
             lots.select_nth_unstable(shares);
@@ -84,15 +78,19 @@ fn drop_outdone(classes: &mut Vec<(Class, Range<usize>)>, cap: u16) {
     classes.retain(|(class, _)| class.lanes > 0);
 }
 
-/// Programs that differ only in who is who become equal. Ties go by lot, so that no owner is always left out.
+/// The solver breaks ties by number, so owners that are alike are numbered by lot, and none is always left out.
+/// The program stays the same whichever way the lots fall.
 fn number_owners_by_profile(classes: &mut [(Class, Range<usize>)], owners: usize, seed: u64) {
-    let mut profiles = vec![[0; 6]; owners];
-    for (class, _) in classes.iter().filter(|(class, _)| class.owners[0] == class.owners[1]) {
-        let kind = class.distance as usize * 2 + usize::from(class.two_relays);
-        profiles[usize::from(class.owners[0])][kind] = class.lanes;
+    let mut order: Vec<_> = (0..owners as u32).map(|owner| ([0; 4], lot(!seed, owner), owner)).collect();
+    for (class, _) in classes.iter() {
+        let [first, last] = class.owners.map(usize::from);
+        if first == last {
+            order[first].0[usize::from(class.late) * 2 + usize::from(class.two_relays)] = class.lanes;
+        } else {
+            // Joined by a lane, they are like no others, and take no part in the lot.
+            (order[first].1, order[last].1) = (u32::MAX, u32::MAX);
+        }
     }
-    let mut order: Vec<_> =
-        profiles.into_iter().zip(0_u32..).map(|(profile, owner)| (profile, mix(!seed, owner), owner)).collect();
     order.sort_unstable_by(|a, b| b.cmp(a));
     let mut numbers = vec![0; owners];
     for (&(.., owner), number) in order.iter().zip(0..=u16::MAX) {
@@ -102,12 +100,4 @@ fn number_owners_by_profile(classes: &mut [(Class, Range<usize>)], owners: usize
         class.owners = class.owners.map(|owner| numbers[usize::from(owner)]);
     }
     classes.sort_unstable_by_key(|(class, _)| *class);
-}
-
-/// SplitMix64. It only spreads load, and no secret rests on it.
-pub fn mix(seed: u64, item: u32) -> u64 {
-    let mut x = seed.wrapping_add((u64::from(item) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    x ^ x >> 31
 }

@@ -7,6 +7,7 @@
 mod check;
 mod classes;
 mod ledger;
+mod lot;
 mod no_plan;
 mod permit;
 mod planner;

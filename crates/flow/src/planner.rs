@@ -1,6 +1,6 @@
 //! From two offices' links to a ledger.
 
-use crate::classes::{Classes, mix};
+use crate::classes::Classes;
 use crate::program::{Flow, Program};
 use crate::routes::{Route, Routes};
 use crate::{Lane, Ledger, NoPlan, Prices, Rules, Slot, width};
@@ -87,11 +87,11 @@ impl Planner {
 
 /// The nearest lanes, slowest first, so that the last share to leave has the shortest way. Then the rest, nearest first.
 fn in_sending_order(routes: &[Route], first_wave: usize, seed: u64) -> Option<Vec<Lane>> {
-    // Ties go by lot, or the same operator would always be the reserve.
-    let key = |(route, place): (&Route, u32)| {
-        u64::from(route.delay_ms) << 32 | mix(seed, place) >> 48 << 16 | u64::from(place)
+    // Ties go by lot, which leaves weak relays in the reserve. Positive floats sort as their bits do.
+    let key = |(route, place): (&Route, u16)| {
+        u64::from(route.delay_ms) << 44 | u64::from(route.lot(seed).to_bits() >> 4) << 16 | u64::from(place)
     };
-    let mut order: Vec<u64> = routes.iter().zip(0..).map(key).collect();
+    let mut order: Vec<u64> = routes.iter().zip(0..=u16::MAX).map(key).collect();
     order.sort_unstable();
     order.get_mut(..first_wave)?.reverse();
     Some(order.into_iter().map(|key| routes[usize::from(key as u16)].lane).collect())

@@ -12,35 +12,27 @@
 //! capacity   0 ≤ x ≤ the lanes in the class
 //! ```
 
-use microlp::{ComparisonOp, OptimizationDirection, Problem, Solution, Variable};
+use microlp::{ComparisonOp, OptimizationDirection, Problem, Solution, SolveOptions, Variable};
 
 /// Costs of a share, as parts of one piece of message. They are small, so they choose among plans with the same `k`.
 const SHARE_COST: f64 = 0.000_4;
 const SECOND_RELAY_COST: f64 = 0.000_15;
-const COST_PER_DISTANCE: f64 = 0.000_2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Distance {
-    /// In the nearer half of the way to the horizon.
-    Near,
-    WithinHorizon,
-    Beyond,
-}
+const LATE_COST: f64 = 0.000_2;
 
 /// Lanes that are alike to the program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Class {
     /// The owners of the first and the last relay.
     pub owners: [u16; 2],
-    pub distance: Distance,
+    /// Beyond the horizon.
+    pub late: bool,
     pub two_relays: bool,
     pub lanes: u16,
 }
 
 impl Class {
-    pub fn cost(&self) -> f64 {
-        let distance = f64::from(self.distance as u8);
-        SHARE_COST + COST_PER_DISTANCE * distance + if self.two_relays { SECOND_RELAY_COST } else { 0.0 }
+    fn cost(&self) -> f64 {
+        SHARE_COST + LATE_COST * f64::from(self.late) + SECOND_RELAY_COST * f64::from(self.two_relays)
     }
 }
 
@@ -71,13 +63,13 @@ impl Program {
     /// The best flow in whole shares. `None` if the solver finds none.
     pub fn solve(&self) -> Option<Flow> {
         let model = self.model(0, false);
-        let relaxed = model.problem.solve().ok()?.into_solution().ok()?;
+        let relaxed = model.solve()?;
         let cap = (relaxed.var_value(model.cap) - 1e-6).ceil();
         let at_whole_cap = relaxed.fix_var(model.cap, cap).ok()?.into_solution().ok()?;
         // With the cap fixed this is a network flow, whose corners are whole. Only lanes across owners can spoil that.
         model.whole_flow(&at_whole_cap).or_else(|| {
             let model = self.model(cap as usize, true);
-            model.whole_flow(&model.problem.solve().ok()?.into_solution().ok()?)
+            model.whole_flow(&model.solve()?)
         })
     }
 
@@ -110,13 +102,20 @@ impl Program {
         if let Some(short) = self.reserve_short_by {
             problem.add_constraint(all().chain(less_cap()), ComparisonOp::Ge, self.first_wave as f64 - short as f64);
         }
-        let timely = terms().filter(|(class, _)| class.distance != Distance::Beyond).map(|(_, term)| term);
+        let timely = terms().filter(|(class, _)| !class.late).map(|(_, term)| term);
         problem.add_constraint(timely, ComparisonOp::Ge, self.timely as f64);
         Model { problem, cap, shares }
     }
 }
 
 impl Model {
+    fn solve(&self) -> Option<Solution> {
+        let mut options = SolveOptions::default();
+        // On programs this small it costs more than it saves.
+        options.presolve = false;
+        self.problem.solve_with(options).ok()?.into_solution().ok()
+    }
+
     fn whole_flow(&self, solution: &Solution) -> Option<Flow> {
         let whole = |variable: Variable| {
             let value = solution.var_value(variable);
@@ -124,5 +123,45 @@ impl Model {
         };
         let shares = self.shares.iter().map(|&variable| whole(variable)).collect::<Option<_>>()?;
         Some(Flow { cap: whole(self.cap)?.into(), shares })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn class(owners: [u16; 2], late: bool, two_relays: bool, lanes: u16) -> Class {
+        Class { owners, late, two_relays, lanes }
+    }
+
+    fn program(first_wave: usize, timely: usize, classes: &[Class]) -> Program {
+        Program { first_wave, timely, reserve_short_by: None, highest_cap: 100, classes: classes.to_vec() }
+    }
+
+    #[test]
+    fn it_lowers_the_cap_first_and_then_takes_the_cheaper_lanes() {
+        let classes = [
+            class([0, 0], false, false, 50),
+            class([1, 1], false, false, 3),
+            class([1, 1], false, true, 50),
+            class([2, 2], true, false, 50),
+        ];
+        assert_eq!(program(29, 0, &classes).solve(), Some(Flow { cap: 10, shares: vec![10, 3, 7, 9] }));
+        assert_eq!(program(29, 25, &classes).solve(), Some(Flow { cap: 13, shares: vec![13, 3, 10, 3] }));
+        let with_reserve = Program { reserve_short_by: Some(0), ..program(29, 0, &classes) };
+        assert_eq!(with_reserve.solve(), Some(Flow { cap: 15, shares: vec![15, 3, 12, 14] }));
+        assert_eq!(program(154, 0, &classes).solve(), None);
+    }
+
+    #[test]
+    fn half_shares_round_a_ring_of_owners_are_made_whole() {
+        let rings = [[0, 1], [1, 2], [2, 0], [3, 4], [4, 5], [5, 3]].map(|owners| class(owners, false, true, 1));
+        let program = program(3, 0, &[&rings[..], &[class([6, 6], true, true, 1)]].concat());
+
+        let model = program.model(1, false);
+        assert_eq!(model.whole_flow(&model.solve().unwrap()), None, "half a share on each ring lane is cheapest");
+        let flow = program.solve().unwrap();
+        let per_ring: Vec<u16> = flow.shares.chunks(3).map(|ring| ring.iter().sum()).collect();
+        assert_eq!((flow.cap, per_ring), (1, vec![1, 1, 1]));
     }
 }

@@ -82,6 +82,8 @@ pub struct Verdict {
     pub read_ms: Vec<Option<f64>>,
     /// One for each sharing that the taps kept.
     pub exposures: Vec<Exposure>,
+    /// For each of those, the most times that one relay saw one share.
+    pub attempts: Vec<usize>,
 }
 
 impl Verdict {

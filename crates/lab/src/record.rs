@@ -84,6 +84,8 @@ pub struct RunFacts {
     pub lab_cpu_s: f64,
     /// What offices say that they sent from time 0, in their last run.
     pub bytes_by_purpose: BTreeMap<String, u64>,
+    /// How many messages ended refused, failed or unsettled, by their office's reason.
+    pub reasons: BTreeMap<String, usize>,
     /// Nodes that ended without being told to.
     pub crashes: Vec<String>,
 }

@@ -22,7 +22,7 @@ pub fn conclude(workload: &Workload, record: &Record, dir: &Path) -> Result<Verd
 /// The `check` command. If `dir` holds the records of several hosts, it merges them first.
 pub fn check_folder(workload: &Workload, dir: &Path) -> Result<Verdict> {
     let parts = parts::find(dir)?;
-    if parts.is_empty() || dir.join("sent.csv").exists() {
+    if parts.is_empty() {
         judge(workload, &Record::read(dir)?, dir)
     } else {
         conclude(workload, &parts::merge(&parts)?, dir)

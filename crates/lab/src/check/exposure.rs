@@ -33,6 +33,7 @@ pub fn check(rows: &Rows, record: &Record, history: &History, verdict: &mut Verd
             verdict.breach(Promise::Secrecy, detail);
         }
         verdict.exposures.push(Exposure { z: sharing.z, worst_coalition: worst.try_into().unwrap_or(u16::MAX) });
+        verdict.attempts.extend(group.chunk_by(|a, b| a == b).map(<[_]>::len).max());
         messages.entry(&sharing.id).or_default().push(Seen { sharing, shares: view.shares });
     }
     let mut judge = Judge { rows, record, history, verdict, usable_relays: FxHashMap::default() };

@@ -61,7 +61,7 @@ impl Observed {
         new
     }
 
-    /// Repeats are kept, and change no verdict.
+    /// Repeats are kept, to count attempts.
     pub fn see(&mut self, sharing: SharingRef, relay: RelayRef, index: u16) {
         self.sightings.push(Sighting { sharing, relay, index });
     }

@@ -87,6 +87,9 @@ fn add_facts(merged: &mut RunFacts, part: &RunFacts) {
     merged.setup_s = merged.setup_s.max(part.setup_s);
     merged.lab_cpu_s += part.lab_cpu_s;
     merged.crashes.extend_from_slice(&part.crashes);
+    for (reason, count) in &part.reasons {
+        *merged.reasons.entry(reason.clone()).or_default() += count;
+    }
     for (purpose, bytes) in &part.bytes_by_purpose {
         *merged.bytes_by_purpose.entry(purpose.clone()).or_default() += bytes;
     }

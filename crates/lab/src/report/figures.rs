@@ -50,6 +50,8 @@ pub struct Figures {
     /// Each relay's busier direction over the run, as a fraction of its rate, busiest first.
     pub relay_load: Vec<RelayLoad>,
     pub exposure: Vec<ExposureCount>,
+    /// How many sharings took each number of attempts: the most times that one relay saw one share.
+    pub attempts: BTreeMap<usize, usize>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -204,6 +206,7 @@ impl Figures {
                 .into_iter()
                 .map(|(exposure, sharings)| ExposureCount { exposure, sharings })
                 .collect(),
+            attempts: tally(verdict.attempts.iter().copied()),
             nodes,
         }
     }
@@ -230,6 +233,10 @@ impl Figures {
         let Excused { lost, repeated, shared_again } = self.excused;
         if self.excused != Excused::default() {
             lines.push(("due to lost disks", format!("{lost} lost, {repeated} repeated, {shared_again} shared again")));
+        }
+        if !self.run.reasons.is_empty() {
+            let reasons: Vec<_> = self.run.reasons.iter().map(|(reason, count)| format!("{count} {reason}")).collect();
+            lines.push(("not delivered", reasons.join(", ")));
         }
         if !self.run.crashes.is_empty() {
             lines.push(("CRASHED", self.run.crashes.join(", ")));

@@ -1,0 +1,100 @@
+//! What a link driver sees of an office or a relay.
+
+use crate::MessageId;
+use crate::wire::Refusal;
+use splitmesh_flow::Slot;
+use splitmesh_roster::{OfficeId, PublicKey, Update};
+
+/// Monotonic. For an office it is running time, which goes on from where the last run stopped.
+pub type Time = std::time::Duration;
+
+pub const MAX_FRAME: usize = 65_535;
+
+/// Made by the machine, and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LinkAction {
+    Dial {
+        link: LinkId,
+        address: String,
+    },
+    Send {
+        link: LinkId,
+        frame: Vec<u8>,
+    },
+    /// Flush what can be flushed, and close. No `on_closed` follows.
+    Close {
+        link: LinkId,
+    },
+}
+
+pub trait Machine {
+    /// Someone has connected. `None` refuses them.
+    fn on_incoming(&mut self, now: Time) -> Option<LinkId>;
+    /// TLS has proved `key`. The machine checks it against the roster.
+    fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey);
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]);
+    /// The link has ended, or its dial has failed.
+    fn on_closed(&mut self, now: Time, link: LinkId);
+    /// The driver holds too much unsent for the link, or has drained it.
+    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool);
+    /// Call after each batch of inputs and when the returned time comes, then drain the polls.
+    fn advance(&mut self, now: Time) -> Time;
+    fn poll_link(&mut self) -> Option<LinkAction>;
+    fn poll_notice(&mut self) -> Option<Notice>;
+}
+
+#[derive(Clone, Debug)]
+pub enum Notice {
+    /// Append it to the roster file.
+    RosterUpdated(Update),
+    Warning(Warning),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    #[error("refused a roster update: {0}")]
+    RosterRefused(String),
+    #[error("a relay refused this node: {0}")]
+    Refused(Refusal),
+    #[error("the relay at slot {0} proved a key that the roster does not give that slot")]
+    WrongRelay(Slot),
+    #[error("office {} holds messages from this one that this disk has no record of: it was rolled back", .0.0)]
+    OutboxRolledBack(OfficeId),
+    #[error("office {} had delivered messages that this disk has no record of: it was lost or rolled back", .0.0)]
+    InboxRolledBack(OfficeId),
+    #[error("office {} has lost messages that it had stored; those not yet collected are being sent again", .0.0)]
+    RecipientRolledBack(OfficeId),
+    #[error("message {0} did not decode to its digest, and was dropped")]
+    Undecodable(MessageId),
+    #[error("message {0} could not be keyed, and waits: {1}")]
+    KeyingFailed(MessageId, String),
+    #[error("message {0} is damaged in the store, and will not be sent")]
+    Damaged(MessageId),
+}
+
+impl Warning {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::RosterRefused(_) => "roster_refused",
+            Self::Refused(_) => "refused",
+            Self::WrongRelay(_) => "wrong_relay",
+            Self::OutboxRolledBack(_) => "outbox_rolled_back",
+            Self::InboxRolledBack(_) => "inbox_rolled_back",
+            Self::RecipientRolledBack(_) => "recipient_rolled_back",
+            Self::Undecodable(_) => "undecodable",
+            Self::KeyingFailed(..) => "keying_failed",
+            Self::Damaged(_) => "damaged",
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("this node's key is not in its roster as {0}; enrol it, or give it a newer roster")]
+    NotEnrolled(&'static str),
+    #[error("the stored record of the conversation with office {} is unreadable; restore a backup", .0.0)]
+    BadRecord(OfficeId),
+}

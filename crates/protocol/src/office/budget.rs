@@ -1,0 +1,169 @@
+//! Memory for messages in flight, handed out in turn so that no peer can keep it from the others.
+
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+const SMALL: usize = 256 << 10;
+/// Two, so that one stolen office cannot block them all.
+const OVERSIZE_AT_ONCE: usize = 2;
+
+/// Must be given back to the budget that it came from.
+#[must_use]
+#[derive(Debug)]
+pub(super) struct Hold {
+    peer: OfficeId,
+    pool: usize,
+    bytes: usize,
+}
+
+impl Hold {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+#[derive(Default)]
+struct Pool {
+    limit: usize,
+    used: usize,
+    held: BTreeMap<OfficeId, usize>,
+    line: BTreeMap<u64, (OfficeId, usize)>,
+}
+
+impl Pool {
+    fn peer_limit(&self) -> usize {
+        self.limit / 3
+    }
+
+    fn has_room(&self, weight: usize) -> bool {
+        self.used == 0 || self.used + weight <= self.limit
+    }
+}
+
+/// Small, large and oversize requests have a pool each, so that none waits behind a bigger kind.
+pub(super) struct Budget {
+    pools: [Pool; 3],
+    places: BTreeMap<OfficeId, (usize, u64)>,
+    tickets: u64,
+    called: Option<OfficeId>,
+    bytes: usize,
+}
+
+const OVERSIZE_POOL: usize = 2;
+
+/// Oversize requests are counted, not measured.
+fn weight(pool: usize, bytes: usize) -> usize {
+    if pool == OVERSIZE_POOL { 1 } else { bytes.max(1) }
+}
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        let pools = [bytes / 4, bytes / 4 * 3, OVERSIZE_AT_ONCE].map(|limit| Pool { limit, ..Pool::default() });
+        Self { pools, places: BTreeMap::new(), tickets: 0, called: None, bytes: 0 }
+    }
+
+    pub fn used(&self) -> usize {
+        self.bytes
+    }
+
+    /// The most that one peer gets for a run of messages.
+    pub fn peer_limit(&self) -> usize {
+        self.pools[1].peer_limit()
+    }
+
+    pub fn is_wanted(&self, hold: &Hold) -> bool {
+        !self.pools[hold.pool].line.is_empty()
+    }
+
+    /// If refused, the peer is either in line for [`Self::call_next`], or must first give back some of what it holds.
+    pub fn request(&mut self, peer: OfficeId, bytes: usize) -> Option<Hold> {
+        let index = usize::from(bytes > SMALL) + usize::from(bytes > SMALL.max(self.pools[1].limit / 2));
+        let weight = weight(index, bytes);
+        if self.places.get(&peer).is_some_and(|(pool, _)| *pool == index) {
+            return None;
+        }
+        self.withdraw(peer);
+        let pool = &mut self.pools[index];
+        if pool.held.get(&peer).is_some_and(|held| held + weight > pool.peer_limit()) {
+            return None;
+        }
+        let called = self.called.take_if(|called| *called == peer).is_some();
+        if !((called || pool.line.is_empty()) && pool.has_room(weight)) {
+            self.tickets += 1;
+            pool.line.insert(self.tickets, (peer, weight));
+            self.places.insert(peer, (index, self.tickets));
+            return None;
+        }
+        let hold = Hold { peer, pool: index, bytes };
+        self.charge(&hold);
+        Some(hold)
+    }
+
+    pub fn withdraw(&mut self, peer: OfficeId) {
+        if let Some((pool, ticket)) = self.places.remove(&peer) {
+            self.pools[pool].line.remove(&ticket);
+        }
+    }
+
+    /// Takes the first peer that now fits out of its line. Its next request goes ahead of the rest.
+    pub fn call_next(&mut self) -> Option<OfficeId> {
+        let first_that_fits = |pool: &Pool| pool.line.values().next().filter(|(_, weight)| pool.has_room(*weight)).copied();
+        self.called = self.pools.iter().find_map(first_that_fits).map(|(peer, _)| peer);
+        self.withdraw(self.called?);
+        self.called
+    }
+
+    /// Corrects an estimate. Growing past the limit delays later requests.
+    pub fn resize(&mut self, hold: &mut Hold, bytes: usize) {
+        self.refund(hold);
+        hold.bytes = bytes;
+        self.charge(hold);
+    }
+
+    pub fn release(&mut self, hold: Hold) {
+        self.refund(&hold);
+    }
+
+    fn charge(&mut self, hold: &Hold) {
+        let (pool, weight) = (&mut self.pools[hold.pool], weight(hold.pool, hold.bytes));
+        pool.used += weight;
+        *pool.held.entry(hold.peer).or_default() += weight;
+        self.bytes += hold.bytes;
+    }
+
+    fn refund(&mut self, hold: &Hold) {
+        let (pool, weight) = (&mut self.pools[hold.pool], weight(hold.pool, hold.bytes));
+        pool.used -= weight;
+        let left = pool.held.remove(&hold.peer).unwrap_or(weight) - weight;
+        pool.held.extend((left > 0).then_some((hold.peer, left)));
+        self.bytes -= hold.bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: usize = 1 << 20;
+
+    #[test]
+    fn one_peer_cannot_take_a_pool() {
+        let mut budget = Budget::new(16 * MB);
+        let holds: Vec<Hold> = std::iter::from_fn(|| budget.request(OfficeId(0), MB)).collect();
+        assert_eq!(holds.len(), 4);
+        assert!(budget.request(OfficeId(1), MB).is_some());
+    }
+
+    #[test]
+    fn peers_are_served_in_turn_and_small_requests_do_not_wait() {
+        let mut budget = Budget::new(16 * MB);
+        let mut holds: Vec<Hold> = (0..3).filter_map(|peer| budget.request(OfficeId(peer), 4 * MB)).collect();
+        assert!(budget.request(OfficeId(3), 4 * MB).is_none());
+        assert!(budget.request(OfficeId(4), 4096).is_some());
+        budget.release(holds.remove(0));
+        assert!(budget.request(OfficeId(0), 4 * MB).is_none(), "it must not jump the line");
+        assert_eq!(budget.call_next(), Some(OfficeId(3)));
+        assert!(budget.request(OfficeId(3), 4 * MB).is_some());
+        assert_eq!(budget.call_next(), None);
+    }
+}

@@ -1,0 +1,324 @@
+//! The recipient's side of a conversation: gathers shares, grants room, and releases messages in order.
+
+mod partial;
+mod places;
+
+use super::budget::Hold;
+use super::driver::{Content, Write};
+use super::job::{Input, Ticket};
+use super::shared::{MAX_CHARGE, Shared, charge};
+use crate::wire::{Account, Offer, PartialAccount, ShareHeader, Talk};
+use crate::{MessageId, RunId, Time, Warning};
+use partial::{Partial, PartialKey, Stage};
+use places::Places;
+use splitmesh_planted::{Bug, is_planted};
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Long enough for a prompt reader to collect, so that one receipt says both.
+const RECEIPT_DELAY: Time = Time::from_millis(15);
+const GRANT_IDLE_LIMIT: Time = Time::from_secs(10);
+const PARTIAL_IDLE_LIMIT: Time = Time::from_secs(120);
+/// How long shares wait for their offer before the sender is asked for it, and how often it is asked.
+const OFFER_PATIENCE: Time = Time::from_secs(2);
+/// Uncollected mail from one sender, with each message counted as at least a page.
+const MAX_UNCOLLECTED: u64 = 8 << 30;
+const SMALLEST_STORED: u32 = 4096;
+
+/// Memory held for all senders.
+#[derive(Default)]
+pub(super) struct Buffers {
+    buffered: usize,
+    /// The part of `buffered` that no grant covers. It can be evicted.
+    pub ungranted: usize,
+    pub ungranted_limit: usize,
+    /// Released, and waiting for the disk.
+    unsynced: VecDeque<(u64, usize)>,
+    unsynced_bytes: usize,
+}
+
+impl Buffers {
+    pub fn new(ungranted_limit: usize) -> Self {
+        Self { ungranted_limit, ..Self::default() }
+    }
+
+    pub fn used(&self) -> usize {
+        self.buffered + self.unsynced_bytes
+    }
+
+    pub fn on_durable(&mut self, writes: u64) {
+        while let Some((_, bytes)) = self.unsynced.pop_front_if(|(write, _)| *write <= writes) {
+            self.unsynced_bytes -= bytes;
+        }
+    }
+
+    pub fn is_disk_behind(&self) -> bool {
+        self.unsynced_bytes > self.ungranted_limit
+    }
+}
+
+pub(super) struct Inbound {
+    peer: OfficeId,
+    places: Places,
+    /// From the sender's living run, with its talk's count. Nothing is released without one.
+    offer: Option<(Offer, u64)>,
+    partials: BTreeMap<PartialKey, Partial>,
+    buffered: usize,
+    /// What `Buffers` has on its books for this sender: all, and ungranted.
+    booked: (usize, usize),
+    grant: Option<Hold>,
+    granted_at: Time,
+    wants_grant: Option<usize>,
+    uncollected_bytes: u64,
+    progress_at: Time,
+    /// The last useful share or offer.
+    active_at: Time,
+    pub receipt_at: Option<Time>,
+    pub ask_for_offer_at: Option<Time>,
+}
+
+impl Inbound {
+    pub fn new(peer: OfficeId) -> Self {
+        Self {
+            peer,
+            places: Places::new(peer),
+            offer: None,
+            partials: BTreeMap::new(),
+            buffered: 0,
+            booked: (0, 0),
+            grant: None,
+            granted_at: Time::ZERO,
+            wants_grant: None,
+            uncollected_bytes: 0,
+            progress_at: Time::ZERO,
+            active_at: Time::ZERO,
+            receipt_at: None,
+            ask_for_offer_at: None,
+        }
+    }
+
+    pub fn restore(&mut self, run: RunId, record: &[u8]) -> Option<()> {
+        self.places.restore(run, record)
+    }
+
+    pub fn restore_uncollected(&mut self, id: MessageId, bytes: u32) -> Option<()> {
+        self.uncollected_bytes += u64::from(bytes.max(SMALLEST_STORED));
+        self.places.restore_uncollected(id.run, id.seq)
+    }
+
+    pub fn last_write(&self) -> u64 {
+        self.places.last_write
+    }
+
+    pub fn ungranted(&self) -> usize {
+        self.booked.1
+    }
+
+    pub fn has_partials(&self) -> bool {
+        !self.partials.is_empty()
+    }
+
+    /// The sender has restarted, so its last offer is void.
+    pub fn forget_offer(&mut self, shared: &mut Shared) {
+        self.offer = None;
+        self.end_grant(shared);
+    }
+
+    /// Cheap, and asked before the tag is checked, so that spare and replayed shares cost little.
+    pub fn wants(&self, header: &ShareHeader) -> bool {
+        match self.partials.get(&PartialKey::of(header)) {
+            Some(partial) => partial.wants(header),
+            None => header.part == 0 && !self.places.is_past(header.run, header.seq),
+        }
+    }
+
+    /// Takes a wanted share whose tag is good. Returns whether there is more to do than wait.
+    pub fn on_share(&mut self, now: Time, shared: &mut Shared, header: &ShareHeader, data: &[u8]) -> bool {
+        let key = PartialKey::of(header);
+        let is_first = !self.partials.contains_key(&key);
+        let partial = self.partials.entry(key).or_insert_with(|| Partial::new(now, header.shape));
+        let before = if is_first { 0 } else { partial.bytes };
+        if let Some(shares) = partial.add(now, header, data) {
+            let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
+            partial.stage = Stage::Joining { ticket: shared.start_job(id, header.shape, Input::Join(shares)) };
+        }
+        self.buffered += partial.bytes - before;
+        (self.progress_at, self.active_at) = (now, now);
+        if is_first && !self.offer.as_ref().is_some_and(|(offer, _)| offer.runs.iter().any(|run| run.run == key.run)) {
+            self.ask_for_offer_at.get_or_insert(now + OFFER_PATIENCE);
+        }
+        self.book(shared);
+        is_first
+    }
+
+    pub fn on_joined(&mut self, now: Time, shared: &mut Shared, ticket: Ticket, content: Option<Content>) {
+        let mut sharings = self.partials.range_mut(PartialKey::all_of(ticket.id.run, ticket.id.seq));
+        let is_awaited = |partial: &Partial| matches!(partial.stage, Stage::Joining { ticket: number } if number == ticket.number);
+        let Some((&key, partial)) = sharings.find(|(_, partial)| is_awaited(partial)) else { return };
+        if let Some(content) = content {
+            partial.stage = Stage::Whole(content);
+        } else {
+            shared.links.warn_sparingly(now, Warning::Undecodable(ticket.id));
+            self.remove(key);
+        }
+    }
+
+    pub fn on_offer(&mut self, now: Time, shared: &mut Shared, mut offer: Offer, count: u64) {
+        match &self.offer {
+            Some((_, newest)) if *newest >= count => return,
+            None if offer.runs.iter().any(|run| run.delivered_below > self.places.next(run.run)) => {
+                shared.links.warn_sparingly(now, Warning::InboxRolledBack(self.peer));
+            }
+            _ => {}
+        }
+        shared.reach.demand(now, self.peer, std::mem::take(&mut offer.please_link));
+        let least = offer.least_grant.min(MAX_CHARGE as u64) as usize;
+        let full = least.max(offer.full_grant.min(shared.grants.peer_limit() as u64) as usize);
+        let held = self.grant.as_ref().map_or(0, Hold::bytes);
+        let contended = self.grant.as_ref().is_some_and(|grant| shared.grants.is_wanted(grant));
+        if least == 0 {
+            self.end_grant(shared);
+        } else if held < least || held < full && !contended {
+            self.grant.take().into_iter().for_each(|grant| shared.grants.release(grant));
+            self.wants_grant = Some(full);
+        }
+        self.retain(|key| offer.runs.iter().any(|run| run.run == key.run));
+        (self.offer, self.ask_for_offer_at, self.active_at) = (Some((offer, count)), None, now);
+    }
+
+    pub fn on_collected(&mut self, now: Time, id: MessageId, bytes: u32) {
+        if self.places.collect(id.run, id.seq) {
+            self.uncollected_bytes = self.uncollected_bytes.saturating_sub(u64::from(bytes.max(SMALLEST_STORED)));
+            self.receipt_at.get_or_insert(now + RECEIPT_DELAY);
+        }
+    }
+
+    /// Returns when it next has something to do unprompted.
+    pub fn step(&mut self, now: Time, shared: &mut Shared) -> Time {
+        if let Some((offer, count)) = self.offer.take() {
+            self.release(shared, &offer);
+            self.offer = Some((offer, count));
+            if !self.places.changed.is_empty() {
+                self.receipt_at.get_or_insert(now + RECEIPT_DELAY);
+            }
+        }
+        if now >= self.active_at + PARTIAL_IDLE_LIMIT {
+            self.retain(|_| false);
+            self.end_grant(shared);
+        }
+        if let Some(full) = self.wants_grant
+            && let Some(grant) = shared.grants.request(self.peer, full)
+        {
+            (self.grant, self.wants_grant, self.receipt_at) = (Some(grant), None, Some(now));
+            self.granted_at = now;
+        }
+        let grant_ends = self.grant.as_ref().map(|_| self.progress_at.max(self.granted_at) + GRANT_IDLE_LIMIT);
+        if grant_ends.is_some_and(|at| now >= at) {
+            self.end_grant(shared);
+        }
+        self.book(shared);
+        let partials_end = self.has_partials().then(|| self.active_at + PARTIAL_IDLE_LIMIT);
+        [grant_ends.filter(|at| now < *at), partials_end].into_iter().flatten().min().unwrap_or(Time::MAX)
+    }
+
+    fn release(&mut self, shared: &mut Shared, offer: &Offer) {
+        let first_write = self.places.last_write;
+        while let Some((offered, seq)) = self.places.seek(shared, &offer.runs) {
+            let mut candidates = PartialKey::all_of(offered.run, seq);
+            if is_planted(Bug::ReleaseOutOfOrder) {
+                candidates = *candidates.start()..=*PartialKey::all_of(offered.run, u64::MAX).end();
+            }
+            let whole = self.partials.range(candidates).find(|(_, partial)| matches!(partial.stage, Stage::Whole(_)));
+            let has_room = self.uncollected_bytes < MAX_UNCOLLECTED && !shared.buffers.is_disk_behind();
+            let Some(key) = whole.filter(|_| has_room).map(|(key, _)| *key) else { break };
+            let Some(Partial { shape, stage: Stage::Whole(content), .. }) = self.remove(key) else { break };
+
+            let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
+            let bytes = content.body.len();
+            let (key, value) = self.places.deliver(shared, id.run, seq);
+            let redelivered = seq < offered.doubt_below;
+            self.places.last_write = shared.write(Write::Deliver { id, content, redelivered, key, value });
+            shared.buffers.unsynced.push_back((self.places.last_write, bytes + 512));
+            shared.buffers.unsynced_bytes += bytes + 512;
+            shared.counters.messages_received += 1;
+            self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
+            self.spend_grant(shared, charge(&shape));
+        }
+        if self.places.last_write != first_write {
+            let past: Vec<PartialKey> = self.partials.keys().filter(|key| self.places.is_past(key.run, key.seq)).copied().collect();
+            past.into_iter().for_each(|key| drop(self.remove(key)));
+        }
+    }
+
+    /// While others wait, a grant is used up. Otherwise it is a window that slides.
+    fn spend_grant(&mut self, shared: &mut Shared, bytes: usize) {
+        let Some(grant) = self.grant.as_mut().filter(|grant| shared.grants.is_wanted(grant)) else { return };
+        match grant.bytes().saturating_sub(bytes) {
+            left if left > 0 && !self.partials.is_empty() => shared.grants.resize(grant, left),
+            _ => self.end_grant(shared),
+        }
+    }
+
+    fn end_grant(&mut self, shared: &mut Shared) {
+        self.wants_grant = None;
+        shared.grants.withdraw(self.peer);
+        self.grant.take().into_iter().for_each(|grant| shared.grants.release(grant));
+    }
+
+    fn remove(&mut self, key: PartialKey) -> Option<Partial> {
+        self.partials.remove(&key).inspect(|partial| self.buffered -= partial.bytes)
+    }
+
+    fn retain(&mut self, keep: impl Fn(&PartialKey) -> bool) {
+        self.partials.retain(|key, _| keep(key));
+        self.buffered = self.partials.values().map(|partial| partial.bytes).sum();
+    }
+
+    fn book(&mut self, shared: &mut Shared) {
+        let ungranted = self.buffered.saturating_sub(self.grant.as_ref().map_or(0, Hold::bytes));
+        shared.buffers.buffered = shared.buffers.buffered - self.booked.0 + self.buffered;
+        shared.buffers.ungranted = shared.buffers.ungranted - self.booked.1 + ungranted;
+        self.booked = (self.buffered, ungranted);
+    }
+
+    /// The partials in the order that they would be delivered, and then those of runs that were not offered.
+    fn in_order(&self) -> Vec<PartialKey> {
+        let runs = self.offer.as_ref().map_or(&[][..], |(offer, _)| &offer.runs);
+        let mut keys: Vec<PartialKey> = self.partials.keys().copied().collect();
+        keys.sort_by_key(|key| runs.iter().position(|run| run.run == key.run).unwrap_or(usize::MAX));
+        keys
+    }
+
+    /// Drops the partials furthest from delivery, until at most `keep` ungranted bytes are left.
+    pub fn evict(&mut self, shared: &mut Shared, keep: usize) {
+        let mut keys = self.in_order();
+        while self.ungranted() > keep
+            && let Some(key) = keys.pop()
+        {
+            self.remove(key);
+            self.book(shared);
+            shared.counters.evictions += 1;
+        }
+    }
+
+    /// A `full` account answers an ask. Otherwise it is a receipt, with only the runs that have news.
+    pub fn account(&mut self, now: Time, full: bool) -> Option<Account> {
+        self.receipt_at = None;
+        let changed = std::mem::take(&mut self.places.changed);
+        let (offer, offer_count) = self.offer.as_ref()?;
+        let mut room = [Talk::MAX_RANGES; 2];
+        let listed = offer.runs.iter().filter(|run| full || changed.contains(&run.run));
+        let idle_ms = |since: Time| now.saturating_sub(since).as_millis().min(u32::MAX.into()) as u32;
+        let describe = |key: PartialKey| {
+            let (PartialKey { run, seq, sharing }, partial) = (key, &self.partials[&key]);
+            PartialAccount { run, seq, sharing, have: partial.have(), idle_ms: idle_ms(partial.progress_at) }
+        };
+        Some(Account {
+            offer_count: *offer_count,
+            runs: listed.map(|run| self.places.account(run, &mut room)).collect(),
+            grant: self.grant.as_ref().map_or(0, |grant| grant.bytes() as u64),
+            partials: full.then(|| self.in_order().into_iter().take(Talk::MAX_PARTIALS).map(describe).collect()),
+            idle_ms: idle_ms(self.progress_at),
+        })
+    }
+}

@@ -1,0 +1,186 @@
+//! What the driver tells an office: about its links, its store and its clients.
+
+use super::Office;
+use super::driver::{Activity, Content, Corrupt, Keying, Outgoing, Reason, Task};
+use super::job::{Done, Output};
+use crate::links::LinkEvent;
+use crate::wire::{Body, Frame};
+use crate::{LinkAction, LinkId, Machine, MessageId, Notice, Time};
+use splitmesh_flow::{Lane, Slot};
+use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Update};
+
+impl Office {
+    /// The message is durable. `content` saves reading it back if it can go at once.
+    pub fn on_accepted(&mut self, now: Time, outgoing: Outgoing, content: Option<Content>) {
+        let (peer, shared) = self.stir(outgoing.id.to);
+        peer.outbound.add(now, shared, outgoing, content);
+    }
+
+    /// The message is durably out of the inbox.
+    pub fn on_collected(&mut self, now: Time, id: MessageId, bytes: u32) {
+        self.stir(id.from).0.inbound.on_collected(now, id, bytes);
+    }
+
+    /// The outcome is in the store once [`Self::writes_issued`] writes are durable.
+    pub fn cancel(&mut self, _now: Time, id: MessageId) {
+        if id.from == self.id() && self.peers.contains_key(&id.to) {
+            let (peer, shared) = self.stir(id.to);
+            peer.outbound.withdraw(shared, id, Reason::Cancelled);
+        }
+    }
+
+    pub fn poll_task(&mut self) -> Option<Task> {
+        self.shared.tasks.pop_front()
+    }
+
+    pub fn writes_issued(&self) -> u64 {
+        self.shared.writes_issued
+    }
+
+    pub fn on_durable(&mut self, _now: Time, writes: u64) {
+        self.shared.writes_durable = writes;
+        self.shared.buffers.on_durable(writes);
+        self.stirred.append(&mut self.awaiting_disk);
+    }
+
+    pub fn on_loaded(&mut self, _now: Time, id: MessageId, loaded: Result<(Content, Option<Keying>), Corrupt>) {
+        let (peer, shared) = self.stir(id.to);
+        peer.outbound.on_loaded(shared, id, loaded);
+    }
+
+    pub fn on_done(&mut self, now: Time, Done { ticket, output }: Done) {
+        match output {
+            Output::Split(split) => {
+                let (peer, shared) = self.stir(ticket.id.to);
+                peer.outbound.on_split(now, shared, ticket, split);
+            }
+            Output::Join(content) => {
+                let (peer, shared) = self.stir(ticket.id.from);
+                peer.inbound.on_joined(now, shared, ticket, content.ok());
+            }
+        }
+    }
+
+    /// The live view of a pending message.
+    pub fn activity(&self, id: MessageId) -> Activity {
+        let activity = self.peers.get(&id.to).map_or(Activity::Waiting(Reason::Queued), |peer| peer.activity(self.now, id));
+        let can_plan = || *self.can_plan.get_or_init(|| self.why_no_plan().is_none());
+        match activity {
+            Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !can_plan() => {
+                Activity::Waiting(Reason::NoSafePlan)
+            }
+            activity => activity,
+        }
+    }
+
+    /// Applies a roster update, and hands it to relays.
+    pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
+        let applied = self.shared.links.apply(update, None);
+        self.handle_link_events(now);
+        applied
+    }
+
+    fn handle_link_events(&mut self, now: Time) {
+        let mut roster_changed = false;
+        while let Some(event) = self.shared.links.events.pop_front() {
+            let shared = &mut self.shared;
+            match event {
+                LinkEvent::Up(link, member) => shared.reach.on_up(now, &mut shared.links, link, member),
+                LinkEvent::Down(link, _) => shared.reach.on_down(now, link),
+                LinkEvent::RosterChanged(update, from) => {
+                    roster_changed = true;
+                    // More relays than there are jammers. What a relay told us, the others learn without us.
+                    let count = if from.is_none() { usize::from(shared.links.roster().rules().policy.jammers) + 2 } else { 0 };
+                    let frame = Frame::Update(update);
+                    for end in shared.rng.choose_multiple(shared.reach.ends().iter(), count) {
+                        shared.reach.live_link(end.slot).into_iter().for_each(|link| shared.links.send_upkeep(link, &frame));
+                    }
+                }
+            }
+        }
+        if roster_changed {
+            self.on_roster_changed(now);
+        }
+    }
+
+    fn on_body(&mut self, now: Time, from: OfficeId, back: Lane, bytes: &[u8]) {
+        self.shared.counters.received_frames += 1;
+        let body = Body::parse(bytes).ok().filter(|_| self.roster().office(from).is_some());
+        let Some(body) = body else { return self.count_bad_frame(back.first) };
+        let (peer, shared) = self.peer(from);
+        if matches!(&body, Body::Share(header, _) if !peer.inbound.wants(header)) {
+            return;
+        }
+        if !peer.keys.as_ref().is_some_and(|keys| Body::is_tagged_by(bytes, &keys.receiving)) {
+            return self.count_bad_frame(back.first);
+        }
+        let stirs = match body {
+            Body::Share(header, data) => peer.inbound.on_share(now, shared, &header, data),
+            Body::Talk(talk) => {
+                peer.on_talk(now, shared, *talk, back);
+                true
+            }
+        };
+        self.stirred.extend(stirs.then_some(from));
+        if self.shared.buffers.ungranted > self.shared.buffers.ungranted_limit {
+            self.evict();
+        }
+    }
+
+    fn count_bad_frame(&mut self, slot: Slot) {
+        self.shared.counters.dropped_frames += 1;
+        self.shared.reach.count_bad_frame(slot);
+    }
+}
+
+impl Machine for Office {
+    fn on_incoming(&mut self, _now: Time) -> Option<LinkId> {
+        None
+    }
+
+    fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
+        self.shared.links.on_connected(now, link, key);
+        self.handle_link_events(now);
+    }
+
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
+        if let Some((Member::Relay(slot), frame)) = self.shared.links.on_frame(now, link, frame) {
+            self.shared.reach.on_frame(now, link, slot, &frame);
+            if let Frame::Deliver { from, via, body } = frame {
+                self.on_body(now, from, Lane { first: slot, second: via }, body);
+            }
+        }
+        self.handle_link_events(now);
+    }
+
+    fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.shared.links.on_closed(link);
+        self.handle_link_events(now);
+    }
+
+    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+        self.shared.links.on_pressure(now, link, blocked);
+    }
+
+    fn advance(&mut self, now: Time) -> Time {
+        self.now = now;
+        self.advance_reach(now);
+        let deadline = self.expire_deadlines(now);
+        self.step_peers(now);
+        let uplink_due = self.fill_uplink(now);
+        let links_due = self.shared.links.advance(now);
+        let unfinished = !self.shared.links.events.is_empty();
+        self.handle_link_events(now);
+        let timer = self.timers.first().map_or(Time::MAX, |(at, _)| *at);
+        let due = self.shared.reach.due().min(deadline).min(uplink_due).min(links_due).min(timer);
+        if unfinished { now } else { due.max(now) }
+    }
+
+    fn poll_link(&mut self) -> Option<LinkAction> {
+        self.shared.links.actions.pop_front()
+    }
+
+    fn poll_notice(&mut self) -> Option<Notice> {
+        self.shared.links.notices.pop_front()
+    }
+}

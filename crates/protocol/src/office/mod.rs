@@ -1,0 +1,281 @@
+//! An office: routes each input to its conversation, and shares time, memory and the uplink between them.
+
+mod budget;
+mod card;
+mod contact;
+pub(crate) mod driver;
+mod inbound;
+mod input;
+pub(crate) mod job;
+mod outbound;
+mod peer;
+mod pipe;
+mod reach;
+mod routes;
+mod shared;
+pub(crate) mod status;
+mod view;
+
+use crate::links::Links;
+use crate::wire::tag_key;
+use crate::{RunId, StartError, Time};
+use budget::Budget;
+use driver::{OfficeConfig, Reason, RecordKey, Stored};
+use inbound::Buffers;
+use peer::{Keys, Peer};
+use pipe::Pipe;
+use reach::Reach;
+use shared::Shared;
+use splitmesh_flow::{Planner, Request, Rules};
+use splitmesh_roster::{Identity, Member, OfficeId, Roster};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// Bytes sent in one turn, after which the driver gets to write them and to read.
+const TURN_BYTES: usize = 1 << 20;
+
+pub struct Office {
+    identity: Identity,
+    shared: Shared,
+    peers: BTreeMap<OfficeId, Box<Peer>>,
+    /// Peers with something new to act on.
+    stirred: BTreeSet<OfficeId>,
+    timers: BTreeSet<(Time, OfficeId)>,
+    /// Peers with shares to send, most urgent first.
+    uplink_queue: BTreeSet<(Time, OfficeId)>,
+    awaiting_disk: BTreeSet<OfficeId>,
+    /// What the ledgers in flight were checked against.
+    rules: Rules,
+    /// Worked out when a client asks, and forgotten when the links change.
+    can_plan: OnceCell<bool>,
+    now: Time,
+    next_card_check: Time,
+    card_published_at: Time,
+}
+
+impl Office {
+    pub fn new(
+        identity: &Identity,
+        roster: Roster,
+        config: OfficeConfig,
+        run: RunId,
+        stored: Stored,
+        now: Time,
+    ) -> Result<Self, StartError> {
+        // A revoked office still starts, so that it can say so.
+        let Some((id, _)) = roster.offices().find(|(_, office)| office.key == identity.public()) else {
+            return Err(StartError::NotEnrolled("an office"));
+        };
+        let (mut rng, fifth) = (fastrand::Rng::with_seed(run.0), config.memory_bytes / 5);
+        let rules = roster.rules().clone();
+        let shared = Shared {
+            id,
+            run,
+            reach: Reach::new(id, &roster, &config, rng.u64(..)),
+            links: Links::new(identity.public(), roster),
+            planner: Planner::default(),
+            uplink: Pipe::new(config.uplink_kbit_s),
+            sending: Budget::new(2 * fifth),
+            grants: Budget::new(2 * fifth),
+            buffers: Buffers::new(fifth),
+            config,
+            deadlines: BTreeSet::new(),
+            tasks: VecDeque::new(),
+            writes_issued: 0,
+            writes_durable: 0,
+            tickets: 0,
+            counters: Default::default(),
+            rng,
+        };
+        let mut office = Self {
+            identity: identity.clone(),
+            shared,
+            peers: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            timers: BTreeSet::new(),
+            uplink_queue: BTreeSet::new(),
+            awaiting_disk: BTreeSet::new(),
+            rules,
+            can_plan: OnceCell::new(),
+            now,
+            next_card_check: now,
+            card_published_at: now,
+        };
+        office.restore(now, stored)?;
+        Ok(office)
+    }
+
+    fn restore(&mut self, now: Time, stored: Stored) -> Result<(), StartError> {
+        for (RecordKey { peer: id, run }, record) in stored.records {
+            let (peer, _) = self.stir(id);
+            peer.acquainted = true;
+            match run {
+                Some(run) => peer.inbound.restore(run, &record),
+                None => peer.outbound.restore(&record),
+            }
+            .ok_or(StartError::BadRecord(id))?;
+        }
+        for (id, bytes) in stored.inbox {
+            self.stir(id.from).0.inbound.restore_uncollected(id, bytes).ok_or(StartError::BadRecord(id.from))?;
+        }
+        for outgoing in stored.outbox {
+            self.on_accepted(now, outgoing, None);
+        }
+        self.review_keys();
+        Ok(())
+    }
+
+    pub fn id(&self) -> OfficeId {
+        self.shared.id
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.shared.links.roster()
+    }
+
+    /// The conversation with `id`, with its keys if the roster gives any.
+    fn peer(&mut self, id: OfficeId) -> (&mut Peer, &mut Shared) {
+        let new = || Box::new(Peer::with_keys(id, agree(&self.identity, &self.shared, id)));
+        (self.peers.entry(id).or_insert_with(new), &mut self.shared)
+    }
+
+    /// The same, and it is stepped at the next `advance`.
+    fn stir(&mut self, id: OfficeId) -> (&mut Peer, &mut Shared) {
+        self.stirred.insert(id);
+        self.peer(id)
+    }
+
+    fn on_roster_changed(&mut self, now: Time) {
+        self.shared.reach.on_roster_changed(now, self.shared.links.roster());
+        if self.rules != *self.roster().rules() {
+            self.rules = self.roster().rules().clone();
+            self.peers.values_mut().for_each(|peer| peer.outbound.ground(&mut self.shared));
+        }
+        self.review_keys();
+        self.on_links_changed();
+    }
+
+    fn review_keys(&mut self) {
+        for (&id, peer) in &mut self.peers {
+            let key = self.shared.links.roster().office(id).filter(|office| !office.revoked).map(|office| office.key);
+            if key != peer.keys.as_ref().map(|keys| keys.theirs) {
+                peer.forget_keys(&mut self.shared);
+                peer.keys = agree(&self.identity, &self.shared, id);
+                self.stirred.insert(id);
+            }
+            if key.is_none() {
+                peer.outbound.on_revoked(&mut self.shared);
+            }
+        }
+    }
+
+    fn on_links_changed(&mut self) {
+        self.stirred.extend(self.peers.iter().filter(|(_, peer)| peer.outbound.has_work()).map(|(id, _)| *id));
+        self.can_plan.take();
+    }
+
+    fn advance_reach(&mut self, now: Time) {
+        self.shared.reach.advance(now, &mut self.shared.links);
+        let changes = self.shared.reach.take_changes();
+        if changes.links {
+            self.on_links_changed();
+        }
+        if changes.back_online || changes.lost_operator {
+            for (id, peer) in &mut self.peers {
+                if changes.back_online { peer.greet() } else { peer.report_loss(now) }
+                self.stirred.insert(*id);
+            }
+        }
+        if now >= self.next_card_check && self.shared.reach.is_settled() {
+            self.next_card_check = now + card::CARD_CHECK;
+            let card = card::correction(now, &self.shared, self.card_published_at);
+            if let Some(update) = card.and_then(|card| self.roster().sign_card(&self.identity, card).ok())
+                && self.submit_update(now, &update).is_ok()
+            {
+                self.card_published_at = now;
+            }
+        }
+    }
+
+    fn expire_deadlines(&mut self, now: Time) -> Time {
+        while let Some(&(deadline, id)) = self.shared.deadlines.first() {
+            if deadline > now {
+                return deadline;
+            }
+            self.shared.deadlines.pop_first();
+            let (peer, shared) = self.stir(id.to);
+            peer.outbound.withdraw(shared, id, Reason::Deadline);
+        }
+        Time::MAX
+    }
+
+    fn step_peers(&mut self, now: Time) {
+        self.stirred.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, id)| *id));
+        while let Some(id) =
+            (self.stirred.pop_first()).or_else(|| self.shared.sending.call_next()).or_else(|| self.shared.grants.call_next())
+        {
+            self.step_peer(now, id);
+        }
+    }
+
+    fn step_peer(&mut self, now: Time, id: OfficeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let mut wake_at = peer.step(now, &mut self.shared);
+        let mut urgency = peer.outbound.urgency();
+        if urgency.is_some() && peer.outbound.downlink.is_full(now) {
+            (urgency, wake_at) = (None, wake_at.min(peer.outbound.downlink.refill_at()));
+        }
+        self.timers.remove(&(std::mem::replace(&mut peer.wake_at, wake_at), id));
+        self.timers.extend((wake_at < Time::MAX).then_some((wake_at, id)));
+        if let Some(old) = std::mem::replace(&mut peer.queued_as, urgency) {
+            self.uplink_queue.remove(&(old, id));
+        }
+        self.uplink_queue.extend(urgency.map(|urgency| (urgency, id)));
+        if peer.awaits_disk(&self.shared) {
+            self.awaiting_disk.insert(id);
+        }
+    }
+
+    /// Returns when there will be more to send.
+    fn fill_uplink(&mut self, now: Time) -> Time {
+        let mut left = TURN_BYTES;
+        while let Some(&(_, id)) = self.uplink_queue.first() {
+            if self.shared.uplink.is_full(now) {
+                return self.shared.uplink.refill_at();
+            }
+            if left == 0 {
+                return now;
+            }
+            let (peer, shared) = self.peer(id);
+            left = left.saturating_sub(peer.send_shares(now, shared, left).max(1));
+            self.step_peer(now, id);
+        }
+        Time::MAX
+    }
+
+    /// Takes from the senders that hold the most without a grant, which are rarely the honest ones.
+    fn evict(&mut self) {
+        let target = self.shared.buffers.ungranted_limit / 4 * 3;
+        let mut holders: Vec<(usize, OfficeId)> = self.peers.iter().map(|(id, peer)| (peer.inbound.ungranted(), *id)).collect();
+        holders.sort_unstable();
+        while let Some((held, id)) = holders.pop().filter(|_| self.shared.buffers.ungranted > target) {
+            let (peer, shared) = self.stir(id);
+            peer.inbound.evict(shared, held.saturating_sub(shared.buffers.ungranted - target));
+        }
+    }
+
+    /// Why this office could not send even to one with the same links.
+    fn why_no_plan(&self) -> Option<String> {
+        let (ends, rules) = (self.shared.reach.ends(), self.roster().rules());
+        let request = Request { rules, sender: ends, recipient: ends, payload_len: 4096, kbit_s: None, seed: 0 };
+        Planner::default().plan(&request).err().map(|no_plan| no_plan.to_string())
+    }
+}
+
+fn agree(identity: &Identity, shared: &Shared, peer: OfficeId) -> Option<Keys> {
+    let roster = shared.links.roster();
+    let office = roster.office(peer).filter(|office| roster.member(&office.key) == Some(Member::Office(peer)))?;
+    let secret = identity.agree(office)?;
+    let key = |from, to| tag_key(&secret, roster.network(), from, to);
+    Some(Keys { theirs: office.key, sending: key(shared.id, peer), receiving: key(peer, shared.id) })
+}

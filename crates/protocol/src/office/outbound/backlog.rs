@@ -1,0 +1,303 @@
+//! The messages that a sender holds for one recipient, and what the recipient's word makes of them.
+
+use crate::office::driver::{Outgoing, Progress, Reason, RecordKey, Write};
+use crate::office::shared::Shared;
+use crate::wire::{RunAccount, RunOffer, Seqs, Tail, Talk, append};
+use crate::{MessageId, RunId, Time, Warning};
+use serde::{Deserialize, Serialize};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy)]
+pub(super) struct Message {
+    pub order: u64,
+    pub payload_len: u32,
+    pub keyed: bool,
+    deadline: Time,
+    progress: Progress,
+    held_since: Time,
+}
+
+struct Run {
+    id: RunId,
+    messages: BTreeMap<u64, Message>,
+    /// Those that the sender can and will supply.
+    wanted: Seqs,
+    end: u64,
+    /// The recipient's living run has accounted for all below this.
+    from: u64,
+    /// The next that may take flight.
+    launch_from: u64,
+    keyed_below: u64,
+    doubt_below: u64,
+    delivered_below: u64,
+}
+
+/// The recipient's run as last seen, and for each of the sender's runs what an earlier one may have shown.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Notes {
+    First { their_run: RunId, doubts: Vec<(RunId, u64)> },
+}
+
+pub(super) struct Backlog {
+    to: OfficeId,
+    /// Oldest first. The current run is last, once it has had a message.
+    runs: Vec<Run>,
+    notes: Option<Notes>,
+    notes_saved: bool,
+    /// A run of the recipient has been adopted in this run.
+    has_met: bool,
+    /// Of the messages that are pending.
+    pub pending_bytes: u64,
+    /// The recipient needs a new offer to get on.
+    pub offer_outdated: bool,
+    offer_was_cut: bool,
+}
+
+impl Backlog {
+    pub fn new(to: OfficeId) -> Self {
+        Self {
+            to,
+            runs: Vec::new(),
+            notes: None,
+            notes_saved: true,
+            has_met: false,
+            pending_bytes: 0,
+            offer_outdated: true,
+            offer_was_cut: false,
+        }
+    }
+
+    pub fn restore(&mut self, record: &[u8]) -> Option<()> {
+        self.notes = Some(postcard::from_bytes(record).ok()?);
+        Some(())
+    }
+
+    pub fn add(&mut self, now: Time, shared: &mut Shared, outgoing: Outgoing) {
+        let Outgoing { id, order, payload_len, deadline, keyed, progress } = outgoing;
+        if self.runs.last().is_none_or(|run| run.id != id.run) {
+            let Notes::First { doubts, .. } = self.notes.as_ref().unwrap_or(const { &Notes::NONE });
+            let doubt_below = doubts.iter().find(|(run, _)| *run == id.run).map_or(0, |(_, below)| *below);
+            let (messages, wanted) = Default::default();
+            let [end, from, launch_from, keyed_below, delivered_below] = [0; 5];
+            self.runs.push(Run { id: id.run, messages, wanted, end, from, launch_from, keyed_below, doubt_below, delivered_below });
+            self.offer_outdated = true;
+        }
+        let Some(run) = self.runs.last_mut() else { return };
+        run.messages.insert(id.seq, Message { order, payload_len, keyed, deadline, progress, held_since: now });
+        run.end = id.seq + 1;
+        match progress {
+            Progress::Pending => {
+                shared.deadlines.insert((deadline, id));
+                self.pending_bytes += u64::from(payload_len);
+            }
+            Progress::Delivered => run.delivered_below = run.end,
+            _ => return,
+        }
+        run.wanted.insert(id.seq..run.end);
+    }
+
+    fn run(&self, id: RunId) -> Option<&Run> {
+        self.runs.iter().rfind(|run| run.id == id)
+    }
+
+    fn position(&self, id: RunId) -> Option<usize> {
+        self.runs.iter().rposition(|run| run.id == id)
+    }
+
+    pub fn get(&self, id: MessageId) -> Option<Message> {
+        self.run(id.run)?.messages.get(&id.seq).copied()
+    }
+
+    /// The recipient is still to be sent it.
+    pub fn is_owed(&self, id: MessageId) -> bool {
+        self.run(id.run).is_some_and(|run| id.seq >= run.from && run.wanted.contains(id.seq))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.runs.iter().all(|run| run.messages.is_empty())
+    }
+
+    /// Something awaits more than collection.
+    pub fn has_work(&self) -> bool {
+        self.runs.iter().any(|run| run.messages.range(run.from..).next().is_some())
+    }
+
+    pub fn undelivered(&self) -> impl Iterator<Item = Time> {
+        let messages = self.runs.iter().flat_map(|run| run.messages.range(run.from..));
+        messages.filter(|(_, message)| message.progress != Progress::Delivered).map(|(_, message)| message.held_since)
+    }
+
+    /// No run of the recipient can have any of these, so they may be sent before it has given an account.
+    pub fn is_all_new(&self, current: RunId) -> bool {
+        self.runs.iter().all(|run| run.id == current && run.doubt_below == 0)
+    }
+
+    pub fn next_to_launch(&self, from: OfficeId) -> Option<(MessageId, Message)> {
+        self.runs.iter().find_map(|run| {
+            let seq = run.wanted.first_from(run.launch_from.max(run.from))?;
+            Some((MessageId { from, to: self.to, run: run.id, seq }, *run.messages.get(&seq)?))
+        })
+    }
+
+    pub fn mark_launched(&mut self, id: MessageId) {
+        if let Some(at) = self.position(id.run) {
+            self.runs[at].launch_from = id.seq + 1;
+        }
+    }
+
+    pub fn mark_all_grounded(&mut self) {
+        self.runs.iter_mut().for_each(|run| run.launch_from = 0);
+    }
+
+    pub fn mark_keyed(&mut self, id: MessageId) {
+        let Some(run) = self.position(id.run).map(|at| &mut self.runs[at]) else { return };
+        run.keyed_below = run.keyed_below.max(id.seq + 1);
+        run.messages.entry(id.seq).and_modify(|message| message.keyed = true);
+    }
+
+    /// The recipient's living run is now `their_run`, and nothing is known of what it holds.
+    pub fn meet(&mut self, current: RunId, their_run: RunId) {
+        let is_same = matches!(self.notes, Some(Notes::First { their_run: noted, .. }) if noted == their_run);
+        for run in &mut self.runs {
+            run.from = 0;
+            if !is_same && run.id != current {
+                // This disk may be older than what that run went on to send.
+                run.doubt_below = run.end;
+            } else if !is_same && self.has_met {
+                run.doubt_below = run.keyed_below;
+            }
+        }
+        let doubts = self.runs.iter().filter(|run| run.doubt_below > 0).map(|run| (run.id, run.doubt_below)).collect();
+        self.notes = Some(Notes::First { their_run, doubts });
+        self.notes_saved &= is_same;
+        (self.has_met, self.offer_outdated) = (true, true);
+    }
+
+    pub fn offer(&mut self, shared: &mut Shared) -> Vec<RunOffer> {
+        if !std::mem::replace(&mut self.notes_saved, true) {
+            let value = self.notes.as_ref().map(|notes| append(notes, Vec::new()));
+            shared.write(Write::Record { key: RecordKey { peer: self.to, run: None }, value });
+        }
+        let (mut offers, mut room) = (Vec::new(), Talk::MAX_RANGES);
+        (self.offer_outdated, self.offer_was_cut) = (false, self.runs.len() > Talk::MAX_RUNS);
+        for run in self.runs.iter().take(Talk::MAX_RUNS) {
+            let floor = run.messages.keys().next().copied().unwrap_or(run.end);
+            let from = run.from.max(floor);
+            let (wanted, cut) = run.wanted.excerpt(from, &mut room);
+            let tail = match cut {
+                Some(_) => Tail::Cut,
+                None if run.id == shared.run => Tail::Open,
+                None => Tail::Ended,
+            };
+            let Run { id, doubt_below, delivered_below, end, .. } = *run;
+            offers.push(RunOffer { run: id, floor, from, wanted, end: cut.unwrap_or(end), tail, doubt_below, delivered_below });
+            if cut.is_some() {
+                self.offer_was_cut = true;
+                break;
+            }
+        }
+        offers
+    }
+
+    /// Stops offering a message. It fails at once only if no share of it can exist, or nobody is left to ask.
+    pub fn give_up(&mut self, shared: &mut Shared, id: MessageId, reason: Reason, recipient_is_gone: bool) {
+        let (Some(at), Some(message)) = (self.position(id.run), self.get(id)) else { return };
+        let may_be_out = message.keyed || id.run != shared.run;
+        let progress = match message.progress {
+            Progress::Pending if !may_be_out => Progress::Failed { reason, maybe_delivered: false },
+            Progress::Pending | Progress::Overdue(_) if recipient_is_gone => Progress::Failed { reason, maybe_delivered: true },
+            Progress::Pending => Progress::Overdue(reason),
+            other => other,
+        };
+        self.runs[at].wanted.remove(id.seq..id.seq + 1);
+        self.offer_outdated = true;
+        self.set(shared, at, id.seq, progress);
+        self.drop_finished_runs(shared.run);
+    }
+
+    pub fn is_pending(&self, id: MessageId) -> bool {
+        self.get(id).is_some_and(|message| message.progress == Progress::Pending)
+    }
+
+    pub fn overdue(&self, from: OfficeId) -> Vec<MessageId> {
+        let messages = self.runs.iter().flat_map(|run| run.messages.iter().map(|(seq, message)| (run.id, *seq, message)));
+        let overdue = messages.filter(|(.., message)| matches!(message.progress, Progress::Overdue(_)));
+        overdue.map(|(run, seq, _)| MessageId { from, to: self.to, run, seq }).collect()
+    }
+
+    /// Returns whether it told anything new.
+    pub fn on_account(&mut self, now: Time, shared: &mut Shared, account: &RunAccount) -> bool {
+        let Some(at) = self.position(account.run) else { return false };
+        let run = &mut self.runs[at];
+        if account.next < run.delivered_below && run.from == 0 && !account.closed {
+            shared.links.warn_sparingly(now, Warning::RecipientRolledBack(self.to));
+        }
+        let reached = if account.closed { run.end } else { account.next.min(run.end) }.max(run.from);
+        let judged: Vec<(u64, Message)> = run.messages.range(run.from..reached).map(|(seq, message)| (*seq, *message)).collect();
+        let mut is_news = std::mem::replace(&mut run.from, reached) != reached;
+        for (seq, message) in judged {
+            let progress = verdict(seq, message, account, seq < self.runs[at].doubt_below);
+            let is_surprise = match progress {
+                Progress::Failed { reason, .. } => reason == Reason::Superseded,
+                _ => !message.keyed && message.progress == Progress::Pending,
+            };
+            if is_surprise {
+                shared.links.warn_sparingly(now, Warning::OutboxRolledBack(self.to));
+            }
+            self.set(shared, at, seq, progress);
+        }
+        for collected in account.uncollected.missing_in(0..account.next.min(reached)) {
+            while let Some((&seq, _)) = self.runs[at].messages.range(collected.clone()).next() {
+                self.set(shared, at, seq, Progress::Collected);
+                is_news = true;
+            }
+        }
+        self.offer_outdated |= self.offer_was_cut && is_news;
+        self.drop_finished_runs(shared.run);
+        is_news
+    }
+
+    fn set(&mut self, shared: &mut Shared, at: usize, seq: u64, progress: Progress) {
+        let run = &mut self.runs[at];
+        let Some(message) = run.messages.get_mut(&seq).filter(|message| message.progress != progress) else { return };
+        let id = MessageId { from: shared.id, to: self.to, run: run.id, seq };
+        if std::mem::replace(&mut message.progress, progress) == Progress::Pending {
+            shared.deadlines.remove(&(message.deadline, id));
+            self.pending_bytes -= u64::from(message.payload_len);
+        }
+        if matches!(progress, Progress::Delivered | Progress::Collected) {
+            run.delivered_below = run.delivered_below.max(seq + 1);
+        }
+        if progress.is_settled() {
+            run.messages.remove(&seq);
+            run.wanted.remove(seq..seq + 1);
+        } else if progress == Progress::Delivered {
+            run.wanted.insert(seq..seq + 1);
+        }
+        shared.write(Write::Progress { id, progress });
+    }
+
+    fn drop_finished_runs(&mut self, current: RunId) {
+        self.runs.retain(|run| run.id == current || !run.messages.is_empty());
+    }
+}
+
+impl Notes {
+    const NONE: Self = Self::First { their_run: RunId(0), doubts: Vec::new() };
+}
+
+/// What becomes of a message that the recipient has gone past. With `doubt`, an earlier run of it may have shown it.
+fn verdict(seq: u64, message: Message, account: &RunAccount, doubt: bool) -> Progress {
+    let reached = seq < account.next;
+    let forgotten = seq < account.known_from;
+    if reached && account.uncollected.contains(seq) && !account.passed.contains(seq) {
+        return Progress::Delivered;
+    }
+    match message.progress {
+        _ if reached && !forgotten && !account.passed.contains(seq) => Progress::Collected,
+        Progress::Delivered => Progress::DeliveredButLost,
+        Progress::Overdue(reason) => Progress::Failed { reason, maybe_delivered: doubt || forgotten },
+        _ => Progress::Failed { reason: Reason::Superseded, maybe_delivered: doubt || forgotten },
+    }
+}

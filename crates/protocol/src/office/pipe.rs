@@ -1,0 +1,39 @@
+//! Paces bytes to a link's rate, so that the queue stays here, where its order can be chosen.
+
+use crate::Time;
+
+/// How much is handed over ahead of the link. More means fewer wake-ups, and a longer wait for urgent frames.
+const AHEAD: Time = Time::from_millis(16);
+const REFILL_AT: Time = Time::from_millis(4);
+
+#[derive(Default)]
+pub(super) struct Pipe {
+    pub kbit_s: Option<u32>,
+    free_at: Time,
+}
+
+impl Pipe {
+    pub fn new(kbit_s: Option<u32>) -> Self {
+        Self { kbit_s, free_at: Time::ZERO }
+    }
+
+    pub fn charge(&mut self, now: Time, bytes: usize) {
+        self.free_at = self.free_at.max(now) + self.kbit_s.map_or(Time::ZERO, |rate| time_to_send(bytes, rate));
+    }
+
+    pub fn is_full(&self, now: Time) -> bool {
+        self.free_at >= now + AHEAD
+    }
+
+    pub fn refill_at(&self) -> Time {
+        self.free_at.saturating_sub(REFILL_AT)
+    }
+
+    pub fn free_at(&self) -> Time {
+        self.free_at
+    }
+}
+
+pub(super) fn time_to_send(bytes: usize, kbit_s: u32) -> Time {
+    Time::from_nanos(bytes as u64 * 8_000_000 / u64::from(kbit_s.max(1)))
+}

@@ -1,0 +1,115 @@
+//! Picks lanes to a peer: for talks, and for shares whose own lane has failed.
+
+use super::reach::{Reach, find_end};
+use crate::Time;
+use crate::wire::LinkReport;
+use splitmesh_flow::{Clearance, End, Lane, Permit, Slot};
+use splitmesh_planted::{Bug, is_planted};
+
+/// Lanes this close to the fastest are as good, and taking turns among them gets past a jammer.
+const NEARLY_AS_FAST_MS: u32 = 12;
+/// Assumed for a site whose delay a peer has not reported.
+const FAR_MS: u16 = 200;
+
+pub(super) struct Routes<'a> {
+    pub reach: &'a Reach,
+    pub theirs: &'a LinkReport,
+}
+
+impl Routes<'_> {
+    fn their_delay(&self, site: u16) -> u16 {
+        self.theirs.delay_to(site).unwrap_or(FAR_MS)
+    }
+
+    /// By slot.
+    pub fn their_ends(&self) -> Vec<End> {
+        let linked = self.reach.fleet().ends().iter().filter(|end| self.theirs.has(end.slot));
+        linked.map(|end| End { delay_ms: self.their_delay(end.site), ..*end }).collect()
+    }
+
+    /// One way, leaving out the hop between two relays.
+    pub fn delay(&self, lane: Lane) -> Time {
+        let own = find_end(self.reach.ends(), lane.first).map_or(0, |end| end.delay_ms);
+        let theirs = self.reach.fleet().end(lane.last()).map_or(0, |end| self.their_delay(end.site));
+        Time::from_millis(u64::from(own) + u64::from(theirs))
+    }
+
+    fn is_open(&self, lane: Lane) -> bool {
+        self.reach.live_link(lane.first).is_some() && self.theirs.has(lane.last())
+    }
+
+    /// Adds lanes that share no relay until there are `count`, over as many operators as possible.
+    ///
+    /// The first few are the fastest. A `searching` pick is random, and also tries slots that the peer is not known
+    /// to have, since what is known may be wrong.
+    pub fn fill_talk_lanes(&self, lanes: &mut Vec<Lane>, count: usize, searching: bool, rng: &mut fastrand::Rng) {
+        if lanes.len() >= count {
+            return;
+        }
+        let mut targets: Vec<(u32, End)> = Vec::new();
+        for end in self.their_ends() {
+            let own = find_end(self.reach.ends(), end.slot).map(|own| own.delay_ms).or(self.reach.report().delay_to(end.site));
+            let detour = if self.reach.live_link(end.slot).is_some() { 0 } else { 2 * NEARLY_AS_FAST_MS };
+            let doubt = if self.reach.is_known_dead(end.slot) || !self.reach.has_operator(end.slot.operator) { 10_000 } else { 0 };
+            let delay = u32::from(own.unwrap_or(FAR_MS)) + u32::from(end.delay_ms) + detour + doubt;
+            targets.push((if searching { rng.u32(..1000) } else { delay + rng.u32(..NEARLY_AS_FAST_MS) }, end));
+        }
+        if searching || targets.is_empty() {
+            let unlisted = self.reach.ends().iter().filter(|end| !self.theirs.has(end.slot));
+            targets.extend(unlisted.map(|end| (rng.u32(..4000), *end)));
+        }
+        targets.sort_unstable_by_key(|(cost, end)| (*cost, end.slot));
+        for new_operators_only in [true, false] {
+            for (_, target) in &targets {
+                let used = || lanes.iter().flat_map(|lane| lane.slots());
+                if lanes.len() >= count {
+                    return;
+                }
+                if !used().any(|slot| slot == target.slot || new_operators_only && slot.operator == target.slot.operator) {
+                    lanes.extend(self.talk_lane(*target, &used().collect::<Vec<_>>(), rng));
+                }
+            }
+        }
+    }
+
+    fn talk_lane(&self, target: End, used: &[Slot], rng: &mut fastrand::Rng) -> Option<Lane> {
+        if self.reach.live_link(target.slot).is_some() {
+            return Some(Lane { first: target.slot, second: None });
+        }
+        let free = self.reach.ends().iter().filter(|end| !used.contains(&end.slot));
+        let first = free.min_by_key(|end| (end.slot.operator != target.slot.operator, end.site != target.site, rng.u16(..)))?;
+        Some(Lane { first: first.slot, second: Some(target.slot) })
+    }
+
+    /// A lane for a share: its own the first time, and otherwise any through the slots that hold it.
+    pub fn clear_share(&self, permit: &Permit, index: u16, first_try: bool, rng: &mut fastrand::Rng) -> Option<Clearance> {
+        let own = permit.ledger().lane(index);
+        if first_try && self.is_open(own) {
+            return permit.clear(index, own);
+        }
+        let mut holders = permit.ledger().holders(index);
+        if is_planted(Bug::RetryOffLedger) {
+            holders = self.reach.ends().iter().map(|end| end.slot).collect();
+        }
+        rng.shuffle(&mut holders);
+        let direct = holders.iter().map(|&first| Lane { first, second: None }).find(|lane| self.is_open(*lane));
+        let paired = || {
+            let first = *holders.iter().find(|slot| self.reach.live_link(**slot).is_some())?;
+            let lasts = holders.iter().filter(|slot| self.theirs.has(**slot));
+            Some(Lane { first, second: Some(*lasts.min_by_key(|slot| self.reach.is_known_dead(**slot))?) })
+        };
+        permit.clear(index, direct.or_else(paired)?)
+    }
+
+    /// For a share with no lane: a slot for this office to link to, and one for the peer.
+    pub fn links_needed(&self, permit: &Permit, index: u16, rng: &mut fastrand::Rng) -> (Option<Slot>, Option<Slot>) {
+        let mut holders = permit.ledger().holders(index);
+        holders.retain(|slot| self.reach.fleet().end(*slot).is_some());
+        rng.shuffle(&mut holders);
+        holders.sort_by_key(|slot| self.reach.is_known_dead(*slot));
+        let own = holders.iter().any(|slot| self.reach.live_link(*slot).is_some());
+        let theirs = holders.iter().any(|slot| self.theirs.has(*slot));
+        let pick = holders.first().copied();
+        (pick.filter(|_| !own), pick.filter(|_| !theirs))
+    }
+}

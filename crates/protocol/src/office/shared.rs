@@ -1,0 +1,80 @@
+//! What all of an office's conversations draw on.
+
+use super::budget::Budget;
+use super::driver::{OfficeConfig, Task, Write};
+use super::inbound::Buffers;
+use super::job::{Input, Job, Ticket};
+use super::pipe::Pipe;
+use super::reach::Reach;
+use super::status::OfficeCounters;
+use crate::links::Links;
+use crate::wire::{PART_LEN, cost_on_link};
+use crate::{MessageId, RunId, Time};
+use splitmesh_flow::{Planner, Slot};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Shape;
+use std::collections::{BTreeSet, VecDeque};
+
+/// The largest grant. Only a large message on a starved fleet comes near it.
+pub(super) const MAX_CHARGE: usize = 320 << 20;
+
+/// What a message counts for in a grant: what the recipient must hold to decode it.
+pub(super) fn charge(shape: &Shape) -> usize {
+    let (n, share_len) = (usize::from(shape.n), shape.share_len as usize);
+    // Shares in parts can all be begun before enough are complete.
+    let shares = if share_len > PART_LEN { n } else { shape.needed() };
+    partial_overhead(shape) + shares * (share_len + SHARE_OVERHEAD)
+}
+
+pub(super) const SHARE_OVERHEAD: usize = 24;
+
+pub(super) fn partial_overhead(shape: &Shape) -> usize {
+    512 + usize::from(shape.n) * size_of::<Vec<u8>>()
+}
+
+pub(super) struct Shared {
+    pub id: OfficeId,
+    pub run: RunId,
+    pub config: OfficeConfig,
+    pub links: Links,
+    pub reach: Reach,
+    pub planner: Planner,
+    pub uplink: Pipe,
+    /// Memory for shares that are being sent.
+    pub sending: Budget,
+    /// Memory promised to senders.
+    pub grants: Budget,
+    pub buffers: Buffers,
+    pub deadlines: BTreeSet<(Time, MessageId)>,
+    pub tasks: VecDeque<Task>,
+    pub writes_issued: u64,
+    pub writes_durable: u64,
+    pub tickets: u64,
+    pub counters: OfficeCounters,
+    pub rng: fastrand::Rng,
+}
+
+impl Shared {
+    /// Returns the write's number.
+    pub fn write(&mut self, write: Write) -> u64 {
+        self.tasks.push_back(Task::Write(write));
+        self.writes_issued += 1;
+        self.writes_issued
+    }
+
+    /// Returns the ticket's number.
+    pub fn start_job(&mut self, id: MessageId, shape: Shape, input: Input) -> u64 {
+        self.tickets += 1;
+        self.tasks.push_back(Task::Work(Job { ticket: Ticket { id, number: self.tickets }, shape, input }));
+        self.tickets
+    }
+
+    /// Returns what it cost on the uplink.
+    pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
+        let Some(link) = self.reach.live_link(first) else { return 0 };
+        let cost = cost_on_link(frame.len());
+        self.uplink.charge(now, cost);
+        self.links.send(link, (link, peer), frame);
+        cost
+    }
+}

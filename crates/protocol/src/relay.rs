@@ -1,0 +1,292 @@
+//! A relay: it forwards along the lane that the sender wrote, and spreads the roster.
+
+use crate::links::{LinkEvent, Links, backoff, jitter};
+use crate::wire::Frame;
+use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, Warning};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::Slot;
+use splitmesh_planted::{Bug, is_planted};
+use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
+use std::collections::BTreeMap;
+
+const UPKEEP_INTERVAL: Time = Time::from_secs(4);
+const PONG_TIME: Time = Time::from_secs(20);
+/// Standing links to other operators, which carry the roster.
+const FOREIGN_LINKS: usize = 4;
+/// How many relays, of its own operator and of the others, are told of an update at once. Pings catch the rest.
+const FAN_OUT: usize = 4;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RelayStats {
+    pub office_links: usize,
+    pub relay_links: usize,
+    pub forwarded_frames: u64,
+    pub forwarded_bytes: u64,
+    pub upkeep_bytes: u64,
+    pub queued_bytes: usize,
+    pub dropped_no_route: u64,
+    pub dropped_malformed: u64,
+    pub dropped_queue_full: u64,
+    pub refused_links: u64,
+}
+
+#[derive(Default)]
+struct Neighbour {
+    /// Both ends may dial at once, so there is room for one link each way.
+    dialled: Option<LinkId>,
+    accepted: Option<LinkId>,
+    failures: u32,
+    /// The last dial, or loss of a link.
+    tried_at: Time,
+    pinged: Option<(LinkId, Time)>,
+}
+
+impl Neighbour {
+    /// The newer is the less likely to be stale.
+    fn link(&self) -> Option<LinkId> {
+        self.dialled.max(self.accepted)
+    }
+
+    fn may_dial(&self, now: Time, longest_pause: Time) -> bool {
+        let pause = backoff(Time::from_millis(250), self.failures, longest_pause);
+        self.link().is_none() && (self.failures == 0 || now >= self.tried_at + pause)
+    }
+}
+
+pub struct Relay {
+    slot: Slot,
+    links: Links,
+    offices: FxHashMap<OfficeId, LinkId>,
+    neighbours: BTreeMap<Slot, Neighbour>,
+    neighbour_on: FxHashMap<LinkId, Slot>,
+    next_upkeep: Time,
+    rng: fastrand::Rng,
+    stats: RelayStats,
+}
+
+impl Relay {
+    pub fn new(identity: &Identity, roster: Roster, seed: u64, now: Time) -> Result<Self, StartError> {
+        let Some(Member::Relay(slot)) = roster.member(&identity.public()) else {
+            return Err(StartError::NotEnrolled("a relay"));
+        };
+        Ok(Self {
+            slot,
+            links: Links::new(identity.public(), roster),
+            offices: FxHashMap::default(),
+            neighbours: BTreeMap::new(),
+            neighbour_on: FxHashMap::default(),
+            next_upkeep: now,
+            rng: fastrand::Rng::with_seed(seed),
+            stats: RelayStats::default(),
+        })
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.links.roster()
+    }
+
+    pub fn stats(&self) -> RelayStats {
+        let counters = &self.links.counters;
+        RelayStats {
+            office_links: self.offices.len(),
+            relay_links: self.neighbour_on.len(),
+            upkeep_bytes: counters.upkeep_bytes,
+            queued_bytes: self.links.queued_bytes(),
+            dropped_malformed: counters.malformed,
+            dropped_queue_full: counters.overflowed,
+            refused_links: counters.refused,
+            ..self.stats.clone()
+        }
+    }
+
+    pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
+        let applied = self.links.apply(update, None);
+        self.handle_link_events(now);
+        applied
+    }
+
+    fn route(&mut self, now: Time, link: LinkId, member: Member, frame: Frame) {
+        let (from, next, onward) = match (member, frame) {
+            (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
+                None => (from, self.offices.get(&to).copied(), Frame::Deliver { from, via: None, body }),
+                Some(via) => (from, self.link_to(now, via, Time::from_secs(4)), Frame::Pass { from, to, body }),
+            },
+            (Member::Relay(first), Frame::Pass { from, to, body }) => {
+                (from, self.offices.get(&to).copied(), Frame::Deliver { from, via: Some(first), body })
+            }
+            (Member::Relay(slot), Frame::Pong { .. }) => {
+                let neighbour = self.neighbours.entry(slot).or_default();
+                (neighbour.pinged, neighbour.failures) = (None, 0);
+                return;
+            }
+            (_, Frame::Refused(_)) => return,
+            _ => return self.links.counters.malformed += 1,
+        };
+        let Some(next) = next else { return self.stats.dropped_no_route += 1 };
+        let onward = onward.encode();
+        self.stats.forwarded_frames += 1;
+        self.stats.forwarded_bytes += onward.len() as u64;
+        self.links.send(next, (link, from), onward);
+    }
+
+    fn planted_detour(&self) -> Option<Slot> {
+        let first = || self.roster().relays().map(|(slot, _)| slot).find(|slot| *slot != self.slot);
+        is_planted(Bug::RelayReroutes).then(first).flatten()
+    }
+
+    /// The link to `slot`, dialling it if need be.
+    fn link_to(&mut self, now: Time, slot: Slot, longest_pause: Time) -> Option<LinkId> {
+        if let Some(link) = self.neighbours.get(&slot).and_then(Neighbour::link) {
+            return Some(link);
+        }
+        let address = self.roster().relay(slot).filter(|_| slot != self.slot)?.address.clone();
+        let neighbour = self.neighbours.entry(slot).or_default();
+        if neighbour.may_dial(now, longest_pause) {
+            let link = self.links.dial(now, &address);
+            (neighbour.dialled, neighbour.tried_at) = (Some(link), now);
+            self.neighbour_on.insert(link, slot);
+        }
+        neighbour.link()
+    }
+
+    fn handle_link_events(&mut self, now: Time) {
+        while let Some(event) = self.links.events.pop_front() {
+            match event {
+                LinkEvent::Up(link, member) => self.on_up(now, link, member),
+                LinkEvent::Down(link, member) => self.on_down(now, link, member),
+                LinkEvent::RosterChanged(update, from) => self.spread(update, from),
+            }
+        }
+    }
+
+    fn on_up(&mut self, now: Time, link: LinkId, member: Member) {
+        let replaced = match (self.neighbour_on.get(&link).copied(), member) {
+            (Some(slot), _) if member != Member::Relay(slot) => {
+                self.links.warn_sparingly(now, Warning::WrongRelay(slot));
+                Some(link)
+            }
+            (Some(slot), _) => return self.ping(now, slot),
+            (None, Member::Office(office)) => self.offices.insert(office, link),
+            (None, Member::Relay(slot)) => {
+                self.neighbour_on.insert(link, slot);
+                self.neighbours.entry(slot).or_default().accepted.replace(link)
+            }
+        };
+        if let Some(replaced) = replaced {
+            self.links.close(replaced);
+        }
+    }
+
+    fn on_down(&mut self, now: Time, link: LinkId, member: Option<Member>) {
+        if let Some(neighbour) = self.neighbour_on.remove(&link).and_then(|slot| self.neighbours.get_mut(&slot)) {
+            neighbour.dialled.take_if(|dialled| *dialled == link);
+            neighbour.accepted.take_if(|accepted| *accepted == link);
+            neighbour.pinged.take_if(|(pinged, _)| *pinged == link);
+            (neighbour.failures, neighbour.tried_at) = (neighbour.failures + 1, now);
+        } else if let Some(Member::Office(office)) = member
+            && self.offices.get(&office) == Some(&link)
+        {
+            self.offices.remove(&office);
+        }
+    }
+
+    fn ping(&mut self, now: Time, slot: Slot) {
+        if let Some(neighbour) = self.neighbours.get_mut(&slot)
+            && let (Some(link), None) = (neighbour.link(), neighbour.pinged)
+        {
+            neighbour.pinged = Some((link, now));
+            self.links.send_upkeep(link, &Frame::Ping);
+        }
+    }
+
+    /// Linked relays of this operator or of the others, in random order.
+    fn linked(&mut self, own_operator: bool) -> Vec<(Slot, LinkId)> {
+        let side = self.neighbours.iter().filter(|(slot, _)| (slot.operator == self.slot.operator) == own_operator);
+        let mut linked: Vec<_> = side.filter_map(|(slot, neighbour)| Some((*slot, neighbour.link()?))).collect();
+        self.rng.shuffle(&mut linked);
+        linked
+    }
+
+    fn spread(&mut self, update: Box<Update>, from: Option<LinkId>) {
+        let frame = Frame::Update(update);
+        for own_operator in [true, false] {
+            for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(FAN_OUT) {
+                self.links.send_upkeep(link, &frame);
+            }
+        }
+    }
+
+    fn upkeep(&mut self, now: Time) {
+        self.next_upkeep = now + jitter(&mut self.rng, UPKEEP_INTERVAL);
+        let pinged = self.neighbours.values().filter_map(|neighbour| neighbour.pinged);
+        let silent: Vec<LinkId> = pinged.filter(|(_, at)| now >= *at + PONG_TIME).map(|(link, _)| link).collect();
+        silent.into_iter().for_each(|link| self.links.close(link));
+
+        let own_operator = self.rng.bool();
+        if let Some((slot, _)) = self.linked(own_operator).pop() {
+            self.ping(now, slot);
+        }
+
+        // Most two-relay lanes stay within an operator, and should not wait for a handshake.
+        let own = self.slot;
+        let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
+        let mut wanted: Vec<Slot> = (own.index + 1..slots).map(|index| Slot { index, ..own }).collect();
+        let missing = FOREIGN_LINKS.saturating_sub(self.linked(false).len());
+        if missing > 0 {
+            let foreign = self.links.roster().relays().map(|(slot, _)| slot).filter(|slot| slot.operator != own.operator);
+            wanted.extend(self.rng.choose_multiple(foreign, missing));
+        }
+        for slot in wanted {
+            self.link_to(now, slot, Time::from_secs(60));
+        }
+    }
+}
+
+impl Machine for Relay {
+    fn on_incoming(&mut self, now: Time) -> Option<LinkId> {
+        Some(self.links.accept(now))
+    }
+
+    fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
+        self.links.on_connected(now, link, key);
+        self.handle_link_events(now);
+    }
+
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
+        if let Some((member, frame)) = self.links.on_frame(now, link, frame) {
+            self.route(now, link, member, frame);
+        }
+        self.handle_link_events(now);
+    }
+
+    fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.links.on_closed(link);
+        self.handle_link_events(now);
+    }
+
+    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+        self.links.on_pressure(now, link, blocked);
+    }
+
+    fn advance(&mut self, now: Time) -> Time {
+        if now >= self.next_upkeep {
+            self.upkeep(now);
+        }
+        let links_due = self.links.advance(now);
+        self.handle_link_events(now);
+        links_due.min(self.next_upkeep)
+    }
+
+    fn poll_link(&mut self) -> Option<LinkAction> {
+        self.links.actions.pop_front()
+    }
+
+    fn poll_notice(&mut self) -> Option<Notice> {
+        self.links.notices.pop_front()
+    }
+}

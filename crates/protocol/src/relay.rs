@@ -215,7 +215,8 @@ impl Relay {
     fn spread(&mut self, update: Box<Update>, from: Option<LinkId>) {
         let frame = Frame::Update(update);
         for own_operator in [true, false] {
-            for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(FAN_OUT) {
+            for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(FAN_OUT)
+            {
                 self.links.send_upkeep(link, &frame);
             }
         }
@@ -238,7 +239,8 @@ impl Relay {
         let mut wanted: Vec<Slot> = (own.index + 1..slots).map(|index| Slot { index, ..own }).collect();
         let missing = FOREIGN_LINKS.saturating_sub(self.linked(false).len());
         if missing > 0 {
-            let foreign = self.links.roster().relays().map(|(slot, _)| slot).filter(|slot| slot.operator != own.operator);
+            let foreign =
+                self.links.roster().relays().map(|(slot, _)| slot).filter(|slot| slot.operator != own.operator);
             wanted.extend(self.rng.choose_multiple(foreign, missing));
         }
         for slot in wanted {

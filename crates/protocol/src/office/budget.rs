@@ -107,7 +107,8 @@ impl Budget {
 
     /// Takes the first peer that now fits out of its line. Its next request goes ahead of the rest.
     pub fn call_next(&mut self) -> Option<OfficeId> {
-        let first_that_fits = |pool: &Pool| pool.line.values().next().filter(|(_, weight)| pool.has_room(*weight)).copied();
+        let first_that_fits =
+            |pool: &Pool| pool.line.values().next().filter(|(_, weight)| pool.has_room(*weight)).copied();
         self.called = self.pools.iter().find_map(first_that_fits).map(|(peer, _)| peer);
         self.withdraw(self.called?);
         self.called

@@ -63,7 +63,8 @@ impl Office {
 
     /// The live view of a pending message.
     pub fn activity(&self, id: MessageId) -> Activity {
-        let activity = self.peers.get(&id.to).map_or(Activity::Waiting(Reason::Queued), |peer| peer.activity(self.now, id));
+        let activity =
+            self.peers.get(&id.to).map_or(Activity::Waiting(Reason::Queued), |peer| peer.activity(self.now, id));
         let can_plan = || *self.can_plan.get_or_init(|| self.why_no_plan().is_none());
         match activity {
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !can_plan() => {
@@ -90,10 +91,15 @@ impl Office {
                 LinkEvent::RosterChanged(update, from) => {
                     roster_changed = true;
                     // More relays than there are jammers. What a relay told us, the others learn without us.
-                    let count = if from.is_none() { usize::from(shared.links.roster().rules().policy.jammers) + 2 } else { 0 };
+                    let count =
+                        if from.is_none() { usize::from(shared.links.roster().rules().policy.jammers) + 2 } else { 0 };
                     let frame = Frame::Update(update);
                     for end in shared.rng.choose_multiple(shared.reach.ends().iter(), count) {
-                        shared.reach.live_link(end.slot).into_iter().for_each(|link| shared.links.send_upkeep(link, &frame));
+                        shared
+                            .reach
+                            .live_link(end.slot)
+                            .into_iter()
+                            .for_each(|link| shared.links.send_upkeep(link, &frame));
                     }
                 }
             }

@@ -182,7 +182,11 @@ impl Office {
         }
         if changes.back_online || changes.lost_operator {
             for (id, peer) in &mut self.peers {
-                if changes.back_online { peer.greet() } else { peer.report_loss(now) }
+                if changes.back_online {
+                    peer.greet()
+                } else {
+                    peer.report_loss(now)
+                }
                 self.stirred.insert(*id);
             }
         }
@@ -211,8 +215,9 @@ impl Office {
 
     fn step_peers(&mut self, now: Time) {
         self.stirred.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, id)| *id));
-        while let Some(id) =
-            (self.stirred.pop_first()).or_else(|| self.shared.sending.call_next()).or_else(|| self.shared.grants.call_next())
+        while let Some(id) = (self.stirred.pop_first())
+            .or_else(|| self.shared.sending.call_next())
+            .or_else(|| self.shared.grants.call_next())
         {
             self.step_peer(now, id);
         }
@@ -256,7 +261,8 @@ impl Office {
     /// Takes from the senders that hold the most without a grant, which are rarely the honest ones.
     fn evict(&mut self) {
         let target = self.shared.buffers.ungranted_limit / 4 * 3;
-        let mut holders: Vec<(usize, OfficeId)> = self.peers.iter().map(|(id, peer)| (peer.inbound.ungranted(), *id)).collect();
+        let mut holders: Vec<(usize, OfficeId)> =
+            self.peers.iter().map(|(id, peer)| (peer.inbound.ungranted(), *id)).collect();
         holders.sort_unstable();
         while let Some((held, id)) = holders.pop().filter(|_| self.shared.buffers.ungranted > target) {
             let (peer, shared) = self.stir(id);

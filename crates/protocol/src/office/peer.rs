@@ -118,7 +118,9 @@ impl Peer {
     }
 
     pub fn awaits_disk(&self, shared: &Shared) -> bool {
-        self.withheld.is_some() || self.outbound.awaits_disk || shared.buffers.is_disk_behind() && self.inbound.has_partials()
+        self.withheld.is_some()
+            || self.outbound.awaits_disk
+            || shared.buffers.is_disk_behind() && self.inbound.has_partials()
     }
 
     fn is_unreachable(&self) -> bool {
@@ -151,7 +153,9 @@ impl Peer {
             }
             Standing::Fresh => {}
         }
-        if self.is_unreachable() || self.asking.as_ref().is_some_and(|asking| talk.echo.is_some_and(|echo| echo.count >= asking.first_count)) {
+        if self.is_unreachable()
+            || self.asking.as_ref().is_some_and(|asking| talk.echo.is_some_and(|echo| echo.count >= asking.first_count))
+        {
             self.asking = None;
         }
         (self.heard_at, self.acquainted, self.report_sent) = (Some(now), true, talk.report_held);
@@ -274,7 +278,8 @@ impl Peer {
         let offer = (is_read && ask > 0 && !self.outbound.is_empty()).then(|| self.outbound.offer(shared));
         let has_receipt = self.inbound.receipt_at.is_some();
         let account = if owed.is_some() || has_receipt { self.inbound.account(now, owed.is_some()) } else { None };
-        let is_stalled = |account: &crate::wire::Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
+        let is_stalled =
+            |account: &crate::wire::Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
         if account.as_ref().is_some_and(is_stalled) {
             shared.reach.sweep(now, &mut shared.links);
         }
@@ -294,7 +299,8 @@ impl Peer {
     }
 
     fn note_ask(&mut self, now: Time, shared: &mut Shared, count: u64, tries: u32, lanes: &[Lane]) {
-        let (first_count, since) = self.asking.as_ref().map_or((count, now), |asking| (asking.first_count, asking.since));
+        let (first_count, since) =
+            self.asking.as_ref().map_or((count, now), |asking| (asking.first_count, asking.since));
         let routes = Routes { reach: &shared.reach, theirs: &self.view.report };
         let slowest = lanes.iter().map(|lane| routes.delay(*lane)).max().unwrap_or_default();
         let unknown = if self.view.report.version == 0 { UNKNOWN_DISTANCE } else { Time::ZERO };

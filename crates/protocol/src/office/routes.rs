@@ -48,9 +48,15 @@ impl Routes<'_> {
         }
         let mut targets: Vec<(u32, End)> = Vec::new();
         for end in self.their_ends() {
-            let own = find_end(self.reach.ends(), end.slot).map(|own| own.delay_ms).or(self.reach.report().delay_to(end.site));
+            let own = find_end(self.reach.ends(), end.slot)
+                .map(|own| own.delay_ms)
+                .or(self.reach.report().delay_to(end.site));
             let detour = if self.reach.live_link(end.slot).is_some() { 0 } else { 2 * NEARLY_AS_FAST_MS };
-            let doubt = if self.reach.is_known_dead(end.slot) || !self.reach.has_operator(end.slot.operator) { 10_000 } else { 0 };
+            let doubt = if self.reach.is_known_dead(end.slot) || !self.reach.has_operator(end.slot.operator) {
+                10_000
+            } else {
+                0
+            };
             let delay = u32::from(own.unwrap_or(FAR_MS)) + u32::from(end.delay_ms) + detour + doubt;
             targets.push((if searching { rng.u32(..1000) } else { delay + rng.u32(..NEARLY_AS_FAST_MS) }, end));
         }
@@ -65,7 +71,9 @@ impl Routes<'_> {
                 if lanes.len() >= count {
                     return;
                 }
-                if !used().any(|slot| slot == target.slot || new_operators_only && slot.operator == target.slot.operator) {
+                if !used()
+                    .any(|slot| slot == target.slot || new_operators_only && slot.operator == target.slot.operator)
+                {
                     lanes.extend(self.talk_lane(*target, &used().collect::<Vec<_>>(), rng));
                 }
             }
@@ -77,12 +85,19 @@ impl Routes<'_> {
             return Some(Lane { first: target.slot, second: None });
         }
         let free = self.reach.ends().iter().filter(|end| !used.contains(&end.slot));
-        let first = free.min_by_key(|end| (end.slot.operator != target.slot.operator, end.site != target.site, rng.u16(..)))?;
+        let first =
+            free.min_by_key(|end| (end.slot.operator != target.slot.operator, end.site != target.site, rng.u16(..)))?;
         Some(Lane { first: first.slot, second: Some(target.slot) })
     }
 
     /// A lane for a share: its own the first time, and otherwise any through the slots that hold it.
-    pub fn clear_share(&self, permit: &Permit, index: u16, first_try: bool, rng: &mut fastrand::Rng) -> Option<Clearance> {
+    pub fn clear_share(
+        &self,
+        permit: &Permit,
+        index: u16,
+        first_try: bool,
+        rng: &mut fastrand::Rng,
+    ) -> Option<Clearance> {
         let own = permit.ledger().lane(index);
         if first_try && self.is_open(own) {
             return permit.clear(index, own);

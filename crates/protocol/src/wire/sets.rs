@@ -54,7 +54,8 @@ impl Seqs {
 impl From<Seqs> for Vec<(u64, u64)> {
     fn from(seqs: Seqs) -> Self {
         let mut last_end = 0;
-        let step = |range: &Range<u64>| (range.start - std::mem::replace(&mut last_end, range.end), range.end - range.start);
+        let step =
+            |range: &Range<u64>| (range.start - std::mem::replace(&mut last_end, range.end), range.end - range.start);
         seqs.0.iter().map(step).collect()
     }
 }

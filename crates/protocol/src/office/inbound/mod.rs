@@ -153,7 +153,8 @@ impl Inbound {
 
     pub fn on_joined(&mut self, now: Time, shared: &mut Shared, ticket: Ticket, content: Option<Content>) {
         let mut sharings = self.partials.range_mut(PartialKey::all_of(ticket.id.run, ticket.id.seq));
-        let is_awaited = |partial: &Partial| matches!(partial.stage, Stage::Joining { ticket: number } if number == ticket.number);
+        let is_awaited =
+            |partial: &Partial| matches!(partial.stage, Stage::Joining { ticket: number } if number == ticket.number);
         let Some((&key, partial)) = sharings.find(|(_, partial)| is_awaited(partial)) else { return };
         if let Some(content) = content {
             partial.stage = Stage::Whole(content);
@@ -245,7 +246,8 @@ impl Inbound {
             self.spend_grant(shared, charge(&shape));
         }
         if self.places.last_write != first_write {
-            let past: Vec<PartialKey> = self.partials.keys().filter(|key| self.places.is_past(key.run, key.seq)).copied().collect();
+            let past: Vec<PartialKey> =
+                self.partials.keys().filter(|key| self.places.is_past(key.run, key.seq)).copied().collect();
             past.into_iter().for_each(|key| drop(self.remove(key)));
         }
     }

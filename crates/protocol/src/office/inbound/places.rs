@@ -1,9 +1,9 @@
 //! The recipient's durable place in each of a sender's runs. It alone decides what is delivered, and in what order.
 
+use crate::RunId;
 use crate::office::driver::{RecordKey, Write};
 use crate::office::shared::Shared;
 use crate::wire::{RunAccount, RunOffer, Seqs, Tail, append};
-use crate::RunId;
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};

@@ -80,7 +80,17 @@ impl Backlog {
             let doubt_below = doubts.iter().find(|(run, _)| *run == id.run).map_or(0, |(_, below)| *below);
             let (messages, wanted) = Default::default();
             let [end, from, launch_from, keyed_below, delivered_below] = [0; 5];
-            self.runs.push(Run { id: id.run, messages, wanted, end, from, launch_from, keyed_below, doubt_below, delivered_below });
+            self.runs.push(Run {
+                id: id.run,
+                messages,
+                wanted,
+                end,
+                from,
+                launch_from,
+                keyed_below,
+                doubt_below,
+                delivered_below,
+            });
             self.offer_outdated = true;
         }
         let Some(run) = self.runs.last_mut() else { return };
@@ -191,7 +201,16 @@ impl Backlog {
                 None => Tail::Ended,
             };
             let Run { id, doubt_below, delivered_below, end, .. } = *run;
-            offers.push(RunOffer { run: id, floor, from, wanted, end: cut.unwrap_or(end), tail, doubt_below, delivered_below });
+            offers.push(RunOffer {
+                run: id,
+                floor,
+                from,
+                wanted,
+                end: cut.unwrap_or(end),
+                tail,
+                doubt_below,
+                delivered_below,
+            });
             if cut.is_some() {
                 self.offer_was_cut = true;
                 break;
@@ -206,7 +225,9 @@ impl Backlog {
         let may_be_out = message.keyed || id.run != shared.run;
         let progress = match message.progress {
             Progress::Pending if !may_be_out => Progress::Failed { reason, maybe_delivered: false },
-            Progress::Pending | Progress::Overdue(_) if recipient_is_gone => Progress::Failed { reason, maybe_delivered: true },
+            Progress::Pending | Progress::Overdue(_) if recipient_is_gone => {
+                Progress::Failed { reason, maybe_delivered: true }
+            }
             Progress::Pending => Progress::Overdue(reason),
             other => other,
         };
@@ -221,7 +242,8 @@ impl Backlog {
     }
 
     pub fn overdue(&self, from: OfficeId) -> Vec<MessageId> {
-        let messages = self.runs.iter().flat_map(|run| run.messages.iter().map(|(seq, message)| (run.id, *seq, message)));
+        let messages =
+            self.runs.iter().flat_map(|run| run.messages.iter().map(|(seq, message)| (run.id, *seq, message)));
         let overdue = messages.filter(|(.., message)| matches!(message.progress, Progress::Overdue(_)));
         overdue.map(|(run, seq, _)| MessageId { from, to: self.to, run, seq }).collect()
     }
@@ -234,7 +256,8 @@ impl Backlog {
             shared.links.warn_sparingly(now, Warning::RecipientRolledBack(self.to));
         }
         let reached = if account.closed { run.end } else { account.next.min(run.end) }.max(run.from);
-        let judged: Vec<(u64, Message)> = run.messages.range(run.from..reached).map(|(seq, message)| (*seq, *message)).collect();
+        let judged: Vec<(u64, Message)> =
+            run.messages.range(run.from..reached).map(|(seq, message)| (*seq, *message)).collect();
         let mut is_news = std::mem::replace(&mut run.from, reached) != reached;
         for (seq, message) in judged {
             let progress = verdict(seq, message, account, seq < self.runs[at].doubt_below);

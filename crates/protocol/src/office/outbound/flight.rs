@@ -20,7 +20,11 @@ pub(super) struct Plan {
 pub(super) enum Stage {
     /// With a new plan, unless the store has the message's keying.
     Loading(Option<Plan>),
-    Splitting { ticket: u64, plan: Plan, is_new: bool },
+    Splitting {
+        ticket: u64,
+        plan: Plan,
+        is_new: bool,
+    },
     Syncing(Unsynced, Box<Wave>),
     Flying(Permit, Box<Wave>),
 }

@@ -31,10 +31,16 @@ impl Outbound {
         let may_launch = now >= self.launch_after && (self.accounted || self.backlog.is_all_new(shared.run));
         let mut unsent: usize = self.flights.values().map(Flight::unsent_bytes).sum();
         let rate = self.kbit_s(shared);
-        let is_far_ahead = |unsent| unsent > ALLOWANCE && rate.is_some_and(|rate| time_to_send(unsent, rate) > KEY_AHEAD);
+        let is_far_ahead =
+            |unsent| unsent > ALLOWANCE && rate.is_some_and(|rate| time_to_send(unsent, rate) > KEY_AHEAD);
         while let Some((id, message)) = self.backlog.next_to_launch(shared.id) {
             let no_plan = !message.keyed && self.no_plan == Some(view.versions(shared));
-            if !may_launch || no_plan || view.basis == Basis::Guess || self.flights.len() >= MAX_FLIGHTS || is_far_ahead(unsent) {
+            if !may_launch
+                || no_plan
+                || view.basis == Basis::Guess
+                || self.flights.len() >= MAX_FLIGHTS
+                || is_far_ahead(unsent)
+            {
                 break;
             }
             let estimate = (message.payload_len as usize * self.expansion_percent / 100).min(MAX_CHARGE);
@@ -92,7 +98,12 @@ impl Outbound {
         plan
     }
 
-    pub fn on_loaded(&mut self, shared: &mut Shared, id: MessageId, loaded: Result<(Content, Option<Keying>), Corrupt>) {
+    pub fn on_loaded(
+        &mut self,
+        shared: &mut Shared,
+        id: MessageId,
+        loaded: Result<(Content, Option<Keying>), Corrupt>,
+    ) {
         self.loading.remove(&id);
         let Some(Message { order, keyed, payload_len, .. }) = self.backlog.get(id) else { return };
         let Some(Flight { stage: Stage::Loading(new_plan), .. }) = self.flights.get_mut(&order) else { return };
@@ -125,7 +136,9 @@ impl Outbound {
 
     pub fn on_split(&mut self, now: Time, shared: &mut Shared, ticket: Ticket, split: Result<(Key, Shares), Error>) {
         let id = ticket.id;
-        let Some(flight) = self.backlog.get(id).and_then(|message| self.flights.get_mut(&message.order)) else { return };
+        let Some(flight) = self.backlog.get(id).and_then(|message| self.flights.get_mut(&message.order)) else {
+            return;
+        };
         let (plan, is_new) = match std::mem::replace(&mut flight.stage, Stage::Loading(None)) {
             Stage::Splitting { ticket: number, plan, is_new } if number == ticket.number => (plan, is_new),
             other => return flight.stage = other,

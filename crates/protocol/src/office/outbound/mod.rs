@@ -184,7 +184,9 @@ impl Outbound {
     /// Ends the flights that are no longer owed. `receipt_at` is given if that is by a receipt.
     fn land(&mut self, shared: &mut Shared, receipt_at: Option<Time>) {
         for (_, flight) in self.flights.extract_if(.., |_, flight| !self.backlog.is_owed(flight.id)) {
-            if let (Some(now), Some(wave)) = (receipt_at, flight.wave().filter(|wave| wave.repairs == 0 && !wave.is_sending())) {
+            if let (Some(now), Some(wave)) =
+                (receipt_at, flight.wave().filter(|wave| wave.repairs == 0 && !wave.is_sending()))
+            {
                 self.receipt_time = (self.receipt_time * 3 + now.saturating_sub(wave.sent_at).min(FIRST_CHECK)) / 4;
             }
             shared.sending.release(flight.memory);
@@ -197,7 +199,9 @@ impl Outbound {
 
     pub fn on_account(&mut self, now: Time, shared: &mut Shared, view: &View, account: Account, count: u64) {
         // A receipt lists only some runs, and order matters only once the whole picture is known.
-        if count <= self.account_count || !self.accounted && account.partials.is_none() && !self.backlog.is_all_new(shared.run) {
+        if count <= self.account_count
+            || !self.accounted && account.partials.is_none() && !self.backlog.is_all_new(shared.run)
+        {
             return;
         }
         self.account_count = count;
@@ -254,7 +258,14 @@ impl Outbound {
     }
 
     /// Sends one flight's shares while the links have room, up to about `most` bytes. Returns the bytes sent.
-    pub fn send(&mut self, now: Time, shared: &mut Shared, view: &View, (key, count): (&TagKey, u64), most: usize) -> usize {
+    pub fn send(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        view: &View,
+        (key, count): (&TagKey, u64),
+        most: usize,
+    ) -> usize {
         let Some((order, limit)) = self.next_sender() else { return 0 };
         let Some(Flight { stage: Stage::Flying(permit, wave), .. }) = self.flights.get_mut(&order) else { return 0 };
         let mut sent = 0;
@@ -301,7 +312,8 @@ impl Outbound {
         let longest = if has_work { LONGEST_CHECK_WITH_WORK } else { LONGEST_CHECK };
         let check = self.polled_at.max(self.progress_at) + backoff(FIRST_CHECK, self.polls_since_progress, longest);
         // However the peer answers, polls that get nowhere grow rare.
-        let pause = self.polls_since_progress.checked_sub(2).map(|polls| backoff(Time::from_millis(50), polls, longest));
+        let pause =
+            self.polls_since_progress.checked_sub(2).map(|polls| backoff(Time::from_millis(50), polls, longest));
         let wanted = if urgent { Time::ZERO } else { receipt_due.map_or(check, |due| due.min(check)) };
         wanted.max(pause.map_or(Time::ZERO, |pause| self.polled_at + pause))
     }

@@ -22,7 +22,14 @@ pub(super) struct Stall {
 }
 
 impl Outbound {
-    pub(super) fn repair(&mut self, now: Time, shared: &mut Shared, view: &View, account: &Account, partials: &[PartialAccount]) {
+    pub(super) fn repair(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        view: &View,
+        account: &Account,
+        partials: &[PartialAccount],
+    ) {
         let jammers = usize::from(shared.links.roster().rules().policy.jammers);
         let (mut listed_ahead, mut first_short) = (partials.len(), None);
         for (position, flight) in self.flights.values_mut().enumerate() {
@@ -31,7 +38,8 @@ impl Outbound {
             let unlisted_may_be_held = listed_ahead == 0 && partials.len() == Talk::MAX_PARTIALS;
             listed_ahead = listed_ahead.saturating_sub(sharings().count());
             let Stage::Flying(permit, wave) = &mut flight.stage else { continue };
-            let Some((_, count)) = wave.awaiting.filter(|(due, count)| now >= *due && account.offer_count > *count) else {
+            let Some((_, count)) = wave.awaiting.filter(|(due, count)| now >= *due && account.offer_count > *count)
+            else {
                 continue;
             };
             let nothing = Bits::default();
@@ -93,7 +101,8 @@ pub(super) fn ask_for_links(
     if wave.is_short() {
         shared.rng.shuffle(&mut unroutable);
         let routes = Routes { reach: &shared.reach, theirs: &view.report };
-        let needed: Vec<_> = unroutable.into_iter().map(|index| routes.links_needed(permit, index, &mut shared.rng)).collect();
+        let needed: Vec<_> =
+            unroutable.into_iter().map(|index| routes.links_needed(permit, index, &mut shared.rng)).collect();
         please_link.extend(needed.iter().filter_map(|(_, theirs)| *theirs));
         please_link.truncate(Talk::MAX_PLEASE_LINK);
         shared.reach.demand(now, peer, needed.iter().filter_map(|(own, _)| *own).collect());

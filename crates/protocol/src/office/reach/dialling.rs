@@ -83,7 +83,9 @@ impl Reach {
         let mut usable: std::collections::BTreeMap<OperatorId, (usize, u32)> =
             self.operators.iter().map(|(id, ties)| (*id, (ties.ranked.len(), 0))).collect();
         for (slot, _) in self.ties.iter().filter(|(_, tie)| is_failing(now, tie)) {
-            usable.entry(slot.operator).and_modify(|(left, failing)| (*left, *failing) = (left.saturating_sub(1), *failing + 1));
+            usable
+                .entry(slot.operator)
+                .and_modify(|(left, failing)| (*left, *failing) = (left.saturating_sub(1), *failing + 1));
         }
         let count = |(id, (left, failing)): (OperatorId, (usize, u32))| {
             if self.operators[&id].live == 0 && failing >= FAILURES_OF_A_LOST_OPERATOR { 0 } else { left }
@@ -144,7 +146,8 @@ impl Reach {
 
     fn dial_demanded(&mut self, now: Time, links: &mut Links) -> Time {
         self.demanded.retain(|_, (_, until)| now < *until);
-        let slots: std::collections::BTreeSet<Slot> = self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
+        let slots: std::collections::BTreeSet<Slot> =
+            self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
         let mut walk = Walk::default();
         for slot in slots {
             self.want(now, slot, &mut walk);

@@ -86,7 +86,9 @@ mod tests {
 
     fn fleet(slots: u16) -> Fleet {
         let end = |operator, index| End { slot: Slot { operator, index }, mbit_s: 1, site: index % 3, delay_ms: 0 };
-        Fleet { ends: (0..12).flat_map(|operator| (0..slots).map(move |index| end(OperatorId(operator), index))).collect() }
+        Fleet {
+            ends: (0..12).flat_map(|operator| (0..slots).map(move |index| end(OperatorId(operator), index))).collect(),
+        }
     }
 
     #[test]

@@ -76,7 +76,8 @@ impl Reach {
             self.watch.next_sweep = now + SWEEP_INTERVAL;
             let operators = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator);
             let heard_at = |slot: &Slot| self.ties.get(slot).map(|tie| tie.heard_at);
-            let latest: Vec<Slot> = operators.filter_map(|ends| ends.iter().map(|end| end.slot).max_by_key(heard_at)).collect();
+            let latest: Vec<Slot> =
+                operators.filter_map(|ends| ends.iter().map(|end| end.slot).max_by_key(heard_at)).collect();
             self.probe(now, links, latest);
         }
     }
@@ -98,7 +99,9 @@ impl Reach {
         let operators: Vec<_> = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator).collect();
         self.watch.turn += 1;
         let Some(ends) = operators.get(self.watch.turn % operators.len().max(1)) else { return };
-        let idle = ends.iter().filter_map(|end| Some((self.ties.get(&end.slot).filter(|tie| tie.pinged_at.is_none())?, end.slot)));
+        let idle = ends
+            .iter()
+            .filter_map(|end| Some((self.ties.get(&end.slot).filter(|tie| tie.pinged_at.is_none())?, end.slot)));
         if let Some((_, slot)) = idle.map(|(tie, slot)| (tie.heard_at, slot)).min() {
             self.ping(now, links, slot);
         }
@@ -107,7 +110,9 @@ impl Reach {
     /// A late pong may only mean a full access link. It counts against a relay once a later ping has been answered.
     fn judge_ping(&mut self, now: Time, links: &mut Links, slot: Slot) {
         let Some(tie) = self.ties.get_mut(&slot) else { return };
-        let (State::Live(link), Some(pinged_at), Some(round_trip)) = (tie.state, tie.pinged_at, tie.round_trip) else { return };
+        let (State::Live(link), Some(pinged_at), Some(round_trip)) = (tie.state, tie.pinged_at, tie.round_trip) else {
+            return;
+        };
         let overdue_at = pinged_at.max(tie.heard_at) + patience(round_trip);
         let cut_off = now >= self.watch.heard_at.max(pinged_at) + CUT_OFF;
         if now >= overdue_at && (self.watch.answered_through >= pinged_at || cut_off) {

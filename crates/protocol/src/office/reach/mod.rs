@@ -291,7 +291,8 @@ impl Reach {
 
     fn count_live(&mut self, now: Time) {
         let was_offline = self.online_since.is_none();
-        let live: BTreeMap<OperatorId, usize> = self.report.slots.iter().map(|(id, bits)| (*id, bits.count())).collect();
+        let live: BTreeMap<OperatorId, usize> =
+            self.report.slots.iter().map(|(id, bits)| (*id, bits.count())).collect();
         let mut regained = BTreeSet::new();
         for (id, operator) in &mut self.operators {
             let was = std::mem::replace(&mut operator.live, live.get(id).copied().unwrap_or(0));

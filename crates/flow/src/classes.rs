@@ -35,6 +35,9 @@ impl Classes {
         }
         drop_outdone(&mut classes, width.cap as u16);
         number_owners_by_profile(&mut classes, routes.owners, seed);
+        // The best owners come first, and a plan has no use for more owners than shares.
+        let most_shares = width.first_wave + width.cap;
+        classes.retain(|(class, _)| class.owners[0] != class.owners[1] || usize::from(class.owners[0]) < most_shares);
 
         let (classes, members) = classes.into_iter().unzip();
         let Width { first_wave, timely, cap: highest_cap, margin, .. } = *width;

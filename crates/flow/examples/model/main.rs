@@ -7,7 +7,7 @@ mod network;
 
 use clap::Parser;
 use network::{Message, Network, Pick};
-use splitmesh_flow::{Ledger, Planner, Prices, Request, wire_bytes};
+use splitmesh_flow::{End, Ledger, Planner, Prices, Request, wire_bytes};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
@@ -34,6 +34,9 @@ struct Args {
     /// Hide every delay from the planner
     #[arg(long)]
     blind: bool,
+    /// Hide the recipient's delays, and guess that every site but its own is this many ms farther
+    #[arg(long, value_name = "MS")]
+    guess: Option<u16>,
     /// Plan every message as if it had this many bytes, for one width throughout
     #[arg(long)]
     plan_as: Option<usize>,
@@ -85,10 +88,11 @@ fn send(args: &Args, network: &Network) -> anyhow::Result<(Vec<Outcome>, Vec<Vec
     for (message, row) in network.traffic.iter().zip(0_u32..) {
         let &Message { at_ms, from, to, bytes } = message;
         let up_mbit_s = network.offices[from].up_mbit_s;
+        let guessed = args.guess.map(|ms| guessed(&ends[to], network.offices[to].region, ms));
         let request = Request {
             rules: &network.rules,
             sender: &ends[from],
-            recipient: &ends[to],
+            recipient: guessed.as_ref().unwrap_or(&ends[to]),
             payload_len: args.plan_as.unwrap_or(bytes),
             kbit_s: Some((up_mbit_s.min(network.offices[to].down_mbit_s) * 1000.0) as u32),
             seed: row.into(),
@@ -106,6 +110,12 @@ fn send(args: &Args, network: &Network) -> anyhow::Result<(Vec<Outcome>, Vec<Vec
         outcomes.push(outcome);
     }
     Ok((outcomes, arrivals))
+}
+
+fn guessed(ends: &[End], own_site: usize, farther_ms: u16) -> Vec<End> {
+    ends.iter()
+        .map(|&end| End { delay_ms: if usize::from(end.site) == own_site { 0 } else { farther_ms }, ..end })
+        .collect()
 }
 
 fn plan(planner: &mut Planner, request: &Request, bytes: usize) -> anyhow::Result<(Ledger, Outcome)> {

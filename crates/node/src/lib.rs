@@ -3,4 +3,6 @@
 pub mod folder;
 pub mod logging;
 pub mod metrics;
+pub mod net;
+pub mod relay;
 pub mod settings;

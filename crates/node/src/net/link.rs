@@ -1,0 +1,189 @@
+//! One link: length-prefixed frames in a TLS session on a socket. Its buffers exist only while in use.
+
+use super::clock::Clock;
+use super::session::Session;
+use super::tls::Tls;
+use super::transport::{SocketId, Transport};
+use splitmesh_protocol::{LinkId, Machine, Time};
+use std::io::{self, ErrorKind};
+use std::mem;
+use std::net::SocketAddr;
+
+/// A machine is told to hold back once a link has more than this unsent, and until it has none.
+pub const PRESSURE: usize = 64 << 10;
+const PREFIX: usize = 2;
+const READ_SIZE: usize = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("a frame of {0} bytes is too long")]
+    FrameTooLong(usize),
+}
+
+/// Buffers that all links share, so that they stay in the cache.
+pub struct Scratch {
+    received: Box<[u8]>,
+    plaintext: Vec<u8>,
+    wire: Vec<u8>,
+}
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self { received: vec![0; READ_SIZE].into(), plaintext: Vec::new(), wire: Vec::new() }
+    }
+}
+
+pub struct Link {
+    pub id: LinkId,
+    /// `None` while TCP connects, so that a dead address costs no key generation.
+    session: Option<Box<Session>>,
+    /// Addresses not yet tried, the next one last. Empty once TCP has connected.
+    pub addresses: Vec<SocketAddr>,
+    /// The start of a frame whose rest has not come.
+    unfinished: Vec<u8>,
+    /// Frames not yet encrypted.
+    frames: Vec<u8>,
+    /// Records that the socket has not taken.
+    records: Vec<u8>,
+    authenticated: bool,
+    socket_full: bool,
+    pub hung_up: bool,
+    pub in_read_queue: bool,
+    pub in_write_queue: bool,
+    /// What the machine was last told.
+    pressured: bool,
+}
+
+impl Link {
+    pub fn new(id: LinkId, session: Option<Box<Session>>) -> Self {
+        Self {
+            id,
+            session,
+            addresses: Vec::new(),
+            unfinished: Vec::new(),
+            frames: Vec::new(),
+            records: Vec::new(),
+            authenticated: false,
+            socket_full: false,
+            hung_up: false,
+            in_read_queue: false,
+            in_write_queue: false,
+            pressured: false,
+        }
+    }
+
+    pub fn to(self, addresses: Vec<SocketAddr>) -> Self {
+        Self { addresses, ..self }
+    }
+
+    /// The same link, with what is queued on it, for another attempt to connect.
+    pub fn afresh(self) -> Self {
+        Self { frames: self.frames, addresses: self.addresses, pressured: self.pressured, ..Self::new(self.id, None) }
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.frames.len() + self.records.len()
+    }
+
+    /// Returns whether there was a change to tell.
+    pub fn report_pressure(&mut self, machine: &mut impl Machine, clock: &Clock) -> bool {
+        let changed = self.pressured != (self.unsent() > if self.pressured { 0 } else { PRESSURE });
+        if changed {
+            self.pressured = !self.pressured;
+            machine.on_pressure(clock.now(), self.id, self.pressured);
+        }
+        changed
+    }
+
+    pub fn queue(&mut self, frame: &[u8]) -> Result<(), LinkError> {
+        let len = u16::try_from(frame.len()).map_err(|_| LinkError::FrameTooLong(frame.len()))?;
+        self.frames.reserve(PREFIX + frame.len());
+        self.frames.extend_from_slice(&len.to_be_bytes());
+        self.frames.extend_from_slice(frame);
+        Ok(())
+    }
+
+    pub fn on_writable(&mut self, tls: &Tls) -> Result<(), LinkError> {
+        self.socket_full = false;
+        if self.session.is_none() {
+            self.addresses = Vec::new();
+            self.session = Some(Session::client(tls, &mut self.records)?);
+        }
+        Ok(())
+    }
+
+    /// Puts all queued frames into as few records as hold them, and makes one write. Returns the bytes written.
+    pub fn write(
+        &mut self,
+        transport: &mut impl Transport,
+        socket: SocketId,
+        scratch: &mut Scratch,
+    ) -> Result<usize, LinkError> {
+        let Some(session) = self.session.as_mut().filter(|_| !self.socket_full) else { return Ok(0) };
+        let wire = &mut scratch.wire;
+        wire.clear();
+        wire.extend_from_slice(&mem::take(&mut self.records));
+        if self.authenticated && !self.frames.is_empty() {
+            session.encrypt(&mem::take(&mut self.frames), wire)?;
+        }
+        if wire.is_empty() {
+            return Ok(0);
+        }
+        let written = match transport.write(socket, wire) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            written => written?,
+        };
+        self.socket_full = written < wire.len();
+        self.records = wire[written..].to_vec();
+        Ok(written)
+    }
+
+    /// Makes one read, and hands the machine what it completes. Returns the bytes read.
+    pub fn read(
+        &mut self,
+        transport: &mut impl Transport,
+        socket: SocketId,
+        scratch: &mut Scratch,
+        machine: &mut impl Machine,
+        now: Time,
+    ) -> Result<usize, LinkError> {
+        let len = match transport.read(socket, &mut scratch.received) {
+            Ok(0) => return Err(LinkError::Closed),
+            Err(error) if error.kind() == ErrorKind::WouldBlock && !self.hung_up => return Ok(0),
+            len => len?,
+        };
+        let session = self.session.as_mut().ok_or(LinkError::Closed)?;
+        let plaintext = &mut scratch.plaintext;
+        plaintext.clear();
+        plaintext.extend_from_slice(&mem::take(&mut self.unfinished));
+        session.decrypt(&mut scratch.received[..len], plaintext, &mut self.records)?;
+        if !self.authenticated {
+            let Some(key) = session.peer()? else { return Ok(len) };
+            self.authenticated = true;
+            machine.on_connected(now, self.id, key);
+        }
+        let mut rest = &plaintext[..];
+        while let Some((frame, after)) = split_frame(rest) {
+            machine.on_frame(now, self.id, frame);
+            rest = after;
+        }
+        self.unfinished = rest.to_vec();
+        Ok(len)
+    }
+
+    /// A short read emptied the socket, so asking again would only cost a system call.
+    pub fn has_more_after(&self, read: usize) -> bool {
+        read == READ_SIZE || self.hung_up
+    }
+}
+
+fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (len, rest) = bytes.split_first_chunk::<PREFIX>()?;
+    rest.split_at_checked(usize::from(u16::from_be_bytes(*len)))
+}

@@ -1,0 +1,280 @@
+//! The link loop: carries out a machine's actions, sleeps, and feeds it what arrives.
+
+use super::clock::Clock;
+use super::link::{Link, LinkError, PRESSURE, Scratch};
+use super::resolver::Resolver;
+use super::session::Session;
+use super::tls::Tls;
+use super::transport::{Event, SocketId, Transport, Waker};
+use anyhow::{Context, Result};
+use rustc_hash::FxHashMap;
+use splitmesh_protocol::{LinkAction, LinkId, Machine, Time};
+use splitmesh_roster::Identity;
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+/// A turn stops reading after this much, so that output and timers keep up with a flood.
+const READ_PER_TURN: usize = 256 << 10;
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LinkStats {
+    pub sockets: usize,
+    /// TLS records included, TCP/IP not.
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+    pub tls_errors: u64,
+}
+
+pub struct Links<T> {
+    transport: T,
+    tls: Tls,
+    clock: Clock,
+    waker: Waker,
+    resolver: Resolver,
+    resolving: FxHashMap<LinkId, Link>,
+    /// Indexed by socket.
+    links: Vec<Option<Link>>,
+    sockets: FxHashMap<LinkId, SocketId>,
+    events: Vec<Event>,
+    /// Links take turns, one read each.
+    read_queue: VecDeque<SocketId>,
+    write_queue: VecDeque<SocketId>,
+    scratch: Scratch,
+    /// The machine was told something while its actions were carried out, so it must advance before any sleep.
+    machine_has_news: bool,
+    stats: LinkStats,
+}
+
+impl<T: Transport> Links<T> {
+    pub fn new(identity: &Identity, transport: T, clock: Clock) -> Result<Self> {
+        let waker = transport.waker();
+        Ok(Self {
+            transport,
+            tls: Tls::new(identity).context("cannot use the node's key for TLS")?,
+            clock,
+            resolver: Resolver::new(waker.clone()),
+            waker,
+            resolving: FxHashMap::default(),
+            links: Vec::new(),
+            sockets: FxHashMap::default(),
+            events: Vec::new(),
+            read_queue: VecDeque::new(),
+            write_queue: VecDeque::new(),
+            scratch: Scratch::new(),
+            machine_has_news: false,
+            stats: LinkStats::default(),
+        })
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.waker.is_stopped()
+    }
+
+    pub fn stats(&self) -> LinkStats {
+        LinkStats { sockets: self.sockets.len(), ..self.stats }
+    }
+
+    /// One turn: carries out the machine's link actions, sleeps until `due`, input or a wake, and feeds it
+    /// the input. Advance the machine before each call.
+    pub fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
+        while let Some(action) = machine.poll_link() {
+            self.carry_out(action, machine);
+        }
+        while let Some(socket) = self.write_queue.pop_front() {
+            self.write(socket, machine);
+        }
+
+        let busy = mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty();
+        let sleep = if busy { Duration::ZERO } else { due.saturating_sub(self.now()).min(LONGEST_SLEEP) };
+        let mut events = mem::take(&mut self.events);
+        self.transport.wait(sleep, &mut events).context("cannot wait for the network")?;
+
+        let now = self.now();
+        for event in events.drain(..) {
+            self.on_event(event, machine, now);
+        }
+        self.events = events;
+        self.read_in_turns(machine, now);
+        self.dial_resolved(machine);
+        self.machine_has_news = false;
+        Ok(())
+    }
+
+    fn carry_out(&mut self, action: LinkAction, machine: &mut impl Machine) {
+        match action {
+            LinkAction::Send { link, frame } => self.send(link, &frame, machine),
+            LinkAction::Close { link } => self.close(link),
+            LinkAction::Dial { link, address } => match address.parse() {
+                Ok(address) => self.dial(Link::new(link, None).to(vec![address]), machine),
+                Err(_) => {
+                    self.resolving.insert(link, Link::new(link, None));
+                    self.resolver.look_up(link, address);
+                }
+            },
+        }
+    }
+
+    fn send(&mut self, id: LinkId, frame: &[u8], machine: &mut impl Machine) {
+        let Some(&socket) = self.sockets.get(&id) else { return self.send_when_resolved(id, frame, machine) };
+        let Some(link) = link_at(&mut self.links, socket) else { return };
+        match link.queue(frame) {
+            Err(error) => self.fail(socket, &error, machine),
+            Ok(()) if link.unsent() > PRESSURE => self.write(socket, machine),
+            Ok(()) => write_later(&mut self.write_queue, link, socket),
+        }
+    }
+
+    fn send_when_resolved(&mut self, id: LinkId, frame: &[u8], machine: &mut impl Machine) {
+        let Some(link) = self.resolving.get_mut(&id) else { return };
+        if link.queue(frame).is_err() {
+            self.close(id);
+            self.report_closed(id, machine);
+        } else {
+            self.machine_has_news |= link.report_pressure(machine, &self.clock);
+        }
+    }
+
+    fn write(&mut self, socket: SocketId, machine: &mut impl Machine) {
+        let Some(link) = link_at(&mut self.links, socket) else { return };
+        link.in_write_queue = false;
+        match link.write(&mut self.transport, socket, &mut self.scratch) {
+            Ok(written) => self.stats.bytes_written += written as u64,
+            Err(error) => return self.fail(socket, &error, machine),
+        }
+        self.machine_has_news |= link.report_pressure(machine, &self.clock);
+    }
+
+    fn on_event(&mut self, event: Event, machine: &mut impl Machine, now: Time) {
+        match event {
+            Event::Accepted(socket) => match machine.on_incoming(now) {
+                Some(id) => self.accept(id, socket, machine),
+                None => self.transport.close(socket),
+            },
+            Event::Writable(socket) => {
+                let Some(link) = link_at(&mut self.links, socket) else { return };
+                match link.on_writable(&self.tls) {
+                    Ok(()) if link.unsent() == 0 => {}
+                    Ok(()) => write_later(&mut self.write_queue, link, socket),
+                    Err(error) => self.fail(socket, &error, machine),
+                }
+            }
+            Event::Readable(socket) | Event::HungUp(socket) => {
+                let Some(link) = link_at(&mut self.links, socket) else { return };
+                link.hung_up |= event == Event::HungUp(socket);
+                if !mem::replace(&mut link.in_read_queue, true) {
+                    self.read_queue.push_back(socket);
+                }
+            }
+        }
+    }
+
+    fn read_in_turns(&mut self, machine: &mut impl Machine, now: Time) {
+        let mut total = 0;
+        while total < READ_PER_TURN
+            && let Some(socket) = self.read_queue.pop_front()
+        {
+            let Some(link) = link_at(&mut self.links, socket).filter(|link| link.in_read_queue) else { continue };
+            match link.read(&mut self.transport, socket, &mut self.scratch, machine, now) {
+                Ok(read) => {
+                    total += read;
+                    link.in_read_queue = link.has_more_after(read);
+                    self.read_queue.extend(link.in_read_queue.then_some(socket));
+                    if link.unsent() > 0 {
+                        write_later(&mut self.write_queue, link, socket);
+                    }
+                }
+                Err(error) => self.fail(socket, &error, machine),
+            }
+        }
+        self.stats.bytes_read += total as u64;
+    }
+
+    fn accept(&mut self, id: LinkId, socket: SocketId, machine: &mut impl Machine) {
+        match Session::server(&self.tls) {
+            Ok(session) => self.insert(socket, Link::new(id, Some(session))),
+            Err(error) => {
+                tracing::error!(%error, "cannot start a TLS session");
+                self.transport.close(socket);
+                self.report_closed(id, machine);
+            }
+        }
+    }
+
+    fn dial_resolved(&mut self, machine: &mut impl Machine) {
+        while let Some((id, addresses)) = self.resolver.poll() {
+            if let Some(link) = self.resolving.remove(&id) {
+                self.dial(link.to(addresses), machine);
+            }
+        }
+    }
+
+    fn dial(&mut self, mut link: Link, machine: &mut impl Machine) {
+        while let Some(address) = link.addresses.pop() {
+            match self.transport.dial(address) {
+                Ok(socket) => return self.insert(socket, link),
+                Err(error) => tracing::debug!(%address, %error, "cannot dial"),
+            }
+        }
+        self.report_closed(link.id, machine);
+    }
+
+    fn close(&mut self, id: LinkId) {
+        if self.resolving.remove(&id).is_some() {
+            self.resolver.cancel(id);
+        }
+        let Some(&socket) = self.sockets.get(&id) else { return };
+        if let Some(link) = link_at(&mut self.links, socket) {
+            // A failure changes nothing: the link is ending anyway.
+            self.stats.bytes_written += link.write(&mut self.transport, socket, &mut self.scratch).unwrap_or(0) as u64;
+        }
+        self.remove(socket);
+    }
+
+    fn fail(&mut self, socket: SocketId, error: &LinkError, machine: &mut impl Machine) {
+        let Some(link) = self.remove(socket) else { return };
+        tracing::debug!(link = link.id.0, %error, "link lost");
+        self.stats.tls_errors += u64::from(matches!(error, LinkError::Tls(_)));
+        // With no address left to try, this reports the link closed.
+        self.dial(link.afresh(), machine);
+    }
+
+    fn report_closed(&mut self, id: LinkId, machine: &mut impl Machine) {
+        machine.on_closed(self.now(), id);
+        self.machine_has_news = true;
+    }
+
+    fn insert(&mut self, socket: SocketId, link: Link) {
+        if self.links.len() <= socket.0 {
+            self.links.resize_with(socket.0 + 1, || None);
+        }
+        self.sockets.insert(link.id, socket);
+        self.links[socket.0] = Some(link);
+    }
+
+    fn remove(&mut self, socket: SocketId) -> Option<Link> {
+        let link = self.links.get_mut(socket.0)?.take()?;
+        self.sockets.remove(&link.id);
+        self.transport.close(socket);
+        Some(link)
+    }
+}
+
+fn link_at(links: &mut [Option<Link>], socket: SocketId) -> Option<&mut Link> {
+    links.get_mut(socket.0)?.as_mut()
+}
+
+fn write_later(queue: &mut VecDeque<SocketId>, link: &mut Link, socket: SocketId) {
+    if !mem::replace(&mut link.in_write_queue, true) {
+        queue.push_back(socket);
+    }
+}

@@ -1,0 +1,72 @@
+//! The byte streams beneath TLS.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+/// A small index, which is used again after [`Transport::close`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SocketId(pub usize);
+
+/// Each is reported once, when it becomes true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    Accepted(SocketId),
+    /// Read until a read leaves room in its buffer.
+    Readable(SocketId),
+    /// A dial went through, or there is room again after a short write.
+    Writable(SocketId),
+    /// Read until the end or an error, which is now certain to come.
+    HungUp(SocketId),
+}
+
+/// Non-blocking sockets. The product has only [`Tcp`](super::Tcp); the lab wraps that to shape it.
+pub trait Transport {
+    fn waker(&self) -> Waker;
+
+    /// Sleeps for up to `timeout`, and appends what happened. It may return early with nothing.
+    fn wait(&mut self, timeout: Duration, events: &mut Vec<Event>) -> io::Result<()>;
+
+    fn dial(&mut self, address: SocketAddr) -> io::Result<SocketId>;
+
+    fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize>;
+
+    /// After a short write or `WouldBlock`, wait for [`Event::Writable`].
+    fn write(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize>;
+
+    fn close(&mut self, socket: SocketId);
+}
+
+/// Ends a [`Transport::wait`] from any thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    poll: mio::Waker,
+    stopped: AtomicBool,
+}
+
+impl Waker {
+    pub(super) fn new(poll: mio::Waker) -> Self {
+        Self(Arc::new(Shared { poll, stopped: AtomicBool::new(false) }))
+    }
+
+    pub fn wake(&self) {
+        if let Err(error) = self.0.poll.wake() {
+            tracing::error!(%error, "cannot wake the link thread");
+        }
+    }
+
+    /// Asks the node to stop, as SIGTERM does.
+    pub fn stop(&self) {
+        self.0.stopped.store(true, Ordering::Release);
+        self.wake();
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.0.stopped.load(Ordering::Acquire)
+    }
+}

@@ -1,0 +1,74 @@
+//! The relay process: one thread of links, and a second only if it serves metrics.
+
+mod exporter;
+
+use crate::folder::Folder;
+use crate::net::{Clock, Links, Notices, Tcp, Transport};
+use crate::settings::RelaySettings;
+use anyhow::{Result, anyhow};
+use exporter::Exporter;
+use splitmesh_protocol::{Machine, Relay, Time};
+use std::path::Path;
+
+/// A relay, or something that has one inside.
+pub trait Relaying {
+    type Machine: Machine;
+
+    fn machine(&mut self) -> &mut Self::Machine;
+
+    fn relay(&self) -> &Relay;
+
+    /// Runs once a turn, after the inputs and before anything that they cause is sent.
+    fn before_advance(&mut self) -> Result<()> {
+        Ok(())
+    }
+}
+
+impl Relaying for Relay {
+    type Machine = Self;
+
+    fn machine(&mut self) -> &mut Self {
+        self
+    }
+
+    fn relay(&self) -> &Relay {
+        self
+    }
+}
+
+/// Runs the relay whose folder is `dir`, until SIGTERM or SIGINT.
+pub fn run(dir: &Path) -> Result<()> {
+    run_with(dir, Ok, Ok)
+}
+
+pub fn run_with<T: Transport, R: Relaying>(
+    dir: &Path,
+    wrap_tcp: impl FnOnce(Tcp) -> Result<T>,
+    wrap_relay: impl FnOnce(Relay) -> Result<R>,
+) -> Result<()> {
+    let folder = Folder::at(dir);
+    let _lock = folder.lock()?;
+    let (identity, settings) = (folder.identity()?, folder.settings::<RelaySettings>()?);
+    let seed = getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?;
+    let mut node = wrap_relay(Relay::new(&identity, folder.roster()?, seed, Time::ZERO)?)?;
+
+    let transport = wrap_tcp(Tcp::for_process(Some(settings.listen))?)?;
+    let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
+    let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
+    let mut notices = Notices::new(folder.roster_path());
+    tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
+
+    while !links.is_stopped() {
+        node.before_advance()?;
+        let due = node.machine().advance(links.now());
+        notices.drain(node.machine());
+        if let Some(exporter) = &exporter {
+            exporter.answer_scrapes(node.relay(), &links, &notices);
+        }
+        links.exchange(node.machine(), due)?;
+    }
+    node.before_advance()?;
+    notices.drain(node.machine());
+    tracing::info!("relay stopped");
+    Ok(())
+}

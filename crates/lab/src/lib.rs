@@ -6,3 +6,7 @@ pub mod record;
 pub mod report;
 mod table;
 pub mod workload;
+pub mod jammer;
+pub mod node;
+pub mod shaper;
+pub mod tap;

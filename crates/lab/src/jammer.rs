@@ -1,0 +1,246 @@
+//! A relay that misbehaves on request. It tampers with what an honest relay inside it would forward, and leaves
+//! pings and roster frames alone. It is seeded and does no I/O, so the simulator uses it too.
+
+mod memory;
+mod tamper;
+#[cfg(test)]
+mod tests;
+
+use crate::tap::{KnowsMembers, Observation, label};
+use memory::Memory;
+use splitmesh_protocol::wire::Frame;
+use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Relay, Time};
+use splitmesh_roster::{Member, PublicKey};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// Past this, what should be held is dropped.
+const MAX_HELD_BYTES: usize = 64 << 20;
+
+/// The behaviours add up. The default is honest.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Jamming {
+    pub drop: f64,
+    pub alter: f64,
+    pub hold: Duration,
+    pub replay: bool,
+    pub forge: bool,
+    pub misroute: bool,
+}
+
+/// A frame on its way out. Links come and go while a frame is held or remembered, so it names the member.
+#[derive(Clone)]
+struct Parcel {
+    to: Member,
+    frame: Vec<u8>,
+}
+
+pub struct Jammer {
+    relay: Relay,
+    jamming: Jamming,
+    rng: fastrand::Rng,
+    now: Time,
+    jammed: u64,
+    members: BTreeMap<LinkId, Member>,
+    links: BTreeMap<Member, LinkId>,
+    pressured: BTreeSet<LinkId>,
+    /// With the time at which each was taken.
+    held: VecDeque<(Time, Parcel)>,
+    held_bytes: usize,
+    memory: Memory,
+    actions: VecDeque<LinkAction>,
+}
+
+impl Jammer {
+    pub fn new(relay: Relay, seed: u64) -> Self {
+        Self {
+            relay,
+            jamming: Jamming::default(),
+            rng: fastrand::Rng::with_seed(seed),
+            now: Time::ZERO,
+            jammed: 0,
+            members: BTreeMap::new(),
+            links: BTreeMap::new(),
+            pressured: BTreeSet::new(),
+            held: VecDeque::new(),
+            held_bytes: 0,
+            memory: Memory::default(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// What is being held goes out at the next `advance` if the new hold is shorter.
+    pub fn set(&mut self, jamming: Jamming) {
+        self.jamming = jamming;
+    }
+
+    /// The frames on which it has misbehaved.
+    pub fn jammed(&self) -> u64 {
+        self.jammed
+    }
+
+    pub fn relay(&self) -> &Relay {
+        &self.relay
+    }
+
+    pub fn relay_mut(&mut self) -> &mut Relay {
+        &mut self.relay
+    }
+
+    fn take_from_relay(&mut self) -> Option<()> {
+        match self.relay.poll_link()? {
+            LinkAction::Send { link, frame } => match self.members.get(&link) {
+                Some(&to) if tamper::is_forwarded(&frame) => self.jam(link, Parcel { to, frame }),
+                _ => self.actions.push_back(LinkAction::Send { link, frame }),
+            },
+            action => self.actions.push_back(action),
+        }
+        Some(())
+    }
+
+    fn jam(&mut self, link: LinkId, parcel: Parcel) {
+        let Jamming { drop, alter, hold, replay, forge, misroute } = self.jamming;
+        let (dropped, altered) = (self.rng.f64() < drop, self.rng.f64() < alter);
+        self.jammed += u64::from(dropped || altered || misroute || replay || forge || !hold.is_zero());
+
+        if forge {
+            let forged = tamper::forge(&parcel.frame, self.relay.roster(), &mut self.rng);
+            // First, so that it would take the real share's place if it could.
+            self.send(Parcel { to: parcel.to, frame: labelled(parcel.to, None, forged) });
+        }
+        if replay {
+            if let Some(old) = self.memory.recall(&mut self.rng) {
+                self.send(old);
+            }
+            self.memory.remember(&parcel, &mut self.rng);
+        }
+        if dropped {
+            return;
+        }
+        let Some(parcel) = self.tampered(parcel, altered, misroute) else { return };
+        if !hold.is_zero() {
+            self.hold(parcel);
+        } else if misroute {
+            self.send(parcel);
+        } else {
+            self.actions.push_back(LinkAction::Send { link, frame: parcel.frame });
+        }
+    }
+
+    /// `None` if it should be misrouted, and there is nobody else to hand it to.
+    fn tampered(&mut self, Parcel { mut to, mut frame }: Parcel, altered: bool, misrouted: bool) -> Option<Parcel> {
+        if !altered && !misrouted {
+            return Some(Parcel { to, frame });
+        }
+        let mut counts_as = Observation::of(&Frame::parse(&frame).ok()?, || None);
+        if misrouted {
+            let others = self.links.len().checked_sub(1).filter(|others| *others > 0)?;
+            let wrong = *self.links.keys().filter(|member| **member != to).nth(self.rng.u32(..others as u32) as usize)?;
+            (frame, to, counts_as) = (tamper::readdress(&frame, to, wrong)?, wrong, None);
+        }
+        if altered {
+            tamper::alter(&mut frame, &mut self.rng);
+        }
+        Some(Parcel { to, frame: labelled(to, counts_as, frame) })
+    }
+
+    fn hold(&mut self, parcel: Parcel) {
+        if self.held_bytes + parcel.frame.len() <= MAX_HELD_BYTES {
+            self.held_bytes += parcel.frame.len();
+            self.held.push_back((self.now, parcel));
+        }
+    }
+
+    fn release_held(&mut self) {
+        while let Some((_, parcel)) = self.held.pop_front_if(|(taken, _)| *taken + self.jamming.hold <= self.now) {
+            self.held_bytes -= parcel.frame.len();
+            self.send(parcel);
+        }
+    }
+
+    /// These frames have bypassed the relay's queues, so they are dropped rather than piled on a full link.
+    fn send(&mut self, Parcel { to, frame }: Parcel) {
+        if let Some(&link) = self.links.get(&to).filter(|link| !self.pressured.contains(link)) {
+            self.actions.push_back(LinkAction::Send { link, frame });
+        }
+    }
+
+    fn forget(&mut self, link: LinkId) {
+        self.pressured.remove(&link);
+        if let Some(member) = self.members.remove(&link).filter(|member| self.links.get(member) == Some(&link)) {
+            self.links.remove(&member);
+        }
+    }
+}
+
+/// Only relays have taps. A frame is cut short if its label would not fit.
+fn labelled(to: Member, counts_as: Option<Observation>, frame: Vec<u8>) -> Vec<u8> {
+    let mut frame = if matches!(to, Member::Relay(_)) { label(counts_as, &frame) } else { frame };
+    frame.truncate(MAX_FRAME);
+    frame
+}
+
+impl KnowsMembers for Jammer {
+    fn member(&self, key: &PublicKey) -> Option<Member> {
+        self.relay.roster().member(key)
+    }
+}
+
+impl Machine for Jammer {
+    fn on_incoming(&mut self, now: Time) -> Option<LinkId> {
+        self.relay.on_incoming(now)
+    }
+
+    fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
+        if let Some(member) = self.member(&key) {
+            self.members.insert(link, member);
+            self.links.insert(member, link);
+        }
+        self.relay.on_connected(now, link, key);
+    }
+
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
+        self.relay.on_frame(now, link, frame);
+    }
+
+    fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.forget(link);
+        self.relay.on_closed(now, link);
+    }
+
+    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+        if blocked {
+            self.pressured.insert(link);
+        } else {
+            self.pressured.remove(&link);
+        }
+        self.relay.on_pressure(now, link, blocked);
+    }
+
+    fn advance(&mut self, now: Time) -> Time {
+        self.now = now;
+        let due = self.relay.advance(now);
+        if !self.jamming.hold.is_zero() {
+            // Taken now, so that the time returned covers them.
+            while self.take_from_relay().is_some() {}
+        }
+        self.release_held();
+        self.held.front().map_or(due, |(taken, _)| due.min(*taken + self.jamming.hold))
+    }
+
+    fn poll_link(&mut self) -> Option<LinkAction> {
+        let honest = self.jamming == Jamming::default();
+        while self.actions.is_empty() && !honest {
+            self.take_from_relay()?;
+        }
+        let action = self.actions.pop_front().or_else(|| self.relay.poll_link())?;
+        if let LinkAction::Close { link } = action {
+            self.forget(link);
+        }
+        Some(action)
+    }
+
+    fn poll_notice(&mut self) -> Option<Notice> {
+        self.relay.poll_notice()
+    }
+}

@@ -1,0 +1,74 @@
+//! One lab node: the production office or relay, with a shaper beneath TLS and, for a relay, a jammer and a tap.
+
+mod panel;
+mod rig;
+mod skew;
+
+pub use crate::shaper::Place;
+pub use panel::{Counters, Panel};
+pub use rig::{Rig, Role, Spec};
+
+use crate::jammer::Jammer;
+use crate::shaper::Shaper;
+use crate::tap::{Tap, TapFile};
+use anyhow::Result;
+use splitmesh_node::net::Tcp;
+use splitmesh_node::relay::Relaying;
+use splitmesh_node::{logging, relay};
+use splitmesh_protocol::Relay;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+#[derive(clap::Args, Debug)]
+pub struct Args {
+    /// The node's folder
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The folder through which the lab shapes, switches and watches it
+    #[arg(long)]
+    pub rig: PathBuf,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let rig = Rig::open(&args.rig)?;
+    let (spec, panel) = (rig.spec()?, rig.panel());
+    skew::follow(panel.clone());
+    logging::init()?;
+    let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
+    match spec.role {
+        Role::Office => { let _ = Tcp::new; Ok(()) }//OFFICE
+        Role::Relay => relay::run_with(&args.dir, shape, |relay| {
+            let machine = Tap::new(Jammer::new(relay, spec.seed), spec.observe);
+            Ok(Rigged { machine, file: TapFile::open(&rig.tap_path())?, panel: panel.clone(), counted: 0 })
+        }),
+    }
+}
+
+struct Rigged {
+    machine: Tap<Jammer>,
+    file: TapFile,
+    panel: Arc<Panel>,
+    counted: u64,
+}
+
+impl Relaying for Rigged {
+    type Machine = Tap<Jammer>;
+
+    fn machine(&mut self) -> &mut Self::Machine {
+        &mut self.machine
+    }
+
+    fn relay(&self) -> &Relay {
+        self.machine.inner().relay()
+    }
+
+    fn before_advance(&mut self) -> Result<()> {
+        while let Some(observation) = self.machine.poll_observation() {
+            self.file.append(&observation)?;
+        }
+        let jammer = self.machine.inner_mut();
+        jammer.set(self.panel.jamming());
+        self.panel.count_jammed(jammer.jammed() - std::mem::replace(&mut self.counted, jammer.jammed()));
+        Ok(())
+    }
+}

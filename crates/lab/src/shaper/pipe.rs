@@ -1,0 +1,58 @@
+//! One direction of a node's access link, which all its connections share.
+
+use std::time::Duration;
+
+const SEGMENT: usize = 1448;
+const TCP_IP_HEADERS: usize = 52;
+
+/// What one write of `len` bytes costs on the wire.
+pub fn wire_bytes(len: usize) -> u64 {
+    (len + len.div_ceil(SEGMENT) * TCP_IP_HEADERS) as u64
+}
+
+pub struct Pipe {
+    /// `None` takes no time at all.
+    bit_s: Option<u64>,
+    free_at: Duration,
+}
+
+impl Pipe {
+    pub fn new(bit_s: Option<u64>) -> Self {
+        Self { bit_s, free_at: Duration::ZERO }
+    }
+
+    pub fn free_at(&self) -> Duration {
+        self.free_at
+    }
+
+    pub fn time_for(&self, len: usize) -> Duration {
+        Duration::from_nanos(self.bit_s.map_or(0, |bit_s| (wire_bytes(len) * 8_000_000_000).div_ceil(bit_s)))
+    }
+
+    /// When the last of `len` bytes that are offered `at` that time would be through.
+    pub fn would_finish(&self, at: Duration, len: usize) -> Duration {
+        self.free_at.max(at) + self.time_for(len)
+    }
+
+    pub fn carry(&mut self, at: Duration, len: usize) -> Duration {
+        self.free_at = self.would_finish(at, len);
+        self.free_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_segment_costs_its_headers() {
+        assert_eq!([0, 1, 1448, 1449].map(wire_bytes), [0, 53, 1500, 1553]);
+    }
+
+    #[test]
+    fn writes_queue_up_and_idle_time_is_not_saved() {
+        let mut pipe = Pipe::new(Some(12_000_000));
+        let ms = Duration::from_millis;
+        assert_eq!([0, 0, 10].map(|at| pipe.carry(ms(at), 1448)), [ms(1), ms(2), ms(11)]);
+    }
+}

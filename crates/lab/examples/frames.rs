@@ -83,7 +83,10 @@ fn measure(options: Options) -> Result<()> {
     let (warm_up, length) = (Duration::from_secs(options.warm_up_s), Duration::from_secs(options.seconds));
     let job = Job { options, dir: dir.path().into(), start: now() + warm_up };
     let spawn = |name: &String| -> Result<Child> {
-        Ok(Command::new(env::current_exe()?).env(JOB, serde_json::to_string(&(&job, name))?).stdout(Stdio::null()).spawn()?)
+        Ok(Command::new(env::current_exe()?)
+            .env(JOB, serde_json::to_string(&(&job, name))?)
+            .stdout(Stdio::null())
+            .spawn()?)
     };
     let mut relays = relay_names.iter().map(spawn).collect::<Result<Vec<_>>>()?;
     let mut offices = office_names.iter().map(spawn).collect::<Result<Vec<_>>>()?;
@@ -112,7 +115,9 @@ fn measure(options: Options) -> Result<()> {
     for (kind, (before, after)) in ["relays", "offices"].into_iter().zip(before.iter().zip(&after)) {
         let (cpu_us, wakes) = ((after.cpu_ns - before.cpu_ns) / 1000.0 / frames, (after.wakes - before.wakes) / frames);
         let (start_s, rss_mb) = (before.cpu_ns / 1e9, after.peak_rss_kb / 1024.0);
-        println!("{kind}: {cpu_us:.1} us and {wakes:.2} wake-ups a frame; {start_s:.1} CPU s to start; peak {rss_mb:.1} MB");
+        println!(
+            "{kind}: {cpu_us:.1} us and {wakes:.2} wake-ups a frame; {start_s:.1} CPU s to start; peak {rss_mb:.1} MB"
+        );
     }
     Ok(())
 }
@@ -126,7 +131,8 @@ fn create_folders(options: &Options, dir: &Path) -> Result<[Vec<String>; 2]> {
     let mut names = [Vec::new(), Vec::new()];
     for (kind, (prefix, identities)) in [("relay", &network.relays), ("office", &network.offices)].iter().enumerate() {
         for (index, identity) in (0..).zip(*identities) {
-            let (name, settings) = (format!("{prefix}-{index}"), RelaySettings { listen: address(index), metrics: None });
+            let (name, settings) =
+                (format!("{prefix}-{index}"), RelaySettings { listen: address(index), metrics: None });
             Folder::at(dir.join(&name)).create_relay(identity, &network.roster, &settings)?;
             names[kind].push(name);
         }
@@ -162,7 +168,8 @@ fn now() -> Duration {
 
 fn run_node<T: Transport>(job: &Job, name: &str, shape: impl FnOnce(Tcp) -> Result<T>) -> Result<()> {
     let (options, folder) = (&job.options, Folder::at(job.dir.join(name)));
-    let batched = |micros| move |tcp| Ok(Batched { inner: shape(tcp)?, every: Duration::from_micros(micros), last: None });
+    let batched =
+        |micros| move |tcp| Ok(Batched { inner: shape(tcp)?, every: Duration::from_micros(micros), last: None });
     let Some(index) = name.strip_prefix("office-") else {
         return relay::run_with(folder.path(), batched(options.relay_batch_us), Ok);
     };
@@ -193,14 +200,16 @@ impl<'a> Office<'a> {
     fn new(job: &'a Job, index: u32, addresses: Vec<String>) -> Self {
         let dial = |(link, address): (u64, &String)| LinkAction::Dial { link: LinkId(link), address: address.clone() };
         let (actions, rng) = ((0..).zip(&addresses).map(dial).collect(), fastrand::Rng::with_seed(index.into()));
-        let mut office = Self { job, index, addresses, rng, next_burst: job.start, actions, sent: 0, waits_us: Vec::new() };
+        let mut office =
+            Self { job, index, addresses, rng, next_burst: job.start, actions, sent: 0, waits_us: Vec::new() };
         office.draw_next_burst();
         office
     }
 
     fn draw_next_burst(&mut self) {
         let options = &self.job.options;
-        self.next_burst += Duration::from_secs_f64(-(1.0 - self.rng.f64()).ln() * f64::from(options.offices) / options.rate);
+        self.next_burst +=
+            Duration::from_secs_f64(-(1.0 - self.rng.f64()).ln() * f64::from(options.offices) / options.rate);
         if self.next_burst > self.job.start + Duration::from_secs(options.seconds) {
             self.next_burst = Time::MAX;
         }

@@ -135,7 +135,8 @@ impl Jammer {
         let mut counts_as = Observation::of(&Frame::parse(&frame).ok()?, || None);
         if misrouted {
             let others = self.links.len().checked_sub(1).filter(|others| *others > 0)?;
-            let wrong = *self.links.keys().filter(|member| **member != to).nth(self.rng.u32(..others as u32) as usize)?;
+            let wrong =
+                *self.links.keys().filter(|member| **member != to).nth(self.rng.u32(..others as u32) as usize)?;
             (frame, to, counts_as) = (tamper::readdress(&frame, to, wrong)?, wrong, None);
         }
         if altered {

@@ -2,11 +2,11 @@
 
 pub mod check;
 pub mod deployment;
-pub mod record;
-pub mod report;
-mod table;
-pub mod workload;
 pub mod jammer;
 pub mod node;
+pub mod record;
+pub mod report;
 pub mod shaper;
+mod table;
 pub mod tap;
+pub mod workload;

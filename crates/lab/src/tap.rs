@@ -17,6 +17,7 @@ pub struct Observation {
     pub id: MessageId,
     pub sharing: RunId,
     pub index: u16,
+    pub n: u16,
     pub z: u16,
     pub k: u16,
 }
@@ -30,7 +31,7 @@ impl Observation {
             _ => return None,
         };
         let ShareHeader { run, seq, sharing, shape, index, .. } = ShareHeader::peek(body)?;
-        Some(Self { id: MessageId { from, to, run, seq }, sharing, index, z: shape.z, k: shape.k })
+        Some(Self { id: MessageId { from, to, run, seq }, sharing, index, n: shape.n, z: shape.z, k: shape.k })
     }
 }
 

@@ -22,7 +22,9 @@ pub fn alter(frame: &mut [u8], rng: &mut Rng) {
 /// The frame that was meant for `right`, in the form that `wrong` expects.
 pub fn readdress(frame: &[u8], right: Member, wrong: Member) -> Option<Vec<u8>> {
     let (from, to, body) = match (Frame::parse(frame).ok()?, right) {
-        (Frame::Pass { from, to, body }, _) | (Frame::Deliver { from, body, .. }, Member::Office(to)) => (from, to, body),
+        (Frame::Pass { from, to, body }, _) | (Frame::Deliver { from, body, .. }, Member::Office(to)) => {
+            (from, to, body)
+        }
         _ => return None,
     };
     Some(match wrong {

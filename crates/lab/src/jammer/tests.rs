@@ -33,7 +33,7 @@ fn share(index: u16) -> Vec<u8> {
 
 fn observation(index: u16) -> Observation {
     let id = MessageId { from: SENDER, to: RECIPIENT, run: RunId(5), seq: 6 };
-    Observation { id, sharing: RunId(5), index, z: 30, k: 20 }
+    Observation { id, sharing: RunId(5), index, n: SHARES, z: 30, k: 20 }
 }
 
 fn observed(tap: &mut Tap<Jammer>) -> Vec<Observation> {

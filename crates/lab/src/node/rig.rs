@@ -50,7 +50,8 @@ impl Rig {
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let panel = Panel::open(&dir.join("panel")).with_context(|| format!("cannot open the rig {}", dir.display()))?;
+        let panel =
+            Panel::open(&dir.join("panel")).with_context(|| format!("cannot open the rig {}", dir.display()))?;
         Ok(Self { dir: dir.into(), panel: Arc::new(panel) })
     }
 

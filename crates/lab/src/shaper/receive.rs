@@ -21,7 +21,10 @@ pub enum Peer {
     Unknown,
     /// Nothing from it ever arrives.
     Blocked,
-    Known { delay: Duration, same_clock: bool },
+    Known {
+        delay: Duration,
+        same_clock: bool,
+    },
 }
 
 /// Bytes that reach the far end of the downlink `at` a time. No bytes is the end of the stream.

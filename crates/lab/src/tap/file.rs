@@ -12,7 +12,7 @@ use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence};
 
-const FIELDS: usize = 38;
+const FIELDS: usize = 40;
 const RECORD: usize = FIELDS + 2;
 /// Stored after the rest of a record, so that a kill cannot leave half of one.
 const WHOLE: u8 = 1;
@@ -81,15 +81,15 @@ fn next_record(file: &mut impl Read) -> io::Result<Option<Observation>> {
 struct Fields {
     offices: [[u8; 4]; 2],
     numbers: [[u8; 8]; 3],
-    share: [[u8; 2]; 3],
+    share: [[u8; 2]; 4],
 }
 
 impl From<&Observation> for Fields {
-    fn from(&Observation { id, sharing, index, z, k }: &Observation) -> Self {
+    fn from(&Observation { id, sharing, index, n, z, k }: &Observation) -> Self {
         Self {
             offices: [id.from.0, id.to.0].map(u32::to_le_bytes),
             numbers: [id.run.0, id.seq, sharing.0].map(u64::to_le_bytes),
-            share: [index, z, k].map(u16::to_le_bytes),
+            share: [index, n, z, k].map(u16::to_le_bytes),
         }
     }
 }
@@ -98,8 +98,8 @@ impl From<Fields> for Observation {
     fn from(fields: Fields) -> Self {
         let [from, to] = fields.offices.map(u32::from_le_bytes).map(OfficeId);
         let [run, seq, sharing] = fields.numbers.map(u64::from_le_bytes);
-        let [index, z, k] = fields.share.map(u16::from_le_bytes);
-        Self { id: MessageId { from, to, run: RunId(run), seq }, sharing: RunId(sharing), index, z, k }
+        let [index, n, z, k] = fields.share.map(u16::from_le_bytes);
+        Self { id: MessageId { from, to, run: RunId(run), seq }, sharing: RunId(sharing), index, n, z, k }
     }
 }
 
@@ -114,7 +114,9 @@ mod tests {
         assert_eq!(TapFile::read(&path).unwrap().count(), 0);
 
         let id = |seq| MessageId { from: OfficeId(1), to: OfficeId(u32::MAX), run: RunId(u64::MAX), seq };
-        let all: Vec<_> = (0..5000).map(|seq| Observation { id: id(seq), sharing: RunId(7), index: 300, z: 4, k: 5 }).collect();
+        let all: Vec<_> = (0..5000)
+            .map(|seq| Observation { id: id(seq), sharing: RunId(7), index: 300, n: 400, z: 4, k: 5 })
+            .collect();
         for run in all.chunks(3000) {
             let mut file = TapFile::open(&path).unwrap();
             run.iter().for_each(|observation| file.append(observation).unwrap());

@@ -6,6 +6,7 @@ use crate::office::shared::Shared;
 use crate::wire::{RunAccount, RunOffer, Seqs, Tail, append};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 const RUNS_KEPT: usize = 1024;
@@ -75,8 +76,8 @@ impl Places {
         // Once a run has begun, the order forbids any before it.
         let begun = offer.iter().rposition(|offered| self.runs.contains_key(&offered.run)).unwrap_or(0);
         for offered in &offer[..begun] {
-            if !self.runs.contains_key(&offered.run) {
-                self.runs.insert(offered.run, Place { closed: true, known_from: u64::MAX, ..Place::default() });
+            if let Entry::Vacant(unknown) = self.runs.entry(offered.run) {
+                unknown.insert(Place { closed: true, known_from: u64::MAX, ..Place::default() });
                 self.save(shared, offered.run);
                 self.forget_oldest(shared);
             }

@@ -6,6 +6,7 @@ pub mod jammer;
 pub mod node;
 pub mod record;
 pub mod report;
+pub mod run;
 pub mod shaper;
 mod table;
 pub mod tap;

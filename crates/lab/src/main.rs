@@ -1,7 +1,8 @@
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
-use splitmesh_lab::report;
+use rustix::process::{Signal, set_parent_process_death_signal};
 use splitmesh_lab::workload::Workload;
+use splitmesh_lab::{node, report, run};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -9,12 +10,23 @@ use std::process::ExitCode;
 #[derive(Parser)]
 #[command(version, after_help = "Exit status: 0 if every promise held, 1 on a breach, 2 on any other error.")]
 enum Command {
+    /// Play a workload on real processes, with real sockets, TLS and fsync
+    Run(run::Args),
     /// Hold a record against the five promises, merging the hosts' records if there are several
     Check {
         /// The workload's folder
         workload: PathBuf,
         /// The record's folder
         dir: PathBuf,
+    },
+    /// One node of a run
+    #[command(hide = true)]
+    Node {
+        #[command(flatten)]
+        node: node::Args,
+        /// End when this process, which started it, does
+        #[arg(long)]
+        parent: Option<u32>,
     },
 }
 
@@ -32,6 +44,17 @@ fn main() -> ExitCode {
 /// Whether every promise held.
 fn execute(command: Command) -> Result<bool> {
     match command {
+        Command::Run(args) => run::run(&args),
+        Command::Node { node, parent } => {
+            parent.map(die_with).transpose()?;
+            node::run(&node).map(|()| true)
+        }
         Command::Check { workload, dir } => Ok(report::check_folder(&Workload::read(&workload)?, &dir)?.holds()),
     }
+}
+
+fn die_with(parent: u32) -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(std::os::unix::process::parent_id() == parent, "the lab that started this node has already ended");
+    Ok(())
 }

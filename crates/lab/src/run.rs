@@ -1,0 +1,197 @@
+//! `run`: plays a workload on real processes, and drives the offices through their HTTP API alone.
+
+mod client;
+mod faults;
+mod fleet;
+mod journal;
+mod layout;
+mod scratch;
+mod setup;
+mod startup;
+mod usage;
+
+use crate::deployment;
+use crate::record::parts::Part;
+use crate::record::{Record, RunFacts};
+use crate::report;
+use crate::workload::Workload;
+use anyhow::{Context, Result, bail};
+use client::Clients;
+use faults::Network;
+use journal::{Event, Journal};
+use layout::{Hosts, Layout};
+use scratch::Scratch;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep_until};
+
+/// From the last look at the nodes' counters to time 0, in which the clients make their first messages.
+const LEAD: Duration = Duration::from_millis(300);
+const MOST_CLIENT_THREADS: usize = 8;
+const MAX_DRAIN_S: u64 = 366 * 24 * 3600;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The workload's folder
+    workload: PathBuf,
+    /// Where the record and the reports go
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Leave out the workload's delays and link rates
+    #[arg(long)]
+    no_shaping: bool,
+    /// End this long after the last message was due, if some have not settled
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(..=MAX_DRAIN_S))]
+    drain_s: u64,
+    /// Have the taps keep one message in N
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    observe: u32,
+    /// Where the nodes' folders go while it runs [default: the --out folder]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The secret from which keys and message bytes are made [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    #[command(flatten)]
+    deployment: deployment::Options,
+    #[command(flatten)]
+    hosts: Hosts,
+}
+
+/// The workload's time.
+#[derive(Clone, Copy)]
+struct Clock {
+    zero: Instant,
+}
+
+impl Clock {
+    fn starting_at(unix_s: f64) -> Result<Self> {
+        let ahead_s = unix_s - SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
+        let gap = Duration::try_from_secs_f64(ahead_s.abs()).context("--start-at is not a time")?;
+        let zero = if ahead_s < 0.0 { Instant::now().checked_sub(gap) } else { Instant::now().checked_add(gap) };
+        Ok(Self { zero: zero.context("--start-at is too far from now")? })
+    }
+
+    fn now_ms(self) -> f64 {
+        self.zero.elapsed().as_secs_f64() * 1e3
+    }
+
+    fn at(self, ms: f64) -> Instant {
+        self.zero + Duration::from_secs_f64(ms / 1e3)
+    }
+}
+
+/// Whether every promise held. One host of several cannot tell, and leaves that to `check`.
+pub fn run(args: &Args) -> Result<bool> {
+    let workload = Arc::new(Workload::read(&args.workload)?);
+    let seed = args.seed.map_or_else(getrandom::u64, Ok).map_err(|error| anyhow::anyhow!("no random seed: {error}"))?;
+    let layout = Layout::new(&workload, &args.hosts, seed)?;
+    let shared_clock = args.hosts.shared_clock()?;
+    usage::raise_file_limit()?;
+    let mut scratch = Scratch::claim(&args.out, args.data.as_deref().unwrap_or(&args.out), &args.hosts)?;
+    let journal = Arc::new(Journal::open(scratch.journal_path().as_deref(), args, seed)?);
+
+    let threads = std::thread::available_parallelism()?.get().min(MOST_CLIENT_THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let run = Run { args, workload: workload.clone(), seed, layout: &layout, scratch: &scratch, journal };
+    // Nodes are started only from here, because each dies with the thread that started it.
+    let mut record = runtime.block_on(async {
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            record = run.play(shared_clock) => record,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    })?;
+    drop(runtime);
+    record.observed.sort();
+
+    if let Some(start_unix_s) = args.hosts.start_at {
+        let (host, hosts_with_offices) = (args.hosts.host, layout.hosts_with_offices(&workload));
+        let bytes = Part { start_unix_s, host, hosts_with_offices, record }.write(&args.out)?;
+        scratch.will_not_resume();
+        println!(
+            "host {host} left a record of {bytes} bytes: gather every host's in one folder, and run `check` on it"
+        );
+        return Ok(true);
+    }
+    // Removing thousands of folders and writing millions of rows need not wait for each other.
+    std::thread::scope(|scope| {
+        scope.spawn(move || drop(scratch));
+        Ok(report::conclude(&workload, &record, &args.out)?.holds())
+    })
+}
+
+struct Run<'a> {
+    args: &'a Args,
+    workload: Arc<Workload>,
+    seed: u64,
+    layout: &'a Layout,
+    scratch: &'a Scratch,
+    journal: Arc<Journal>,
+}
+
+impl Run<'_> {
+    async fn play(&self, shared_clock: Option<Clock>) -> Result<Record> {
+        let (workload, began) = (&self.workload, Instant::now());
+        let mut network = Network::set_up(self)?;
+        let apis = self.apis(&network)?;
+        startup::bring_up(workload, &mut network.fleet, &apis, shared_clock.map(|clock| clock.zero - LEAD)).await?;
+        let setup_s = began.elapsed().as_secs_f64();
+        eprintln!("the network came up in {setup_s:.1} s");
+
+        let bytes_before = client::bytes_by_purpose(&apis).await;
+        if let Some(clock) = shared_clock {
+            sleep_until(clock.zero - LEAD).await;
+        }
+        network.fleet.count_from_now();
+        if self.journal.lock().counters_at_zero.is_none() {
+            self.journal.note(Event::CountersAtZero(network.fleet.counters()))?;
+        }
+        let lab_cpu_before = usage::of(std::process::id())?.cpu_s;
+        let clock = shared_clock.unwrap_or(Clock { zero: Instant::now() + LEAD });
+
+        let clients = Clients::start(workload, &apis, &self.journal, clock, self.seed);
+        network.play_faults(clock).await?;
+        let deadline_ms = workload.last_event_ms().max(workload.last_due_ms() + self.args.drain_s as f64 * 1e3);
+        clients.finish(clock.at(deadline_ms), shared_clock.is_some()).await?;
+
+        let run = RunFacts {
+            description: self.description(),
+            observe: self.args.observe,
+            end_ms: clock.now_ms(),
+            setup_s,
+            lab_cpu_s: usage::of(std::process::id())?.cpu_s - lab_cpu_before,
+            bytes_by_purpose: client::bytes_since(&bytes_before, &client::bytes_by_purpose(&apis).await),
+            ..RunFacts::default()
+        };
+        let mut record = Record { run, ..Record::default() };
+        network.fleet.stop_all()?;
+        let mut notes = self.journal.lock();
+        notes.move_into(&mut record, self.layout.rows(workload));
+        network.fleet.gather(notes.counters_at_zero.as_deref().unwrap_or_default(), &mut record)?;
+        network.fleet.keep_logs(&self.args.out.join(format!("nodes{}.log", self.args.hosts.suffix())), workload)?;
+        Ok(record)
+    }
+
+    fn apis(&self, network: &Network) -> Result<client::Apis> {
+        let hubs = self.workload.hubs();
+        let api = |office: usize| {
+            let (address, token) = (self.layout.api(&self.workload, office), network.fleet.token(office)?);
+            Ok((office, Arc::new(client::Api::new(address, &token, hubs[office])?)))
+        };
+        self.layout.offices(&self.workload).map(api).collect()
+    }
+
+    fn description(&self) -> String {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let shaping = if self.args.no_shaping { "without" } else { "with" };
+        let machines = match self.args.hosts.hosts.len() {
+            0 | 1 => format!("one machine with {cores} cores"),
+            hosts => format!("{hosts} hosts"),
+        };
+        format!("Real processes on {machines}, {shaping} the workload's delays and link rates.")
+    }
+}

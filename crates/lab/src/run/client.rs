@@ -1,0 +1,144 @@
+//! The applications at this host's offices: they send on time, read at once, and at the end ask what became of it all.
+
+mod api;
+mod reader;
+mod sender;
+mod states;
+
+pub use api::Api;
+
+use super::Clock;
+use super::journal::Journal;
+use crate::workload::Workload;
+use anyhow::Result;
+use futures_util::future::join_all;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+/// How soon a client tries an office again that is down.
+const RETRY: Duration = Duration::from_millis(50);
+/// How long an office gets to answer the last questions.
+const LAST_ANSWER: Duration = Duration::from_secs(5);
+/// How long the readers get to empty their inboxes at the end.
+const LAST_READ: Duration = Duration::from_secs(30);
+const STATE_POLL: Duration = Duration::from_millis(500);
+/// Asking after every message is work for the offices, so it waits this long for the last ones to arrive first.
+const QUIET_MS: f64 = 5_000.0;
+
+/// By office.
+pub type Apis = BTreeMap<usize, Arc<Api>>;
+
+/// What all of one office's clients share.
+struct Desk {
+    workload: Arc<Workload>,
+    office: usize,
+    /// Its traffic.
+    rows: Vec<usize>,
+    api: Arc<Api>,
+    journal: Arc<Journal>,
+    clock: Clock,
+    seed: u64,
+}
+
+pub struct Clients {
+    desks: Vec<Arc<Desk>>,
+    senders: JoinSet<Result<()>>,
+    readers: JoinSet<Result<()>>,
+    ending: watch::Sender<bool>,
+}
+
+impl Clients {
+    pub fn start(workload: &Arc<Workload>, apis: &Apis, journal: &Arc<Journal>, clock: Clock, seed: u64) -> Self {
+        let mut rows = vec![Vec::new(); workload.offices.len()];
+        workload.traffic.iter().enumerate().for_each(|(row, message)| rows[message.from].push(row));
+        let mut clients = Self {
+            desks: Vec::new(),
+            senders: JoinSet::new(),
+            readers: JoinSet::new(),
+            ending: watch::Sender::new(false),
+        };
+        for (&office, api) in apis {
+            let (workload, api, journal, rows) =
+                (workload.clone(), api.clone(), journal.clone(), std::mem::take(&mut rows[office]));
+            let desk = Arc::new(Desk { workload, office, rows, api, journal, clock, seed });
+            sender::start(&desk, &mut clients.senders);
+            clients.readers.spawn(reader::read(desk.clone(), clients.ending.subscribe()));
+            clients.desks.push(desk);
+        }
+        clients
+    }
+
+    /// Ends when every message has settled, or at `deadline`. One host cannot tell that `other_hosts` are done.
+    pub async fn finish(mut self, deadline: Instant, other_hosts: bool) -> Result<()> {
+        let settled = timeout_at(deadline, until_settled(&self.desks)).await.is_ok();
+        if other_hosts {
+            sleep_until(deadline).await;
+        }
+        self.senders.abort_all();
+        while let Some(outcome) = self.senders.join_next().await {
+            outcome.or_else(|error| if error.is_cancelled() { Ok(Ok(())) } else { Err(error) })??;
+        }
+        if !settled {
+            join_all(self.desks.iter().map(|desk| timeout(LAST_ANSWER, states::refresh(desk)))).await;
+        }
+        // Readers outlast the last question on every host, so whatever was reported delivered can have been read.
+        if other_hosts {
+            sleep_until(deadline + LAST_ANSWER + STATE_POLL).await;
+        }
+        self.ending.send_replace(true);
+        let last_read = Instant::now() + LAST_READ;
+        while let Ok(Some(outcome)) = timeout_at(last_read, self.readers.join_next()).await {
+            outcome??;
+        }
+        Ok(())
+    }
+}
+
+async fn until_settled(desks: &[Arc<Desk>]) {
+    let Some(Desk { workload, journal, clock, .. }) = desks.first().map(|desk| &**desk) else { return };
+    sleep_until(clock.at(workload.last_event_ms())).await;
+    let unread = || workload.traffic.len().saturating_sub(journal.lock().collected.len());
+    while unread() > 0 && clock.now_ms() < workload.last_event_ms() + QUIET_MS {
+        sleep(RETRY).await;
+    }
+    let mut watchers = JoinSet::new();
+    for desk in desks {
+        let desk = desk.clone();
+        watchers.spawn(async move {
+            let mut pause = STATE_POLL;
+            while !states::refresh(&desk).await.unwrap_or(false) {
+                sleep(pause).await;
+                pause = (pause + STATE_POLL).min(LAST_ANSWER);
+            }
+        });
+    }
+    watchers.join_all().await;
+}
+
+/// By office and purpose, for the offices that answer.
+pub async fn bytes_by_purpose(apis: &Apis) -> BTreeMap<usize, BTreeMap<String, u64>> {
+    let ask = async |(&office, api): (&usize, &Arc<Api>)| {
+        let mut status: serde_json::Value = timeout(LAST_ANSWER, api.json("/v1/status")).await.ok()?.ok()?;
+        Some((office, serde_json::from_value(status.pointer_mut("/counters/sent_bytes")?.take()).ok()?))
+    };
+    join_all(apis.iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// An office that has restarted counts from 0 again.
+pub fn bytes_since(
+    before: &BTreeMap<usize, BTreeMap<String, u64>>,
+    after: &BTreeMap<usize, BTreeMap<String, u64>>,
+) -> BTreeMap<String, u64> {
+    let mut totals = BTreeMap::new();
+    for (office, purposes) in after {
+        for (purpose, &bytes) in purposes {
+            let at_zero = before.get(office).and_then(|purposes| purposes.get(purpose)).copied().unwrap_or(0);
+            *totals.entry(purpose.clone()).or_default() += bytes.checked_sub(at_zero).unwrap_or(bytes);
+        }
+    }
+    totals
+}

@@ -26,6 +26,10 @@ impl Default for Prices {
 /// Assumed of an office that does not state its rate.
 const UNKNOWN_KBIT_S: u32 = 100_000;
 
+/// More shares than this need the slower code, whose extra work is a frame's for about every so many bytes.
+const FAST_CODE_SHARES: usize = 256;
+const SLOW_CODE_BYTES_PER_FRAME: f64 = 27_000.0;
+
 /// First-wave shares beyond those that jammers can take.
 const SLACK: usize = 2;
 /// First-wave shares that should be in time beyond those that decode. The others are there for the worst case.
@@ -93,6 +97,7 @@ pub fn choose(request: &Request, policy: Policy, prices: Prices, routes: &Routes
         ms_per_byte_sent,
         ms_per_byte_spent: prices.kilobyte / 1000.0 + prices.copy / payload_len as f64,
         ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
+        slow_code_ms: prices.frame * payload_len as f64 / SLOW_CODE_BYTES_PER_FRAME,
     };
     Margin::all(policy).into_iter().find_map(|margin| search.cheapest(margin))
 }
@@ -164,6 +169,7 @@ struct Search {
     ms_per_byte_sent: f64,
     ms_per_byte_spent: f64,
     ms_per_frame: f64,
+    slow_code_ms: f64,
 }
 
 impl Search {
@@ -179,8 +185,9 @@ impl Search {
             for first_wave in band_ends.chain(steps) {
                 let Some(k) = pieces(self.policy, first_wave, cap, margin.slack) else { continue };
                 let timely = first_wave - late;
-                if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price) {
-                    (best, best_price) = (Some(Width { first_wave, timely, horizon_ms, cap, margin }), price);
+                let code_ms = if first_wave + margin.reserve(cap) > FAST_CODE_SHARES { self.slow_code_ms } else { 0.0 };
+                if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price - code_ms) {
+                    (best, best_price) = (Some(Width { first_wave, timely, horizon_ms, cap, margin }), price + code_ms);
                 }
             }
             widest_below = widest;

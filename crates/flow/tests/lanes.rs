@@ -24,6 +24,12 @@ fn width_grows_with_size_and_keeps_the_bytes_low() {
 }
 
 #[test]
+fn two_hubs_keep_to_the_fast_code_until_more_shares_save_real_bytes() {
+    let shares = [1 << 20, 8 << 20].map(|size| plan_over(&[50; 12], size).unwrap().n());
+    assert!((240..=256).contains(&shares[0]) && shares[1] > 500, "{shares:?}");
+}
+
+#[test]
 fn a_small_message_keeps_to_near_lanes_and_a_large_one_takes_all_slowest_first() {
     let rules = rules(&[20; 12]);
     let delay_ms = |slot: Slot| if slot.operator.0 < 8 { 10 + slot.index % 3 } else { 100 + slot.operator.0 };

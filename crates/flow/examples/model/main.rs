@@ -1,6 +1,6 @@
 //! Plays a workload's traffic through the real planner and a model of the network, in seconds.
 //!
-//! Access links are first come, first served, and jammers drop everything. There are no disks, processors, control
+//! Access links are first come, first served, and a jammer that loses shares loses all. There are no disks, processors, control
 //! frames, first contacts or churn, so it compares plans and does not predict a run.
 
 mod network;

@@ -25,7 +25,9 @@ fn width_grows_with_size_and_keeps_the_bytes_low() {
 
 #[test]
 fn two_hubs_keep_to_the_fast_code_until_more_shares_save_real_bytes() {
-    let shares = [1 << 20, 8 << 20].map(|size| plan_over(&[50; 12], size).unwrap().n());
+    let (rules, ends) = (rules(&[50; 12]), ends(&[50; 12]));
+    let between_hubs = |size| Request { kbit_s: Some(100_000), ..request(&rules, &ends, &ends, size) };
+    let shares = [1 << 20, 8 << 20].map(|size| checked_plan(&between_hubs(size)).unwrap().n());
     assert!((240..=256).contains(&shares[0]) && shares[1] > 500, "{shares:?}");
 }
 

@@ -69,6 +69,8 @@ pub(super) struct Inbound {
     grant: Option<Hold>,
     granted_at: Time,
     wants_grant: Option<usize>,
+    /// The largest charge evicted since the last delivery. It is granted unasked, or it might be evicted for ever.
+    evicted_charge: usize,
     uncollected_bytes: u64,
     progress_at: Time,
     /// The last useful share or offer.
@@ -89,6 +91,7 @@ impl Inbound {
             grant: None,
             granted_at: Time::ZERO,
             wants_grant: None,
+            evicted_charge: 0,
             uncollected_bytes: 0,
             progress_at: Time::ZERO,
             active_at: Time::ZERO,
@@ -173,7 +176,7 @@ impl Inbound {
             _ => {}
         }
         shared.reach.demand(now, self.peer, std::mem::take(&mut offer.please_link));
-        let least = offer.least_grant.min(MAX_CHARGE as u64) as usize;
+        let least = offer.least_grant.max(self.evicted_charge as u64).min(MAX_CHARGE as u64) as usize;
         let full = least.max(offer.full_grant.min(shared.grants.peer_limit() as u64) as usize);
         let held = self.grant.as_ref().map_or(0, Hold::bytes);
         let contended = self.grant.as_ref().is_some_and(|grant| shared.grants.is_wanted(grant));
@@ -243,6 +246,7 @@ impl Inbound {
             shared.buffers.unsynced_bytes += bytes + 512;
             shared.counters.messages_received += 1;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
+            self.evicted_charge = 0;
             self.spend_grant(shared, charge(&shape));
         }
         if self.places.last_write != first_write {
@@ -297,7 +301,8 @@ impl Inbound {
         while self.ungranted() > keep
             && let Some(key) = keys.pop()
         {
-            self.remove(key);
+            let evicted = self.remove(key).map_or(0, |partial| charge(&partial.shape));
+            self.evicted_charge = self.evicted_charge.max(evicted);
             self.book(shared);
             shared.counters.evictions += 1;
         }

@@ -8,6 +8,7 @@ pub mod record;
 pub mod report;
 pub mod run;
 pub mod shaper;
+pub mod sim;
 mod table;
 pub mod tap;
 pub mod workload;

@@ -1,6 +1,7 @@
 use anyhow::{Result, ensure};
 use clap::Parser;
 use rustix::process::{Signal, set_parent_process_death_signal};
+use splitmesh_lab::sim;
 use splitmesh_lab::workload::Workload;
 use splitmesh_lab::{node, report, run};
 use std::path::PathBuf;
@@ -12,6 +13,10 @@ use std::process::ExitCode;
 enum Command {
     /// Play a workload on real processes, with real sockets, TLS and fsync
     Run(run::Args),
+    /// Play a workload in one process under virtual time
+    Sim(sim::SimArgs),
+    /// Simulate small networks under faults drawn from seeds, checking the promises at every step
+    Explore(sim::ExploreArgs),
     /// Hold a record against the five promises, merging the hosts' records if there are several
     Check {
         /// The workload's folder
@@ -44,6 +49,8 @@ fn main() -> ExitCode {
 /// Whether every promise held.
 fn execute(command: Command) -> Result<bool> {
     match command {
+        Command::Sim(args) => sim::simulate(&args),
+        Command::Explore(args) => sim::explore(&args),
         Command::Run(args) => run::run(&args),
         Command::Node { node, parent } => {
             parent.map(die_with).transpose()?;

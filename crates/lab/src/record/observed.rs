@@ -27,7 +27,7 @@ pub struct Sighting {
     pub index: u16,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Observed {
     relays: Vec<String>,
     sharings: Vec<Sharing>,

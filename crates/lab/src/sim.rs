@@ -1,0 +1,52 @@
+//! A deterministic simulator: the production offices and relays under virtual time, with model disks, links and
+//! clients. The same seed replays exactly.
+
+mod agenda;
+mod clients;
+mod desk;
+mod disk;
+mod driver;
+mod explore;
+mod faults;
+mod figures;
+mod network;
+mod pipe;
+mod play;
+mod witness;
+mod world;
+
+pub use desk::{Ailments, Answer, Reader};
+pub use explore::{ExploreArgs, Findings, explore, explore_seed};
+pub use pipe::Pipe;
+pub use play::{SimArgs, simulate};
+pub use world::{Fuse, Options, Sieve, Sim, Weather};
+
+use crate::workload::{Office, Operator, Relay, Workload};
+
+/// One region, relays dealt to the operators in turn, offices on 20 Mbit/s, and no traffic or faults.
+pub fn uniform_workload(operators: usize, relays: usize, offices: usize) -> Workload {
+    let relay = |n| Relay {
+        name: format!("relay-{n}"),
+        operator: n % operators,
+        region: 0,
+        mbit_s: 1000.0,
+        slot: (n / operators) as u16,
+        joins_later: false,
+    };
+    let office = |n| Office {
+        name: format!("office-{n}"),
+        region: 0,
+        up_mbit_s: 20.0,
+        down_mbit_s: 20.0,
+        delay_ms: 5.0,
+        blocked_operators: Vec::new(),
+    };
+    Workload {
+        regions: vec!["near".into()],
+        delays_ms: vec![vec![5.0]],
+        operators: (0..operators).map(|owner| Operator { name: format!("operator-{owner}"), owner }).collect(),
+        relays: (0..relays).map(relay).collect(),
+        offices: (0..offices).map(office).collect(),
+        ..Workload::default()
+    }
+}

@@ -1,0 +1,166 @@
+//! The `explore` command: each seed draws a small network and its faults, then stops the faults and demands that
+//! everything settle.
+
+mod fleet;
+mod storm;
+
+use super::world::Sim;
+use crate::check::{Breach, Promise};
+use anyhow::{Context, Result, ensure};
+use splitmesh_protocol::{Activity, Outgoing, Progress, Reason};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+use storm::Storm;
+
+/// The longest back-off is 10 minutes, and a message may wait for several in turn.
+const SETTLING_TIME: Duration = Duration::from_secs(40 * 60);
+
+#[derive(Debug, clap::Args)]
+pub struct ExploreArgs {
+    /// One seed, or A..B for those from A up to but not including B
+    #[arg(long, value_parser = parse_seeds)]
+    pub seeds: Range<u64>,
+    /// How many seeds to run at once [default: one for each core]
+    #[arg(long)]
+    pub jobs: Option<NonZeroUsize>,
+    /// Print each fault, durable write, warning and frame between offices
+    #[arg(long)]
+    pub trace: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let number = |text: &str| text.parse::<u64>().context("give a seed such as 7, or a range such as 0..1000");
+    let seeds = match text.split_once("..") {
+        Some((first, end)) => number(first)?..number(end)?,
+        None => number(text)?..number(text)?.saturating_add(1),
+    };
+    ensure!(!seeds.is_empty(), "that range holds no seeds");
+    Ok(seeds)
+}
+
+/// What one seed, or many, came to.
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub breaches: Vec<(u64, Breach)>,
+    pub messages: usize,
+    pub events: u64,
+    /// How often each outcome, warning and rare case came up.
+    pub marks: BTreeMap<&'static str, u64>,
+}
+
+impl Findings {
+    pub fn add(&mut self, other: Self) {
+        self.breaches.extend(other.breaches);
+        self.messages += other.messages;
+        self.events += other.events;
+        other.marks.into_iter().for_each(|(mark, count)| *self.marks.entry(mark).or_default() += count);
+    }
+}
+
+/// Returns whether every seed kept every promise.
+pub fn explore(args: &ExploreArgs) -> Result<bool> {
+    let jobs = args.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
+    let (seeds, total) = (Mutex::new(args.seeds.clone()), Mutex::new(Findings::default()));
+    let work = || -> Result<()> {
+        while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
+            // A thread's name puts the seed in the message of a panic.
+            let trace = args.trace;
+            let worker =
+                thread::Builder::new().name(format!("seed {seed}")).spawn(move || explore_seed(seed, trace))?;
+            let mut findings =
+                worker.join().unwrap_or_else(|_| Ok(panicked(seed))).with_context(|| format!("seed {seed}"))?;
+            findings.breaches.truncate(1);
+            findings.breaches.iter().for_each(|(seed, breach)| println!("seed {seed}: BREACH of {breach}"));
+            total.lock().map_err(|_| anyhow::anyhow!("a worker panicked"))?.add(findings);
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let workers: Vec<_> = (0..jobs).map(|_| scope.spawn(work)).collect();
+        workers
+            .into_iter()
+            .try_for_each(|worker| worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    })?;
+
+    let total = total.into_inner()?;
+    total.marks.iter().for_each(|(mark, count)| println!("{count:>12}  {mark}"));
+    let (seeds, failed) = (args.seeds.end - args.seeds.start, total.breaches.len());
+    println!("{seeds} seeds, {} messages, {} events: {failed} seeds with a breach", total.messages, total.events);
+    Ok(failed == 0)
+}
+
+fn panicked(seed: u64) -> Findings {
+    Findings {
+        breaches: vec![(seed, Breach { promise: Promise::WholeRecord, detail: "a panic".into() })],
+        ..Findings::default()
+    }
+}
+
+/// Runs one seed on this thread.
+pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
+    let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
+    let (fleet, mut sim) = fleet::draw(seed, trace, &mut random)?;
+    let mut storm = Storm::draw(fleet, random);
+    storm.rage(&mut sim)?;
+    let members = storm.calm(&mut sim)?;
+    if sim.witness.breaches.is_empty() && settles(&mut sim, &members) {
+        let everyone = storm.appoint_successors(&mut sim)?;
+        if settles(&mut sim, &everyone) {
+            check_conversations_go_on(&mut sim, &everyone);
+        }
+    }
+    Ok(Findings {
+        breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),
+        messages: sim.requests.len(),
+        events: sim.events(),
+        marks: sim.marks().clone(),
+    })
+}
+
+fn settles(sim: &mut Sim, members: &[usize]) -> bool {
+    if sim.run_until(SETTLING_TIME, |sim| first_unsettled(sim, members).is_none()) {
+        return true;
+    }
+    first_unsettled(sim, members).into_iter().for_each(|what| sim.witness.breach(Promise::ExactlyOnce, what));
+    false
+}
+
+/// Mail for a revoked office may wait for its successor, as long as it says so.
+fn first_unsettled(sim: &Sim, members: &[usize]) -> Option<String> {
+    members.iter().find_map(|&office| {
+        if !sim.desks[office].unanswered.is_empty() {
+            return Some(format!("a client of office {office} never got an answer"));
+        }
+        let activity = |sent: &Outgoing| sim.office(office).map(|office| office.activity(sent.id));
+        let may_wait = |sent: &Outgoing| {
+            let says_why = sent.progress == Progress::Pending
+                && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));
+            !members.contains(&(sent.id.to.0 as usize)) && (says_why || sent.progress == Progress::Delivered)
+        };
+        let stuck = sim.unsettled(office).filter(|sent| !may_wait(sent)).min_by_key(|sent| sent.order)?;
+        Some(format!(
+            "{} never settled: it is {:?}, {:?}, keyed: {}",
+            stuck.id,
+            stuck.progress,
+            activity(&stuck),
+            stuck.keyed
+        ))
+    })
+}
+
+/// R11: whatever has happened, a new message between any two members goes through.
+fn check_conversations_go_on(sim: &mut Sim, offices: &[usize]) {
+    let pairs =
+        offices.iter().flat_map(|&from| offices.iter().map(move |&to| (from, to))).filter(|(from, to)| from != to);
+    let rows: Vec<usize> = pairs.map(|(from, to)| sim.send(from, to, 100)).collect();
+    if settles(sim, offices)
+        && let Some(&row) = rows.iter().find(|&&row| sim.progress(row) != Some(Progress::Collected))
+    {
+        let what = format!("row {row} was sent after the last fault, and is {:?}", sim.progress(row));
+        sim.witness.breach(Promise::ExactlyOnce, what);
+    }
+}

@@ -1,0 +1,92 @@
+//! Draws a small network in which every two offices have a safe plan.
+//!
+//! Most have a small policy, so that a dozen relays are as tight as 36 are under the real one.
+
+use crate::sim::{Options, Sim, uniform_workload};
+use anyhow::Result;
+use fastrand::Rng;
+use splitmesh_flow::Policy;
+use std::collections::BTreeMap;
+
+pub struct Fleet {
+    pub policy: Policy,
+    pub offices: usize,
+    pub operators: usize,
+    /// How many relays of each operator every office links to, at the least.
+    links_each: usize,
+    blocked: Vec<Option<usize>>,
+}
+
+impl Fleet {
+    /// Whether every pair has enough relays outside its largest owner, given each operator's owner.
+    pub fn is_safe_under(&self, owners: &[usize]) -> bool {
+        let pair_is_safe = |a: Option<usize>, b: Option<usize>| {
+            let mut relays: BTreeMap<usize, usize> = BTreeMap::new();
+            for operator in (0..self.operators).filter(|&operator| ![a, b].contains(&Some(operator))) {
+                *relays.entry(owners[operator]).or_default() += self.links_each;
+            }
+            relays.values().sum::<usize>() - relays.values().max().unwrap_or(&0) >= fewest_relays(self.policy)
+        };
+        self.blocked.iter().all(|&a| self.blocked.iter().all(|&b| pair_is_safe(a, b)))
+    }
+}
+
+/// Outside the largest owner: the coalition's, the jammers' and one piece of message.
+fn fewest_relays(policy: Policy) -> usize {
+    policy.coalition_relays() + usize::from(policy.jammers) + 1
+}
+
+pub fn draw(seed: u64, trace: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
+    let policy = if random.u8(..40) == 0 {
+        Policy::default()
+    } else {
+        Policy { spies: random.u16(1..=3), jammers: random.u16(1..=2) }
+    };
+    let (operators, offices) = (random.usize(2..=6), random.usize(2..=4));
+    let links_each = fewest_relays(policy).div_ceil(operators - 1) + [0, 0, 1, 2, 3][random.usize(..5)];
+    let slots_each = links_each + [0, 0, 1, links_each.min(4)][random.usize(..4)];
+    let mut fleet = Fleet { policy, offices, operators, links_each, blocked: vec![None; offices] };
+    let apart: Vec<usize> = (0..operators).collect();
+    for office in 0..offices {
+        fleet.blocked[office] = (random.u8(..3) == 0).then(|| random.usize(..operators));
+        if !fleet.is_safe_under(&apart) {
+            fleet.blocked[office] = None;
+        }
+    }
+
+    let mut workload = uniform_workload(operators, operators * slots_each, offices);
+    workload.regions.push("far".into());
+    let far = f64::from(random.u8(5..120));
+    workload.delays_ms = vec![vec![2.0, far], vec![far, 2.0]];
+    workload.relays.iter_mut().for_each(|relay| relay.region = random.usize(..2));
+    for (office, blocked) in workload.offices.iter_mut().zip(&fleet.blocked) {
+        let links = [(1000.0, 1000.0, 0.5), (20.0, 20.0, 5.0), (5.0, 20.0, 30.0), (2.0, 8.0, 300.0), (0.4, 0.4, 50.0)];
+        (office.up_mbit_s, office.down_mbit_s, office.delay_ms) = links[random.usize(..links.len())];
+        (office.region, office.blocked_operators) = (random.usize(..2), blocked.iter().copied().collect());
+    }
+
+    let mut options = Options { trace, ..Options::new(seed) };
+    options.deployment.policy = policy;
+    options.deployment.office_links = (links_each * operators) as u16;
+    options.deployment.unknown_reach = random.bool();
+    let mut sim = Sim::new(&workload, options)?;
+    for office in 0..offices {
+        sim.configure(office, |config| {
+            if random.u8(..4) == 0 {
+                (config.uplink_kbit_s, config.downlink_kbit_s) = (None, None);
+            }
+            if random.u8(..4) == 0 {
+                config.memory_bytes = 1 << 20;
+            }
+        });
+        let (config, setup) = (&sim.desks[office].config, &workload.offices[office]);
+        sim.trace(format_args!("{setup:?}, {config:?}"));
+    }
+    sim.trace(format_args!("{policy:?}, {operators} operators of {slots_each}, {:?}", sim.options.deployment));
+    if random.u8(..4) == 0 {
+        sim.start_all()
+    } else {
+        sim.bring_up()
+    }
+    Ok((fleet, sim))
+}

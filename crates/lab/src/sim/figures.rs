@@ -1,0 +1,101 @@
+//! `sim.json`: what each office pays in links, bytes and frames, which must not grow with the network.
+
+use super::pipe::Pipe;
+use super::world::Sim;
+use crate::workload::Node;
+use anyhow::{Context, Result};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+/// For the last receipts and greetings to die down before the network counts as idle.
+const QUIETING: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    events: u64,
+    messages: usize,
+    links: Spread,
+    /// From time 0 until all had settled.
+    up_bytes: Spread,
+    down_bytes: Spread,
+    up_frames: Spread,
+    down_frames: Spread,
+    idle_up_bit_s: Option<Spread>,
+    idle_down_bit_s: Option<Spread>,
+    marks: BTreeMap<&'static str, u64>,
+}
+
+/// Over all offices.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Spread {
+    mean: f64,
+    median: f64,
+    most: f64,
+}
+
+impl Spread {
+    fn of(sim: &Sim, value: impl Fn(usize) -> f64) -> Self {
+        let mut values: Vec<f64> = (0..sim.desks.len()).map(value).collect();
+        values.sort_by(f64::total_cmp);
+        let at = |place: usize| values.get(place).copied().unwrap_or_default();
+        let mean = values.iter().sum::<f64>() / values.len().max(1) as f64;
+        Self { mean, median: at(values.len() / 2), most: at(values.len().saturating_sub(1)) }
+    }
+}
+
+impl Figures {
+    pub fn of(sim: &Sim) -> Self {
+        let per_office =
+            |count: fn((Pipe, Pipe)) -> u64| Spread::of(sim, |office| count(sim.pipes(Node::Office(office))) as f64);
+        Self {
+            events: sim.events(),
+            messages: sim.requests.len(),
+            links: Spread::of(sim, |office| sim.network.links(office).len() as f64),
+            up_bytes: per_office(|(up, _)| up.bytes),
+            down_bytes: per_office(|(_, down)| down.bytes),
+            up_frames: per_office(|(up, _)| up.frames),
+            down_frames: per_office(|(_, down)| down.frames),
+            idle_up_bit_s: None,
+            idle_down_bit_s: None,
+            marks: sim.marks().clone(),
+        }
+    }
+
+    /// Runs on with no traffic, and with every relay honest.
+    pub fn watch_idle(&mut self, sim: &mut Sim, time: Duration) {
+        if time.is_zero() {
+            return;
+        }
+        (0..sim.posts.len()).for_each(|relay| sim.jam(relay, Default::default()));
+        sim.run_for(QUIETING);
+        let before: Vec<_> = (0..sim.desks.len()).map(|office| sim.pipes(Node::Office(office))).collect();
+        sim.run_for(time);
+        let rate = |bytes: fn((Pipe, Pipe)) -> u64| {
+            let since = |office| bytes(sim.pipes(Node::Office(office))) - bytes(before[office]);
+            Some(Spread::of(sim, |office| since(office) as f64 * 8.0 / time.as_secs_f64()))
+        };
+        (self.idle_up_bit_s, self.idle_down_bit_s) = (rate(|(up, _)| up.bytes), rate(|(_, down)| down.bytes));
+    }
+
+    /// Writes `sim.json`, and prints its main lines.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let path = dir.join("sim.json");
+        std::fs::write(&path, serde_json::to_string_pretty(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        let lines = [
+            ("links", Some(self.links)),
+            ("bytes up", Some(self.up_bytes)),
+            ("frames up", Some(self.up_frames)),
+            ("idle bit/s up", self.idle_up_bit_s),
+            ("idle bit/s down", self.idle_down_bit_s),
+        ];
+        for (label, spread) in lines {
+            if let Some(Spread { mean, median, most }) = spread {
+                println!("{label:<22}per office: mean {mean:.0}, median {median:.0}, most {most:.0}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! The `sim` command: plays a workload, and leaves the same record and report as `run`.
+
+use super::agenda::Nanos;
+use super::desk::Answer;
+use super::figures::Figures;
+use super::world::{Options, Sim, from_ms};
+use crate::record::{NodeUse, Received, Record, RunFacts, Sent, State};
+use crate::workload::{Node, Workload};
+use crate::{deployment, report};
+use anyhow::{Context, Result};
+use sha2::{Digest, Sha256};
+use splitmesh_protocol::{Activity, Progress};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Debug, clap::Args)]
+pub struct SimArgs {
+    /// The workload's folder
+    pub workload: PathBuf,
+    /// The folder for the record and the reports
+    #[arg(long)]
+    pub out: PathBuf,
+    /// The same seed replays the same run
+    #[arg(long)]
+    pub seed: u64,
+    /// Keep the taps' sightings of one message in this many
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub observe: u32,
+    /// How long to wait for messages to settle after the last one was due
+    #[arg(long, default_value_t = 120)]
+    pub drain_s: u32,
+    /// How long to watch the idle network afterwards, for sim.json
+    #[arg(long, default_value_t = 300)]
+    pub idle_s: u32,
+    /// Print each fault, durable write, warning and frame between offices
+    #[arg(long)]
+    pub trace: bool,
+    #[command(flatten)]
+    pub deployment: deployment::Options,
+}
+
+/// Returns whether every promise held.
+pub fn simulate(args: &SimArgs) -> Result<bool> {
+    let workload = Workload::read(&args.workload)?;
+    std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
+    let SimArgs { seed, observe, trace, .. } = *args;
+    let mut sim =
+        Sim::new(&workload, Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false })?;
+    sim.bring_up();
+    sim.play(&workload, Duration::from_secs(args.drain_s.into()))?;
+
+    let (record, mut figures) = (sim.record(), Figures::of(&sim));
+    figures.watch_idle(&mut sim, Duration::from_secs(args.idle_s.into()));
+    let verdict = report::conclude(&workload, &record, &args.out)?;
+    figures.write(&args.out)?;
+    for breach in &sim.witness.breaches {
+        println!("BREACH of {}", breach.to_string().escape_debug());
+    }
+    let holds = verdict.holds() && sim.witness.breaches.is_empty();
+    // Freeing millions of links one by one takes longer than a short run.
+    std::mem::forget(sim);
+    Ok(holds)
+}
+
+impl Sim {
+    /// Plays the traffic and the faults, until all is settled or `drain` after the last of them.
+    pub fn play(&mut self, workload: &Workload, drain: Duration) -> Result<()> {
+        let mut faults = workload.faults.iter().peekable();
+        for message in workload.traffic.iter().map(Some).chain([None]) {
+            let due_ms = message.map_or(f64::INFINITY, |message| message.at_ms);
+            while let Some(fault) = faults.next_if(|fault| fault.at_ms <= due_ms) {
+                self.run_to(self.origin + from_ms(fault.at_ms));
+                self.act(fault.action)?;
+            }
+            if let Some(message) = message {
+                self.run_to(self.origin + from_ms(due_ms));
+                self.send(message.from, message.to, message.bytes);
+            }
+        }
+        self.settle(drain);
+        Ok(())
+    }
+
+    /// The run so far. Nothing here measures a processor or memory, so those columns are 0.
+    pub fn record(&self) -> Record {
+        let sent: Vec<Sent> = (0..self.requests.len()).map(|row| self.sent(row)).collect();
+        let name = |office: splitmesh_roster::OfficeId| self.workload.offices[office.0 as usize].name.clone();
+        let received = self.witness.readings.iter().map(|reading| Received {
+            office: name(reading.id.to),
+            from: name(reading.id.from),
+            id: reading.id.to_string(),
+            sha256: reading.wrong_bytes.as_ref().map_or(sent[reading.row].sha256, |bytes| Sha256::digest(bytes).into()),
+            at_ms: self.ms(reading.at),
+        });
+        let received = received.collect();
+        let mut observed = self.witness.observed.clone();
+        observed.sort();
+        let run = RunFacts {
+            description: format!("simulated, with seed {}", self.options.seed),
+            observe: self.options.observe,
+            end_ms: self.ms(self.agenda.now()),
+            setup_s: Duration::from_nanos(self.origin).as_secs_f64(),
+            bytes_by_purpose: self.bytes_by_purpose(),
+            ..RunFacts::default()
+        };
+        Record { sent, received, observed, nodes: self.workload.nodes().map(|node| self.node_use(node)).collect(), run }
+    }
+
+    fn sent(&self, row: usize) -> Sent {
+        let body = self.witness.content(row, self.workload.traffic[row].bytes).body;
+        let (id, accepted): (String, Option<Nanos>) = match self.answer_to(row) {
+            Answer::Accepted(id, at) => (id.to_string(), Some(at)),
+            Answer::Awaited | Answer::Refused => (String::new(), None),
+        };
+        let state = match self.progress(row) {
+            None if self.answer_to(row) == Answer::Refused => State::Refused,
+            None => State::Unknown,
+            Some(Progress::Pending) if self.activity(row) == Some(Activity::Sending) => State::Sending,
+            Some(Progress::Pending) => State::Waiting,
+            Some(Progress::Overdue(_)) => State::Overdue,
+            Some(Progress::Delivered | Progress::DeliveredButLost) => State::Delivered,
+            Some(Progress::Collected) => State::Collected,
+            Some(Progress::Failed { .. }) => State::Failed,
+        };
+        Sent { row, id, sha256: Sha256::digest(body).into(), accepted_ms: accepted.map(|at| self.ms(at)), state }
+    }
+
+    fn node_use(&self, node: Node) -> NodeUse {
+        let (up, down) = self.pipes(node);
+        let jammed = if let Node::Relay(relay) = node { self.jammed(relay) } else { 0 };
+        let name = self.workload.name_of(node).to_owned();
+        NodeUse { name, up_bytes: up.bytes, down_bytes: down.bytes, jammed, ..NodeUse::default() }
+    }
+
+    fn bytes_by_purpose(&self) -> BTreeMap<String, u64> {
+        let mut totals = BTreeMap::new();
+        for status in (0..self.desks.len()).filter_map(|office| self.status(office)) {
+            let bytes = serde_json::to_value(status.counters.sent_bytes)
+                .and_then(serde_json::from_value::<BTreeMap<String, u64>>);
+            for (purpose, bytes) in bytes.unwrap_or_default() {
+                *totals.entry(purpose).or_default() += bytes;
+            }
+        }
+        totals
+    }
+}

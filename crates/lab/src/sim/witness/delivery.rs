@@ -1,0 +1,103 @@
+//! Promises 1, 2 and 4 at the recipient, and the `redelivered` mark.
+
+use super::{Reading, Witness};
+use crate::check::Promise;
+use crate::sim::disk::{Disk, Letter};
+use splitmesh_protocol::{MessageId, RunId};
+
+impl Witness {
+    pub(super) fn delivered(&mut self, disk: &Disk, id: MessageId) {
+        let Some(story) = self.stories.get(&id) else {
+            if !self.sender(id).stolen {
+                self.breach(Promise::SameBytes, format_args!("{id} was delivered, and nobody sent it"));
+            }
+            return;
+        };
+        let first_time = !story.delivered;
+        // A sender that went back has forgotten that it reported a failure, and a revoked office answers to nobody.
+        if story.failed_in_life == Some(self.sender(id).rollbacks) && !self.recipient(id).revoked {
+            self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
+        }
+        if disk.history.delivered.contains(&id) {
+            self.breach(Promise::ExactlyOnce, format_args!("{id} was delivered twice to one disk"));
+        }
+        self.check_order_on_disk(disk, id);
+        if first_time {
+            self.check_first_order(disk, id);
+        } else {
+            self.mark("delivered again after a rollback");
+        }
+        self.stories.entry(id).and_modify(|story| story.delivered = true);
+    }
+
+    fn is_before(&self, id: MessageId, other: MessageId) -> bool {
+        let serial = |id| self.stories.get(&id).map(|story| story.serial);
+        serial(id) < serial(other)
+    }
+
+    fn check_order_on_disk(&mut self, disk: &Disk, id: MessageId) {
+        let Some(&later) = disk.history.last_delivered.get(&id.from).filter(|&&last| self.is_before(id, last)) else {
+            return;
+        };
+        // The one remainder: neither disk knew of this run when a later message went through.
+        let heard_after = disk.history.heard_of.get(&(id.from, id.run));
+        let unheard_of = heard_after.is_none_or(|last| last.is_some_and(|last| self.is_before(id, last)));
+        if self.stories[&id].forgotten && unheard_of {
+            self.mark("resurrected after later messages");
+        } else {
+            self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
+        }
+    }
+
+    /// Order must also hold across the recipient's disks, wherever either office could still know it.
+    fn check_first_order(&mut self, disk: &Disk, id: MessageId) {
+        let furthest = *self.furthest.entry((id.from.0, id.to.0)).or_insert(id);
+        if !self.is_before(id, furthest) {
+            self.furthest.insert((id.from.0, id.to.0), id);
+            return;
+        }
+        let story = &self.stories[&id];
+        let sender_forgot = story.forgotten || (self.sender(id).rollbacks > 0 && story.given_up);
+        if !disk.history.delivered.contains(&furthest) && !sender_forgot {
+            self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
+        }
+    }
+
+    /// The reader of the run `run` lists `letter` and takes its bytes.
+    pub fn shown(&mut self, run: RunId, letter: &Letter) {
+        let id = letter.id;
+        let marked = letter.redelivered || letter.stored_by != run;
+        let Some(story) = self.stories.get(&id) else { return };
+        let (row, seen_before, repeat) = (story.row, story.shown, story.being_collected);
+        let intact = letter.content == self.content(row, story.bytes);
+        if !intact {
+            self.breach(Promise::SameBytes, format_args!("{id} was read with other bytes than were sent"));
+        }
+        if seen_before && !marked {
+            self.breach(Promise::ExactlyOnce, format_args!("{id} was shown again, and not marked `redelivered`"));
+        }
+        // Any start may be from an old or empty disk, so only two first runs can be sure.
+        if marked && self.recipient(id).starts == 1 && self.sender(id).starts == 1 {
+            self.breach(
+                Promise::ExactlyOnce,
+                format_args!("{id} is marked `redelivered`, and neither office has restarted"),
+            );
+        }
+        if seen_before {
+            self.mark("shown again, and marked");
+        }
+        self.stories.entry(id).and_modify(|story| (story.shown, story.being_collected) = (true, true));
+        if !repeat {
+            let wrong_bytes = (!intact).then(|| letter.content.body.clone());
+            self.readings.push(Reading { id, row, wrong_bytes, at: self.now });
+        }
+    }
+
+    /// Its collection is durable. With `answered`, the reader has been told so.
+    pub fn collected(&mut self, id: MessageId, answered: bool) {
+        self.stories.entry(id).and_modify(|story| {
+            story.collected = true;
+            story.being_collected &= !answered;
+        });
+    }
+}

@@ -1,0 +1,135 @@
+//! Promises 3 and 5: ledgers as they are written, shares as they leave, and what the relays' taps saw.
+
+use super::Witness;
+use crate::check::{Promise, worst_coalition};
+use crate::record::{self, RelayRef, SharingRef};
+use crate::sim::disk::Disk;
+use crate::tap::Observation;
+use crate::workload::Workload;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
+use splitmesh_protocol::wire::{Frame, ShareHeader};
+use splitmesh_protocol::{Keying, MessageId};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+pub struct Sharing {
+    ledger: Ledger,
+    /// The worst coalition, as its sender told its client.
+    claimed: u16,
+    /// The rules that its sender knew when it last sent a share. Nothing can take back what went before.
+    rules: usize,
+    in_record: Option<SharingRef>,
+    /// A hash of each frame, by index and part.
+    frames: FxHashMap<(u16, u16), u64>,
+}
+
+impl Witness {
+    pub(super) fn keyed(&mut self, disk: &Disk, id: MessageId, keying: &Keying, claimed: u16, rules: &Rules) {
+        if disk.sent.get(&id).is_none_or(|sent| sent.outgoing.keyed || sent.outgoing.progress.is_settled()) {
+            self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already or was settled"));
+        }
+        let (ledger, jammers) = (keying.ledger.clone(), usize::from(rules.policy.jammers));
+        if surviving_shares(&ledger, jammers) < keying.shape.needed() {
+            self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
+        }
+        if self.stories.get_mut(&id).is_some_and(|story| story.keyed_at.replace(self.now).is_some()) {
+            self.mark("shared afresh after a restore");
+        }
+        let rules = self.number_of(rules);
+        let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
+        self.sharings.insert((id, keying.sharing), sharing);
+    }
+
+    fn number_of(&mut self, rules: &Rules) -> usize {
+        self.rules.iter().position(|known| known == rules).unwrap_or_else(|| {
+            self.rules.push(rules.clone());
+            self.rules.len() - 1
+        })
+    }
+
+    /// An office hands `frame` to one of its links.
+    pub fn sent(&mut self, from: OfficeId, frame: &[u8], rules: &Rules) {
+        let Ok(Frame::Forward { to, body, .. }) = Frame::parse(frame) else { return };
+        let Some(header) = ShareHeader::peek(body) else { return };
+        let (id, rules) = (MessageId { from, to, run: header.run, seq: header.seq }, self.number_of(rules));
+        let Some(sharing) = self.sharings.get_mut(&(id, header.sharing)) else {
+            return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
+        };
+        sharing.rules = sharing.rules.max(rules);
+        // The tag is left out, since it changes when either office gets a new key.
+        let hash = FxBuildHasher.hash_one(&body[..body.len() - splitmesh_sharing::TAG_LEN]);
+        match sharing.frames.insert((header.index, header.part), hash) {
+            Some(earlier) if earlier != hash => {
+                self.breach(Promise::Secrecy, format_args!("share {} of {id} changed its bytes", header.index));
+            }
+            Some(_) => self.mark("share sent again"),
+            None => {}
+        }
+    }
+
+    pub fn sighted(&mut self, relay: RelayRef, slot: Slot, seen: &Observation) {
+        let Observation { id, index, z, k, .. } = *seen;
+        let Some(sharing) = self.sharings.get_mut(&(id, seen.sharing)) else {
+            if !self.sender(id).stolen {
+                self.breach(Promise::Secrecy, format_args!("slot {slot} saw a share of {id}, which has no ledger"));
+            }
+            return;
+        };
+        let ledger = &sharing.ledger;
+        let in_record = *sharing.in_record.get_or_insert_with(|| {
+            let sharing = format!("{:016x}", seen.sharing.0);
+            self.observed.sharing(&record::Sharing { id: id.to_string(), sharing, z, k, n: Some(ledger.n()) })
+        });
+        self.observed.see(in_record, relay, index);
+        let on_lane = ledger.lanes().get(usize::from(index)).is_some_and(|lane| lane.slots().any(|own| own == slot));
+        if on_lane {
+            return;
+        }
+        if ledger.share_at(slot) == Some(index) {
+            self.mark("share sent to a copy");
+        } else {
+            self.breach(Promise::Secrecy, format_args!("slot {slot} saw share {index} of {id}, off its ledger"));
+        }
+    }
+
+    /// Holds all that the taps have seen against each sharing's `z`, and against what its sender claimed.
+    pub fn check_coalitions(&mut self, workload: &Workload) {
+        let mut sightings = self.observed.sightings().to_vec();
+        sightings.sort_unstable();
+        let sharings = self.sharings.iter().filter_map(|((id, _), sharing)| Some((sharing.in_record?, (*id, sharing))));
+        let sharings: BTreeMap<SharingRef, (MessageId, &Sharing)> = sharings.collect();
+        let owners: Vec<Vec<usize>> = self.rules.iter().map(|rules| owners_of_relays(workload, rules)).collect();
+        let mut excesses = Vec::new();
+        for seen in sightings.chunk_by_mut(|a, b| a.sharing == b.sharing) {
+            let (id, sharing) = sharings[&seen[0].sharing];
+            let coalition = self.rules[sharing.rules].policy.coalition_relays();
+            let worst = worst_coalition(seen, &owners[sharing.rules], coalition);
+            let z = sharing.ledger.z();
+            let cap = if self.rules_tightened { z } else { z.min(sharing.claimed) };
+            if worst > usize::from(cap) {
+                excesses.push(format!("a coalition saw {worst} shares of {id}, whose cap is {cap}"));
+            }
+        }
+        excesses.into_iter().for_each(|excess| self.breach(Promise::Secrecy, excess));
+    }
+}
+
+/// How much of the first wave is left when `jammers` sit on its busiest slots.
+fn surviving_shares(ledger: &Ledger, jammers: usize) -> usize {
+    let wave = &ledger.lanes()[..usize::from(ledger.first_wave())];
+    let mut slots: Vec<Slot> = wave.iter().flat_map(|lane| lane.slots()).collect();
+    slots.sort_unstable();
+    let mut loads: Vec<usize> = slots.chunk_by(|a, b| a == b).map(<[Slot]>::len).collect();
+    loads.sort_unstable();
+    wave.len().saturating_sub(loads.iter().rev().take(jammers).sum())
+}
+
+fn owners_of_relays(workload: &Workload, rules: &Rules) -> Vec<usize> {
+    workload
+        .relays
+        .iter()
+        .map(|relay| usize::from(rules.operators[&OperatorId(relay.operator as u16)].owner.0))
+        .collect()
+}

@@ -12,10 +12,10 @@ pub mod wire;
 
 pub use ids::{BadMessageId, MessageId, RunId};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time, Warning};
-pub use office::Office;
 pub use office::driver::{
     Activity, Content, Corrupt, Keying, OfficeConfig, Outgoing, Progress, Reason, RecordKey, Stored, Task, Write,
 };
 pub use office::job::{Done, Job};
 pub use office::status::{BytesByPurpose, OfficeCounters, OfficeStatus, OperatorStatus};
+pub use office::{Office, links_per_operator};
 pub use relay::{Relay, RelayStats};

@@ -16,6 +16,8 @@ mod shared;
 pub(crate) mod status;
 mod view;
 
+pub use reach::links_per_operator;
+
 use crate::links::Links;
 use crate::wire::tag_key;
 use crate::{RunId, StartError, Time};

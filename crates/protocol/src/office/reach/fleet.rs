@@ -26,7 +26,7 @@ fn scramble(number: u64) -> u64 {
 }
 
 /// The fewest links for each operator that add up to `links`, where some operators have fewer to give.
-pub(crate) fn quota(links: Option<u16>, usable: &[usize]) -> usize {
+pub fn quota(links: Option<u16>, usable: &[usize]) -> usize {
     let most = usable.iter().copied().max().unwrap_or(0);
     let is_enough = |quota: &usize, links| usable.iter().map(|count| count.min(quota)).sum::<usize>() >= links;
     links.and_then(|links| (1..most).find(|quota| is_enough(quota, usize::from(links)))).unwrap_or(usize::MAX)

@@ -4,6 +4,7 @@ mod dialling;
 mod fleet;
 mod liveness;
 
+pub use fleet::quota as links_per_operator;
 pub(super) use fleet::{Fleet, find_end, site_number};
 
 use super::status::OperatorStatus;

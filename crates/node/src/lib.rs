@@ -1,8 +1,12 @@
 //! Sockets, TLS, the store and the HTTP API around the protocol.
 
+pub mod api;
 pub mod folder;
 pub mod logging;
 pub mod metrics;
 pub mod net;
+pub mod office;
+mod page;
 pub mod relay;
 pub mod settings;
+pub mod store;

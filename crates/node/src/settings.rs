@@ -50,6 +50,9 @@ pub struct OfficeSettings {
     pub threads: u16,
     pub outbox_mb: u64,
     pub outbox_messages: u64,
+    /// These two default to a quarter of the whole.
+    pub outbox_mb_per_recipient: Option<u64>,
+    pub outbox_messages_per_recipient: Option<u64>,
     /// How long a ledger outlives its message.
     pub ledger_retention_days: u32,
 }
@@ -63,8 +66,10 @@ impl Default for OfficeSettings {
             downlink_kbit_s: None,
             memory_mb: 40,
             threads: 0,
-            outbox_mb: 10_240,
+            outbox_mb: 40_960,
             outbox_messages: 1_000_000,
+            outbox_mb_per_recipient: None,
+            outbox_messages_per_recipient: None,
             ledger_retention_days: 90,
         }
     }
@@ -79,6 +84,9 @@ impl Settings for OfficeSettings {
         ensure!(self.threads <= 256, "`threads` must be at most 256");
         ensure!(self.outbox_mb >= 1, "`outbox_mb` must be at least 1");
         ensure!(self.outbox_messages >= 1, "`outbox_messages` must be at least 1");
+        ensure!(self.outbox_mb_per_recipient != Some(0), "`outbox_mb_per_recipient` must be at least 1");
+        ensure!(self.outbox_messages_per_recipient != Some(0), "`outbox_messages_per_recipient` must be at least 1");
+        ensure!(self.ledger_retention_days >= 1, "`ledger_retention_days` must be at least 1");
         Ok(())
     }
 }

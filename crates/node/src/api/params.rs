@@ -1,0 +1,63 @@
+//! Extractors whose refusals are JSON like every other error.
+
+use super::Api;
+use super::error::{Code, Error, Result};
+use axum::extract::{self, FromRequestParts};
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use splitmesh_protocol::MessageId;
+use splitmesh_roster::OfficeId;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|refusal| Error::bad_request(refusal.body_text()))
+    }
+}
+
+/// The message that the path names.
+pub struct Id(pub MessageId);
+
+impl<S: Send + Sync> FromRequestParts<S> for Id {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let text = extract::Path::<String>::from_request_parts(parts, state).await.ok();
+        let id = text.and_then(|text| text.parse().ok());
+        id.map(Self).ok_or_else(|| Error::new(Code::UnknownMessage, "that is not a message id"))
+    }
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct Seconds(pub Duration);
+
+impl TryFrom<f64> for Seconds {
+    type Error = &'static str;
+
+    fn try_from(seconds: f64) -> std::result::Result<Self, Self::Error> {
+        Duration::try_from_secs_f64(seconds).map(Self).map_err(|_| "expected a number of seconds, 0 or more")
+    }
+}
+
+impl Seconds {
+    /// When a long poll that starts now gives up.
+    pub fn end_of_wait(self) -> Instant {
+        Instant::now() + self.0.min(LONGEST_WAIT)
+    }
+}
+
+pub fn recipient(api: &Api, name: &str) -> Result<OfficeId> {
+    api.office.roster().office_named(name).ok_or_else(|| {
+        Error::new(Code::UnknownRecipient, format!("no office is named {name:?}: /v1/offices lists them all"))
+    })
+}

@@ -1,0 +1,62 @@
+//! Who is in the network, and handing it signed changes.
+
+use super::App;
+use super::error::{Code, Error, Result};
+use axum::Json;
+use axum::body::Body;
+use axum::http::header;
+use axum::response::IntoResponse;
+use serde::Serialize;
+use serde_json::json;
+use splitmesh_flow::OperatorId;
+use splitmesh_roster::{Applied, Roster, file};
+
+const MAX_UPDATES: usize = 64 << 20;
+
+pub fn operator_name(roster: &Roster, id: OperatorId) -> String {
+    roster.operator_name(id).map_or_else(|| format!("#{}", id.0), str::to_owned)
+}
+
+pub async fn offices(api: App) -> impl IntoResponse {
+    #[derive(Serialize)]
+    struct Office<'a> {
+        name: &'a str,
+        site: &'a str,
+        revoked: bool,
+    }
+
+    #[derive(Serialize)]
+    struct Offices<'a> {
+        offices: Vec<Office<'a>>,
+    }
+
+    let roster = api.office.roster();
+    let offices =
+        roster.offices().map(|(_, entry)| Office { name: &entry.name, site: &entry.card.site, revoked: entry.revoked });
+    Json(Offices { offices: offices.collect() }).into_response()
+}
+
+pub async fn export(api: App) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/octet-stream")], file::export(&api.office.roster()))
+}
+
+/// Updates before a refused one stay applied: each stands on its own signature.
+pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
+    let (bytes, _memory) = api.uploads.read(body, MAX_UPDATES).await?;
+    let updates = file::decode_updates(&bytes).map_err(|error| Error::bad_request(error.to_string()))?;
+    let (total, mut new) = (updates.len(), 0);
+    for update in updates {
+        match api.office.ask(move |office, _, now| office.submit_update(now, &update)).await? {
+            Ok(Applied::New) => new += 1,
+            Ok(Applied::Known) => {}
+            Err(error) if error.is_outdated() => {}
+            Err(error) => {
+                tracing::warn!(%error, "refused a roster update from the API");
+                return Err(Error::new(Code::RosterRefused, error.to_string()));
+            }
+        }
+    }
+    // The driver publishes the roster before each question, so the client's next request sees the change.
+    api.office.ask(|_, _, _| ()).await?;
+    Ok(Json(json!({ "new": new, "known": total - new })))
+}

@@ -1,0 +1,108 @@
+//! The API's thread and its connections.
+
+use super::budget::Budget;
+use super::{Api, router};
+use crate::office::Handle;
+use crate::settings::OfficeSettings;
+use anyhow::{Context, Result};
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+const MAX_CONNECTIONS: usize = 4096;
+const BACKLOG: u32 = 1024;
+/// A connection's buffer, which also limits a request's headers.
+const CONNECTION_BUFFER: usize = 128 << 10;
+const IDLE_CONNECTION: Duration = Duration::from_secs(600);
+const LINGER: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+/// Room for the largest message and many small ones beside it.
+const LEAST_BUDGET: usize = 10 << 20;
+
+pub struct Server {
+    address: SocketAddr,
+    stop: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Server {
+    pub fn start(office: Handle, settings: &OfficeSettings, token: &str) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime
+            .block_on(async { listen(settings.api) })
+            .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
+        let address = listener.local_addr()?;
+        let budget = ((settings.memory_mb as usize) << 18).max(LEAST_BUDGET);
+        let router = router(Arc::new(Api {
+            office,
+            token: blake3::hash(token.as_bytes()),
+            uploads: Budget::new(budget),
+            downloads: Budget::new(budget),
+            backups: Arc::new(Semaphore::new(1)),
+        }));
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::Builder::new().name("api".into()).spawn(move || {
+            runtime.spawn(accept(listener, router));
+            let _ = runtime.block_on(stopped);
+        })?;
+        Ok(Self { address, stop, thread })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn stop(self) {
+        drop(self.stop);
+        let _ = self.thread.join();
+    }
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+async fn accept(listener: TcpListener, router: Router) {
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let router = router.clone();
+                tokio::spawn(async move {
+                    serve(stream, router).await;
+                    drop(place);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+async fn serve(mut stream: TcpStream, router: Router) {
+    let served = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_CONNECTION)
+        .max_buf_size(CONNECTION_BUFFER)
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+        .await;
+    match served {
+        // Closing on a body that is still coming would reset the connection, and the client would never see the error.
+        Ok(()) => drop(timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await),
+        Err(error) => tracing::debug!(%error, "an API connection broke"),
+    }
+}

@@ -1,0 +1,140 @@
+//! How the office is doing, as JSON and for Prometheus.
+
+use super::error::Result;
+use super::{Api, App};
+use crate::metrics::{CONTENT_TYPE, Metrics};
+use axum::Json;
+use axum::http::header;
+use axum::response::IntoResponse;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::{OfficeStatus, OperatorStatus};
+
+/// The answer to `GET /v1/status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub version: String,
+    #[serde(flatten)]
+    pub office: OfficeStatus,
+    pub store: StoreStatus,
+    pub warnings: Vec<WarningCount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub outbox_messages: u64,
+    pub outbox_bytes: u64,
+    pub inbox_messages: u64,
+    pub inbox_bytes: u64,
+    pub commits: u64,
+    pub disk_free_bytes: u64,
+    pub disk_full: bool,
+    pub write_error: Option<String>,
+}
+
+/// One kind of warning since the start, such as a rollback, with the latest of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WarningCount {
+    pub kind: String,
+    pub message: String,
+    pub count: u64,
+}
+
+pub async fn json(api: App) -> Result<Json<Status>> {
+    let mut status = gather(&api).await?;
+    if status.store.disk_full {
+        status.office.can_send = false;
+        status.office.why_not = Some("this office's disk is full: free some space".into());
+    }
+    Ok(Json(status))
+}
+
+async fn gather(api: &Api) -> Result<Status> {
+    let (office, warnings) = (api.office)
+        .ask(|office, notices, now| {
+            let warnings = notices.counts().iter().zip(notices.latest().values());
+            let warnings = warnings.map(|((&kind, &count), latest)| WarningCount {
+                kind: kind.into(),
+                message: latest.clone(),
+                count,
+            });
+            (office.status(now), warnings.collect())
+        })
+        .await?;
+    let name = api.office.office_name(api.office.id);
+    Ok(Status { name, version: env!("CARGO_PKG_VERSION").into(), office, store: store_status(api)?, warnings })
+}
+
+fn store_status(api: &Api) -> Result<StoreStatus> {
+    let reader = api.office.reader();
+    let (totals, disk) = (reader.totals()?, reader.disk()?);
+    let write_error = api.office.news.stall.borrow().clone();
+    Ok(StoreStatus {
+        outbox_messages: totals.outbox_messages,
+        outbox_bytes: totals.outbox_bytes,
+        inbox_messages: totals.inbox_messages,
+        inbox_bytes: totals.inbox_bytes,
+        commits: totals.commits,
+        disk_free_bytes: disk.free,
+        disk_full: disk.room() == 0 || write_error.is_some(),
+        write_error,
+    })
+}
+
+pub async fn metrics(api: App) -> Result<impl IntoResponse> {
+    let status = gather(&api).await?;
+    let mut metrics = Metrics::default();
+    sending_metrics(&mut metrics, &status.office);
+    link_metrics(&mut metrics, &status.office);
+    store_metrics(&mut metrics, &status.store);
+    let warnings = status.warnings.iter().map(|warning| (&warning.kind, warning.count));
+    metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.finish()))
+}
+
+fn sending_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
+    let counters = &office.counters;
+    metrics
+        .gauge("splitmesh_safe_plan", "1 if the live links allow a safe plan.", u8::from(office.can_send))
+        .gauge("splitmesh_undelivered_messages", "Messages neither delivered nor failed.", office.undelivered)
+        .gauge("splitmesh_oldest_waiting_seconds", "The longest wait among them, in this run.", office.oldest_waiting_s)
+        .gauge("splitmesh_memory_bytes", "Memory held for messages in flight.", office.memory_bytes)
+        .gauge("splitmesh_memory_budget_bytes", "The limit on that memory.", office.memory_budget_bytes)
+        .counter("splitmesh_keyed_messages_total", "Messages given a key and a ledger.", counters.messages_keyed)
+        .counter("splitmesh_received_messages_total", "Messages rebuilt from shares.", counters.messages_received)
+        .counter("splitmesh_repairs_total", "Rounds of sending missing shares.", counters.repairs)
+        .counter("splitmesh_evictions_total", "Partial messages dropped to make room.", counters.evictions);
+}
+
+fn link_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
+    let by_operator =
+        |value: fn(&OperatorStatus) -> u64| office.operators.iter().map(move |each| (&each.name, value(each)));
+    let (counters, sent) = (&office.counters, &office.counters.sent_bytes);
+    let by_purpose =
+        [("first_wave", sent.first_wave), ("repair", sent.repair), ("control", sent.control), ("upkeep", sent.upkeep)];
+    let bad_shares = by_operator(|operator| operator.bad_shares);
+    metrics
+        .gauges("splitmesh_links_up", "Live links.", "operator", by_operator(|operator| operator.links_up as u64))
+        .gauges("splitmesh_links_down", "Dead links.", "operator", by_operator(|operator| operator.links_down as u64))
+        .counters(
+            "splitmesh_bad_shares_total",
+            "Frames that were malformed or failed their tag.",
+            "operator",
+            bad_shares,
+        )
+        .counters("splitmesh_sent_bytes_total", "Bytes sent, with TLS and TCP/IP headers.", "purpose", by_purpose)
+        .counter("splitmesh_sent_frames_total", "Frames sent.", counters.sent_frames)
+        .counter("splitmesh_received_frames_total", "Frames received.", counters.received_frames)
+        .counter("splitmesh_dropped_frames_total", "Frames dropped.", counters.dropped_frames);
+}
+
+fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {
+    metrics
+        .gauge("splitmesh_outbox_messages", "Accepted messages that are not settled.", store.outbox_messages)
+        .gauge("splitmesh_outbox_bytes", "Their bodies.", store.outbox_bytes)
+        .gauge("splitmesh_inbox_messages", "Delivered messages that are not collected.", store.inbox_messages)
+        .gauge("splitmesh_inbox_bytes", "Their bodies.", store.inbox_bytes)
+        .gauge("splitmesh_disk_free_bytes", "Free space on the store's disk.", store.disk_free_bytes)
+        .gauge("splitmesh_disk_full", "1 while new messages are refused for lack of disk.", u8::from(store.disk_full))
+        .counter("splitmesh_commits_total", "Commits in the life of the store.", store.commits);
+}

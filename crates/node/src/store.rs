@@ -1,0 +1,102 @@
+//! An office's durable state.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, every row under a checksum, and no content |
+//! | `bodies` | Bodies, file names and keys, overwritten with zeros once they are done with |
+//! | `commits` | The number of the last commit, which exposes a database that has lost its end |
+//!
+//! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
+
+mod accept;
+mod backup;
+mod bodies;
+mod commit;
+mod database;
+mod error;
+mod prune;
+mod reader;
+mod recover;
+mod rows;
+mod witness;
+
+#[cfg(test)]
+mod tests;
+
+pub use accept::{Admission, Draft, Limits, Refusal, RetryKey};
+pub use backup::{Backups, restore, verify_backup};
+pub use bodies::Disk;
+pub use commit::Commit;
+pub use error::{Error, Result};
+pub use reader::{Filter, Reader};
+pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
+
+use crate::net::Clock;
+use bodies::{Bodies, Part};
+use rusqlite::Connection;
+use splitmesh_protocol::{Content, Keying, MessageId, RunId};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Key;
+use std::collections::HashMap;
+use std::path::PathBuf;
+use witness::Witness;
+
+pub struct Store {
+    dir: PathBuf,
+    office: OfficeId,
+    run: RunId,
+    limits: Limits,
+    clock: Clock,
+    db: Connection,
+    bodies: Bodies,
+    witness: Witness,
+    totals: Totals,
+    recipients: HashMap<OfficeId, Backlog>,
+}
+
+/// What one recipient has in the outbox.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    messages: u64,
+    bytes: u64,
+    next_seq: u64,
+}
+
+impl Store {
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub fn reader(&self) -> Result<Reader> {
+        Reader::open(&self.dir)
+    }
+
+    pub fn backups(&self) -> Backups {
+        Backups::new(self.dir.clone(), self.bodies.pins())
+    }
+
+    /// An outbox message, with its key and ledger if it has been keyed.
+    pub fn load(&self, id: MessageId) -> Result<(Content, Option<Keying>)> {
+        let missing = |what| Error::damaged(format!("the {what} of message {id} is missing"));
+        let row = rows::in_outbox(&self.db, id)?.ok_or_else(|| missing("outbox entry"))?;
+        let content = self.bodies.file().read_content(id, row.content)?;
+        let Some(key) = row.key else { return Ok((content, None)) };
+        let key = Key::from_bytes(self.bodies.file().read(id, Part::Key, key)?);
+        let LedgerRow { sharing, shape, ledger, .. } =
+            rows::ledger(&self.db, &row)?.ok_or_else(|| missing("ledger"))?;
+        Ok((content, Some(Keying { sharing, shape, ledger, key })))
+    }
+
+    pub fn has_bytes_to_erase(&self) -> bool {
+        self.bodies.has_bytes_to_erase()
+    }
+
+    /// Zeroes some of the space that has lain unused since the last call, and says if more is due at once.
+    pub fn erase(&mut self) -> Result<bool> {
+        Ok(self.bodies.erase()?)
+    }
+}

@@ -1,0 +1,170 @@
+//! Taking new messages into the outbox: idempotency keys, limits and numbering.
+
+use super::rows::{self, RetryRow, SentRow, seal};
+use super::{Backlog, Commit, Error, Result};
+use rusqlite::params;
+use splitmesh_protocol::{Content, MessageId, Outgoing, Progress};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::payload_len;
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub messages: u64,
+    pub bytes: u64,
+    pub messages_per_recipient: u64,
+    pub bytes_per_recipient: u64,
+    /// How long a settled message and its ledger are kept, in running time.
+    pub retention: Duration,
+}
+
+/// A message that a client has handed over.
+pub struct Draft {
+    pub to: OfficeId,
+    pub content: Content,
+    pub deadline: Duration,
+    pub retry: Option<RetryKey>,
+}
+
+/// An idempotency key and the bytes that came with it, both hashed.
+#[derive(Clone, Copy)]
+pub struct RetryKey {
+    key: [u8; 16],
+    fingerprint: [u8; 16],
+}
+
+impl RetryKey {
+    pub fn new(key: &[u8], body: &[u8]) -> Self {
+        let shorten = |hash: blake3::Hash| std::array::from_fn(|at| hash.as_bytes()[at]);
+        let key = blake3::hash(key);
+        Self { key: shorten(key), fingerprint: shorten(blake3::keyed_hash(key.as_bytes(), body)) }
+    }
+}
+
+pub enum Admission {
+    New(Outgoing),
+    /// Its idempotency key belongs to this earlier message.
+    Repeat(MessageId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The draft at this index reuses a key with other bytes or another recipient.
+    KeyConflict(usize),
+    OutboxFull,
+    RecipientFull(OfficeId),
+    Disk(String),
+    Damaged(String),
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Damaged(what) => Self::Damaged(what),
+            _ => Self::Disk(error.to_string()),
+        }
+    }
+}
+
+type Verdict<T> = Result<std::result::Result<T, Refusal>>;
+
+impl Commit<'_> {
+    /// Accepts all the drafts or none. With a `stall`, only repeats are answered.
+    pub fn accept(&mut self, drafts: &[Draft], stall: Option<&str>) -> Verdict<Vec<Admission>> {
+        let new = match self.new_drafts(drafts)? {
+            Ok(new) => new,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        if !new.is_empty()
+            && let Some(refusal) = self.refusal(&new, stall)?
+        {
+            return Ok(Err(refusal));
+        }
+        drafts.iter().map(|draft| self.admit(draft)).collect::<Result<_>>().map(Ok)
+    }
+
+    fn new_drafts<'d>(&self, drafts: &'d [Draft]) -> Verdict<Vec<&'d Draft>> {
+        let mut in_batch = HashMap::new();
+        let mut new = Vec::new();
+        for (index, draft) in drafts.iter().enumerate() {
+            let Some(retry) = draft.retry else {
+                new.push(draft);
+                continue;
+            };
+            let this_use = (draft.to, retry.fingerprint);
+            let stored = self.first_use(retry)?.map(|row| (row.id.to, row.fingerprint));
+            match stored.or(in_batch.insert(retry.key, this_use)) {
+                None => new.push(draft),
+                Some(first_use) if first_use == this_use => {}
+                Some(_) => return Ok(Err(Refusal::KeyConflict(index))),
+            }
+        }
+        Ok(Ok(new))
+    }
+
+    fn first_use(&self, retry: RetryKey) -> Result<Option<RetryRow>> {
+        let query = ("SELECT row FROM retries WHERE key = ?", [retry.key]);
+        rows::find(&self.store.db, query, "an idempotency key", |row: &RetryRow| row.key == retry.key)
+    }
+
+    fn refusal(&mut self, new: &[&Draft], stall: Option<&str>) -> Result<Option<Refusal>> {
+        if let Some(stall) = stall {
+            return Ok(Some(Refusal::Disk(stall.to_owned())));
+        }
+        let limits = self.store.limits;
+        let bytes: u64 = new.iter().map(|draft| draft.content.body.len() as u64).sum();
+        if self.totals.outbox_messages + new.len() as u64 > limits.messages
+            || self.totals.outbox_bytes + bytes > limits.bytes
+        {
+            return Ok(Some(Refusal::OutboxFull));
+        }
+        let mut backlogs: HashMap<OfficeId, Backlog> = HashMap::new();
+        for draft in new {
+            let backlog = backlogs.entry(draft.to).or_insert_with(|| *self.backlog(draft.to));
+            backlog.messages += 1;
+            backlog.bytes += draft.content.body.len() as u64;
+            if backlog.messages > limits.messages_per_recipient || backlog.bytes > limits.bytes_per_recipient {
+                return Ok(Some(Refusal::RecipientFull(draft.to)));
+            }
+        }
+        let disk = self.store.bodies.file().disk()?;
+        let fits = disk.room() > 0 && bytes <= disk.room() + self.store.bodies.spare();
+        Ok((!fits).then(|| Refusal::Disk(format!("only {} KiB of the disk are free", disk.free >> 10))))
+    }
+
+    fn admit(&mut self, draft: &Draft) -> Result<Admission> {
+        if let Some(first_use) = draft.retry.map(|retry| self.first_use(retry)).transpose()?.flatten() {
+            return Ok(Admission::Repeat(first_use.id));
+        }
+        let bytes = draft.content.body.len();
+        let backlog = self.backlog(draft.to);
+        let seq = backlog.next_seq;
+        *backlog = Backlog { messages: backlog.messages + 1, bytes: backlog.bytes + bytes as u64, next_seq: seq + 1 };
+        self.totals.accepted += 1;
+        self.totals.outbox_messages += 1;
+        self.totals.outbox_bytes += bytes as u64;
+
+        let id = MessageId { from: self.store.office, to: draft.to, run: self.store.run, seq };
+        let content = self.store.bodies.write_content(id, &draft.content)?;
+        self.written.push(content.extent());
+        let row = SentRow {
+            id,
+            order: self.totals.accepted,
+            progress: Progress::Pending,
+            exposure: None,
+            accepted_at: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()),
+            payload_len: payload_len(&draft.content.envelope, bytes) as u32,
+            deadline: self.now.saturating_add(draft.deadline),
+            changed: self.now,
+            content,
+            key: None,
+        };
+        self.insert_sent("INSERT INTO outbox VALUES (?, ?, ?, ?, ?)", &row)?;
+        if let Some(RetryKey { key, fingerprint }) = draft.retry {
+            let retry = seal(&RetryRow { key, id, fingerprint });
+            self.execute("INSERT INTO retries VALUES (?, ?, ?)", params![row.order, key, retry])?;
+        }
+        Ok(Admission::New(row.outgoing()))
+    }
+}

@@ -1,0 +1,184 @@
+//! A backup is one stream: the rows of a single snapshot, the content that they name, and a digest.
+//! Taking one needs no free disk and holds up no commit.
+
+use super::bodies::{self, BodyFile, Pins};
+use super::database::{self, NewDatabase, TABLES};
+use super::recover::Live;
+use super::rows::{self, encode};
+use super::{Error, Result};
+use rusqlite::types::{Value, ValueRef};
+use rusqlite::{Connection, params_from_iter};
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::io::{self, BufReader, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+const MAGIC: &[u8; 16] = b"splitmesh backup";
+const CHUNK: u64 = 256 << 10;
+const MAX_ENTRY: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Entry<'a> {
+    Row {
+        table: usize,
+        #[serde(borrow)]
+        columns: Vec<Column<'a>>,
+    },
+    Content {
+        offset: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// The digest of all that came before.
+    End([u8; 32]),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Column<'a> {
+    Integer(i64),
+    Blob(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// Takes backups of a running store, from any thread.
+#[derive(Clone)]
+pub struct Backups {
+    dir: PathBuf,
+    pins: Pins,
+}
+
+impl Backups {
+    pub(super) fn new(dir: PathBuf, pins: Pins) -> Self {
+        Self { dir, pins }
+    }
+
+    pub fn write(&self, mut out: impl Write) -> Result<()> {
+        // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
+        let _pin = self.pins.read();
+        let db = database::connect(&self.dir)?;
+        db.execute_batch("BEGIN")?;
+        let extents = Live::read(&db, &rows::totals(&db)?)?.extents;
+        out.write_all(MAGIC)?;
+        out.write_all(&database::FORMAT.to_be_bytes())?;
+        let mut stream = EntryWriter { out, digest: blake3::Hasher::new() };
+        for table in 0..TABLES.len() {
+            stream.table(&db, table)?;
+        }
+        drop(db);
+
+        let file = BodyFile::open(&self.dir)?.0;
+        let len = file.metadata()?.len();
+        let mut chunk = Vec::new();
+        for extent in extents {
+            // What a damaged file lacks is left out, and fails its checksum after a restore as it does now.
+            let end = extent.end().min(len);
+            for offset in (extent.offset..end).step_by(CHUNK as usize) {
+                chunk.resize(CHUNK.min(end - offset) as usize, 0);
+                file.read_exact_at(&mut chunk, offset)?;
+                stream.entry(&Entry::Content { offset, bytes: &chunk })?;
+            }
+        }
+        stream.entry(&Entry::End(stream.digest.finalize().into()))?;
+        Ok(stream.out.flush()?)
+    }
+}
+
+struct EntryWriter<W> {
+    out: W,
+    digest: blake3::Hasher,
+}
+
+impl<W: Write> EntryWriter<W> {
+    fn table(&mut self, db: &Connection, table: usize) -> Result<()> {
+        let mut statement = db.prepare(&format!("SELECT * FROM {}", TABLES[table]))?;
+        let width = statement.column_count();
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            let columns = (0..width).map(|at| match row.get_ref(at)? {
+                ValueRef::Integer(value) => Ok(Column::Integer(value)),
+                value => Ok(Column::Blob(value.as_blob().unwrap_or_default())),
+            });
+            self.entry(&Entry::Row { table, columns: columns.collect::<Result<_>>()? })?;
+        }
+        Ok(())
+    }
+
+    fn entry(&mut self, entry: &Entry) -> io::Result<()> {
+        let bytes = encode(entry);
+        self.digest.update(&bytes);
+        self.out.write_all(&(bytes.len() as u32).to_be_bytes())?;
+        self.out.write_all(&bytes)
+    }
+}
+
+/// Checks that a backup is whole and unaltered.
+pub fn verify_backup(backup: impl Read) -> Result<()> {
+    read_entries(backup, |_| Ok(()))
+}
+
+/// Makes a store in `dir`, which must be empty or absent. If the backup is damaged, it leaves `dir` empty.
+pub fn restore(backup: impl Read, dir: &Path) -> Result<()> {
+    if fs::read_dir(dir).is_ok_and(|mut files| files.next().is_some()) {
+        return Err(Error::Backup(format!("{} is not empty: move it aside first", dir.display())));
+    }
+    fill(backup, dir).inspect_err(|_| {
+        for file in [NewDatabase::FILE, bodies::FILE] {
+            let _ = fs::remove_file(dir.join(file));
+        }
+    })
+}
+
+fn fill(backup: impl Read, dir: &Path) -> Result<()> {
+    let new = NewDatabase::begin(dir)?;
+    let bodies = BodyFile::open(dir)?.0;
+    read_entries(backup, |entry| match entry {
+        Entry::Row { table, columns } => insert(&new.db, table, &columns),
+        Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, offset)?),
+        Entry::End(_) => Ok(bodies.sync_all()?),
+    })?;
+    new.finish()
+}
+
+fn insert(db: &Connection, table: usize, columns: &[Column]) -> Result<()> {
+    let table = TABLES.get(table).ok_or_else(damaged_backup)?;
+    let sql = format!("INSERT INTO {table} VALUES ({})", vec!["?"; columns.len()].join(", "));
+    let values = columns.iter().map(|column| match *column {
+        Column::Integer(value) => Value::Integer(value),
+        Column::Blob(bytes) => Value::Blob(bytes.to_vec()),
+    });
+    match db.prepare_cached(&sql).and_then(|mut insert| insert.execute(params_from_iter(values))).map_err(Error::from) {
+        Err(Error::Damaged(_)) => Err(damaged_backup()),
+        inserted => inserted.map(drop),
+    }
+}
+
+fn read_entries(backup: impl Read, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+    let mut backup = BufReader::new(backup);
+    let mut read = |bytes: &mut [u8]| match backup.read_exact(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(damaged_backup()),
+        read => Ok(read?),
+    };
+    let (mut magic, mut number) = ([0; MAGIC.len()], [0; 4]);
+    read(&mut magic)?;
+    if magic != *MAGIC {
+        return Err(Error::Backup("this is not a splitmesh backup".into()));
+    }
+    read(&mut number)?;
+    database::check_format(u32::from_be_bytes(number))?;
+    let (mut digest, mut bytes) = (blake3::Hasher::new(), Vec::new());
+    loop {
+        read(&mut number)?;
+        bytes.resize((u32::from_be_bytes(number) as usize).min(MAX_ENTRY), 0);
+        read(&mut bytes)?;
+        match postcard::from_bytes(&bytes).map_err(|_| damaged_backup())? {
+            end @ Entry::End(expected) if digest.finalize() == expected => return visit(end),
+            Entry::End(_) => return Err(damaged_backup()),
+            entry => visit(entry)?,
+        }
+        digest.update(&bytes);
+    }
+}
+
+fn damaged_backup() -> Error {
+    Error::Backup("the backup is cut short or altered: use another copy".into())
+}

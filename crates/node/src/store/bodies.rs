@@ -1,0 +1,282 @@
+//! The file that holds all content: bodies, envelopes and keys.
+//!
+//! Space is reused lowest first, since overwriting costs a fraction of what a new file does. Which
+//! space is in use is written nowhere but in the database's rows, so a crash cannot leak any.
+
+use super::rows::{encode, id_column};
+use super::{Error, Result, database};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::{Content, MessageId};
+use splitmesh_sharing::Envelope;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+pub const FILE: &str = "bodies";
+
+/// Messages never share a block, so a torn write harms no neighbour.
+const BLOCK: u64 = 4096;
+const CHECKSUM_LEN: u64 = 16;
+/// Unused space at the end that is kept for the next messages.
+const KEPT_SPARE: u64 = 32 << 20;
+/// Commits wait while this much is zeroed.
+const ERASE_STEP: u64 = 1 << 20;
+static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
+
+/// `len` bytes, and their checksum after them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub len: u32,
+}
+
+impl Extent {
+    pub fn end(self) -> u64 {
+        self.offset + u64::from(self.len) + CHECKSUM_LEN
+    }
+
+    fn blocks(self) -> Range<u64> {
+        self.offset..self.end().next_multiple_of(BLOCK)
+    }
+}
+
+/// A body, and straight after it the envelope, if that says anything.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoredContent {
+    pub body: Extent,
+    envelope_len: u16,
+}
+
+impl StoredContent {
+    fn envelope(self) -> Option<Extent> {
+        (self.envelope_len > 0).then(|| Extent { offset: self.body.end(), len: self.envelope_len.into() })
+    }
+
+    pub fn extent(self) -> Extent {
+        let end = self.envelope().unwrap_or(self.body).end();
+        Extent { offset: self.body.offset, len: (end - self.body.offset - CHECKSUM_LEN) as u32 }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Part {
+    Body,
+    Envelope,
+    Key,
+}
+
+/// Covers the owner too, so that sound bytes of another message do not pass.
+fn checksum(id: MessageId, part: Part, bytes: &[u8]) -> [u8; CHECKSUM_LEN as usize] {
+    let mut key = [part as u8; 32];
+    key[..24].copy_from_slice(&id_column(id));
+    let hash = blake3::keyed_hash(&key, bytes);
+    std::array::from_fn(|at| hash.as_bytes()[at])
+}
+
+pub struct BodyFile(pub File);
+
+impl BodyFile {
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        database::open_private(&dir.join(FILE)).map(Self)
+    }
+
+    pub fn read(&self, id: MessageId, part: Part, extent: Extent) -> Result<Vec<u8>> {
+        let name = ["body", "envelope", "key"][part as usize];
+        let len = extent.len as usize;
+        let mut bytes = vec![0; len + CHECKSUM_LEN as usize];
+        self.0
+            .read_exact_at(&mut bytes, extent.offset)
+            .map_err(|error| Error::damaged(format!("the {name} of message {id} cannot be read: {error}")))?;
+        if bytes[len..] != checksum(id, part, &bytes[..len]) {
+            return Err(Error::damaged(format!("the {name} of message {id} fails its checksum")));
+        }
+        bytes.truncate(len);
+        Ok(bytes)
+    }
+
+    pub fn read_envelope(&self, id: MessageId, content: StoredContent) -> Result<Envelope> {
+        let Some(extent) = content.envelope() else { return Ok(Envelope::default()) };
+        postcard::from_bytes(&self.read(id, Part::Envelope, extent)?)
+            .map_err(|_| Error::damaged(format!("the envelope of message {id} is malformed")))
+    }
+
+    pub fn read_content(&self, id: MessageId, content: StoredContent) -> Result<Content> {
+        let envelope = self.read_envelope(id, content)?;
+        Ok(Content { envelope, body: self.read(id, Part::Body, content.body)?.into() })
+    }
+
+    pub fn disk(&self) -> io::Result<Disk> {
+        let disk = rustix::fs::fstatvfs(&self.0)?;
+        Ok(Disk { free: disk.f_bavail * disk.f_frsize, size: disk.f_blocks * disk.f_frsize })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Disk {
+    pub free: u64,
+    size: u64,
+}
+
+impl Disk {
+    /// What new messages may take. The rest is for keys and receipts, without which the outbox could not drain.
+    pub fn room(self) -> u64 {
+        self.free.saturating_sub((self.size / 16).min(64 << 20))
+    }
+}
+
+/// While a backup holds this for reading, no space is reused or erased.
+pub type Pins = Arc<parking_lot::RwLock<()>>;
+
+pub struct Bodies {
+    file: BodyFile,
+    len: u64,
+    /// Reaches to the largest offset, so that growing the file is no special case.
+    free: RangeSet<u64>,
+    /// Free space waits a round before it is zeroed: under load, the next message overwrites it first.
+    just_freed: RangeSet<u64>,
+    to_erase: RangeSet<u64>,
+    freed_while_pinned: Vec<Extent>,
+    pins: Pins,
+}
+
+impl Bodies {
+    pub fn open(dir: &Path, in_use: impl IntoIterator<Item = Extent>) -> io::Result<Self> {
+        let file = BodyFile::open(dir)?;
+        let len = file.0.metadata()?.len();
+        let used: RangeSet<u64> = in_use.into_iter().map(Extent::blocks).collect();
+        Ok(Self {
+            file,
+            len,
+            free: used.gaps(&(0..u64::MAX)).collect(),
+            // A crash may have come between freeing and erasing.
+            just_freed: used.gaps(&(0..len)).collect(),
+            to_erase: RangeSet::new(),
+            freed_while_pinned: Vec::new(),
+            pins: Pins::default(),
+        })
+    }
+
+    pub fn file(&self) -> &BodyFile {
+        &self.file
+    }
+
+    pub fn pins(&self) -> Pins {
+        self.pins.clone()
+    }
+
+    /// Bytes that can be written without growing the file, past the last extent in use.
+    pub fn spare(&self) -> u64 {
+        self.len.saturating_sub(self.end_of_use())
+    }
+
+    fn end_of_use(&self) -> u64 {
+        self.free.last().map_or(self.len, |tail| tail.start)
+    }
+
+    pub fn write_key(&mut self, id: MessageId, key: &[u8]) -> io::Result<Extent> {
+        let offset = self.write(key, checksum(id, Part::Key, key).to_vec())?;
+        Ok(Extent { offset, len: key.len() as u32 })
+    }
+
+    pub fn write_content(&mut self, id: MessageId, content: &Content) -> io::Result<StoredContent> {
+        let mut trailer = checksum(id, Part::Body, &content.body).to_vec();
+        let envelope = if content.envelope == Envelope::default() { Vec::new() } else { encode(&content.envelope) };
+        if !envelope.is_empty() {
+            trailer.extend(&envelope);
+            trailer.extend(checksum(id, Part::Envelope, &envelope));
+        }
+        let offset = self.write(&content.body, trailer)?;
+        let body = Extent { offset, len: content.body.len() as u32 };
+        Ok(StoredContent { body, envelope_len: envelope.len() as u16 })
+    }
+
+    /// Writes whole blocks only, which spares the kernel a read and leaves nothing of the last owner.
+    fn write(&mut self, bytes: &[u8], trailer: Vec<u8>) -> io::Result<u64> {
+        let (whole, rest) = bytes.split_at(bytes.len() - bytes.len() % BLOCK as usize);
+        let mut last = [rest, &trailer].concat();
+        last.resize(last.len().next_multiple_of(BLOCK as usize), 0);
+        let blocks = self.allocate((whole.len() + last.len()) as u64);
+        let written = (self.file.0.write_all_at(whole, blocks.start))
+            .and_then(|()| self.file.0.write_all_at(&last, blocks.start + whole.len() as u64));
+        if let Err(error) = written {
+            self.reclaim(blocks);
+            self.len = self.file.0.metadata()?.len();
+            return Err(error);
+        }
+        self.len = self.len.max(blocks.end);
+        Ok(blocks.start)
+    }
+
+    fn allocate(&mut self, len: u64) -> Range<u64> {
+        let gap = self.free.iter().find(|gap| gap.end - gap.start >= len).expect("the last gap is endless");
+        let blocks = gap.start..gap.start + len;
+        for set in [&mut self.free, &mut self.just_freed, &mut self.to_erase] {
+            set.remove(blocks.clone());
+        }
+        blocks
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.0.sync_data()
+    }
+
+    /// Call only once no durable row names the extent.
+    pub fn release(&mut self, extent: Extent) {
+        if self.pins.is_locked() { self.freed_while_pinned.push(extent) } else { self.reclaim(extent.blocks()) }
+    }
+
+    fn reclaim(&mut self, blocks: Range<u64>) {
+        self.free.insert(blocks.clone());
+        self.just_freed.insert(blocks);
+    }
+
+    pub fn has_bytes_to_erase(&self) -> bool {
+        !(self.just_freed.is_empty() && self.to_erase.is_empty() && self.freed_while_pinned.is_empty())
+    }
+
+    /// Does one step of a round of erasing, and says whether the round has more.
+    pub fn erase(&mut self) -> io::Result<bool> {
+        if !self.to_erase.is_empty() {
+            self.zero_some()?;
+        }
+        if !self.to_erase.is_empty() {
+            return Ok(true);
+        }
+        for extent in std::mem::take(&mut self.freed_while_pinned) {
+            self.release(extent);
+        }
+        self.to_erase = std::mem::take(&mut self.just_freed);
+        self.shrink()?;
+        Ok(false)
+    }
+
+    fn zero_some(&mut self) -> io::Result<()> {
+        let mut zeroed = 0;
+        while let Some(range) = self.to_erase.first().filter(|_| zeroed < ERASE_STEP) {
+            let step = range.start..range.end.min(range.start + ZEROS.len() as u64);
+            let in_file = step.end.min(self.len).saturating_sub(step.start);
+            self.file.0.write_all_at(&ZEROS[..in_file as usize], step.start)?;
+            zeroed += in_file;
+            self.to_erase.remove(step);
+        }
+        // A little is left to the kernel or the next commit. A lot would hold that commit up.
+        if zeroed >= ERASE_STEP { self.sync() } else { Ok(()) }
+    }
+
+    /// Gives back the end of the file once it has been zeroed.
+    fn shrink(&mut self) -> io::Result<()> {
+        let needed = self.end_of_use().max(self.to_erase.last().map_or(0, |range| range.end));
+        // Under load the end is soon wanted again.
+        let spare = if self.to_erase.is_empty() { KEPT_SPARE } else { 8 * KEPT_SPARE };
+        if self.len > needed + spare {
+            self.sync()?;
+            self.file.0.set_len(needed + spare)?;
+            self.len = needed + spare;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+use rusqlite::ErrorCode;
+use std::io;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    #[error("the store has format {found}, and this splitmesh reads format {known}: install a newer splitmesh")]
+    Newer { found: u32, known: u32 },
+    #[error("the store is another office's: restore this office's own backup, or start with no data folder")]
+    Foreign,
+    #[error("{0}")]
+    Backup(String),
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("{0}")]
+    Database(rusqlite::Error),
+}
+
+impl Error {
+    pub(super) fn damaged(what: impl Into<String>) -> Self {
+        Self::Damaged(what.into())
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, PermissionDenied, ReadOnly, SystemIoFailure};
+        match error.sqlite_error_code() {
+            Some(
+                CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | PermissionDenied | ReadOnly | SystemIoFailure,
+            ) => Self::Database(error),
+            // The statements are fixed, so a missing table or a value of the wrong type is damage too.
+            _ => Self::Damaged(error.to_string()),
+        }
+    }
+}

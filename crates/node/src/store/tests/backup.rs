@@ -1,0 +1,64 @@
+use super::*;
+use std::io;
+
+/// Takes a backup's bytes, and changes the store once the first have come.
+struct Meanwhile<F> {
+    bytes: Vec<u8>,
+    change: Option<F>,
+}
+
+impl<F: FnOnce()> io::Write for Meanwhile<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let Some(change) = self.change.take() {
+            change();
+        }
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_backup_is_the_store_as_it_was_though_it_changes_meanwhile() {
+    let (dir, mut store, sent) = filled(20);
+    let backups = store.backups();
+    let change = || {
+        apply(&mut store, sent.iter().map(|&id| Write::Progress { id, progress: Progress::Collected }));
+        collect(&mut store, &[incoming(0), incoming(1)]);
+        (0..3).for_each(|_| while store.erase().unwrap() {});
+        accept_new(&mut store, 100..140);
+    };
+    let mut backup = Meanwhile { bytes: Vec::new(), change: Some(change) };
+    backups.write(&mut backup).unwrap();
+    let backup = backup.bytes;
+    erase_all(&mut store);
+    assert!(!is_on_disk(dir.path(), &content(0).body), "erasing resumes afterwards");
+
+    let copy = tempfile::tempdir().unwrap();
+    verify_backup(&backup[..]).unwrap();
+    restore(&backup[..], copy.path()).unwrap();
+    let (mut restored, stored) = open(copy.path(), 2).unwrap();
+    assert!(stored.outbox.len() == 20 && sent.iter().all(|&id| is_intact(&restored, id)));
+    let reader = restored.reader().unwrap();
+    assert_eq!(reader.body(&reader.in_inbox(incoming(1)).unwrap().unwrap()).unwrap().unwrap(), content(1001).body);
+    assert!(matches!(accept(&mut restored, &[draft(3)]).unwrap()[..], [Admission::Repeat(id)] if id == sent[3]));
+    assert!(restore(&backup[..], copy.path()).unwrap_err().to_string().contains("not empty"));
+}
+
+#[test]
+fn a_cut_or_altered_backup_restores_nothing() {
+    let (_dir, store, _) = filled(10);
+    let mut backup = Vec::new();
+    store.backups().write(&mut backup).unwrap();
+    for at in (0..backup.len()).step_by(1009).chain([backup.len() - 1]) {
+        let mut altered = backup.clone();
+        altered[at] ^= 0x40;
+        for bad in [&altered[..], &backup[..at]] {
+            let copy = tempfile::tempdir().unwrap();
+            assert!(verify_backup(bad).is_err() && restore(bad, copy.path()).is_err());
+            assert_eq!(fs::read_dir(copy.path()).unwrap().count(), 0);
+        }
+    }
+}

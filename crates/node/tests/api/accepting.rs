@@ -1,0 +1,85 @@
+//! An office with no relays, where every message waits.
+
+use crate::harness::{Network, eventually, ids, multipart, text};
+use splitmesh_node::settings::OfficeSettings;
+
+#[test]
+fn the_same_key_gives_the_same_id_also_after_a_restart() {
+    let mut office = Network::start(0).office(0);
+    let key = &[("Idempotency-Key", "report 7")];
+    let id = office.post("/v1/messages?to=office-1", key, b"figures").json(202)["id"].clone();
+    office.restart();
+    assert_eq!(office.post("/v1/messages?to=office-1", key, b"figures").json(202)["id"], id);
+    office.post("/v1/messages?to=office-1", key, b"other figures").error(409, "idempotency_conflict");
+    office.post("/v1/messages?to=office-2", key, b"figures").error(409, "idempotency_conflict");
+    assert_eq!(office.list("/v1/messages").len(), 1);
+}
+
+#[test]
+fn a_batch_is_accepted_in_order_or_not_at_all() {
+    let office = Network::start(0).office(0);
+    let form = "Content-Disposition: form-data; name=\"office-2\"; filename=\"b.txt\"\r\n";
+    let parts = [("To: office-1\r\nDeadline-S: 600\r\n", b"a".to_vec()), (form, b"bb".to_vec()), (form, vec![])];
+    let bad = multipart(parts.iter().cloned().chain([("To: nobody\r\n", vec![])]));
+    assert!(office.batch("", &bad).error(404, "unknown_recipient").starts_with("part 4"));
+    assert!(office.list("/v1/messages").is_empty());
+
+    let headers = &[("Content-Type", "multipart/form-data; boundary=cut-here"), ("Idempotency-Key", "monday")];
+    let accepted = office.post("/v1/batch", headers, &multipart(parts.clone())).json(202);
+    let again = office.post("/v1/batch", headers, &multipart(parts)).json(202);
+    let listed = office.list("/v1/messages");
+    assert_eq!(ids(&listed), ids(accepted["messages"].as_array().unwrap()));
+    assert_eq!(ids(&listed), ids(again["messages"].as_array().unwrap()));
+    let summary = listed.iter().map(|each| format!("{} {} {}", text(&each["to"]), each["bytes"], each["filename"]));
+    assert_eq!(summary.collect::<Vec<_>>(), ["office-1 1 null", "office-2 2 \"b.txt\"", "office-2 0 \"b.txt\""]);
+}
+
+#[test]
+fn a_full_outbox_refuses_until_there_is_room() {
+    let settings = OfficeSettings { outbox_messages: 8, ..OfficeSettings::default() };
+    let office = Network::start(0).office_with(0, settings);
+    let first = office.send("office-1", b"1");
+    office.send("office-1", b"2");
+    assert!(office.post("/v1/messages?to=office-1", &[], b"3").error(507, "outbox_full").contains("office-1"));
+    office.send("office-2", b"another recipient has its own room");
+    office.delete(&format!("/v1/messages/{first}")).json(200);
+    office.send("office-1", b"3");
+}
+
+#[test]
+fn a_waiting_message_says_why_and_can_be_cancelled_or_expire() {
+    let office = Network::start(0).office(0);
+    let id = office.send("office-1", b"never to leave");
+    eventually("it says why", || office.message(&id)["reason"] == "no_safe_plan");
+    let waiting = office.get(&format!("/v1/messages/{id}?wait_s=0.05")).json(200);
+    assert!(waiting["state"] == "waiting" && waiting["exposure"].is_null());
+    assert_eq!(office.get("/v1/status").json(200)["can_send"], false);
+    let metrics = String::from_utf8(office.get("/metrics").bytes(200)).unwrap();
+    assert!(metrics.contains("\nsplitmesh_safe_plan 0\n") && metrics.contains("\nsplitmesh_outbox_messages 1\n"));
+
+    for _ in 0..2 {
+        let cancelled = office.delete(&format!("/v1/messages/{id}")).json(200);
+        assert!(cancelled["state"] == "failed" && cancelled["reason"] == "cancelled", "{cancelled}");
+    }
+    eventually("it is erased", || !office.has_on_disk(b"never to leave"));
+
+    let brief = text(&office.post("/v1/messages?to=office-1&deadline_s=0.2", &[], b"").json(202)["id"]);
+    let expired = office.get(&format!("/v1/messages/{brief}?wait_s=90")).json(200);
+    assert!(expired["state"] == "failed" && expired["reason"] == "deadline", "{expired}");
+}
+
+#[test]
+fn a_long_list_is_filtered_and_paged() {
+    let office = Network::start(0).office(0);
+    let parts = (0..1200).map(|n| (format!("To: office-{}\r\n", 1 + n % 2), vec![]));
+    let sent = ids(office.batch("", &multipart(parts)).json(202)["messages"].as_array().unwrap());
+    office.delete(&format!("/v1/messages/{}", sent[1100])).json(200);
+    let list = |query: &str| ids(&office.list(&format!("/v1/messages?{query}")));
+    assert_eq!(list(""), sent);
+    assert_eq!(list("limit=1000"), sent[..1000]);
+    assert_eq!(list("state=failed"), sent[1100..1101]);
+    assert_eq!(list("state=waiting&to=office-1").len(), 599);
+    assert_eq!(list(&format!("after={}&limit=2", sent[700])), sent[701..703]);
+    assert_eq!(list(&format!("after={}", text(&office.message(&sent[1197])["cursor"]))), sent[1198..]);
+    assert_eq!(list("order=newest&limit=1"), sent[1199..]);
+}

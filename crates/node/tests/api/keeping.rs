@@ -1,0 +1,68 @@
+//! Damaged, restored and lost disks, as a client sees them.
+
+use crate::harness::{Network, Office, SAFE_FLEET, eventually, ids, noise};
+use splitmesh_node::net::Tcp;
+use splitmesh_node::{office, store};
+use std::fs;
+
+fn flip_a_bit(office: &Office, body: &[u8]) {
+    let path = office.data().join("bodies");
+    let mut bytes = fs::read(&path).unwrap();
+    let at = bytes.windows(body.len()).position(|window| window == body).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_bit_flipped_in_the_50th_of_100_fails_it_by_name_and_the_rest_arrive() {
+    let network = Network::start(SAFE_FLEET);
+    let mut sender = network.office(0);
+    let mut sent: Vec<_> = (0..100).map(|n| sender.send("office-1", &noise(n, 2000))).collect();
+    sender.stop();
+    flip_a_bit(&sender, &noise(49, 2000));
+    sender.start().unwrap();
+    let recipient = network.office(1);
+
+    assert_eq!(sender.await_state(&sent.remove(49), "failed")["reason"], "corrupt");
+    assert_eq!(ids(&recipient.await_inbox(99)), sent);
+
+    flip_a_bit(&recipient, &noise(0, 2000));
+    assert!(recipient.get(&format!("/v1/inbox/{}", sent[0])).error(500, "corrupt").contains(&sent[0]));
+    assert_eq!(recipient.get(&format!("/v1/inbox/{}", sent[49])).bytes(200), noise(50, 2000));
+}
+
+#[test]
+fn an_office_does_not_start_twice_or_on_a_cut_store() {
+    let mut office = Network::start(0).office(0);
+    office.send("office-1", b"queued");
+    assert!(office::run_with(office.dir.path(), Tcp::new(None).unwrap()).is_err());
+    office.stop();
+    fs::write(office.data().join("store.db-wal"), b"").unwrap();
+    let refusal = format!("{:#}", office.start().unwrap_err());
+    assert!(refusal.contains("cut short") && refusal.contains("restore a backup"), "{refusal}");
+    assert!(office.has_on_disk(b"queued"));
+}
+
+#[test]
+fn a_restored_sender_finishes_its_backlog_once_and_reports_the_rollback() {
+    let network = Network::start(SAFE_FLEET);
+    let mut sender = network.office(0);
+    let before = sender.send("office-1", b"before the backup");
+    let backup = sender.get("/v1/backup").bytes(200);
+    let since = sender.send("office-1", b"since the backup");
+    let recipient = network.office(1);
+    recipient.await_inbox(2);
+
+    sender.stop();
+    fs::remove_dir_all(sender.data()).unwrap();
+    store::restore(&backup[..], &sender.data()).unwrap();
+    sender.start().unwrap();
+    sender.get(&format!("/v1/messages/{since}")).error(404, "unknown_message");
+    let after = sender.send("office-1", b"after the restore");
+    sender.await_state(&before, "delivered");
+    assert_eq!(ids(&recipient.await_inbox(3)), [before, since, after]);
+    eventually("it reports the rollback", || {
+        let status = sender.get("/v1/status").json(200);
+        status["warnings"].as_array().unwrap().iter().any(|warning| warning["kind"] == "outbox_rolled_back")
+    });
+}

@@ -1,0 +1,9 @@
+//! The HTTP API of real offices.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod accepting;
+mod delivering;
+mod keeping;
+mod surface;

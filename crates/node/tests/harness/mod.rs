@@ -1,0 +1,186 @@
+//! A real network inside the test's process: a thread a relay, and whole offices with their API.
+
+#![allow(dead_code, unused_imports, reason = "each test binary uses its own part")]
+
+mod client;
+
+pub use client::{Client, multipart};
+
+use serde_json::Value;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::net::{Clock, Links, Tcp, Transport, Waker};
+use splitmesh_node::settings::OfficeSettings;
+use splitmesh_protocol::{Machine, Relay, Time};
+use splitmesh_roster::founding::{Blueprint, Founded, Keys};
+use splitmesh_roster::{Identity, Roster};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::ops::Deref;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+/// Enough for a safe plan, with little to spare.
+pub const SAFE_FLEET: u16 = 48;
+
+pub struct Network {
+    pub founded: Founded,
+    relays: Vec<Waker>,
+}
+
+impl Network {
+    pub fn start(relays: u16) -> Self {
+        rlimit::increase_nofile_limit(u64::MAX).unwrap();
+        let sockets: Vec<_> = (0..relays).map(|_| Tcp::new(Some((Ipv4Addr::LOCALHOST, 0).into())).unwrap()).collect();
+        let mut blueprint = Blueprint::uniform(12, relays, 3);
+        for (relay, tcp) in blueprint.relays.iter_mut().zip(&sockets) {
+            relay.address = tcp.listening_on().unwrap().to_string();
+        }
+        let founded = Founded::new(&blueprint, Keys::Seeded(1)).unwrap();
+        let relays = sockets.iter().map(Transport::waker).collect();
+        for (tcp, identity) in sockets.into_iter().zip(founded.relays.clone()) {
+            let roster = founded.roster.clone();
+            thread::spawn(move || run_relay(&identity, roster, tcp));
+        }
+        Self { founded, relays }
+    }
+
+    /// Starts `office-N`.
+    pub fn office(&self, n: usize) -> Office {
+        self.office_with(n, OfficeSettings::default())
+    }
+
+    pub fn office_with(&self, n: usize, settings: OfficeSettings) -> Office {
+        // Bound but not listening, so that the port stays this office's across restarts.
+        let port = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        port.set_reuse_address(true).unwrap();
+        port.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        let api = port.local_addr().unwrap().as_socket().unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let (identity, roster) = (&self.founded.offices[n], &self.founded.roster);
+        let token =
+            Folder::at(dir.path()).create_office(identity, roster, &OfficeSettings { api, ..settings }).unwrap();
+        let mut office = Office { dir, client: Client::new(api, token), running: None, _port: port };
+        office.start().unwrap();
+        office
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.relays.iter().for_each(Waker::stop);
+    }
+}
+
+fn run_relay(identity: &Identity, roster: Roster, tcp: Tcp) {
+    let mut relay = Relay::new(identity, roster, 1, Time::ZERO).unwrap();
+    let mut links = Links::new(identity, tcp, Clock::starting_at(Time::ZERO)).unwrap();
+    while !links.is_stopped() {
+        let due = relay.advance(links.now());
+        while relay.poll_notice().is_some() {}
+        links.exchange(&mut relay, due).unwrap();
+    }
+}
+
+pub struct Office {
+    pub dir: TempDir,
+    client: Client,
+    running: Option<(Waker, JoinHandle<anyhow::Result<()>>)>,
+    _port: socket2::Socket,
+}
+
+impl Office {
+    pub fn start(&mut self) -> anyhow::Result<()> {
+        let (tcp, dir) = (Tcp::new(None)?, self.dir.path().to_owned());
+        let waker = tcp.waker();
+        let thread = thread::spawn(move || splitmesh_node::office::run_with(&dir, tcp));
+        eventually("the office listens", || thread.is_finished() || TcpStream::connect(self.address).is_ok());
+        if thread.is_finished() {
+            return thread.join().unwrap();
+        }
+        self.running = Some((waker, thread));
+        Ok(())
+    }
+
+    pub fn stop(&mut self) {
+        let (waker, thread) = self.running.take().expect("it is running");
+        waker.stop();
+        thread.join().unwrap().unwrap();
+    }
+
+    pub fn restart(&mut self) {
+        self.stop();
+        self.start().unwrap();
+    }
+
+    pub fn data(&self) -> std::path::PathBuf {
+        Folder::at(self.dir.path()).data_path()
+    }
+
+    pub fn has_on_disk(&self, bytes: &[u8]) -> bool {
+        let holds = |file: Vec<u8>| file.windows(bytes.len()).any(|window| window == bytes);
+        std::fs::read_dir(self.data()).unwrap().any(|file| holds(std::fs::read(file.unwrap().path()).unwrap()))
+    }
+
+    pub fn send(&self, to: &str, body: &[u8]) -> String {
+        text(&self.post(&format!("/v1/messages?to={to}"), &[], body).json(202)["id"])
+    }
+
+    pub fn message(&self, id: &str) -> Value {
+        self.get(&format!("/v1/messages/{id}")).json(200)
+    }
+
+    pub fn await_state(&self, id: &str, state: &str) -> Value {
+        eventually(&format!("{id} is {state}"), || self.message(id)["state"] == state);
+        self.message(id)
+    }
+
+    /// The items at a path that answers `{"messages": [...]}`.
+    pub fn list(&self, path: &str) -> Vec<Value> {
+        self.get(path).json(200)["messages"].as_array().unwrap().clone()
+    }
+
+    pub fn await_inbox(&self, count: usize) -> Vec<Value> {
+        eventually(&format!("{count} are in the inbox"), || self.list("/v1/inbox").len() >= count);
+        self.list("/v1/inbox")
+    }
+}
+
+impl Deref for Office {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+impl Drop for Office {
+    fn drop(&mut self) {
+        if let Some((waker, thread)) = self.running.take() {
+            waker.stop();
+            let _ = thread.join();
+        }
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let end = Instant::now() + Duration::from_secs(90);
+    while !holds() {
+        assert!(Instant::now() < end, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn text(value: &Value) -> String {
+    value.as_str().unwrap().to_owned()
+}
+
+pub fn ids(items: &[Value]) -> Vec<String> {
+    items.iter().map(|item| text(&item["id"])).collect()
+}
+
+pub fn noise(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}

@@ -221,6 +221,11 @@ impl Links {
         }
     }
 
+    pub fn drop_queued(&mut self) {
+        self.queues.clear();
+        self.queued_bytes = 0;
+    }
+
     fn shed_down_to(&mut self, link: LinkId, limit: usize) {
         let Some(queue) = self.queues.get_mut(&link) else { return };
         self.queued_bytes -= queue.bytes();

@@ -152,6 +152,8 @@ impl Office {
         if self.rules != *self.roster().rules() {
             self.rules = self.roster().rules().clone();
             self.peers.values_mut().for_each(|peer| peer.outbound.ground(&mut self.shared));
+            // Shares that wait for a slow link were cleared under the old rules.
+            self.shared.links.drop_queued();
         }
         self.review_keys();
         self.on_links_changed();

@@ -54,8 +54,11 @@ impl Partial {
         let Stage::Gathering { shares, complete } = &mut self.stage else { return None };
         let (share, share_len) = (&mut shares[usize::from(header.index)], self.shape.share_len as usize);
         if share.is_empty() {
-            share.reserve_exact(share_len);
             self.bytes += share_len + SHARE_OVERHEAD;
+        }
+        // It grows with the bytes that come, not with the length that is claimed.
+        if share.len() == share.capacity() {
+            share.reserve_exact(share.len().max(data.len()).min(share_len - share.len()));
         }
         share.extend_from_slice(data);
         self.progress_at = now;

@@ -24,7 +24,7 @@ use committer::Committer;
 use driver::{Driver, Mailbox};
 use news::News;
 use splitmesh_protocol::{Office, OfficeConfig, RunId, Stored};
-use splitmesh_roster::{Identity, Member, OfficeId, Roster};
+use splitmesh_roster::{OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -42,7 +42,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let _lock = folder.lock()?;
     let (identity, roster, token) = (folder.identity()?, folder.roster()?, folder.token()?);
     let settings: OfficeSettings = folder.settings()?;
-    let id = office_id(&identity, &roster)?;
+    let id = office_id(identity.public(), &roster)?;
     let run = RunId(getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?);
     // A limit on file size is then one more way for a disk to be full, and not fatal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
@@ -69,11 +69,12 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     committed.map_err(|error| explain(error, &folder.data_path())).and(driven)
 }
 
-fn office_id(identity: &Identity, roster: &Roster) -> Result<OfficeId> {
-    match roster.member(&identity.public()) {
-        Some(Member::Office(id)) => Ok(id),
-        Some(Member::Relay(_)) => bail!("this folder is a relay's: start it with `splitmesh relay`"),
-        None if roster.was_revoked(&identity.public()) => bail!("this office's key has been revoked: enrol a new one"),
+/// A revoked office still starts, so that its status can say so and its inbox can be read.
+fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
+    match roster.offices().find(|(_, office)| office.key == key) {
+        Some((id, _)) => Ok(id),
+        None if roster.member(&key).is_some() => bail!("this folder is a relay's: start it with `splitmesh relay`"),
+        None if roster.was_revoked(&key) => bail!("this office's key has been revoked, and another has taken its place"),
         None => bail!("this office's key is not in its roster: have it enrolled first"),
     }
 }

@@ -12,8 +12,9 @@ use crate::jammer::Jammer;
 use crate::shaper::Shaper;
 use crate::tap::{Tap, TapFile};
 use anyhow::Result;
+use splitmesh_node::net::Tcp;
 use splitmesh_node::relay::Relaying;
-use splitmesh_node::{logging, relay};
+use splitmesh_node::{logging, office, relay};
 use splitmesh_protocol::Relay;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,7 +36,7 @@ pub fn run(args: &Args) -> Result<()> {
     logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
     match spec.role {
-        Role::Office => anyhow::bail!("the office is not built yet"),
+        Role::Office => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),
         Role::Relay => relay::run_with(&args.dir, shape, |relay| {
             let machine = Tap::new(Jammer::new(relay, spec.seed), spec.observe);
             Ok(Rigged { machine, file: TapFile::open(&rig.tap_path())?, panel: panel.clone(), counted: 0 })

@@ -1,13 +1,30 @@
 //! The `splitmesh` command. Each subcommand is a module with its `Args` and a `run`.
 
+mod audit;
+mod backup;
+mod client;
 mod completions;
+mod demo;
+mod describe;
+mod doctor;
+mod durable;
+mod exit;
+mod local;
+mod node;
+mod output;
+mod page;
+mod parallel;
+mod recv;
+mod send;
 mod spreadsheet;
+mod status;
+mod up;
 
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
 #[derive(Parser)]
-#[command(version, about, max_term_width = 100)]
+#[command(version, about, max_term_width = 100, after_help = exit::HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -15,6 +32,36 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a local network, send messages, kill a whole operator, send more, and clean up
+    Demo,
+    /// Run a whole network on this machine until Ctrl-C
+    Up(up::Args),
+    /// Run an office from its folder
+    Office(node::NodeDir),
+    /// Run a relay from its folder
+    Relay(node::NodeDir),
+    /// Send a file or standard input, and print its id once it is safely in the outbox
+    Send(send::Args),
+    /// Take the next message into a pipe, or all of them into files
+    ///
+    /// A message is collected, and so leaves the inbox, only once it is written. On a terminal with no --out, the
+    /// inbox is only listed.
+    Recv(recv::Args),
+    /// Show whether an office can send, or one message's state and exposure
+    Status(status::Args),
+    /// Stop a message that has not been delivered
+    Cancel(send::CancelArgs),
+    /// Print the link to an office's web page
+    Page(client::OfficeDir),
+    /// Find why an office or a relay is not working; exit 1 if something is wrong
+    Doctor(doctor::Args),
+    /// Export an office's exposure ledgers, or check them offline
+    #[command(subcommand)]
+    Audit(audit::Command),
+    /// Copy a running office's data to one file
+    Backup(backup::BackupArgs),
+    /// Put a backup in place of a stopped office's data
+    Restore(backup::RestoreArgs),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -22,14 +69,24 @@ enum Command {
 impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Demo => demo::run(),
+            Self::Up(args) => up::run(args),
+            Self::Office(args) => node::run(args, splitmesh_node::office::run),
+            Self::Relay(args) => node::run(args, splitmesh_node::relay::run),
+            Self::Send(args) => send::run(args),
+            Self::Recv(args) => recv::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Cancel(args) => send::cancel(args),
+            Self::Page(args) => page::run(args),
+            Self::Doctor(args) => doctor::run(args),
+            Self::Audit(command) => audit::run(command),
+            Self::Backup(args) => backup::backup(args),
+            Self::Restore(args) => backup::restore(args),
             Self::Completions(args) => completions::run(args),
         }
     }
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("splitmesh: {error:#}");
-        ExitCode::FAILURE
-    })
+    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&error))
 }

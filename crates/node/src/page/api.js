@@ -10,7 +10,7 @@
  * }} Received
  * @typedef {{
  *   id: string, to: string, bytes: number, accepted_at: number, state: string, reason: string | null,
- *   maybe_delivered?: boolean, exposure: Exposure | null
+ *   filename: string | null, maybe_delivered?: boolean, exposure: Exposure | null
  * }} Sent
  */
 

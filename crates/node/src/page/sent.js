@@ -4,7 +4,7 @@
 import * as api from "./api.js";
 import { actionButton, byId, el, keyedList, say } from "./dom.js";
 import { picture } from "./picture.js";
-import { size, stateInWords, when } from "./words.js";
+import { plainName, size, stateInWords, when } from "./words.js";
 
 const STEP = 50;
 const MOST = 1000;
@@ -24,12 +24,9 @@ function makeRow(message) {
     await api.cancel(message.id);
     await refreshSent();
   });
-  const title = el(
-    "div",
-    "",
-    el("h2", "", `To ${message.to}`),
-    el("p", "hint", `${when(message.accepted_at)} · ${size(message.bytes)}`),
-  );
+  const name = message.filename ? [el("bdi", "", plainName(message.filename)), " · "] : [];
+  const facts = [...name, `${size(message.bytes)} · ${when(message.accepted_at)}`];
+  const title = el("div", "", el("h2", "", `To ${message.to}`), el("p", "hint", ...facts));
 
   /** @param {Sent} latest */
   function update(latest) {

@@ -8,6 +8,8 @@ const WHY_WAITING = {
   queued: "It is in line, and will go shortly.",
   no_safe_plan: "Too few relays can be reached to keep it secret. It will go by itself when they are back.",
   recipient_unreachable: "The other office is not online. It will go by itself when that office is back.",
+  recipient_revoked: "The other office's key was withdrawn. It will go by itself if that office gets a new one.",
+  no_randomness: "This computer cannot make a secret key just now. Tell whoever looks after it.",
 };
 
 /** @type {Record<string, string>} */
@@ -15,6 +17,10 @@ const WHY_STOPPED = {
   deadline: "Its time ran out.",
   cancelled: "It was cancelled.",
   corrupt: "The copy on this computer's disk was damaged.",
+  recipient_revoked: "The other office's key was withdrawn.",
+  stranded: "Too many of the relays that it was to use are gone. A new message would use others.",
+  policy_tightened: "The network's rules became stricter after it set out. A new message would meet them.",
+  superseded: "This computer's data was put back to an older copy.",
 };
 
 /**

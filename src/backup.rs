@@ -1,0 +1,57 @@
+//! `splitmesh backup` and `splitmesh restore`.
+
+use crate::client::{Client, OfficeDir};
+use crate::durable;
+use crate::output::{self, say};
+use anyhow::{Context, Result};
+use indicatif::HumanBytes;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::store;
+use std::fs::File;
+use std::io::Seek;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    #[command(flatten)]
+    office: OfficeDir,
+    /// The file to create. It holds messages unencrypted, so only its owner may read it
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    #[command(flatten)]
+    office: OfficeDir,
+    /// What `splitmesh backup` wrote
+    file: PathBuf,
+}
+
+pub fn backup(args: BackupArgs) -> Result<ExitCode> {
+    let client = Client::open(&args.office.dir)?;
+    let progress = output::spinner("copying the office's data");
+    let bytes = durable::create(&args.out, |file| {
+        let bytes = std::io::copy(&mut client.stream("backup", &[])?, file).context("the backup was cut short")?;
+        progress.set_message("reading the copy back");
+        file.rewind()?;
+        store::verify_backup(file)?;
+        Ok(bytes)
+    })?;
+    drop(progress);
+    say!("Wrote and verified {} ({}).", args.out.display(), HumanBytes(bytes));
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
+    let folder = Folder::at(&args.office.dir);
+    folder.token().context("a backup holds only data, so put the office's own folder in place first")?;
+    let _lock = folder.lock().context("stop the office before restoring it")?;
+    let backup = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
+    let progress = output::spinner("restoring");
+    store::restore(backup, &folder.data_path())?;
+    drop(progress);
+    say!("Restored {}. The office can be started now.", folder.data_path().display());
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,207 @@
+//! A client of one office's HTTP API.
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitmesh_node::api::ExposureView;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::settings::OfficeSettings;
+use std::io::Read;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use ureq::http::Response;
+use ureq::{Agent, Body, RequestBuilder};
+
+/// The longest that the office is asked to hold one request.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct OfficeDir {
+    /// The office's folder
+    #[arg(long, env = "SPLITMESH_DIR", value_hint = clap::ValueHint::DirPath)]
+    pub dir: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("no answer from the office at {url} ({cause}); start it with `splitmesh office --dir {}`", dir.display())]
+    Unreachable { url: String, dir: PathBuf, cause: ureq::Error },
+    #[error("the office refused: {message}")]
+    Refused { message: String },
+    #[error("what answers at {url} is not this folder's office (HTTP {status}); give the office another `api` port")]
+    Stranger { url: String, status: u16 },
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Accepted {
+    pub id: String,
+    pub state: String,
+}
+
+#[derive(Deserialize)]
+pub struct Sent {
+    pub id: String,
+    pub to: String,
+    pub state: String,
+    pub reason: Option<String>,
+    #[serde(default)]
+    pub maybe_delivered: bool,
+    pub exposure: Option<ExposureView>,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Received {
+    pub id: String,
+    pub from: String,
+    pub bytes: u64,
+    pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub cursor: String,
+    pub redelivered: bool,
+}
+
+#[derive(Deserialize)]
+pub struct Page<T> {
+    pub messages: Vec<T>,
+}
+
+#[derive(Default)]
+pub struct Draft<'a> {
+    pub to: &'a str,
+    pub body: &'a [u8],
+    pub filename: Option<&'a str>,
+    pub content_type: Option<&'a str>,
+    pub key: Option<&'a str>,
+    pub deadline: Option<Duration>,
+}
+
+pub struct Client {
+    agent: Agent,
+    dir: PathBuf,
+    pub url: String,
+    pub token: String,
+}
+
+/// Where a program on this machine reaches a listener.
+pub fn local_address(mut listener: SocketAddr) -> SocketAddr {
+    if listener.ip().is_unspecified() {
+        listener.set_ip(if listener.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    listener
+}
+
+impl Client {
+    pub fn open(dir: &Path) -> Result<Self> {
+        let folder = Folder::at(dir);
+        let not_an_office = || format!("{} is not an office's folder", dir.display());
+        let token = folder.token().with_context(not_an_office)?;
+        let settings: OfficeSettings = folder.settings()?;
+        // A proxy or a redirect would be handed the token.
+        let config = Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(Duration::from_secs(5)))
+            .timeout_send_body(Some(2 * LONGEST_WAIT))
+            .timeout_recv_response(Some(4 * LONGEST_WAIT));
+        let url = format!("http://{}", local_address(settings.api));
+        Ok(Self { agent: config.build().into(), dir: dir.to_owned(), url, token })
+    }
+
+    /// Hands a message over, and returns the answer once it is durable.
+    pub fn send(&self, draft: &Draft) -> Result<Accepted> {
+        let mut request = self.authorised(self.agent.post(self.url_of("messages"))).query("to", draft.to);
+        request = request.query_pairs(draft.filename.map(|name| ("filename", name)));
+        request = request.query_pairs(draft.deadline.map(|deadline| ("deadline_s", deadline.as_secs().to_string())));
+        for (name, value) in [("Content-Type", draft.content_type), ("Idempotency-Key", draft.key)] {
+            if let Some(value) = value {
+                request = request.header(name, value);
+            }
+        }
+        parse(self.answer(request.send(draft.body))?)
+    }
+
+    /// Looks a message up, waiting up to `wait` for its delivery or failure.
+    pub fn message<T: DeserializeOwned>(&self, id: &str, wait: Duration) -> Result<T> {
+        self.get(&path_of("messages", id)?, &[("wait_s", &wait.as_secs().to_string())])
+    }
+
+    pub fn cancel<T: DeserializeOwned>(&self, id: &str) -> Result<T> {
+        parse(self.answer(self.authorised(self.agent.delete(self.url_of(&path_of("messages", id)?))).call())?)
+    }
+
+    pub fn inbox(&self, after: Option<&str>, limit: usize, wait: Duration) -> Result<Vec<Received>> {
+        let (limit, wait) = (limit.to_string(), wait.as_secs().to_string());
+        let mut query = vec![("limit", limit.as_str()), ("wait_s", &wait)];
+        query.extend(after.map(|cursor| ("after", cursor)));
+        Ok(self.get::<Page<Received>>("inbox", &query)?.messages)
+    }
+
+    pub fn content(&self, id: &str) -> Result<Vec<u8>> {
+        read_all(self.stream(&path_of("inbox", id)?, &[])?)
+    }
+
+    pub fn collect(&self, messages: &[Received]) -> Result<()> {
+        let ids: Vec<&str> = messages.iter().map(|message| message.id.as_str()).collect();
+        let request = self.authorised(self.agent.post(self.url_of("collect"))).content_type("application/json");
+        self.answer(request.send(serde_json::json!({ "ids": ids }).to_string())).map(drop)
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, &str)]) -> Result<T> {
+        parse(self.stream(path, query)?)
+    }
+
+    pub fn stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>> {
+        self.answer(self.authorised(self.agent.get(self.url_of(path))).query_pairs(query.iter().copied()).call())
+    }
+
+    fn url_of(&self, path: &str) -> String {
+        format!("{}/v1/{path}", self.url)
+    }
+
+    fn authorised<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+        request.header("Authorization", format!("Bearer {}", self.token))
+    }
+
+    fn answer(&self, outcome: Result<Response<Body>, ureq::Error>) -> Result<impl Read + use<>> {
+        #[derive(Deserialize)]
+        struct Refusal {
+            message: String,
+        }
+        let url = self.url.clone();
+        let response = match outcome {
+            Ok(response) => response,
+            Err(cause @ ureq::Error::Http(_)) => return Err(cause).context("an argument cannot be sent over HTTP"),
+            Err(cause) => return Err(Error::Unreachable { url, dir: self.dir.clone(), cause }.into()),
+        };
+        let status = response.status();
+        let body = response.into_body().into_reader();
+        if status.is_success() {
+            return Ok(body);
+        }
+        Err(match parse(body) {
+            Ok(Refusal { message }) if status != 401 => Error::Refused { message },
+            _ => Error::Stranger { url, status: status.as_u16() },
+        })?
+    }
+}
+
+pub fn is_unreachable(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Unreachable { .. }))
+}
+
+fn path_of(collection: &str, id: &str) -> Result<String> {
+    ensure!(id.parse::<splitmesh_protocol::MessageId>().is_ok(), "{id:?} is not a message's id");
+    Ok(format!("{collection}/{id}"))
+}
+
+fn read_all(mut body: impl Read) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    body.read_to_end(&mut bytes).context("the office's answer was cut short")?;
+    Ok(bytes)
+}
+
+fn parse<T: DeserializeOwned>(body: impl Read) -> Result<T> {
+    serde_json::from_slice(&read_all(body)?).context("the office's answer is not what this version expects")
+}

@@ -1,0 +1,117 @@
+//! `splitmesh doctor`: finds why a node cannot do its work, whether or not it is running.
+
+mod machine;
+mod network;
+
+use crate::client::Client;
+use crate::node::NodeDir;
+use crate::output::{self, plain, say};
+use anyhow::{Context, Result};
+use serde::Serialize;
+use splitmesh_node::api::Status;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::settings::{OfficeSettings, RelaySettings};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+/// An office that has just started is given this long to hear from its relays.
+const SETTLING: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: NodeDir,
+    /// Print the findings as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Debug, Serialize)]
+struct Finding {
+    check: &'static str,
+    /// A stable name for scripts, if something is wrong.
+    problem: Option<&'static str>,
+    detail: String,
+    advice: Option<String>,
+}
+
+impl Finding {
+    fn good(check: &'static str, detail: impl Into<String>) -> Self {
+        Self { check, problem: None, detail: detail.into(), advice: None }
+    }
+
+    fn bad(check: &'static str, problem: &'static str, detail: impl Into<String>, advice: impl Into<String>) -> Self {
+        Self { check, problem: Some(problem), detail: detail.into(), advice: Some(advice.into()) }
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let progress = output::spinner("examining the node, and trying its relays");
+    let folder = Folder::at(&args.node.dir);
+    let is_relay = folder.settings::<RelaySettings>().is_ok();
+    let findings = if is_relay { examine_relay(&folder) } else { examine_office(&folder) }.unwrap_or_else(|error| {
+        vec![Finding::bad("folder", "bad_folder", format!("{error:#}"), "Check --dir, and run as the node's own user.")]
+    });
+    drop(progress);
+
+    let healthy = findings.iter().all(|finding| finding.problem.is_none());
+    if args.json {
+        output::json(&serde_json::json!({ "healthy": healthy, "findings": findings }))?;
+    } else {
+        findings.iter().try_for_each(show)?;
+    }
+    Ok(if healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn show(finding: &Finding) -> Result<()> {
+    let mark = if finding.problem.is_some() { "PROBLEM" } else { "ok" };
+    say!("{mark:8}{:9}{}", finding.check, plain(&finding.detail));
+    if let Some(advice) = &finding.advice {
+        say!("{:17}{advice}", "");
+    }
+    Ok(())
+}
+
+fn examine_office(folder: &Folder) -> Result<Vec<Finding>> {
+    let key = folder.identity().context("this is not a node's folder")?.public();
+    let settings: OfficeSettings = folder.settings()?;
+    let answer = settled_status(&Client::open(folder.path())?);
+    let status = answer.as_ref().ok();
+    // Read after the wait: a revoked office may only now have learnt so.
+    let roster = folder.roster()?;
+    let fleet = network::fleet(&roster);
+    let is_thin = fleet.problem.is_some();
+    let mut findings = vec![
+        machine::secrets(folder)?,
+        machine::disk(folder, status.map(|status| &status.store))?,
+        machine::office_process(folder, settings.api, &answer),
+        network::key(&roster, key, status.map(|status| &status.office)),
+        fleet,
+        network::reach(&roster, &network::probe_relays(&roster)?, is_thin),
+    ];
+    // What the office says of itself matters only if nothing above explains it.
+    if findings.iter().all(|finding| finding.problem.is_none()) {
+        findings.extend(status.map(network::sending));
+    }
+    Ok(findings)
+}
+
+fn examine_relay(folder: &Folder) -> Result<Vec<Finding>> {
+    let (key, roster) = (folder.identity()?.public(), folder.roster()?);
+    let settings: RelaySettings = folder.settings()?;
+    let mut findings = vec![machine::secrets(folder)?, machine::disk(folder, None)?, network::key(&roster, key, None)];
+    findings.push(network::relay_port(folder, &roster, key, settings.listen)?);
+    findings.push(network::reach(&roster, &network::probe_relays(&roster)?, true));
+    Ok(findings)
+}
+
+fn settled_status(client: &Client) -> Result<Status> {
+    let started = Instant::now();
+    loop {
+        let status: Status = client.get("status", &[])?;
+        if status.office.links_settled || status.office.revoked || started.elapsed() > SETTLING {
+            return Ok(status);
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

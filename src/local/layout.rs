@@ -1,0 +1,158 @@
+//! A local network's folder: one subfolder a node, the signing keys, the logs, and the list of them all.
+
+use super::ports::Claim;
+use crate::durable;
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_node::folder::Folder;
+use splitmesh_node::settings::{OfficeSettings, RelaySettings};
+use splitmesh_roster::founding::{Blueprint, Founded, Keys, OfficeSpec, OperatorSpec, RelaySpec};
+use splitmesh_roster::{Card, file};
+use std::fs::{self, File, TryLockError};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+const MANIFEST: &str = "network.json";
+const SITE: &str = "local";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub offices: u16,
+    pub relays: u16,
+    pub operators: u16,
+}
+
+impl Default for Size {
+    fn default() -> Self {
+        Self { offices: 3, relays: 120, operators: 12 }
+    }
+}
+
+/// Written last, so its presence means that the network is whole.
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    size: Size,
+    port_blocks: Vec<u16>,
+}
+
+#[derive(Clone)]
+pub struct Relay {
+    pub name: String,
+    pub operator: String,
+    pub address: SocketAddr,
+}
+
+pub struct Layout {
+    pub dir: PathBuf,
+    pub size: Size,
+    pub offices: Vec<String>,
+    pub relays: Vec<Relay>,
+    _ports: Claim,
+    _lock: File,
+}
+
+impl Layout {
+    /// Opens the network in `dir`, or creates one of `size` there.
+    pub fn open(dir: &Path, size: Size) -> Result<Self> {
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let dir = dir.canonicalize()?;
+        let lock = File::open(&dir)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("the network in {} is already running", dir.display()),
+            locked => locked?,
+        }
+        let (size, ports) = if dir.join(MANIFEST).exists() { reopen(&dir)? } else { (size, create(&dir, size)?) };
+        fs::create_dir_all(dir.join("logs"))?;
+        let relay = |n| {
+            let settings: RelaySettings = Folder::at(dir.join(relay_name(n))).settings()?;
+            Ok(Relay { name: relay_name(n), operator: operator_name(n % size.operators), address: settings.listen })
+        };
+        let relays = (0..size.relays).map(relay).collect::<Result<_>>()?;
+        let offices = (0..size.offices).map(office_name).collect();
+        Ok(Self { dir, size, offices, relays, _ports: ports, _lock: lock })
+    }
+
+    pub fn folder(&self, node: &str) -> PathBuf {
+        self.dir.join(node)
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.dir.join("logs").join(format!("{node}.log"))
+    }
+}
+
+fn office_name(index: u16) -> String {
+    format!("office-{}", index + 1)
+}
+
+fn relay_name(index: u16) -> String {
+    format!("relay-{}", index + 1)
+}
+
+fn operator_name(index: u16) -> String {
+    format!("operator-{}", index + 1)
+}
+
+fn reopen(dir: &Path) -> Result<(Size, Claim)> {
+    let path = dir.join(MANIFEST);
+    let damaged = || format!("{} is damaged", path.display());
+    let manifest: Manifest = serde_json::from_slice(&fs::read(&path)?).with_context(damaged)?;
+    ensure!(manifest.size.operators > 0, damaged());
+    Ok((manifest.size, Claim::again(&manifest.port_blocks)?))
+}
+
+fn create(dir: &Path, size: Size) -> Result<Claim> {
+    for name in ["keys", "roster"] {
+        let found = dir.join(name);
+        ensure!(!found.exists(), "{} is in the way, perhaps from a cut-off start; use another folder", found.display());
+    }
+    let (claim, addresses) = Claim::fresh(usize::from(size.relays) + usize::from(size.offices))?;
+    let (listeners, apis) = addresses.split_at(size.relays.into());
+    let network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+
+    save_signers(dir, &network)?;
+    for ((n, identity), &listen) in (0..).zip(&network.relays).zip(listeners) {
+        let settings = RelaySettings { listen, metrics: None };
+        Folder::at(dir.join(relay_name(n))).create_relay(identity, &network.roster, &settings)?;
+    }
+    for ((n, identity), &api) in (0..).zip(&network.offices).zip(apis) {
+        let settings = OfficeSettings { api, ..OfficeSettings::default() };
+        Folder::at(dir.join(office_name(n))).create_office(identity, &network.roster, &settings)?;
+    }
+    durable::replace_json(&dir.join(MANIFEST), &Manifest { size, port_blocks: claim.blocks()? })?;
+    Ok(claim)
+}
+
+/// Kept so that the membership commands can be tried on a local network.
+fn save_signers(dir: &Path, network: &Founded) -> Result<()> {
+    file::save(&dir.join("roster"), &network.roster)?;
+    let operators = (0..).map(operator_name).zip(&network.operators);
+    for (name, key) in
+        [("root".into(), &network.root), ("delegate".into(), &network.delegate)].into_iter().chain(operators)
+    {
+        let folder = Folder::at(dir.join("keys").join(name));
+        folder.create_identity(key)?;
+        file::save(&folder.roster_path(), &network.roster)?;
+    }
+    Ok(())
+}
+
+fn blueprint(size: Size, listeners: &[SocketAddr]) -> Blueprint {
+    let slots = size.relays.div_ceil(size.operators).max(1);
+    let operator = |n| OperatorSpec { name: operator_name(n), slots, seeds: Vec::new() };
+    let relay = |(n, address): (u16, &SocketAddr)| RelaySpec {
+        name: relay_name(n),
+        slot: Slot { operator: OperatorId(n % size.operators), index: n / size.operators },
+        address: address.to_string(),
+        site: SITE.into(),
+        mbit_s: 1000,
+    };
+    let card = Card { site: SITE.into(), links: OfficeSettings::default().links, blocked: None };
+    Blueprint {
+        operators: (0..size.operators).map(operator).collect(),
+        relays: (0..).zip(listeners).map(relay).collect(),
+        offices: (0..size.offices).map(|n| OfficeSpec { name: office_name(n), card: card.clone() }).collect(),
+        ..Blueprint::default()
+    }
+}

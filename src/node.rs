@@ -1,0 +1,18 @@
+//! `splitmesh office` and `splitmesh relay`.
+
+use anyhow::Result;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct NodeDir {
+    /// The node's folder
+    #[arg(long, env = "SPLITMESH_DIR", value_hint = clap::ValueHint::DirPath)]
+    pub dir: PathBuf,
+}
+
+pub fn run(args: NodeDir, node: fn(&Path) -> Result<()>) -> Result<ExitCode> {
+    splitmesh_node::logging::init()?;
+    node(&args.dir)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,49 @@
+//! What commands print. Results go to standard output, and progress to standard error.
+
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use std::time::Duration;
+
+/// Like `println!`, but a closed pipe is returned as an error instead of a panic.
+macro_rules! say {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stdout(), $($argument)*)?
+    }};
+}
+pub(crate) use say;
+
+/// Prints one line of JSON.
+pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
+    say!("{}", serde_json::to_string(value)?);
+    Ok(())
+}
+
+/// Control characters drive a terminal, and direction marks disguise a file's extension.
+pub fn is_deceptive(c: char) -> bool {
+    c.is_control()
+        || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Another office's text, made safe to print.
+pub fn plain(text: &str) -> String {
+    text.replace(is_deceptive, "\u{fffd}")
+}
+
+/// `1 relay`, `2 relays`.
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    match number.try_into().unwrap_or(u64::MAX) {
+        1 => format!("1 {noun}"),
+        number => format!("{number} {noun}s"),
+    }
+}
+
+/// A status line that shows only on a terminal, and is erased when dropped.
+pub fn spinner(message: impl Into<String>) -> ProgressBar {
+    let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {wide_msg}").expect("a valid template");
+    let spinner = ProgressBar::new_spinner().with_style(style).with_message(message.into());
+    if !spinner.is_hidden() {
+        spinner.enable_steady_tick(Duration::from_millis(100));
+    }
+    spinner
+}

@@ -1,0 +1,14 @@
+//! `splitmesh page`.
+
+use crate::client::{Client, OfficeDir};
+use crate::output::say;
+use std::process::ExitCode;
+
+pub fn run(office: OfficeDir) -> anyhow::Result<ExitCode> {
+    let client = Client::open(&office.dir)?;
+    client.get::<serde::de::IgnoredAny>("status", &[])?;
+    // A browser never sends the fragment, so the token reaches no log.
+    say!("{}/#token={}", client.url, client.token);
+    eprintln!("Open it in a browser. Whoever has this link can read and send this office's mail.");
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,123 @@
+//! Saving messages under names that their senders chose.
+
+use crate::client::Received;
+use crate::output::is_deceptive;
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// Leaves room, in the usual 255 bytes, for an id and a counter.
+const MAX_STEM: usize = 160;
+const MAX_EXTENSION: usize = 16;
+
+pub struct OutFolder(PathBuf);
+
+impl OutFolder {
+    pub fn create(path: &Path) -> Result<Self> {
+        std::fs::create_dir_all(path).with_context(|| format!("cannot create the folder {}", path.display()))?;
+        // A power cut must not take a new folder away, with messages that were collected into it.
+        for parent in path.canonicalize()?.ancestors().filter_map(|parent| File::open(parent).ok()) {
+            parent.sync_all().ok();
+        }
+        Ok(Self(path.to_owned()))
+    }
+
+    /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
+    pub fn save(
+        &self,
+        messages: &[Received],
+        fetch: impl Fn(&Received) -> Result<Vec<u8>> + Sync,
+    ) -> (Vec<PathBuf>, Result<()>) {
+        let mut paths = Vec::new();
+        let outcome = messages.iter().try_for_each(|message| {
+            let file = self.write(&fetch(message)?).with_context(|| self.cannot_save(message))?;
+            paths.push(self.name(file, message).with_context(|| self.cannot_save(message))?);
+            Ok(())
+        });
+        match File::open(&self.0).and_then(|folder| folder.sync_all()) {
+            Ok(()) => (paths, outcome),
+            Err(error) => (Vec::new(), Err(error).with_context(|| format!("cannot sync {}", self.0.display()))),
+        }
+    }
+
+    fn cannot_save(&self, message: &Received) -> String {
+        format!("cannot save {} in {}, so it stays in the inbox", message.id, self.0.display())
+    }
+
+    /// Written under a hidden name first, so that no other program finds half a file.
+    fn write(&self, body: &[u8]) -> std::io::Result<NamedTempFile> {
+        let mut file = crate::durable::draft_in(&self.0)?;
+        file.write_all(body)?;
+        file.as_file().sync_all()?;
+        Ok(file)
+    }
+
+    fn name(&self, mut file: NamedTempFile, message: &Received) -> std::io::Result<PathBuf> {
+        let mut attempt = 0;
+        loop {
+            let path = self.0.join(file_name(message.filename.as_deref(), &message.id, attempt));
+            match file.persist_noclobber(&path) {
+                Ok(_) => return Ok(path),
+                Err(taken) if taken.error.kind() == ErrorKind::AlreadyExists => file = taken.file,
+                // Some file systems take fewer characters, or shorter names, than others.
+                Err(odd) if attempt < 2 => (file, attempt) = (odd.file, 1),
+                Err(other) => return Err(other.error),
+            }
+            attempt += 1;
+        }
+    }
+}
+
+/// The sender's name made harmless, then that with the id, then the id with a counter.
+fn file_name(given: Option<&str>, id: &str, attempt: u32) -> String {
+    let name = harmless(given.unwrap_or_default());
+    let (stem, extension) = match name.rfind('.') {
+        Some(dot) if name.len() - dot <= MAX_EXTENSION => name.split_at(dot),
+        _ => (name.as_str(), ""),
+    };
+    let stem = &stem[..stem.floor_char_boundary(MAX_STEM)];
+    match attempt {
+        0 if stem.is_empty() => id.to_owned(),
+        0 => format!("{stem}{extension}"),
+        1 if !stem.is_empty() => format!("{stem}.{id}{extension}"),
+        _ => format!("{id}.{attempt}"),
+    }
+}
+
+/// One path component that is not hidden, is not read as an option, and prints as it is.
+fn harmless(name: &str) -> String {
+    let last = name.rsplit(['/', '\\']).next().unwrap_or_default();
+    last.trim().trim_start_matches(['.', '-', '~', ' ']).replace(is_deceptive, "_")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::file_name;
+
+    #[test]
+    fn a_senders_name_is_kept_only_as_far_as_it_is_harmless() {
+        for (given, expected) in [
+            ("report.pdf", "report.pdf"),
+            ("تقرير 2.txt", "تقرير 2.txt"),
+            ("../../etc/passwd", "passwd"),
+            ("C:\\Users\\a\\plan.doc", "plan.doc"),
+            (".bashrc", "bashrc"),
+            ("-rf", "rf"),
+            ("a\0b\n\x1b[2J", "a_b__[2J"),
+            ("photo\u{202e}gpj.exe", "photo_gpj.exe"),
+            ("..", "ID"),
+            ("folder/", "ID"),
+            ("", "ID"),
+        ] {
+            assert_eq!(file_name(Some(given), "ID", 0), expected);
+        }
+    }
+
+    #[test]
+    fn a_long_name_is_cut_between_characters_and_keeps_its_extension() {
+        let name = file_name(Some(&format!("{}.pdf", "語".repeat(83))), "ID", 1);
+        assert_eq!(name, format!("{}.ID.pdf", "語".repeat(53)));
+    }
+}

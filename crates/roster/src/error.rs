@@ -31,7 +31,9 @@ pub enum Error {
     Gap(Signer),
     #[error("version {version} from {signer} is old: this roster has since moved past it")]
     Outdated { signer: Signer, version: u32 },
-    #[error("{signer} signed two different lists as version {version}: its key is used in two places, or stolen")]
+    #[error(
+        "{signer} signed two different lists as version {version}: its key is in two places or stolen, so rotate it"
+    )]
     Fork { signer: Signer, version: u32 },
     #[error("the update is not signed by {0} of this network")]
     BadSignature(Signer),

@@ -81,7 +81,7 @@ impl Roster {
         Ok(())
     }
 
-    /// Signs a whole list again: a new key's first act, and the cure for a forked list.
+    /// Signs a whole list again, as a new key must do first.
     ///
     /// The entries come from `good`, which is this roster, or an earlier copy from before a key was stolen.
     pub fn reissue(&self, identity: &Identity, good: &Roster) -> Result<Vec<Update>, Error> {

@@ -2,13 +2,13 @@
 
 use super::contact::{Contact, Standing};
 use super::driver::{Activity, Reason};
-use super::inbound::Inbound;
+use super::inbound::{HEARTBEAT, Inbound};
 use super::outbound::Outbound;
 use super::routes::Routes;
 use super::shared::Shared;
 use super::view::{Basis, REPORT_LIFE, View};
 use crate::links::{backoff, jitter};
-use crate::wire::{Body, Frame, Stamp, Talk};
+use crate::wire::{Account, Body, Frame, Stamp, Talk};
 use crate::{MessageId, Time};
 use splitmesh_flow::Lane;
 use splitmesh_roster::{OfficeId, PublicKey};
@@ -171,6 +171,10 @@ impl Peer {
             self.inbound.on_offer(now, shared, offer, talk.stamp.count);
         }
         if let Some(account) = talk.account {
+            // Shares are still arriving, so the ask is behind them in a queue, and asking again would only add to it.
+            if let Some(asking) = self.asking.as_mut().filter(|_| account.idle_ms < Account::STALL_MS && account.runs.is_empty()) {
+                (asking.retry_at, asking.tries) = (now + HEARTBEAT * 2, 1);
+            }
             self.outbound.on_account(now, shared, &self.view, account, talk.stamp.count);
         }
     }
@@ -279,7 +283,7 @@ impl Peer {
         let has_receipt = self.inbound.receipt_at.is_some();
         let account = if owed.is_some() || has_receipt { self.inbound.account(now, owed.is_some()) } else { None };
         let is_stalled =
-            |account: &crate::wire::Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
+            |account: &Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
         if account.as_ref().is_some_and(is_stalled) {
             shared.reach.sweep(now, &mut shared.links);
         }

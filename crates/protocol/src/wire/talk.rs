@@ -86,7 +86,7 @@ pub struct Account {
     pub grant: u64,
     /// Present in the answer to an ask, which also lists every run offered. A receipt has neither.
     pub partials: Option<Vec<PartialAccount>>,
-    /// Since the last useful share from this sender.
+    /// Since the next useful share from this sender was due, at the pace of those before.
     pub idle_ms: u32,
 }
 

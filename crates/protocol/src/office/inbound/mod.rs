@@ -17,6 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// Long enough for a prompt reader to collect, so that one receipt says both.
 const RECEIPT_DELAY: Time = Time::from_millis(15);
+/// While a long message arrives its sender is told so this often, since its own asks may be queued behind its shares.
+pub(super) const HEARTBEAT: Time = Time::from_secs(2);
 const GRANT_IDLE_LIMIT: Time = Time::from_secs(10);
 const PARTIAL_IDLE_LIMIT: Time = Time::from_secs(120);
 /// How long shares wait for their offer before the sender is asked for it, and how often it is asked.
@@ -73,6 +75,8 @@ pub(super) struct Inbound {
     evicted_charge: usize,
     uncollected_bytes: u64,
     progress_at: Time,
+    /// The usual time between two shares of one message. On a thin link it is seconds.
+    share_gap: Time,
     /// The last useful share or offer.
     active_at: Time,
     pub receipt_at: Option<Time>,
@@ -94,7 +98,8 @@ impl Inbound {
             evicted_charge: 0,
             uncollected_bytes: 0,
             progress_at: Time::ZERO,
-            active_at: Time::ZERO,
+            share_gap: Time::ZERO,
+ active_at: Time::ZERO,
             receipt_at: None,
             ask_for_offer_at: None,
         }
@@ -146,12 +151,23 @@ impl Inbound {
             partial.stage = Stage::Joining { ticket: shared.start_job(id, header.shape, Input::Join(shares)) };
         }
         self.buffered += partial.bytes - before;
+        if !is_first {
+            // One long pause is a loss, and must not pass for the link's pace.
+            let gap = (now - self.progress_at).min(self.share_gap * 4 + Time::from_millis(100));
+            self.share_gap = (self.share_gap * 7 + gap) / 8;
+        }
+        let starts_heartbeat = self.receipt_at.is_none();
+        self.receipt_by(now + HEARTBEAT);
         (self.progress_at, self.active_at) = (now, now);
         if is_first && !self.offer.as_ref().is_some_and(|(offer, _)| offer.runs.iter().any(|run| run.run == key.run)) {
             self.ask_for_offer_at.get_or_insert(now + OFFER_PATIENCE);
         }
         self.book(shared);
-        is_first
+        is_first || starts_heartbeat
+    }
+
+    fn receipt_by(&mut self, time: Time) {
+        self.receipt_at = Some(self.receipt_at.map_or(time, |due| due.min(time)));
     }
 
     pub fn on_joined(&mut self, now: Time, shared: &mut Shared, ticket: Ticket, content: Option<Content>) {
@@ -193,7 +209,7 @@ impl Inbound {
     pub fn on_collected(&mut self, now: Time, id: MessageId, bytes: u32) {
         if self.places.collect(id.run, id.seq) {
             self.uncollected_bytes = self.uncollected_bytes.saturating_sub(u64::from(bytes.max(SMALLEST_STORED)));
-            self.receipt_at.get_or_insert(now + RECEIPT_DELAY);
+            self.receipt_by(now + RECEIPT_DELAY);
         }
     }
 
@@ -203,7 +219,7 @@ impl Inbound {
             self.release(shared, &offer);
             self.offer = Some((offer, count));
             if !self.places.changed.is_empty() {
-                self.receipt_at.get_or_insert(now + RECEIPT_DELAY);
+                self.receipt_by(now + RECEIPT_DELAY);
             }
         }
         if now >= self.active_at + PARTIAL_IDLE_LIMIT {
@@ -315,7 +331,7 @@ impl Inbound {
         let (offer, offer_count) = self.offer.as_ref()?;
         let mut room = [Talk::MAX_RANGES; 2];
         let listed = offer.runs.iter().filter(|run| full || changed.contains(&run.run));
-        let idle_ms = |since: Time| now.saturating_sub(since).as_millis().min(u32::MAX.into()) as u32;
+        let idle_ms = |since: Time| now.saturating_sub(since + self.share_gap * 3).as_millis().min(u32::MAX.into()) as u32;
         let describe = |key: PartialKey| {
             let (PartialKey { run, seq, sharing }, partial) = (key, &self.partials[&key]);
             PartialAccount { run, seq, sharing, have: partial.have(), idle_ms: idle_ms(partial.progress_at) }

@@ -4,6 +4,7 @@ use crate::client;
 use std::io::ErrorKind;
 use std::process::ExitCode;
 
+pub const NO_SAFE_PLAN: u8 = 2;
 pub const OFFICE_UNREACHABLE: u8 = 3;
 pub const MESSAGE_FAILED: u8 = 4;
 pub const NOTHING_YET: u8 = 5;

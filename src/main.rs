@@ -14,6 +14,7 @@ mod node;
 mod output;
 mod page;
 mod parallel;
+mod plan;
 mod recv;
 mod send;
 mod spreadsheet;
@@ -49,6 +50,8 @@ enum Command {
     Recv(recv::Args),
     /// Show whether an office can send, or one message's state and exposure
     Status(status::Args),
+    /// Show the plan that a sender would use over a list of relays; exit 2 if none is safe
+    Plan(plan::Args),
     /// Stop a message that has not been delivered
     Cancel(send::CancelArgs),
     /// Print the link to an office's web page
@@ -76,6 +79,7 @@ impl Command {
             Self::Send(args) => send::run(args),
             Self::Recv(args) => recv::run(args),
             Self::Status(args) => status::run(args),
+            Self::Plan(args) => plan::run(args),
             Self::Cancel(args) => send::cancel(args),
             Self::Page(args) => page::run(args),
             Self::Doctor(args) => doctor::run(args),

@@ -148,6 +148,10 @@ impl Client {
         self.answer(request.send(serde_json::json!({ "ids": ids }).to_string())).map(drop)
     }
 
+    pub fn post(&self, path: &str, body: &[u8]) -> Result<()> {
+        self.answer(self.authorised(self.agent.post(self.url_of(path))).send(body)).map(drop)
+    }
+
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, &str)]) -> Result<T> {
         parse(self.stream(path, query)?)
     }

@@ -1,5 +1,6 @@
 //! The `splitmesh` command. Each subcommand is a module with its `Args` and a `run`.
 
+mod admin;
 mod audit;
 mod backup;
 mod client;
@@ -65,6 +66,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup in place of a stopped office's data
     Restore(backup::RestoreArgs),
+    #[command(flatten)]
+    Admin(Box<admin::Command>),
     /// Print a shell's completion script
     Completions(completions::Args),
 }
@@ -86,6 +89,7 @@ impl Command {
             Self::Audit(command) => audit::run(command),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),
+            Self::Admin(command) => admin::run(*command),
             Self::Completions(args) => completions::run(args),
         }
     }

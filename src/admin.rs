@@ -1,0 +1,92 @@
+//! Setting up a network and changing who belongs to it.
+
+mod delegate;
+mod desk;
+mod draft;
+mod files;
+mod impact;
+mod import;
+mod init;
+mod key;
+mod network;
+mod operator;
+mod review;
+mod root;
+mod roster;
+
+use crate::output::{self, say};
+use anyhow::{Context, Result};
+use splitmesh_flow::OperatorId;
+use splitmesh_roster::Charter;
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a root's, the delegate's or an operator's key
+    Key(Group<key::Command>),
+    /// Draft and sign what the root decides: operators, owners, policy and keys
+    Network(Group<network::Command>),
+    /// Make the folder and key of a new office or relay, on its own host
+    Init(Group<init::Command>),
+    /// Enrol and replace an operator's relays
+    Operator(Group<operator::Command>),
+    /// Enrol and revoke offices
+    Delegate(Group<delegate::Command>),
+    /// Show a roster, or carry it between machines and into a running network
+    Roster(Group<roster::Command>),
+}
+
+#[derive(clap::Args)]
+pub struct Group<T: clap::Subcommand> {
+    /// Print one line of JSON
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: T,
+}
+
+/// What a command has to say, for people and for programs.
+pub struct Report {
+    lines: Vec<String>,
+    json: serde_json::Value,
+}
+
+impl Report {
+    fn new(line: impl Into<String>, json: serde_json::Value) -> Self {
+        Self { lines: vec![line.into()], json }
+    }
+
+    /// Names in a report are other people's text.
+    fn text(&self) -> String {
+        self.lines.iter().map(|line| output::plain(line)).collect::<Vec<_>>().join("\n")
+    }
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    let (json, report) = match command {
+        Command::Key(group) => (group.json, key::run(group.command)?),
+        Command::Network(group) => (group.json, network::run(group.command)?),
+        Command::Init(group) => (group.json, init::run(group.command)?),
+        Command::Operator(group) => (group.json, operator::run(group.command)?),
+        Command::Delegate(group) => (group.json, delegate::run(group.command)?),
+        Command::Roster(group) => (group.json, roster::run(group.command)?),
+    };
+    if json {
+        output::json(&report.json)?;
+    } else {
+        say!("{}", report.text());
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn operator_named(charter: &Charter, name: &str) -> Result<OperatorId> {
+    charter.operator_named(name).with_context(|| {
+        let names: Vec<_> = charter.operators.iter().map(|operator| operator.name.as_str()).collect();
+        format!("there is no operator {name:?}; the charter lists {names:?}")
+    })
+}
+
+/// Nodes compare sites byte for byte, and people type them in any letter case.
+fn site_name(text: &str) -> String {
+    text.to_lowercase()
+}

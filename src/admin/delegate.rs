@@ -1,0 +1,130 @@
+//! `splitmesh delegate`: enrolling and revoking offices.
+
+use super::Report;
+use super::desk::{Desk, DeskArgs};
+use super::import::{self, Application, Links, Outcome};
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster, Signer};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Enrol one office, or change its details
+    Enrol {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// What senders call it
+        name: String,
+        /// The public key that `splitmesh init office` printed
+        #[arg(long)]
+        key: PublicKey,
+        /// Its region, as the relays there name it
+        #[arg(long)]
+        site: Option<String>,
+        /// How many relays it stays linked to, or "all" for a hub [default: 240]
+        #[arg(long)]
+        links: Option<Links>,
+        /// The operators that it cannot reach, with commas between, or "none" [default: unknown]
+        #[arg(long, value_name = "OPERATORS")]
+        blocked: Option<String>,
+    },
+    /// Enrol the offices in a spreadsheet: all of them, or none if any row is bad. Safe to run again
+    Import {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// With the columns name and key, and any of site, links and blocked
+        csv: PathBuf,
+        /// Only say what would change
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Void an office's key. Its name and its queued mail wait for a successor
+    Revoke {
+        #[command(flatten)]
+        desk: DeskArgs,
+        name: String,
+    },
+    /// Give an office's name to a new key, and void the old one
+    Succeed {
+        #[command(flatten)]
+        desk: DeskArgs,
+        name: String,
+        /// The public key that `splitmesh init office` printed on the new machine
+        #[arg(long)]
+        key: PublicKey,
+    },
+    /// Give an office another name. Its mail follows it
+    Rename {
+        #[command(flatten)]
+        desk: DeskArgs,
+        name: String,
+        new_name: String,
+    },
+    /// Sign the whole list of offices again, as a new delegate key must do first
+    Reissue {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// Take the offices from this roster, made before the old key was stolen. Any enrolled since are revoked
+        #[arg(long, value_name = "FILE")]
+        as_in: Option<PathBuf>,
+    },
+}
+
+pub fn run(command: Command) -> Result<Report> {
+    match command {
+        Command::Enrol { desk, name, key, site, links, blocked } => {
+            enrol(open(desk)?, &Application { name, key, site, links, blocked })
+        }
+        Command::Import { desk, csv, dry_run } => import::run(open(desk)?, &csv, dry_run),
+        Command::Revoke { desk, name } => {
+            change(open(desk)?, &name, "is revoked", |_, office| Ok(OfficeEntry { revoked: true, ..office.clone() }))
+        }
+        Command::Succeed { desk, name, key } => change(open(desk)?, &name, "has its new key", |roster, office| {
+            ensure!(!roster.was_revoked(&key), "that key was revoked: make a new one with `splitmesh init office`");
+            Ok(if office.key == key { office.clone() } else { office.succeeded_by(key) })
+        }),
+        Command::Rename { desk, name, new_name } => change(open(desk)?, &name, "has its new name", |_, office| {
+            Ok(OfficeEntry { name: new_name, ..office.clone() })
+        }),
+        Command::Reissue { desk, as_in } => open(desk)?.reissue(as_in.as_deref()),
+    }
+}
+
+fn open(args: DeskArgs) -> Result<Desk> {
+    let desk = Desk::open(args)?;
+    ensure!(desk.signer == Signer::Delegate, "that folder holds an operator's key, not the delegate's");
+    Ok(desk)
+}
+
+fn enrol(desk: Desk, application: &Application) -> Result<Report> {
+    let name = &application.name;
+    let (id, entry) = match import::assess(&desk.roster, application)? {
+        Outcome::New(entry) => (desk.roster.next_office_id(), entry),
+        Outcome::Changed(id, entry) => (id, entry),
+        Outcome::Unchanged => return change(desk, name, "is enrolled", |_, office| Ok(office.clone())),
+        Outcome::Revoked => anyhow::bail!("that key of {name:?} was revoked: use `splitmesh delegate succeed`"),
+    };
+    sign(desk, id, entry, "is enrolled")
+}
+
+fn change(
+    desk: Desk,
+    name: &str,
+    outcome: &str,
+    edit: impl FnOnce(&Roster, &OfficeEntry) -> Result<OfficeEntry>,
+) -> Result<Report> {
+    let (id, office) = import::enrolled(&desk.roster, name).with_context(|| format!("no office is named {name:?}"))?;
+    let entry = edit(&desk.roster, office)?;
+    sign(desk, id, entry, outcome)
+}
+
+fn sign(mut desk: Desk, id: OfficeId, entry: OfficeEntry, outcome: &str) -> Result<Report> {
+    let is_change = desk.roster.enrolled_office(id) != Some(&entry);
+    let json = json!({ "id": id.0, "name": entry.name, "key": entry.key.to_string(), "changed": is_change });
+    let report = Report::new(format!("Office {} {outcome}.", entry.name), json);
+    let entries: BTreeMap<_, _> = is_change.then_some((id, entry)).into_iter().collect();
+    desk.record(desk.roster.sign_offices(&desk.identity, entries))?;
+    desk.hand_out(report)
+}

@@ -1,0 +1,199 @@
+//! `splitmesh init`: a node's folder and private key, made on the host where it will run.
+
+use super::import::Links;
+use super::{Report, files, key, operator_named, roster, site_name};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use splitmesh_flow::Slot;
+use splitmesh_node::folder::Folder;
+use splitmesh_node::settings::{OfficeSettings, RelaySettings, Settings};
+use splitmesh_roster::{Enrolment, NetworkId, PublicKey, RelayEntry, Roster, check_address, file};
+use std::io::Read;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+
+const REQUEST_PREFIX: &str = "relay1-";
+const USUAL_MBIT_S: u32 = 1000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make an office's folder, and print the public key for the delegate to enrol
+    Office {
+        /// The new folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// Where its HTTP API listens
+        #[arg(long, default_value_t = OfficeSettings::default().api)]
+        api: SocketAddr,
+        /// How many relays to stay linked to, or "all" for a hub [default: 240]
+        #[arg(long)]
+        links: Option<Links>,
+    },
+    /// Make a relay's folder, and print the request for its operator to enrol
+    Relay {
+        /// The new folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// The network's roster
+        #[arg(long, value_name = "FILE")]
+        roster: PathBuf,
+        /// The operator that runs it
+        #[arg(long)]
+        operator: String,
+        /// Which of the operator's slots it takes, from 0
+        #[arg(long)]
+        slot: u16,
+        #[command(flatten)]
+        details: RelayDetails,
+    },
+    /// The far end of `splitmesh operator --through`
+    #[command(hide = true)]
+    Errand,
+}
+
+#[derive(clap::Args)]
+pub struct RelayDetails {
+    /// Where others reach it, as host:port. Needed unless it replaces a relay and keeps that one's
+    #[arg(long)]
+    address: Option<String>,
+    /// Where it listens [default: the address's port, on every interface]
+    #[arg(long)]
+    listen: Option<SocketAddr>,
+    /// Where it serves /metrics [default: nowhere]
+    #[arg(long)]
+    metrics: Option<SocketAddr>,
+    /// What logs call it [default: the old relay's, or OPERATOR-SLOT]
+    #[arg(long)]
+    name: Option<String>,
+    /// Its region or data centre [default: the old relay's]
+    #[arg(long)]
+    site: Option<String>,
+    /// What it can carry each way [default: the old relay's, or 1000]
+    #[arg(long)]
+    mbit_s: Option<u32>,
+}
+
+/// All that a host needs to make a relay. The entry's key is filled in there.
+#[derive(Serialize, Deserialize)]
+pub struct RelayOrder {
+    network: NetworkId,
+    slot: Slot,
+    entry: RelayEntry,
+    settings: RelaySettings,
+}
+
+/// What an operator asks of a relay's host. Neither direction carries a secret.
+#[derive(Serialize, Deserialize)]
+pub enum Errand {
+    Create { dir: PathBuf, order: Box<RelayOrder> },
+    Install { dir: PathBuf, roster: Vec<u8> },
+}
+
+pub fn run(command: Command) -> Result<Report> {
+    match command {
+        Command::Office { dir, api, links } => {
+            let usual = OfficeSettings::default();
+            let settings = OfficeSettings { api, links: links.map_or(usual.links, |links| links.0), ..usual };
+            settings.validate()?;
+            let folder = Folder::at(dir);
+            let key = key::create(&folder)?;
+            folder.create_settings(&settings)?;
+            folder.create_token()?;
+            Ok(key::report(key))
+        }
+        Command::Relay { dir, roster, operator, slot, details } => {
+            let roster = files::read(&roster)?;
+            let slot = Slot { operator: operator_named(roster.charter(), &operator)?, index: slot };
+            let report = create_relay(&Folder::at(&dir), details.order(&roster, slot)?)?;
+            roster::update(&Folder::at(dir), &roster)?;
+            Ok(report)
+        }
+        Command::Errand => {
+            let mut bytes = Vec::new();
+            std::io::stdin().take(file::MAX_FILE).read_to_end(&mut bytes)?;
+            let errand: Errand =
+                postcard::from_bytes(&bytes).context("both hosts need the same version of splitmesh")?;
+            errand.run()
+        }
+    }
+}
+
+impl Errand {
+    pub fn run(self) -> Result<Report> {
+        match self {
+            Self::Create { dir, order } => create_relay(&Folder::at(dir), *order),
+            Self::Install { dir, roster } => {
+                let (folder, offered) = (Folder::at(dir), Roster::verified(&file::decode_updates(&roster)?)?);
+                // A repeated command finds the relay enrolled, and perhaps already running.
+                let key = folder.identity()?.public();
+                if folder.roster().is_ok_and(|held| held.member(&key).is_some()) {
+                    return Ok(key::report(key));
+                }
+                roster::update(&folder, &offered)
+            }
+        }
+    }
+}
+
+impl RelayDetails {
+    /// Fills the gaps from the relay that holds the slot now.
+    pub fn order(self, roster: &Roster, slot: Slot) -> Result<RelayOrder> {
+        let operator = roster.charter().operator(slot.operator).context("there is no such operator")?;
+        ensure!(!operator.removed, "operator {:?} was removed", operator.name);
+        ensure!(slot.index < operator.slots, "operator {:?} has only slots 0 to {}", operator.name, operator.slots - 1);
+        let old = roster.relay(slot).cloned();
+        let (address, name, site, mbit_s) = match old {
+            Some(old) => (Some(old.address), old.name, old.site, old.mbit_s),
+            None => (None, format!("{}-{}", operator.name, slot.index), String::new(), USUAL_MBIT_S),
+        };
+        let entry = RelayEntry {
+            name: self.name.unwrap_or(name),
+            key: PublicKey([0; 32]),
+            address: self.address.or(address).context("say where others reach the relay, with --address HOST:PORT")?,
+            site: self.site.as_deref().map_or(site, site_name),
+            mbit_s: self.mbit_s.unwrap_or(mbit_s),
+        };
+        entry.validate()?;
+        let listen = self.listen.map_or_else(|| listener_for(&entry.address), Ok)?;
+        let settings = RelaySettings { listen, metrics: self.metrics };
+        settings.validate()?;
+        Ok(RelayOrder { network: roster.network(), slot, entry, settings })
+    }
+}
+
+/// A public address is often not the host's own, so only a loopback one is bound as it stands.
+fn listener_for(address: &str) -> Result<SocketAddr> {
+    check_address(address)?;
+    Ok(match address.parse::<SocketAddr>() {
+        Ok(exact) if exact.ip().is_loopback() => exact,
+        Ok(SocketAddr::V6(exact)) => (Ipv6Addr::UNSPECIFIED, exact.port()).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, address.rsplit(':').next().unwrap_or_default().parse()?).into(),
+    })
+}
+
+/// Safe to repeat. The folder keeps its request, because a key must never ask for a second slot.
+fn create_relay(folder: &Folder, order: RelayOrder) -> Result<Report> {
+    let kept = folder.path().join("request");
+    let is_new = !kept.exists();
+    if is_new {
+        key::create(folder)?;
+        folder.create_settings(&order.settings)?;
+    }
+    let identity = folder.identity()?;
+    let entry = RelayEntry { key: identity.public(), ..order.entry };
+    let enrolment = Enrolment::new(&identity, order.network, order.slot, entry);
+    let request = format!("{REQUEST_PREFIX}{}", hex::encode(postcard::to_stdvec(&enrolment)?));
+    if is_new {
+        std::fs::write(&kept, &request).with_context(|| format!("cannot write {}", kept.display()))?;
+    }
+    let is_same = std::fs::read_to_string(&kept)? == request;
+    ensure!(is_same, "{} already holds another relay: give each relay a new folder", folder.path().display());
+    Ok(Report::new(&request, json!({ "key": identity.public().to_string(), "request": request })))
+}
+
+pub fn parse_request(text: &str) -> Result<Enrolment> {
+    let bytes = text.trim().strip_prefix(REQUEST_PREFIX).and_then(|digits| hex::decode(digits).ok());
+    let enrolment = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+    enrolment.context("not a whole request: copy the one line that `splitmesh init relay` printed")
+}

@@ -1,0 +1,216 @@
+//! `splitmesh network`: drafting the next charter. Drafting needs no key, and signing needs no network.
+
+use super::draft::Draft;
+use super::{Report, operator_named, review, root};
+use anyhow::{Result, ensure};
+use splitmesh_flow::Policy;
+use splitmesh_roster::{Charter, OperatorEntry, Proposal, PublicKey, Roots};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Draft a new network
+    Create {
+        /// The new roster file
+        file: PathBuf,
+        /// What people call the network
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        roots: RootArgs,
+        /// The public key that will enrol and revoke offices
+        #[arg(long, value_name = "KEY")]
+        delegate: PublicKey,
+    },
+    #[command(flatten)]
+    Edit(Edit),
+    /// Show what the draft changes, and who would lose a safe plan
+    Review {
+        /// The roster file with the draft
+        file: PathBuf,
+    },
+    /// Review the draft, and add a root's signature
+    Sign(root::Args),
+}
+
+#[derive(clap::Args)]
+pub struct RootArgs {
+    /// A root's public key. Repeat it for each root
+    #[arg(long = "root", value_name = "KEY", required = true)]
+    keys: Vec<PublicKey>,
+    /// How many roots must sign each change
+    #[arg(long, default_value_t = 1)]
+    quorum: u8,
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A roster file, from `network create` or `roster export`. The draft is kept in it
+    file: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Edit {
+    /// Draft a new operator
+    AddOperator {
+        #[command(flatten)]
+        target: Target,
+        name: String,
+        /// The public key that will sign its relays
+        #[arg(long)]
+        key: PublicKey,
+        /// How many relays it may have at once. This can rise later, but never fall
+        #[arg(long)]
+        slots: u16,
+        /// A host:port that will always lead to one of its relays. Can be repeated
+        #[arg(long = "seed", value_name = "ADDRESS")]
+        seeds: Vec<String>,
+    },
+    /// Draft a new key, more slots or other seeds for an operator
+    ChangeOperator {
+        #[command(flatten)]
+        target: Target,
+        name: String,
+        #[command(flatten)]
+        change: OperatorChange,
+    },
+    /// Draft that two operators have one owner, and so count as one
+    SameOwner {
+        #[command(flatten)]
+        target: Target,
+        first: String,
+        second: String,
+    },
+    /// Draft the removal of an operator and all its relays, for good
+    RemoveOperator {
+        #[command(flatten)]
+        target: Target,
+        name: String,
+    },
+    /// Draft a new set of roots. The old ones sign this last change
+    RotateRoot {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        roots: RootArgs,
+    },
+    /// Draft a new delegate key
+    RotateDelegate {
+        #[command(flatten)]
+        target: Target,
+        /// Its public half
+        #[arg(long)]
+        key: PublicKey,
+    },
+    /// Draft how many relays may collude with one whole operator. A new network has 20 spies and 6 jammers
+    SetPolicy {
+        #[command(flatten)]
+        target: Target,
+        /// Relays that pool what they see
+        #[arg(long)]
+        spies: u16,
+        /// Relays that also drop, alter and forge
+        #[arg(long)]
+        jammers: u16,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct OperatorChange {
+    /// The public key that will sign its relays from now on
+    #[arg(long)]
+    key: Option<PublicKey>,
+    /// How many relays it may have at once
+    #[arg(long)]
+    slots: Option<u16>,
+    /// Replaces all its seeds. Can be repeated
+    #[arg(long = "seed", value_name = "ADDRESS")]
+    seeds: Vec<String>,
+}
+
+pub fn run(command: Command) -> Result<Report> {
+    match command {
+        Command::Create { file, name, roots, delegate } => {
+            ensure!(!file.exists(), "{} already exists, and is not overwritten", file.display());
+            let charter = Charter::first(name, roots.into(), Policy::default(), delegate);
+            keep(&Draft { base: None, proposal: Proposal::new(charter) }, &file)
+        }
+        Command::Edit(edit) => edit.run(),
+        Command::Review { file } => Ok(review::review(&Draft::open(&file)?)),
+        Command::Sign(args) => root::sign(&args),
+    }
+}
+
+impl From<RootArgs> for Roots {
+    fn from(RootArgs { keys, quorum }: RootArgs) -> Self {
+        Self { keys, quorum }
+    }
+}
+
+impl Edit {
+    fn run(self) -> Result<Report> {
+        match self {
+            Self::AddOperator { target, name, key, slots, seeds } => target.edit(|charter| {
+                charter.add_operator(name, key, slots, seeds);
+                Ok(())
+            }),
+            Self::ChangeOperator { target, name, change } => target.edit(|charter| change.apply(charter, &name)),
+            Self::SameOwner { target, first, second } => target.edit(|charter| {
+                Ok(charter.merge_owners(operator_named(charter, &first)?, operator_named(charter, &second)?)?)
+            }),
+            Self::RemoveOperator { target, name } => target.edit(|charter| {
+                operator_mut(charter, &name)?.removed = true;
+                Ok(())
+            }),
+            Self::RotateRoot { target, roots } => target.edit(|charter| {
+                charter.roots = roots.into();
+                Ok(())
+            }),
+            Self::RotateDelegate { target, key } => target.edit(|charter| {
+                ensure!(charter.delegate.key != key, "that is already the delegate's key");
+                charter.delegate = charter.appoint(key);
+                Ok(())
+            }),
+            Self::SetPolicy { target, spies, jammers } => target.edit(|charter| {
+                charter.policy = Policy { spies, jammers };
+                Ok(())
+            }),
+        }
+    }
+}
+
+impl OperatorChange {
+    fn apply(self, charter: &mut Charter, name: &str) -> Result<()> {
+        let signer = self.key.map(|key| charter.appoint(key));
+        let operator = operator_mut(charter, name)?;
+        operator.signer = signer.filter(|signer| signer.key != operator.signer.key).unwrap_or(operator.signer);
+        operator.slots = self.slots.unwrap_or(operator.slots);
+        if !self.seeds.is_empty() {
+            operator.seeds = self.seeds;
+        }
+        Ok(())
+    }
+}
+
+fn operator_mut<'a>(charter: &'a mut Charter, name: &str) -> Result<&'a mut OperatorEntry> {
+    let id = operator_named(charter, name)?;
+    Ok(&mut charter.operators[usize::from(id.0)])
+}
+
+impl Target {
+    fn edit(&self, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<Report> {
+        let mut draft = Draft::open(&self.file)?;
+        let is_unsigned = draft.proposal.signers(draft.roots()).is_empty();
+        ensure!(is_unsigned, "a root has signed this draft: gather the other signatures, or start from a new export");
+        change(&mut draft.proposal.charter)?;
+        keep(&draft, &self.file)
+    }
+}
+
+fn keep(draft: &Draft, file: &Path) -> Result<Report> {
+    draft.save(file)?;
+    let mut report = review::review(draft);
+    report.lines.push(format!("To sign it: splitmesh network sign {} --dir ROOT", file.display()));
+    Ok(report)
+}

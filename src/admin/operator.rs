@@ -1,0 +1,160 @@
+//! `splitmesh operator`: putting relays in an operator's slots.
+
+use super::Report;
+use super::desk::{Desk, DeskArgs};
+use super::init::{Errand, RelayDetails, parse_request};
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_roster::{Enrolment, Roster, Signer, file};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a relay and enrol it in the first vacant slot
+    Add {
+        #[command(flatten)]
+        desk: DeskArgs,
+        #[command(flatten)]
+        relay: NewRelay,
+    },
+    /// Make a relay and enrol it in another's slot. It asks nothing, and is safe to run again
+    Replace {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// The slot's number, or the name of the relay in it
+        slot: String,
+        #[command(flatten)]
+        relay: NewRelay,
+    },
+    /// Enrol a relay that `splitmesh init relay` made on a host that you cannot run commands on
+    Enrol {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// The line that it printed
+        #[arg(value_parser = |text: &str| parse_request(text).map(Box::new))]
+        request: Box<Enrolment>,
+        /// Allow it to take a slot that has a relay
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Take a relay out of its slot, with none in its place
+    Vacate {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// The slot's number, or the name of the relay in it
+        slot: String,
+    },
+    /// Sign the whole list of relays again, as a new operator key must do first
+    Reissue {
+        #[command(flatten)]
+        desk: DeskArgs,
+        /// Take the relays from this roster, made before the old key was stolen
+        #[arg(long, value_name = "FILE")]
+        as_in: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NewRelay {
+    /// The new relay's folder, on its host
+    #[arg(long, value_name = "DIR")]
+    relay_dir: PathBuf,
+    /// A shell command that runs splitmesh on that host, such as 'ssh relay7 splitmesh' [default: it is this host]
+    #[arg(long, value_name = "COMMAND")]
+    through: Option<String>,
+    #[command(flatten)]
+    details: RelayDetails,
+}
+
+pub fn run(command: Command) -> Result<Report> {
+    match command {
+        Command::Add { desk, relay } => {
+            let (desk, operator) = open(desk)?;
+            let vacant = slots(&desk.roster, operator).find(|slot| desk.roster.relay(*slot).is_none());
+            install(desk, vacant.context("every slot has a relay: `replace` one, or ask the root for more")?, relay)
+        }
+        Command::Replace { desk, slot, relay } => {
+            let (desk, operator) = open(desk)?;
+            let slot = find_slot(&desk.roster, operator, &slot)?;
+            install(desk, slot, relay)
+        }
+        Command::Enrol { desk, request, replace } => {
+            let (mut desk, operator) = open(desk)?;
+            ensure!(request.slot.operator == operator, "the request is for another operator's slot");
+            if let Some(old) = desk.roster.relay(request.slot).filter(|old| !replace && old.key != request.entry.key) {
+                bail!("slot {} has the relay {:?}; add --replace to void it", request.slot.index, old.name);
+            }
+            let report = enrol(&mut desk, *request)?;
+            desk.hand_out(report)
+        }
+        Command::Vacate { desk, slot } => {
+            let (mut desk, operator) = open(desk)?;
+            let slot = find_slot(&desk.roster, operator, &slot)?;
+            desk.record(desk.roster.sign_vacancy(&desk.identity, slot).map(|update| vec![update]))?;
+            desk.hand_out(Report::new(format!("Slot {} is vacant.", slot.index), json!({ "slot": slot.index })))
+        }
+        Command::Reissue { desk, as_in } => open(desk)?.0.reissue(as_in.as_deref()),
+    }
+}
+
+fn open(args: DeskArgs) -> Result<(Desk, OperatorId)> {
+    let desk = Desk::open(args)?;
+    let Signer::Operator(id) = desk.signer else { bail!("that folder holds the delegate's key, not an operator's") };
+    Ok((desk, id))
+}
+
+fn slots(roster: &Roster, operator: OperatorId) -> impl Iterator<Item = Slot> {
+    (0..roster.charter().operator(operator).map_or(0, |entry| entry.slots)).map(move |index| Slot { operator, index })
+}
+
+fn find_slot(roster: &Roster, operator: OperatorId, wanted: &str) -> Result<Slot> {
+    let is_named = |slot: &Slot| roster.relay(*slot).is_some_and(|relay| relay.name == wanted);
+    match (wanted.parse(), &slots(roster, operator).filter(is_named).collect::<Vec<_>>()[..]) {
+        (Ok(index), _) => Ok(Slot { operator, index }),
+        (_, [slot]) => Ok(*slot),
+        (_, []) => bail!("this operator has no relay named {wanted:?}; `splitmesh roster show --all` lists them"),
+        _ => bail!("several relays are named {wanted:?}: give the slot's number"),
+    }
+}
+
+fn enrol(desk: &mut Desk, request: Enrolment) -> Result<Report> {
+    let (slot, entry) = (request.slot, &request.entry);
+    let json =
+        json!({ "slot": slot.index, "name": entry.name, "key": entry.key.to_string(), "address": entry.address });
+    let report = Report::new(format!("Relay {} at {} holds slot {}.", entry.name, entry.address, slot.index), json);
+    if desk.roster.relay(slot) != Some(entry) {
+        desk.record(desk.roster.sign_relay(&desk.identity, request).map(|update| vec![update]))?;
+    }
+    Ok(report)
+}
+
+/// The relay's key is made on its host. Only its request comes here, and only the roster goes back.
+fn install(mut desk: Desk, slot: Slot, relay: NewRelay) -> Result<Report> {
+    let NewRelay { relay_dir: dir, through, details } = relay;
+    let order = Box::new(details.order(&desk.roster, slot)?);
+    let request = parse_request(&send(through.as_deref(), Errand::Create { dir: dir.clone(), order })?)?;
+    ensure!(request.slot == slot, "the host asked for slot {}, not the one that it was offered", request.slot.index);
+    let mut report = enrol(&mut desk, request)?;
+    let roster = file::export(&desk.roster);
+    send(through.as_deref(), Errand::Install { dir: dir.clone(), roster }).with_context(|| {
+        format!("the relay is enrolled, but lacks the roster; to finish, run `replace` on slot {}", slot.index)
+    })?;
+    report.lines.push(format!("Start it with `splitmesh relay --dir {}`.", dir.display()));
+    desk.hand_out(report)
+}
+
+/// Runs an errand on the relay's host. All that varies goes by standard input, so no shell there sees it.
+fn send(through: Option<&str>, errand: Errand) -> Result<String> {
+    let Some(through) = through else { return Ok(errand.run()?.text()) };
+    let mut shell = std::process::Command::new("sh");
+    shell.arg("-c").arg(format!("{through} init errand")).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut child = shell.spawn().context("cannot start sh")?;
+    let written = child.stdin.take().context("sh has no input")?.write_all(&postcard::to_stdvec(&errand)?);
+    let output = child.wait_with_output()?;
+    ensure!(output.status.success() && written.is_ok(), "`{through}` failed ({})", output.status);
+    // A login script may print lines of its own first.
+    Ok(String::from_utf8_lossy(&output.stdout).lines().last().unwrap_or_default().to_owned())
+}

@@ -1,0 +1,74 @@
+//! What a draft charter changes, in words. Every field is covered, since a root signs on this alone.
+
+use super::draft::Draft;
+use super::{Report, impact};
+use crate::output::count;
+use serde_json::json;
+use splitmesh_roster::{Charter, OperatorEntry};
+
+pub fn review(draft: &Draft) -> Report {
+    let (charter, changes) = (&draft.proposal.charter, changes(draft));
+    let fingerprint = hex::encode(charter.fingerprint());
+    let network = draft.base.as_ref().map_or_else(|| fingerprint.clone(), |base| base.network().to_string());
+    let impact = draft.base.as_ref().map(|base| impact::assess(base, charter));
+
+    let caveat = if draft.base.is_none() { ", if signed as it stands" } else { "" };
+    let mut lines = vec![format!("Charter {} of {} (network id {network}{caveat}):", charter.version, charter.name)];
+    lines.extend(changes.iter().map(|change| format!("  {change}")));
+    lines.extend(changes.is_empty().then(|| "  nothing is drafted yet".into()));
+    lines.extend(impact.iter().flat_map(impact::Impact::lines));
+    let json = json!({
+        "network": network,
+        "version": charter.version,
+        "fingerprint": fingerprint,
+        "changes": changes,
+        "impact": impact,
+        "signatures_missing": draft.signatures_missing(),
+    });
+    Report { lines, json }
+}
+
+pub fn changes(draft: &Draft) -> Vec<String> {
+    let (now, was) = (&draft.proposal.charter, draft.previous());
+    let mut changes = Vec::new();
+    if was.is_none_or(|was| was.name != now.name) {
+        changes.push(format!("the network is named {}", now.name));
+    }
+    if was.is_none_or(|was| was.roots != now.roots) {
+        changes.push(format!("each later charter needs {} of these roots:", now.roots.quorum));
+        changes.extend(now.roots.keys.iter().map(|key| format!("  {key}")));
+    }
+    if was.is_none_or(|was| was.policy != now.policy) {
+        let (spies, jammers) = (now.policy.spies, now.policy.jammers);
+        let is_weaker = was.is_some_and(|was| spies < was.policy.spies || jammers < was.policy.jammers);
+        let warning = if is_weaker { " (WEAKER than now)" } else { "" };
+        changes.push(format!("the policy withstands one operator, {spies} spies and {jammers} jammers{warning}"));
+    }
+    if was.is_none_or(|was| was.delegate != now.delegate) {
+        changes.push(format!("the delegate's key is {}", now.delegate.key));
+    }
+    for (id, operator) in now.operators() {
+        let news = operator_changes(now, operator, was.and_then(|was| was.operator(id)));
+        changes.extend(news.into_iter().map(|change| format!("operator {} {change}", operator.name)));
+    }
+    changes
+}
+
+fn operator_changes(charter: &Charter, now: &OperatorEntry, was: Option<&OperatorEntry>) -> Vec<String> {
+    let owner = charter.operator(now.owner).map_or("", |owner| &owner.name);
+    let ownership = match owner == now.name {
+        true => "no longer shares an owner (WEAKER than now)".into(),
+        false => format!("has the same owner as {owner}, so they count as one"),
+    };
+    let (slots, key) = (count(now.slots, "slot"), now.signer.key);
+    let candidates = [
+        (was.is_none(), format!("joins with {slots} and the key {key}")),
+        (was.is_some_and(|was| was.name != now.name), format!("was named {}", was.map_or("", |was| &was.name))),
+        (was.is_some_and(|was| was.slots != now.slots), format!("has {slots}")),
+        (was.is_some_and(|was| was.signer != now.signer), format!("has the new key {key}")),
+        (was.map_or(&[][..], |was| &was.seeds) != now.seeds, format!("has the seeds {:?}", now.seeds)),
+        (was.map_or(owner != now.name, |was| was.owner != now.owner), ownership),
+        (now.removed && was.is_none_or(|was| !was.removed), "is removed for good, with all its relays".into()),
+    ];
+    candidates.into_iter().filter_map(|(applies, change)| applies.then_some(change)).collect()
+}

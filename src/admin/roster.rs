@@ -1,0 +1,186 @@
+//! `splitmesh roster`: looking at a roster, and moving it about.
+
+use super::{Report, files};
+use crate::client::Client;
+use crate::output::count;
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use splitmesh_node::folder::Folder;
+use splitmesh_roster::{Member, PublicKey, Roster, Signer, file};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print who belongs to the network
+    Show {
+        /// A roster file, or a node's or signer's folder
+        source: PathBuf,
+        /// List every relay and office too
+        #[arg(long)]
+        all: bool,
+    },
+    /// Write a folder's roster to a file, to carry elsewhere. It holds no secret
+    Export {
+        /// A node's or signer's folder
+        #[arg(long)]
+        dir: PathBuf,
+        file: PathBuf,
+    },
+    /// Take a roster's updates into a folder. A running office publishes them at once, and any node at its start
+    Update {
+        /// A node's or signer's folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// A roster file, or another folder
+        source: PathBuf,
+        /// Refuse the roster unless its network has this id. A folder keeps to the network of its first roster
+        #[arg(long, value_name = "ID")]
+        network: Option<String>,
+    },
+}
+
+pub fn run(command: Command) -> Result<Report> {
+    match command {
+        Command::Show { source, all } => Ok(show(&files::read(&source)?, all)),
+        Command::Export { dir, file } => {
+            let roster = files::held_by(&Folder::at(dir))?;
+            files::check_replaceable(&file, &roster)?;
+            file::save(&file, &roster)?;
+            Ok(Report::new(format!("Wrote {}.", file.display()), json!({ "network": roster.network().to_string() })))
+        }
+        Command::Update { dir, source, network } => {
+            let offered = files::read(&source)?;
+            let id = offered.network().to_string();
+            let is_expected = network.is_none_or(|expected| expected.eq_ignore_ascii_case(&id));
+            ensure!(is_expected, "{} is the roster of another network, {id}", source.display());
+            update(&Folder::at(dir), &offered)
+        }
+    }
+}
+
+pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
+    let key = folder.identity()?.public();
+    let lock = folder.lock();
+    let is_first = !folder.roster_path().exists();
+    let mut roster = if is_first { offered.clone() } else { folder.roster()? };
+    let new = files::merge(&mut roster, offered)?;
+    let published = lock.is_err() && folder.token_path().exists();
+    if published {
+        publish(folder.path(), &roster)?;
+    } else {
+        let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
+        file::save(&folder.roster_path(), &roster)?;
+    }
+    let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
+    let outcome = match (is_first, published) {
+        (true, _) => format!("Joined network {name}, id {network}."),
+        (false, true) => format!("The running office took {}, and passes them on.", count(new, "new update")),
+        (false, false) => format!("Took {}.", count(new, "new update")),
+    };
+    let json = json!({ "network": network, "new": new, "published": published, "role": role });
+    Ok(Report { lines: vec![outcome, format!("This folder's key is {role}.")], json })
+}
+
+/// Hands a running office whatever it lacks.
+pub fn publish(office: &Path, roster: &Roster) -> Result<()> {
+    let lacking = roster.updates_since(&Folder::at(office).roster()?.versions());
+    Client::open(office)?.post("roster", &file::encode_updates(&lacking))
+}
+
+fn role(roster: &Roster, key: PublicKey) -> String {
+    let operator = |id| roster.operator_name(id).unwrap_or_default();
+    match (roster.member(&key), roster.signer_with(key)) {
+        (Some(Member::Office(id)), _) => format!("office {}'s", roster.office(id).map_or("", |office| &office.name)),
+        (Some(Member::Relay(slot)), _) => format!("the relay's in slot {} of {}", slot.index, operator(slot.operator)),
+        (None, Some(Signer::Operator(id))) => format!("operator {}'s", operator(id)),
+        (None, Some(_)) => "the delegate's".into(),
+        (None, None) if roster.charter().roots.keys.contains(&key) => "a root's".into(),
+        (None, None) if roster.was_revoked(&key) => "revoked".into(),
+        (None, None) => "not in the roster".into(),
+    }
+}
+
+fn show(roster: &Roster, all: bool) -> Report {
+    let charter = roster.charter();
+    let revoked = roster.offices().filter(|(_, office)| office.revoked).count();
+    let mut lines = vec![
+        format!("network   {}, id {}", charter.name, roster.network()),
+        format!(
+            "charter   version {}; the next needs {} of {}",
+            charter.version,
+            charter.roots.quorum,
+            root_count(roster)
+        ),
+        format!("policy    one operator, {} spies and {} jammers", charter.policy.spies, charter.policy.jammers),
+        format!("offices   {} enrolled, {revoked} revoked", roster.offices().count() - revoked),
+    ];
+    for (id, operator) in charter.operators() {
+        let relays = roster.relays().filter(|(slot, _)| slot.operator == id).count();
+        let mut line =
+            format!("operator  {}: {} in {}", operator.name, count(relays, "relay"), count(operator.slots, "slot"));
+        if operator.owner != id {
+            line += &format!(", same owner as {}", roster.operator_name(operator.owner).unwrap_or_default());
+        }
+        lines.push(if operator.removed { line + ", removed" } else { line });
+    }
+    let warnings = warnings(roster);
+    lines.extend(warnings.iter().map(|warning| format!("warning   {warning}")));
+    if all {
+        lines.extend(member_lines(roster));
+    }
+    Report { lines, json: to_json(roster, &warnings) }
+}
+
+fn root_count(roster: &Roster) -> String {
+    count(roster.charter().roots.keys.len(), "root key")
+}
+
+fn warnings(roster: &Roster) -> Vec<String> {
+    let operators = roster.charter().operators().map(|(id, operator)| (Signer::Operator(id), operator.name.as_str()));
+    let signers = operators.chain([(Signer::Delegate, "the delegate")]);
+    let rotated = signers.filter(|(signer, _)| roster.awaits_reissue(*signer));
+    let rotated = rotated.map(|(_, name)| format!("{name} has a new key, and has yet to `reissue` its list"));
+    let contested = roster.contested_keys().map(|key| format!("two operators list the key {key}, so it holds no slot"));
+    rotated.chain(contested).collect()
+}
+
+fn member_lines(roster: &Roster) -> impl Iterator<Item = String> {
+    let relays = roster.relays().map(|(slot, relay)| {
+        let operator = roster.operator_name(slot.operator).unwrap_or_default();
+        format!("relay     {}  {operator} slot {}: {} at {}", relay.key, slot.index, relay.name, relay.address)
+    });
+    let offices = roster.offices().map(|(_, office)| {
+        format!("office    {}  {}{}", office.key, office.name, if office.revoked { " (revoked)" } else { "" })
+    });
+    relays.chain(offices)
+}
+
+fn to_json(roster: &Roster, warnings: &[String]) -> Value {
+    let (charter, name) = (roster.charter(), |id| roster.operator_name(id));
+    let operators = charter.operators.iter().map(|operator| {
+        json!({ "name": operator.name, "key": operator.signer.key.to_string(), "slots": operator.slots,
+                "owner": name(operator.owner), "removed": operator.removed, "seeds": operator.seeds })
+    });
+    let relays = roster.relays().map(|(slot, relay)| {
+        json!({ "name": relay.name, "operator": name(slot.operator), "slot": slot.index, "key": relay.key.to_string(),
+                "address": relay.address, "site": relay.site, "mbit_s": relay.mbit_s })
+    });
+    let offices = roster.offices().map(|(id, office)| {
+        let blocked = office.card.blocked.as_ref().map(|ids| ids.iter().map(|id| name(*id)).collect::<Vec<_>>());
+        json!({ "id": id.0, "name": office.name, "key": office.key.to_string(), "revoked": office.revoked,
+                "site": office.card.site, "links": office.card.links, "blocked": blocked })
+    });
+    json!({
+        "network": roster.network().to_string(),
+        "name": charter.name,
+        "charter": charter.version,
+        "roots": charter.roots.keys.iter().map(PublicKey::to_string).collect::<Vec<_>>(),
+        "quorum": charter.roots.quorum,
+        "policy": charter.policy,
+        "delegate": charter.delegate.key.to_string(),
+        "operators": operators.collect::<Value>(),
+        "relays": relays.collect::<Value>(),
+        "offices": offices.collect::<Value>(),
+        "warnings": warnings,
+    })
+}

@@ -87,7 +87,7 @@ impl Clock {
 pub fn run(args: &Args) -> Result<bool> {
     let workload = Arc::new(Workload::read(&args.workload)?);
     let seed = args.seed.map_or_else(getrandom::u64, Ok).map_err(|error| anyhow::anyhow!("no random seed: {error}"))?;
-    let layout = Layout::new(&workload, &args.hosts, seed)?;
+    let layout = Layout::new(&workload, &args.hosts)?;
     let shared_clock = args.hosts.shared_clock()?;
     usage::raise_file_limit()?;
     let mut scratch = Scratch::claim(&args.out, args.data.as_deref().unwrap_or(&args.out), &args.hosts)?;
@@ -137,10 +137,10 @@ impl Run<'_> {
     async fn play(&self, shared_clock: Option<Clock>) -> Result<Record> {
         let (workload, began) = (&self.workload, Instant::now());
         let mut network = Network::set_up(self)?;
-        let apis = self.apis(&network)?;
+        let (apis, folders_s) = (self.apis(&network)?, began.elapsed().as_secs_f64());
         startup::bring_up(workload, &mut network.fleet, &apis, shared_clock.map(|clock| clock.zero - LEAD)).await?;
         let setup_s = began.elapsed().as_secs_f64();
-        eprintln!("the network came up in {setup_s:.1} s");
+        eprintln!("the network came up in {setup_s:.1} s, of which {folders_s:.1} s went on making its folders");
 
         let bytes_before = client::bytes_by_purpose(&apis).await;
         if let Some(clock) = shared_clock {

@@ -82,9 +82,9 @@ impl Chart {
     }
 
     /// An upright line, with `label` above it and `hint` for a pointer that rests on it.
-    pub fn mark(&mut self, x: f64, label: &str, hint: &str) {
+    pub fn mark(&mut self, class: &str, x: f64, label: &str, hint: &str) {
         let (x, hint) = (self.place((x, 0.0)).0, escape(hint));
-        self.svg += &format!(r#"<path class="fault" d="M{x:.1} {TOP}V{BOTTOM}"><title>{hint}</title></path>"#);
+        self.svg += &format!(r#"<path class="{class}" d="M{x:.1} {TOP}V{BOTTOM}"><title>{hint}</title></path>"#);
         self.svg += &format!(r#"<text x="{x:.1}" y="{}" text-anchor="middle">{}</text>"#, TOP - 8.0, escape(label));
     }
 

@@ -18,7 +18,7 @@ pub fn page(figures: &Figures) -> String {
         section("Waits by message size", bars, &waits(&figures.by_size)),
         section(
             "p99 over time",
-            "By when messages were due, with the floor in grey and faults dashed. Red is infinitely late.",
+            "By when messages were due, with the floor in grey and faults dashed (faintly for churn). Red is infinitely late.",
             &over_time(figures),
         ),
         section(
@@ -89,14 +89,15 @@ fn over_time(figures: &Figures) -> String {
     let mut labelled_s = f64::NEG_INFINITY;
     for together in figures.faults.chunk_by(|a, b| a.at_ms == b.at_ms) {
         let at_s = together[0].at_ms / 1e3;
+        let is_churn = together.iter().all(|mark| matches!(mark.action, "leave" | "join")) && together.len() == 1;
         let label = match together {
-            _ if at_s - labelled_s < gap_s => String::new(),
+            _ if is_churn || at_s - labelled_s < gap_s => String::new(),
             [only] => only.action.to_owned(),
             _ => format!("{} faults", together.len()),
         };
         labelled_s = if label.is_empty() { labelled_s } else { at_s };
         let hint: Vec<_> = together.iter().map(|mark| format!("{} {}", mark.action, mark.target)).collect();
-        chart.mark(at_s, &label, &hint.join(", "));
+        chart.mark(if is_churn { "churn" } else { "fault" }, at_s, &label, &hint.join(", "));
     }
     chart.line("floor", &floor);
     chart.line("wait", &wait);

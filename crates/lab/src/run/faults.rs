@@ -28,7 +28,7 @@ impl<'a> Network<'a> {
         let nodes: Vec<_> = workload.nodes().filter(|&node| layout.is_here(workload, node)).collect();
         if !run.args.hosts.resume {
             scratch::in_parallel(&nodes, |&node| run.create_node(&deployment, node))?;
-            rustix::fs::syncfs(fs::File::open(&run.scratch.nodes)?)?;
+            run.scratch.make_durable()?;
         }
         let member = |node| {
             let joins_later = matches!(node, Node::Relay(relay) if workload.relays[relay].joins_later);

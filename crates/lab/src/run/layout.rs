@@ -74,7 +74,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(workload: &Workload, options: &Hosts, seed: u64) -> Result<Self> {
+    pub fn new(workload: &Workload, options: &Hosts) -> Result<Self> {
         let count = options.hosts.len().max(1);
         ensure!(count <= MAX_HOSTS, "--hosts lists {count} hosts, and the most is {MAX_HOSTS}");
         ensure!(options.host < count, "--host counts from 0, and --hosts lists only {count}");
@@ -96,7 +96,9 @@ impl Layout {
             ports.push(next_port[host]);
             next_port[host] += 1;
         }
-        let [subnet, high, low, ..] = blake3::derive_key("splitmesh lab addresses", &seed.to_le_bytes());
+        // Runs with one seed may share a machine, but a host that resumes must find its offices where they were.
+        let this_run = options.start_at.map_or(std::process::id().into(), f64::to_bits);
+        let [subnet, high, low, ..] = *blake3::hash(&this_run.to_le_bytes()).as_bytes();
         let drawn_port =
             FIRST_FOREIGN_PORT + u16::from_be_bytes([high, low]) % (FIRST_EPHEMERAL_PORT - FIRST_FOREIGN_PORT);
         let loopback_port = if options.hosts.is_empty() { drawn_port } else { options.base_port.saturating_sub(1) };
@@ -170,7 +172,7 @@ mod tests {
     fn every_relay_has_its_own_address_on_any_number_of_hosts() {
         let workload = parse(6000, "", "").unwrap();
         for count in [0, 1, 7, 1000] {
-            let layout = Layout::new(&workload, &hosts(count, None, 10_000), 1).unwrap();
+            let layout = Layout::new(&workload, &hosts(count, None, 10_000)).unwrap();
             assert_eq!((0..6000).map(|relay| layout.address(relay)).collect::<BTreeSet<_>>().len(), 6000);
             assert!(count == 0 || (0..6000).all(|relay| layout.listen(relay).port() < 16_384));
         }
@@ -179,7 +181,7 @@ mod tests {
     #[test]
     fn relays_and_offices_can_be_kept_apart() {
         let workload = parse(120, "", "").unwrap();
-        let layout = Layout::new(&workload, &hosts(5, Some(3), 10_000), 1).unwrap();
+        let layout = Layout::new(&workload, &hosts(5, Some(3), 10_000)).unwrap();
         assert_eq!(layout.hosts_with_offices(&workload), [false, false, false, true, true]);
         assert!(layout.hosts[..120].iter().all(|&host| host < 3));
     }
@@ -190,7 +192,7 @@ mod tests {
         for options in
             [hosts(1001, None, 10_000), hosts(2, Some(2), 10_000), hosts(2, Some(0), 10_000), hosts(1, None, 16_300)]
         {
-            assert!(Layout::new(&workload, &options, 1).is_err());
+            assert!(Layout::new(&workload, &options).is_err());
         }
     }
 }

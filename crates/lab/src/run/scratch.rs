@@ -25,6 +25,14 @@ impl Scratch {
         self.may_resume.then(|| self.rigs.join("journal"))
     }
 
+    /// A host that resumes after a power cut needs the nodes' folders, and the folders above them.
+    pub fn make_durable(&self) -> Result<()> {
+        if self.may_resume {
+            rustix::fs::syncfs(File::open(&self.nodes)?)?;
+        }
+        Ok(())
+    }
+
     pub fn will_not_resume(&mut self) {
         self.may_resume = false;
     }

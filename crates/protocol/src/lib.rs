@@ -19,3 +19,12 @@ pub use office::job::{Done, Job};
 pub use office::status::{BytesByPurpose, OfficeCounters, OfficeStatus, OperatorStatus};
 pub use office::{Office, links_per_operator};
 pub use relay::{Relay, RelayStats};
+
+/// Picks between designs under comparison, from the environment variable `TRY_<name>`.
+macro_rules! variant {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var(concat!("TRY_", $name)).map_or($default, |value| value.parse().unwrap()))
+    }};
+}
+pub(crate) use variant;

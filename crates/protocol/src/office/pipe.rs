@@ -22,7 +22,7 @@ impl Pipe {
     }
 
     pub fn is_full(&self, now: Time) -> bool {
-        self.free_at >= now + AHEAD
+        self.free_at >= now + Time::from_millis(crate::variant!("AHEAD_MS", AHEAD.as_millis() as u64))
     }
 
     pub fn refill_at(&self) -> Time {

@@ -29,8 +29,17 @@ pub struct ShareHeader {
 /// A later version of either body is a new variant.
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Share { run: RunId, seq: u64, keyed_later: Option<RunId>, shape: Shape, index: u16, part: u16 },
+    Share {
+        run: RunId,
+        seq: u64,
+        keyed_later: Option<RunId>,
+        shape: Shape,
+        index: u16,
+        part: u16,
+    },
     Talk(Box<Talk>),
+    /// Every field at its full width.
+    WideShare([[u8; 8]; 3], u8, [[u8; 2]; 5], [u8; 4]),
 }
 
 /// A parsed body. Nothing in it may be believed until [`Body::is_tagged_by`] says so.
@@ -43,7 +52,15 @@ pub enum Body<'a> {
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (tagged, _) = bytes.split_last_chunk::<TAG_LEN>().ok_or(Malformed)?;
-        match postcard::take_from_bytes(tagged).map_err(|_| Malformed)? {
+        let (mut header, data) = postcard::take_from_bytes(tagged).map_err(|_| Malformed)?;
+        if let Header::WideShare(longs, codec, shorts, len) = header {
+            let ([run, seq, sharing], [n, z, k, index, part]) =
+                (longs.map(u64::from_le_bytes), shorts.map(u16::from_le_bytes));
+            let shape = Shape { codec, n, z, k, share_len: u32::from_le_bytes(len) };
+            header = Header::Share { run: RunId(run), seq, keyed_later: Some(RunId(sharing)), shape, index, part };
+        }
+        match (header, data) {
+            (Header::WideShare(..), _) => Err(Malformed),
             (Header::Talk(talk), []) if talk.is_within_limits() => Ok(Self::Talk(talk)),
             (Header::Talk(_), _) => Err(Malformed),
             (Header::Share { run, seq, keyed_later, shape, index, part }, data) => {
@@ -105,6 +122,15 @@ impl ShareHeader {
 
     fn compact(&self) -> Header {
         let Self { run, seq, sharing, shape, index, part } = *self;
+        if crate::variant!("WIDE_HEADER", 0) == 1 {
+            let shorts = [shape.n, shape.z, shape.k, index, part].map(u16::to_le_bytes);
+            return Header::WideShare(
+                [run.0, seq, sharing.0].map(u64::to_le_bytes),
+                shape.codec,
+                shorts,
+                shape.share_len.to_le_bytes(),
+            );
+        }
         Header::Share { run, seq, keyed_later: (sharing != run).then_some(sharing), shape, index, part }
     }
 }

@@ -85,7 +85,11 @@ impl Wave {
             tries: vec![0; usize::from(shape.n)],
             // A share with no lane is skipped, and so the reserve steps in.
             candidates: (0..shape.n).collect(),
-            quota: usize::from(plan.checked.ledger().first_wave()),
+            quota: usize::from(if crate::variant!("RESERVE_FIRST", 0) == 1 {
+                shape.n
+            } else {
+                plan.checked.ledger().first_wave()
+            }),
             underway: None,
             unroutable: Vec::new(),
             sent_bytes: 0,

@@ -51,7 +51,9 @@ impl Outbound {
                 shared.sending.release(memory);
                 break;
             }
-            let urgency = now + time_to_send(estimate, shared.uplink.kbit_s.unwrap_or(NOMINAL_KBIT_S)) * PATIENCE;
+            let urgency = now
+                + time_to_send(estimate, shared.uplink.kbit_s.unwrap_or(NOMINAL_KBIT_S))
+                    * crate::variant!("PATIENCE", PATIENCE.into()) as u32;
             let stage = Stage::Loading(plan.flatten());
             self.flights.insert(message.order, Flight { id, stage, memory, charge: estimate, granted: false, urgency });
             self.backlog.mark_launched(id);

@@ -57,7 +57,15 @@ impl Fleet {
             let cohorts = (u64::from(ends[ends.len() - 1].slot.index) + 1).div_ceil(SLOTS_PER_COHORT);
             let cohort = scramble(u64::from(office.0)) % cohorts;
             let salt = u64::from(site) << 48 | cohort << 32 | u64::from(operator.0) << 16;
-            let rank = |end: &End| (end.site != site, scramble(salt | u64::from(end.slot.index)), end.slot.index);
+            let (salt, site) = match crate::variant!("LINKS", 0) {
+                // A hash for each office, with and without its own site first.
+                1 => (u64::from(office.0) << 32 | u64::from(operator.0) << 16, None),
+                2 => (u64::from(office.0) << 32 | u64::from(operator.0) << 16, Some(site)),
+                // One hash for all sites.
+                3 => (cohort << 32 | u64::from(operator.0) << 16, Some(site)),
+                _ => (salt, Some(site)),
+            };
+            let rank = |end: &End| (Some(end.site) != site, scramble(salt | u64::from(end.slot.index)), end.slot.index);
             let mut ranks: Vec<_> = ends.iter().map(rank).collect();
             ranks.sort_unstable();
             (operator, ranks.into_iter().map(|(.., index)| index).collect::<Vec<u16>>())

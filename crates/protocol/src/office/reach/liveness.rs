@@ -85,7 +85,11 @@ impl Reach {
     pub(super) fn keep_watch(&mut self, now: Time, links: &mut Links) {
         self.watch.next = Time::MAX;
         if now >= self.watch.next_round {
-            self.watch.next_round = now + jitter(&mut self.rng, PING_INTERVAL);
+            self.watch.next_round = now
+                + jitter(
+                    &mut self.rng,
+                    Time::from_millis(crate::variant!("PING_MS", PING_INTERVAL.as_millis() as u64)),
+                );
             self.ping_next_operator(now, links);
         }
         for slot in std::mem::take(&mut self.watch.awaited) {

@@ -18,6 +18,7 @@ use splitmesh_sharing::TagKey;
 const FEW_LANES: u8 = 2;
 /// Unanswered asks before the peer counts as unreachable. All but the first go on more lanes than there are jammers.
 const TRIES: u32 = 4;
+const LONGEST_LAG: Time = Time::from_secs(60);
 const ANSWER_GRACE: Time = Time::from_millis(150);
 /// Covers a satellite link, until the peer has said how far away it is.
 const UNKNOWN_DISTANCE: Time = Time::from_millis(700);
@@ -61,6 +62,9 @@ pub(super) struct Peer {
     /// The version of this office's link report that the peer is thought to hold.
     report_sent: u32,
     asking: Option<Asking>,
+    /// The ask that is being timed, and how long the last one took: queued shares can make that minutes.
+    timed_ask: Option<(u64, Time)>,
+    lag: Time,
     wants_to_greet: bool,
     wants_to_report: bool,
     owed: Option<Owed>,
@@ -85,6 +89,8 @@ impl Peer {
             acquainted: false,
             report_sent: 0,
             asking: None,
+            timed_ask: None,
+            lag: Time::ZERO,
             wants_to_greet: false,
             wants_to_report: false,
             owed: None,
@@ -158,6 +164,7 @@ impl Peer {
         {
             self.asking = None;
         }
+        self.time_answer(now, talk.echo.map_or(0, |echo| echo.count));
         (self.heard_at, self.acquainted, self.report_sent) = (Some(now), true, talk.report_held);
         if talk.ask > 0 {
             self.owed = Some(owed);
@@ -172,10 +179,21 @@ impl Peer {
         }
         if let Some(account) = talk.account {
             // Shares are still arriving, so the ask is behind them in a queue, and asking again would only add to it.
-            if let Some(asking) = self.asking.as_mut().filter(|_| account.idle_ms < Account::STALL_MS && account.runs.is_empty()) {
-                (asking.retry_at, asking.tries) = (now + HEARTBEAT * 2, 1);
+            if let Some(asking) =
+                self.asking.as_mut().filter(|_| account.idle_ms < Account::STALL_MS && account.runs.is_empty())
+            {
+                (asking.retry_at, asking.tries) = (asking.retry_at.max(now + HEARTBEAT * 2), 1);
             }
             self.outbound.on_account(now, shared, &self.view, account, talk.stamp.count);
+        }
+    }
+
+    fn time_answer(&mut self, now: Time, echoed: u64) {
+        if let Some((_, asked_at)) =
+            self.timed_ask.take_if(|(count, _)| echoed >= *count).filter(|(count, _)| echoed == *count)
+        {
+            // One late answer may only mean a pause or a cut, so it takes several to be believed.
+            self.lag = (now - asked_at).min(self.lag * 2 + HEARTBEAT).min(LONGEST_LAG);
         }
     }
 
@@ -282,8 +300,7 @@ impl Peer {
         let offer = (is_read && ask > 0 && !self.outbound.is_empty()).then(|| self.outbound.offer(shared));
         let has_receipt = self.inbound.receipt_at.is_some();
         let account = if owed.is_some() || has_receipt { self.inbound.account(now, owed.is_some()) } else { None };
-        let is_stalled =
-            |account: &Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
+        let is_stalled = |account: &Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
         if account.as_ref().is_some_and(is_stalled) {
             shared.reach.sweep(now, &mut shared.links);
         }
@@ -310,12 +327,13 @@ impl Peer {
         let unknown = if self.view.report.version == 0 { UNKNOWN_DISTANCE } else { Time::ZERO };
         let answer_time = slowest * 5 / 2 + unknown + ANSWER_GRACE + shared.uplink.free_at().saturating_sub(now);
         let pause = if tries < TRIES {
-            backoff(answer_time, tries.saturating_sub(1), Time::from_secs(5))
+            backoff(answer_time, tries.saturating_sub(1), Time::from_secs(5)).max(self.lag * 5 / 4)
         } else {
             let longest = if self.acquainted { LONGEST_PROBE_OF_ACQUAINTANCE } else { LONGEST_PROBE_OF_STRANGER };
             jitter(&mut shared.rng, ((now - since) / 20).clamp(Time::from_secs(2), longest)).max(answer_time)
         };
         self.asking = Some(Asking { first_count, since, tries: tries + 1, retry_at: now + pause });
+        self.timed_ask.get_or_insert((count, now));
         (self.wants_to_greet, self.inbound.ask_for_offer_at) = (false, None);
         if tries == 0 {
             self.outbound.note_poll(now);

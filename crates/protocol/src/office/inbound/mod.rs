@@ -99,7 +99,7 @@ impl Inbound {
             uncollected_bytes: 0,
             progress_at: Time::ZERO,
             share_gap: Time::ZERO,
- active_at: Time::ZERO,
+            active_at: Time::ZERO,
             receipt_at: None,
             ask_for_offer_at: None,
         }
@@ -331,7 +331,8 @@ impl Inbound {
         let (offer, offer_count) = self.offer.as_ref()?;
         let mut room = [Talk::MAX_RANGES; 2];
         let listed = offer.runs.iter().filter(|run| full || changed.contains(&run.run));
-        let idle_ms = |since: Time| now.saturating_sub(since + self.share_gap * 3).as_millis().min(u32::MAX.into()) as u32;
+        let idle_ms =
+            |since: Time| now.saturating_sub(since + self.share_gap * 3).as_millis().min(u32::MAX.into()) as u32;
         let describe = |key: PartialKey| {
             let (PartialKey { run, seq, sharing }, partial) = (key, &self.partials[&key]);
             PartialAccount { run, seq, sharing, have: partial.have(), idle_ms: idle_ms(partial.progress_at) }

@@ -160,8 +160,8 @@ impl Outbound {
             self.last_key_write = shared.write(Write::Key { id, keying, exposure });
             self.backlog.mark_keyed(id);
             shared.counters.messages_keyed += 1;
-        } else if self.begun.contains(&(id.run, id.seq)) {
-            wave.await_account(now, 0);
+        } else if self.grounded_since.is_some() || self.begun.contains(&(id.run, id.seq)) {
+            wave.await_account(now, self.grounded_since.unwrap_or(0));
         }
         flight.stage = Stage::Syncing(plan.checked.written_as(self.last_key_write), wave);
     }

@@ -46,6 +46,10 @@ pub(super) struct Outbound {
     /// The recipient's living run has said what it holds, since it was last unreachable.
     accounted: bool,
     account_count: u64,
+    /// The count of the last talk before the latest share, while no account covers that share. It may be in a queue.
+    unaccounted_since: Option<u64>,
+    /// The same, for the shares of flights that have been dropped.
+    grounded_since: Option<u64>,
     /// Messages of which the recipient last said that it has some shares.
     begun: BTreeSet<(RunId, u64)>,
     grant: usize,
@@ -76,6 +80,8 @@ impl Outbound {
             expansion_percent: 150,
             accounted: false,
             account_count: 0,
+            unaccounted_since: None,
+            grounded_since: None,
             begun: BTreeSet::new(),
             grant: 0,
             grant_asked_for: None,
@@ -157,6 +163,7 @@ impl Outbound {
     pub fn ground(&mut self, shared: &mut Shared) {
         std::mem::take(&mut self.flights).into_values().for_each(|flight| shared.sending.release(flight.memory));
         self.backlog.mark_all_grounded();
+        self.grounded_since = self.unaccounted_since;
         self.at_hand.clear();
         shared.sending.withdraw(self.to);
         (self.grant, self.grant_asked_for, self.no_plan) = (0, None, None);
@@ -216,6 +223,9 @@ impl Outbound {
         }
         if let Some(partials) = &account.partials {
             self.accounted = true;
+            for since in [&mut self.unaccounted_since, &mut self.grounded_since] {
+                since.take_if(|count| account.offer_count > *count);
+            }
             self.begun = partials.iter().map(|partial| (partial.run, partial.seq)).collect();
             self.repair(now, shared, view, &account, partials);
         }
@@ -280,6 +290,7 @@ impl Outbound {
             };
             let cost = shared.send(now, first, self.to, frame);
             self.downlink.charge(now, cost);
+            self.unaccounted_since = Some(count);
             sent += cost;
         }
         if wave.repairs == 0 {

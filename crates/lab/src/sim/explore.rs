@@ -8,6 +8,7 @@ use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context, Result, ensure};
 use splitmesh_protocol::{Activity, Outgoing, Progress, Reason};
+use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use storm::Storm;
 
 /// The longest back-off is 10 minutes, and a message may wait for several in turn.
 const SETTLING_TIME: Duration = Duration::from_secs(40 * 60);
+const SPREADING_TIME: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Debug, clap::Args)]
 pub struct ExploreArgs {
@@ -109,7 +111,7 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     let members = storm.calm(&mut sim)?;
     if sim.witness.breaches.is_empty() && settles(&mut sim, &members) {
         let everyone = storm.appoint_successors(&mut sim)?;
-        if settles(&mut sim, &everyone) {
+        if rosters_agree(&mut sim) && settles(&mut sim, &everyone) {
             check_conversations_go_on(&mut sim, &everyone);
         }
     }
@@ -127,6 +129,25 @@ fn settles(sim: &mut Sim, members: &[usize]) -> bool {
     }
     first_unsettled(sim, members).into_iter().for_each(|what| sim.witness.breach(Promise::ExactlyOnce, what));
     false
+}
+
+/// Every update, wherever it was handed over, reaches every node.
+fn rosters_agree(sim: &mut Sim) -> bool {
+    let laggard = |sim: &Sim| {
+        let rosters =
+            sim.hosts.iter().enumerate().filter_map(|(node, host)| Some((node, host.process.as_ref()?.roster())));
+        let newest = &sim.founded().roster;
+        let keys = |roster: &Roster| -> Vec<_> {
+            roster.relays().map(|(_, relay)| relay.key).chain(roster.offices().map(|(_, office)| office.key)).collect()
+        };
+        let mut behind = rosters.filter(|(_, roster)| roster.rules() != newest.rules() || keys(roster) != keys(newest));
+        behind.next().map(|(node, _)| sim.node_at(node))
+    };
+    let agree = sim.run_until(SPREADING_TIME, |sim| laggard(sim).is_none());
+    if let Some(node) = laggard(sim) {
+        sim.witness.breach(Promise::WholeRecord, format_args!("{node:?} never got the newest roster"));
+    }
+    agree
 }
 
 /// Mail for a revoked office may wait for its successor, as long as it says so.

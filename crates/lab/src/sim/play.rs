@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 use splitmesh_protocol::{Activity, Progress};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[derive(Debug, clap::Args)]
 pub struct SimArgs {
@@ -42,16 +42,21 @@ pub struct SimArgs {
 
 /// Returns whether every promise held.
 pub fn simulate(args: &SimArgs) -> Result<bool> {
+    let started = Instant::now();
+    let say = |sim: &Sim, what| eprintln!("{:.0} s, {} events: {what}", started.elapsed().as_secs_f64(), sim.events());
     let workload = Workload::read(&args.workload)?;
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
     let SimArgs { seed, observe, trace, .. } = *args;
     let mut sim =
         Sim::new(&workload, Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false })?;
     sim.bring_up();
+    say(&sim, "the network is up");
     sim.play(&workload, Duration::from_secs(args.drain_s.into()))?;
+    say(&sim, "the workload is played");
 
     let (record, mut figures) = (sim.record(), Figures::of(&sim));
     figures.watch_idle(&mut sim, Duration::from_secs(args.idle_s.into()));
+    say(&sim, "writing the record");
     let verdict = report::conclude(&workload, &record, &args.out)?;
     figures.write(&args.out)?;
     for breach in &sim.witness.breaches {

@@ -34,7 +34,10 @@ struct Story {
     forgotten: bool,
     /// Reported failed, and how many rollbacks its sender had had by then.
     failed_in_life: Option<u32>,
-    given_up: bool,
+    /// Its sender has stopped offering it.
+    let_go: bool,
+    /// It was forgotten or let go, and then a restore brought it back.
+    resurrected: bool,
     delivered: bool,
     shown: bool,
     /// Its application has read it and not yet been told that it is collected.
@@ -130,8 +133,10 @@ impl Witness {
 
     pub fn rolled_back(&mut self, office: usize, to: &Disk) {
         self.offices[office].rollbacks += 1;
-        for (id, story) in &mut self.stories {
-            story.forgotten |= id.from.0 as usize == office && !to.sent.contains_key(id);
+        for (id, story) in self.stories.iter_mut().filter(|(id, _)| id.from.0 as usize == office) {
+            story.forgotten |= !to.sent.contains_key(id);
+            story.resurrected |=
+                (story.forgotten || story.let_go) && to.progress(*id).is_some_and(|was| !was.is_settled());
         }
     }
 

@@ -42,7 +42,7 @@ impl Witness {
         // The one remainder: neither disk knew of this run when a later message went through.
         let heard_after = disk.history.heard_of.get(&(id.from, id.run));
         let unheard_of = heard_after.is_none_or(|last| last.is_some_and(|last| self.is_before(id, last)));
-        if self.stories[&id].forgotten && unheard_of {
+        if self.stories[&id].resurrected && unheard_of {
             self.mark("resurrected after later messages");
         } else {
             self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
@@ -56,9 +56,7 @@ impl Witness {
             self.furthest.insert((id.from.0, id.to.0), id);
             return;
         }
-        let story = &self.stories[&id];
-        let sender_forgot = story.forgotten || (self.sender(id).rollbacks > 0 && story.given_up);
-        if !disk.history.delivered.contains(&furthest) && !sender_forgot {
+        if !disk.history.delivered.contains(&furthest) && !self.stories[&id].resurrected {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
         }
     }

@@ -21,8 +21,8 @@ impl Witness {
         }
         let life = self.sender(id).rollbacks;
         self.stories.entry(id).and_modify(|story| match progress {
-            Progress::Failed { .. } => (story.failed_in_life, story.given_up) = (Some(life), true),
-            Progress::Overdue(_) | Progress::Collected | Progress::DeliveredButLost => story.given_up = true,
+            Progress::Failed { .. } => (story.failed_in_life, story.let_go) = (Some(life), true),
+            Progress::Overdue(_) | Progress::Collected | Progress::DeliveredButLost => story.let_go = true,
             _ => {}
         });
         self.mark(match progress {
@@ -63,7 +63,7 @@ impl Witness {
             Reason::Corrupt => story.damaged,
             Reason::RecipientRevoked => self.recipient(id).revoked,
             Reason::PolicyTightened => self.rules_tightened,
-            Reason::Superseded => self.sender(id).rollbacks > 0 && (story.forgotten || story.given_up),
+            Reason::Superseded => story.resurrected,
             Reason::Stranded => {
                 story.keyed_at.is_some_and(|keyed| self.now >= keyed + STRANDED_AFTER)
                     && self.calm_since.is_none_or(|calm| self.now < calm + RECOVERY)

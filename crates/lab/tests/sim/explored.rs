@@ -1,0 +1,52 @@
+//! Networks and faults drawn from seeds. `splitmesh-lab explore --seeds N --trace` shows what one of them does.
+
+use splitmesh_lab::sim::{Findings, explore_seed};
+
+fn explore_clean(seeds: impl IntoIterator<Item = u64>) -> Findings {
+    let mut total = Findings::default();
+    seeds.into_iter().for_each(|seed| total.add(explore_seed(seed, false).unwrap()));
+    assert!(total.breaches.is_empty(), "{:#?}", total.breaches);
+    total
+}
+
+/// A run that never gets to the rare cases proves nothing about them.
+#[test]
+fn the_first_seeds_keep_every_promise_and_reach_the_rare_cases() {
+    let findings = explore_clean(0..150);
+    let rare_cases = [
+        "crash between two steps",
+        "unsynced writes lost",
+        "share sent again",
+        "share sent to a copy",
+        "shown again, and marked",
+        "delivered again after a rollback",
+        "shared afresh after a restore",
+        "overdue",
+        "deadline",
+        "cancelled",
+        "failed, maybe delivered",
+        "keying_failed",
+        "inbox_rolled_back",
+        "outbox_rolled_back",
+        "recipient_rolled_back",
+    ];
+    let missed: Vec<_> = rare_cases.into_iter().filter(|case| !findings.marks.contains_key(case)).collect();
+    assert!(missed.is_empty(), "{missed:?}");
+}
+
+#[test]
+fn the_next_seeds_keep_every_promise() {
+    explore_clean(150..300);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let summary = |seed| {
+        let findings = explore_clean([seed]);
+        (findings.events, findings.messages, findings.marks)
+    };
+    for seed in 0..8 {
+        assert_eq!(summary(seed), summary(seed));
+        assert_ne!(summary(seed), summary(seed + 1));
+    }
+}

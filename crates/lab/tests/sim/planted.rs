@@ -1,0 +1,45 @@
+//! Each planted bug must be caught, as a breach of its own promise, by seeds that pass without it.
+
+use splitmesh_lab::check::Promise;
+use splitmesh_lab::sim::explore_seed;
+use splitmesh_planted::{Bug, plant};
+
+#[track_caller]
+fn assert_caught(bug: Bug, promise: Promise) {
+    plant(Some(bug));
+    let breaks_it =
+        |&seed: &u64| explore_seed(seed, false).unwrap().breaches.iter().any(|(_, breach)| breach.promise == promise);
+    let seed = (0..150).find(breaks_it).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
+    plant(None);
+    assert!(explore_seed(seed, false).unwrap().breaches.is_empty());
+}
+
+#[test]
+fn accepting_before_the_sync_is_caught() {
+    assert_caught(Bug::AcceptBeforeSync, Promise::ExactlyOnce);
+}
+
+#[test]
+fn unchecked_tags_and_digest_are_caught() {
+    assert_caught(Bug::SkipTagsAndDigest, Promise::SameBytes);
+}
+
+#[test]
+fn a_retry_off_the_ledger_is_caught() {
+    assert_caught(Bug::RetryOffLedger, Promise::Secrecy);
+}
+
+#[test]
+fn a_relay_that_reroutes_is_caught() {
+    assert_caught(Bug::RelayReroutes, Promise::Secrecy);
+}
+
+#[test]
+fn release_out_of_order_is_caught() {
+    assert_caught(Bug::ReleaseOutOfOrder, Promise::Order);
+}
+
+#[test]
+fn a_plan_with_too_few_relays_is_caught() {
+    assert_caught(Bug::TooFewRelays, Promise::NeverWeaker);
+}

@@ -1,0 +1,129 @@
+//! Old and empty disks (R11), and offices that lose their keys.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::{Activity, Progress, Reason};
+
+/// Leaves five messages delivered and not yet collected.
+fn deliver_five_unread(sim: &mut Sim) -> Vec<usize> {
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Away);
+    let rows = send_many(sim, 5, 2_000);
+    assert!(sim.run_until(seconds(30), |sim| sim.progress(rows[4]) == Some(Progress::Delivered)));
+    rows
+}
+
+#[test]
+fn a_recipient_that_lost_its_disk_gets_back_what_was_not_collected() {
+    for rollback in [Action::Wipe { office: RECIPIENT }, Action::Restore { office: RECIPIENT }] {
+        let mut sim = network(2);
+        introduce(&mut sim);
+        act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+        deliver_five_unread(&mut sim);
+        act(&mut sim, [rollback]);
+        sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+        assert_all_delivered(&mut sim, minutes(2));
+        assert_eq!(count_of(&sim, "delivered again after a rollback"), 5);
+        assert!(count_of(&sim, "inbox_rolled_back") > 0 && count_of(&sim, "recipient_rolled_back") > 0);
+    }
+}
+
+#[test]
+fn a_restored_sender_repeats_nothing_and_its_new_messages_are_not_taken_for_old() {
+    let mut sim = network(2);
+    // The copy is from before they are keyed, so only the recipient's word can stop a second sharing.
+    sim.ail(SENDER, |office| office.no_randomness = true);
+    let mut rows = send_many(&mut sim, 5, 2_000);
+    sim.run_for(ms(2));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.ail(SENDER, |office| office.no_randomness = false);
+    rows.extend(send_many(&mut sim, 5, 2_000));
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    rows.extend(send_many(&mut sim, 5, 2_000));
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(rows_read(&sim), rows);
+    assert!(count_of(&sim, "outbox_rolled_back") > 0);
+    assert_eq!(count_of(&sim, "shared afresh after a restore"), 0);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_wiped_sender_does_not_leave_its_conversation_stuck_on_what_it_lost() {
+    let mut sim = network(2);
+    let first = introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    send_many(&mut sim, 3, 2_000);
+    sim.run_for(seconds(2));
+    act(&mut sim, [Action::Wipe { office: SENDER }]);
+    sim.run_for(seconds(1));
+    sim.set_sieve(None);
+    let last = sim.send(SENDER, RECIPIENT, 2_000);
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(rows_read(&sim), [first, last]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn when_both_go_back_a_message_may_be_shown_again_and_is_marked() {
+    let mut sim = network(2);
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    let rows = deliver_five_unread(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Restore { office: SENDER }, Action::Restore { office: RECIPIENT }]);
+    let last = sim.send(SENDER, RECIPIENT, 10);
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(rows_read(&sim), [&rows[..], &rows, &[last]].concat());
+    assert_eq!(count_of(&sim, "shown again, and marked"), 5);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn retries_across_restarts_and_a_restore_expose_no_more_than_the_ledger() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    let rows = send_many(&mut sim, 4, 10_000);
+    sim.run_for(seconds(5));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    for attempt in 0..12 {
+        let resent = count_of(&sim, "share sent again");
+        let gone = attempt * 5;
+        act(&mut sim, [Action::Leave { relay: gone }]);
+        if attempt == 6 {
+            act(&mut sim, [Action::Restore { office: SENDER }])
+        } else {
+            restart(&mut sim, SENDER)
+        }
+        sim.run_for(seconds(20));
+        sim.replace(gone).unwrap();
+        assert!(count_of(&sim, "share sent again") >= resent + rows.len() as u64, "attempt {attempt}");
+    }
+    assert_eq!(sim.readings().len(), 1);
+    sim.set_sieve(None);
+    assert_all_delivered(&mut sim, minutes(2));
+    assert_eq!(sim.record().observed.sharings().len(), rows.len() + 1);
+}
+
+#[test]
+fn nothing_more_reaches_a_revoked_office_and_its_mail_fails_visibly_or_waits_for_its_successor() {
+    let mut sim = network(2);
+    let first = introduce(&mut sim);
+    let revocation = sim.revoke(RECIPIENT).unwrap();
+    assert!(sim.hand_over(Node::Relay(0), &revocation));
+    sim.run_for(seconds(10));
+    assert_eq!(sim.status(RECIPIENT).unwrap().links_up, 0);
+    let urgent = sim.send_within(SENDER, RECIPIENT, 1_000, minutes(1));
+    let patient = sim.send(SENDER, RECIPIENT, 1_000);
+    sim.run_for(minutes(2));
+    assert!(matches!(sim.progress(urgent), Some(Progress::Failed { reason: Reason::RecipientRevoked, .. })));
+    assert_eq!(sim.activity(patient), Some(Activity::Waiting(Reason::RecipientRevoked)));
+    assert_eq!(rows_read(&sim), [first]);
+
+    sim.succeed(RECIPIENT, false).unwrap();
+    assert!(sim.settle(minutes(2)));
+    assert_eq!(rows_read(&sim), [first, patient]);
+    assert_no_breach(&mut sim);
+}

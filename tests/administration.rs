@@ -1,7 +1,5 @@
 //! The set-up commands of docs/deployment.md on the production binary, with no node running.
 
-// The tests that start nodes use the rest of it.
-#[allow(dead_code)]
 mod agency;
 mod common;
 

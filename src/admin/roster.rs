@@ -64,6 +64,7 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     let is_first = !folder.roster_path().exists();
     let mut roster = if is_first { offered.clone() } else { folder.roster()? };
     let new = files::merge(&mut roster, offered)?;
+    let is_old = new == 0 && roster.digest() != offered.digest();
     let published = lock.is_err() && folder.token_path().exists();
     if published {
         publish(folder.path(), &roster)?;
@@ -74,10 +75,11 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
     let outcome = match (is_first, published) {
         (true, _) => format!("Joined network {name}, id {network}."),
+        _ if is_old => "That roster is older than this folder's, which never goes backward: nothing changed.".into(),
         (false, true) => format!("The running office took {}, and passes them on.", count(new, "new update")),
         (false, false) => format!("Took {}.", count(new, "new update")),
     };
-    let json = json!({ "network": network, "new": new, "published": published, "role": role });
+    let json = json!({ "network": network, "new": new, "older": is_old, "published": published, "role": role });
     Ok(Report { lines: vec![outcome, format!("This folder's key is {role}.")], json })
 }
 

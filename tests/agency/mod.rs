@@ -1,5 +1,8 @@
 //! An agency that follows docs/deployment.md. Each folder stands for a machine of its own.
 
+// Each test file is a crate of its own, and uses only part of this.
+#![allow(dead_code)]
+
 use crate::common::{self, Office, Process, Ran};
 use serde_json::Value;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -43,14 +46,12 @@ impl Agency {
     pub fn enrolled(slots: u16, spies: u16, jammers: u16) -> Self {
         let agency = Self::chartered(slots, spies, jammers);
         for name in OPERATORS {
-            agency.ok(&format!("roster update --dir {name} net"));
             for slot in 0..slots {
-                let address = free_address();
-                agency
-                    .ok(&format!("operator add --dir {name} --relay-dir {name}-{slot} --address {address} --out net"));
+                agency.ok(&format!("operator add --dir {name} --relay-dir {name}-{slot} --address {}", free_address()));
             }
+            agency.ok(&format!("roster export --dir {name} {name}.roster"));
+            agency.ok(&format!("roster update --dir delegate {name}.roster"));
         }
-        agency.ok("roster update --dir delegate net");
         for name in ["hq", "goma"] {
             let key = agency.new_office(name);
             agency.ok(&format!("delegate enrol --dir delegate {name} --key {key} --out net"));

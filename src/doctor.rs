@@ -6,6 +6,7 @@ mod network;
 use crate::client::Client;
 use crate::node::NodeDir;
 use crate::output::{self, plain, say};
+use crate::status::has_tried_its_links;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use splitmesh_node::api::Status;
@@ -109,7 +110,7 @@ fn settled_status(client: &Client) -> Result<Status> {
     let started = Instant::now();
     loop {
         let status: Status = client.get("status", &[])?;
-        if status.office.links_settled || status.office.revoked || started.elapsed() > SETTLING {
+        if has_tried_its_links(&status) || started.elapsed() > SETTLING {
             return Ok(status);
         }
         std::thread::sleep(Duration::from_millis(100));

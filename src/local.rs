@@ -7,6 +7,7 @@ pub use layout::{Layout, Size};
 
 use crate::client::Client;
 use crate::output;
+use crate::status::has_tried_its_links;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -77,8 +78,8 @@ impl Network {
         let patience = Instant::now() + START_LIMIT / 4;
         for office in &offices {
             let client = Client::open(&network.layout.folder(office))?;
-            // A relay that was since replaced or revoked never links, and must not keep the rest from use.
-            let is_ready = |status: Status| status.office.links_settled || Instant::now() > patience;
+            // An office that cannot settle must not keep the rest from use.
+            let is_ready = |status: Status| has_tried_its_links(&status) || Instant::now() > patience;
             network.wait_for(office, || client.get("status", &[]).is_ok_and(is_ready))?;
         }
         Ok(network)

@@ -33,6 +33,13 @@ pub fn verdict(status: &Status) -> String {
     }
 }
 
+/// Whether an office that has just started knows by now which relays it can use.
+pub fn has_tried_its_links(status: &Status) -> bool {
+    let office = &status.office;
+    let all_down = office.operators.iter().all(|operator| operator.links_down >= operator.relays);
+    office.links_settled || office.revoked || all_down
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     match (&args.id, &args.state) {

@@ -54,7 +54,12 @@ after(async () => {
  * @param {string} input
  */
 function splitmesh(office, args, input = "") {
-  return execFileSync(binary, [...args, "--dir", office.dir], { input, encoding: "utf8", timeout: 90_000 }).trim();
+  return execFileSync(binary, [...args, "--dir", office.dir], {
+    input,
+    encoding: "utf8",
+    stdio: "pipe",
+    timeout: 90_000,
+  }).trim();
 }
 
 /**
@@ -128,7 +133,7 @@ test("text and a file go from one page to another, and the sender sees what beca
   await press(writer, "Write");
   await writer.getByLabel("To", { exact: true }).fill("CE-2");
   await press(writer, /^office-2/);
-  await writer.getByLabel("Message").fill(text);
+  await writer.getByLabel("Message", { exact: true }).fill(text);
   await writer.getByLabel("File").setInputFiles(file);
   await photograph(writer, "write");
   await press(writer, "Send");
@@ -197,7 +202,7 @@ test("mistakes in a draft are explained, and a lost answer does not send twice",
   await page.getByText("Choose an office").waitFor();
 
   await page.getByLabel("To", { exact: true }).fill(recipient.name);
-  await page.getByLabel("Message").fill("once");
+  await page.getByLabel("Message", { exact: true }).fill("once");
   const buffer = Buffer.alloc(8 * 1024 * 1024 + 1);
   await page.getByLabel("File").setInputFiles({ name: "film.mp4", mimeType: "video/mp4", buffer });
   await press(page, "Send");

@@ -1,0 +1,172 @@
+//! `send`, `recv`, `status` and `cancel`.
+
+mod common;
+
+use common::{Network, Process, run, seeded_bytes, splitmesh};
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+const MAX_BODY: usize = 8 << 20;
+
+fn files_in(folder: impl AsRef<Path>) -> BTreeSet<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[test]
+fn bytes_of_every_size_come_out_of_a_pipe_one_message_at_a_time_in_order() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let bodies = [0, 1, 4096, MAX_BODY, 300_000].map(|len| seeded_bytes(len as u64, len));
+    let ids = bodies.each_ref().map(|body| sender.send(recipient, body, &[]));
+    sender.wait_for_state(&ids[4], "delivered");
+
+    let listed = recipient.run(&["recv", "--peek", "--json"]).ok().json_lines();
+    assert_eq!(listed.iter().map(|message| message["id"].as_str().unwrap()).collect::<Vec<_>>(), ids);
+    for body in &bodies {
+        assert!(recipient.run(&["recv"]).ok().0.stdout == *body, "the message of {} bytes differs", body.len());
+    }
+    recipient.run(&["recv"]).code(5);
+
+    let exposure = &sender.wait_for_state(&ids[3], "collected")["exposure"];
+    assert!(exposure["worst_coalition"].as_u64().unwrap() <= exposure["z"].as_u64().unwrap());
+    let shown = sender.run(&["status", &ids[3]]).ok().stdout();
+    assert!(shown.contains("collected") && shown.contains("worst coalition"), "{shown}");
+}
+
+#[test]
+fn hostile_names_stay_inside_the_folder_and_overwrite_nothing() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let parent = network.dir.path().join("home");
+    let (out, victim) = (parent.join("out"), parent.join("victim"));
+    fs::create_dir_all(out.join("folder")).unwrap();
+    fs::write(&victim, "outside").unwrap();
+    fs::write(out.join("taken.txt"), "mine").unwrap();
+    std::os::unix::fs::symlink(&victim, out.join("link")).unwrap();
+    std::os::unix::fs::symlink(parent.join("unborn"), out.join("dangling")).unwrap();
+    let (inside, outside) = (files_in(&out), files_in(&parent));
+
+    let long = "語".repeat(85);
+    let names = ["../victim", victim.to_str().unwrap(), "..\\victim", "..", ".", "/", "folder", "folder/x", "link"];
+    let more = ["dangling", "taken.txt", "taken.txt", ".profile", "-rf", "a\nb\x1b[2J", "x\u{202e}gpj.exe", &long];
+    let names = [&names[..], &more].concat();
+    for name in &names {
+        sender.send(recipient, name.as_bytes(), &["--wait", &format!("--filename={name}")]);
+    }
+    assert!(!recipient.run(&["recv", "--peek"]).ok().stdout().contains(['\x1b', '\u{202e}']));
+
+    let printed = recipient.run(&["recv", "--out", out.to_str().unwrap()]).ok().stdout();
+    let paths: Vec<PathBuf> = printed.lines().map(PathBuf::from).collect();
+    assert_eq!(paths.iter().map(|path| fs::read_to_string(path).unwrap()).collect::<Vec<_>>(), names);
+    assert_eq!(&files_in(&out) - &inside, paths.iter().cloned().collect());
+    assert!(paths.iter().all(|path| !path.file_name().unwrap().to_str().unwrap().starts_with(['.', '-'])));
+    assert_eq!(files_in(&parent), outside);
+    assert_eq!(fs::read_to_string(victim).unwrap(), "outside");
+    assert_eq!(fs::read_to_string(out.join("taken.txt")).unwrap(), "mine");
+    recipient.run(&["recv"]).code(5);
+}
+
+#[test]
+fn a_message_that_cannot_be_written_is_not_collected() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let (file, body) = (network.path("report.pdf"), seeded_bytes(3, 1 << 20));
+    fs::write(&file, &body).unwrap();
+    sender.send(recipient, b"", &[&file, "--wait"]);
+
+    recipient.run(&["recv", "--out", &file]).fails_with("cannot create the folder");
+    let mut unread = Process::spawn(recipient.command(&["recv"]).stdout(Stdio::piped()));
+    drop(unread.0.stdout.take());
+    assert!(!unread.wait().success());
+
+    let saved = recipient.run(&["recv", "--json", "--out", &network.path("new/folder")]).ok().json();
+    assert_eq!(saved["content_type"], "application/pdf");
+    assert_eq!(saved["path"], network.path("new/folder/report.pdf"));
+    assert!(fs::read(network.path("new/folder/report.pdf")).unwrap() == body);
+}
+
+#[test]
+fn followers_take_each_message_once_and_outlast_a_restart() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let out = network.path("out");
+    let follow = || Process::spawn(recipient.command(&["recv", "--follow", "--out", &out]).stdout(Stdio::null()));
+    let _followers = [follow(), follow()];
+    let send_twenty = || {
+        let ids: Vec<_> = (0..20).map(|_| sender.send(recipient, b"x", &[])).collect();
+        ids.iter().for_each(|id| drop(sender.wait_for_state(id, "collected")));
+    };
+    send_twenty();
+    recipient.kill();
+    let _recipient = recipient.start();
+    send_twenty();
+    assert_eq!(files_in(&out).len(), 40);
+}
+
+#[test]
+fn a_message_that_cannot_go_is_cancelled_times_out_or_fails_by_its_deadline() {
+    let network = Network::up(2, 0);
+    let (sender, recipient) = network.pair();
+    let send = |options: &[&str]| sender.run(&[&["send", "--to", &recipient.name, "--wait"], options].concat());
+
+    let failed = send(&["--deadline", "1s", "--json"]).code(4).json();
+    assert_eq!((&failed["state"], &failed["reason"]), (&"failed".into(), &"deadline".into()));
+    let id = send(&["--timeout", "1"]).code(5).stdout();
+    assert!(sender.run(&["cancel", &id]).ok().stdout().ends_with("failed (cancelled)"));
+    let listed = sender.run(&["status", "--state", "failed", "--json"]).ok().json_lines();
+    assert_eq!(
+        listed.iter().map(|message| message["id"].clone()).collect::<Vec<_>>(),
+        [failed["id"].clone(), id.into()]
+    );
+}
+
+#[test]
+fn bad_input_is_refused_with_its_cause_and_sends_nothing() {
+    let network = Network::up(2, 0);
+    let (sender, recipient) = network.pair();
+    let send =
+        |options: &[&str], body: &[u8]| run(sender.command(&["send", "--to", &recipient.name]).args(options), body);
+
+    sender.run(&["send", "--to", "nobody"]).fails_with("nobody");
+    send(&[], &vec![0; MAX_BODY + 1]).fails_with("over the limit of 8 MiB");
+    send(&["/dev/zero"], b"").fails_with("over the limit of 8 MiB");
+    send(&[&network.path("absent")], b"").fails_with("cannot open");
+    send(&[&network.path("logs")], b"").fails_with("cannot read");
+    send(&["--key", "a\nb"], b"").fails_with("cannot be sent");
+    for deadline in ["soon", "0", "500ms"] {
+        send(&["--deadline", deadline], b"").code(2);
+    }
+    sender.run(&["status", "../status"]).fails_with("is not a message's id");
+    run(splitmesh().args(["status", "--dir", &network.path("logs")]), b"").fails_with("is not an office's folder");
+    assert_eq!(sender.get("/v1/messages")["messages"].as_array().unwrap().len(), 0);
+
+    send(&["--key", "k"], b"one").ok();
+    send(&["--key", "k"], b"another").fails_with("refused");
+    assert_eq!(sender.get("/v1/messages")["messages"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn recv_can_wait_for_a_message() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let file = fs::File::create(network.path("letter")).unwrap();
+    let mut reader = Process::spawn(recipient.command(&["recv", "--wait"]).stdout(file));
+    sender.send(recipient, b"at last", &[]);
+    assert!(reader.wait().success());
+    assert_eq!(fs::read(network.path("letter")).unwrap(), b"at last");
+}
+
+#[test]
+fn help_version_and_completions_follow_convention() {
+    let splitmesh = |args: &[&str]| run(splitmesh().args(args), b"");
+    assert_eq!(splitmesh(&["--version"]).ok().stdout(), concat!("splitmesh ", env!("CARGO_PKG_VERSION")));
+    assert!(splitmesh(&["--help"]).ok().stdout().contains("Exit codes"));
+    for usage in [&[][..], &["sned"], &["send"], &["up", "--dir", "x", "--operators", "0"]] {
+        assert_eq!(splitmesh(usage).code(2).stdout(), "");
+    }
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(splitmesh(&["completions", shell]).ok().stdout().contains("deadline"));
+    }
+}

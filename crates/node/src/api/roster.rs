@@ -44,17 +44,20 @@ pub async fn export(api: App) -> impl IntoResponse {
 pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
     let (bytes, _memory) = api.uploads.read(body, MAX_UPDATES).await?;
     let updates = file::decode_updates(&bytes).map_err(|error| Error::bad_request(error.to_string()))?;
-    let (total, mut new) = (updates.len(), 0);
+    let (total, mut new, mut outdated) = (updates.len(), 0, None);
     for update in updates {
         match api.office.ask(move |office, _, now| office.submit_update(now, &update)).await? {
             Ok(Applied::New) => new += 1,
             Ok(Applied::Known) => {}
-            Err(error) if error.is_outdated() => {}
+            Err(error) if error.is_outdated() => outdated = outdated.or(Some(error)),
             Err(error) => {
                 tracing::warn!(%error, "refused a roster update from the API");
                 return Err(Error::new(Code::RosterRefused, error.to_string()));
             }
         }
+    }
+    if let Some(error) = outdated {
+        tracing::warn!(%error, "passed over an outdated roster update from the API");
     }
     // The driver publishes the roster before each question, so the client's next request sees the change.
     api.office.ask(|_, _, _| ()).await?;

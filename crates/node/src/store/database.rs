@@ -42,6 +42,8 @@ pub fn connect(dir: &Path) -> Result<Connection> {
     let db = Connection::open_with_flags_and_vfs(dir.join(FILE), flags, "unix-excl")?;
     // A store that is refused must stay as it was found.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
     check_format(db.pragma_query_value(None, "user_version", |row| row.get(0))?)?;
     db.pragma_update(None, "synchronous", "FULL")?;
     db.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_PAGES)?;

@@ -74,7 +74,9 @@ fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
     match roster.offices().find(|(_, office)| office.key == key) {
         Some((id, _)) => Ok(id),
         None if roster.member(&key).is_some() => bail!("this folder is a relay's: start it with `splitmesh relay`"),
-        None if roster.was_revoked(&key) => bail!("this office's key has been revoked, and another has taken its place"),
+        None if roster.was_revoked(&key) => {
+            bail!("this office's key has been revoked, and another has taken its place")
+        }
         None => bail!("this office's key is not in its roster: have it enrolled first"),
     }
 }

@@ -34,7 +34,9 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Bytes sent in one turn, after which the driver gets to write them and to read.
-const TURN_BYTES: usize = 1 << 20;
+const TURN_BYTES: usize = 4 << 20;
+/// Grants add up to no more than the downlink carries in this time, so that many senders cannot bury it.
+const GRANT_SECONDS: usize = 8;
 
 pub struct Office {
     identity: Identity,
@@ -69,6 +71,7 @@ impl Office {
             return Err(StartError::NotEnrolled("an office"));
         };
         let (mut rng, fifth) = (fastrand::Rng::with_seed(run.0), config.memory_bytes / 5);
+        let downlink_bytes = config.downlink_kbit_s.map_or(usize::MAX, |rate| rate as usize * 125 * GRANT_SECONDS);
         let rules = roster.rules().clone();
         let shared = Shared {
             id,
@@ -78,7 +81,7 @@ impl Office {
             planner: Planner::default(),
             uplink: Pipe::new(config.uplink_kbit_s),
             sending: Budget::new(2 * fifth),
-            grants: Budget::new(2 * fifth),
+            grants: Budget::new(downlink_bytes.min(2 * fifth)),
             buffers: Buffers::new(fifth),
             config,
             deadlines: BTreeSet::new(),

@@ -53,8 +53,8 @@ pub(super) struct Outbound {
     /// Messages of which the recipient last said that it has some shares.
     begun: BTreeSet<(RunId, u64)>,
     grant: usize,
-    /// The order of the message for which a grant was last asked.
-    grant_asked_for: Option<u64>,
+    /// What [`Self::ungranted`] was when a grant was last asked for.
+    grant_asked_for: Option<(u64, usize)>,
     please_link: Vec<Slot>,
     pub downlink: Pipe,
     /// How long receipts have been taking, from a message's last share.
@@ -257,7 +257,8 @@ impl Outbound {
                 let limit = if flight.charge <= limit { usize::MAX } else { limit };
                 return (wave.sent_bytes < limit).then_some((*order, limit));
             }
-            ahead += flight.charge;
+            // The next message starts on the allowance, so that the link is not idle while a receipt comes back.
+            ahead += if flight.granted { 0 } else { flight.charge };
         }
         None
     }
@@ -317,7 +318,7 @@ impl Outbound {
             return Time::MAX;
         }
         let has_work = self.backlog.has_work();
-        let needs_grant = self.ungranted().is_some_and(|(order, _)| self.grant_asked_for != Some(order));
+        let needs_grant = self.ungranted().is_some_and(|need| self.grant_asked_for != Some(need));
         let urgent = has_work && (self.backlog.offer_outdated || !self.accounted || needs_grant || needs_report);
         let receipt_due = self.flights.values().filter_map(|flight| flight.wave()?.awaiting).map(|(due, _)| due).next();
         let longest = if has_work { LONGEST_CHECK_WITH_WORK } else { LONGEST_CHECK };
@@ -335,7 +336,7 @@ impl Outbound {
     }
 
     pub fn offer(&mut self, shared: &mut Shared) -> Offer {
-        self.grant_asked_for = self.ungranted().map(|(order, _)| order);
+        self.grant_asked_for = self.ungranted();
         let in_flight: usize = self.flights.values().map(|flight| flight.charge).sum();
         let backlog = self.backlog.pending_bytes.saturating_mul(self.expansion_percent as u64) / 100;
         let least = self.flights.values().next().filter(|_| in_flight > ALLOWANCE).map_or(0, |flight| flight.charge);

@@ -221,11 +221,11 @@ test("with no safe plan a message waits in plain words, and can be cancelled", a
   const [sender, recipient] = nodes.offices;
   const page = await open(sender);
   for (const { pid } of nodes.relays.slice(24)) process.kill(pid, "SIGKILL");
-  await page.getByText("Cannot send yet").waitFor();
+  await page.getByText("Messages will wait").waitFor();
   splitmesh(sender, ["send", "--to", recipient.name], "stuck");
 
   await press(page, "Sent");
-  await page.getByText("Too few relays can be reached").waitFor();
+  await page.getByText("Too few relays can be reached to keep it secret").waitFor();
   await photograph(page, "waiting");
   await press(page, "Cancel");
   await page.getByText("It was cancelled. It did not arrive").waitFor();

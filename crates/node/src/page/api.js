@@ -1,7 +1,9 @@
 // The office's HTTP API, and the token that opens it.
 
 /**
- * @typedef {{ name: string, can_send: boolean, why_not: string | null }} Status
+ * @typedef {{
+ *   name: string, can_send: boolean, why_not: string | null, revoked: boolean, store: { disk_full: boolean }
+ * }} Status
  * @typedef {{ name: string, site: string, revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares
  * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure

@@ -5,8 +5,9 @@ import * as api from "./api.js";
 import { actionButton, byId, el, keyedList, say } from "./dom.js";
 import { plainName, size } from "./words.js";
 
-const SHOWN = 100;
+const STEP = 100;
 const MAX_READ_BYTES = 512 * 1024;
+let shown = STEP;
 
 /** @param {Received} message */
 function mayBeText({ content_type, filename, bytes }) {
@@ -61,10 +62,18 @@ function makeRow(message) {
 const show = keyedList(byId("inbox-list", HTMLElement), makeRow);
 
 export async function refreshInbox() {
-  const messages = await api.inbox(SHOWN + 1);
-  const more = messages.length > SHOWN;
-  show(messages.slice(0, SHOWN));
+  const messages = await api.inbox(shown + 1);
+  const more = messages.length > shown;
+  show(messages.slice(0, shown));
   byId("inbox-empty", HTMLElement).hidden = messages.length > 0;
   byId("inbox-more", HTMLElement).hidden = !more;
-  say(byId("inbox-count", HTMLElement), more ? `${SHOWN}+` : String(messages.length || ""));
+  say(byId("inbox-count", HTMLElement), more ? `${shown}+` : String(messages.length || ""));
+}
+
+/** @param {() => void} refresh */
+export function setUpInbox(refresh) {
+  byId("inbox-more", HTMLElement).addEventListener("click", () => {
+    shown += STEP;
+    refresh();
+  });
 }

@@ -2,8 +2,9 @@
 
 import * as api from "./api.js";
 import { byId, say } from "./dom.js";
-import { refreshInbox } from "./inbox.js";
+import { refreshInbox, setUpInbox } from "./inbox.js";
 import { refreshSent, setUpSent } from "./sent.js";
+import { readinessInWords } from "./words.js";
 import { loadRecipients, setUpWrite } from "./write.js";
 
 const REFRESH_MS = 2000;
@@ -23,12 +24,13 @@ function display(name) {
 }
 
 /** @param {api.Status} status */
-function showStatus({ name, can_send, why_not }) {
-  document.title = `${name} · splitmesh`;
-  say(byId("office", HTMLElement), name);
-  say(readiness, can_send ? "Ready to send" : "Cannot send yet");
-  readiness.className = `badge ${can_send ? "good" : "slow"}`;
-  say(notice, can_send ? "" : `Your messages are kept, and go by themselves once it is safe. For now: ${why_not}.`);
+function showStatus(status) {
+  const { label, tone, detail } = readinessInWords(status);
+  document.title = `${status.name} · splitmesh`;
+  say(byId("office", HTMLElement), status.name);
+  say(readiness, label);
+  readiness.className = `badge ${tone}`;
+  say(notice, detail);
 }
 
 async function refresh() {
@@ -68,6 +70,7 @@ addEventListener("hashchange", () => {
   refresh();
 });
 setUpWrite(() => switchTo("sent"));
+setUpInbox(refresh);
 setUpSent(refresh);
 api.takeTokenFromLink();
 keepFresh();

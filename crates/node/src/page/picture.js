@@ -17,6 +17,7 @@ function bar(name, shares, cap, className = "") {
 
 /** @param {Exposure} exposure */
 export function picture({ z, k, worst_coalition, by_operator }) {
+  const verdict = worst_coalition <= z ? "Even they learn nothing." : "They could learn part of this message.";
   return el(
     "figure",
     "",
@@ -37,7 +38,7 @@ export function picture({ z, k, worst_coalition, by_operator }) {
     el(
       "p",
       "hint",
-      "The worst case is one whole operator working with as many other relays as the network is set to withstand.",
+      `The worst case is one whole operator and a set number of other relays, all spying together. ${verdict}`,
     ),
   );
 }

@@ -7,7 +7,6 @@ import { picture } from "./picture.js";
 import { plainName, size, stateInWords, when } from "./words.js";
 
 const STEP = 50;
-const MOST = 1000;
 let shown = STEP;
 
 const onlyFailed = byId("only-failed", HTMLInputElement);
@@ -25,7 +24,7 @@ function makeRow(message) {
     await refreshSent();
   });
   const name = message.filename ? [el("bdi", "", plainName(message.filename)), " · "] : [];
-  const facts = [...name, `${size(message.bytes)} · ${when(message.accepted_at)}`];
+  const facts = [...name, `${size(message.bytes)} · `, el("time", "", when(message.accepted_at))];
   const title = el("div", "", el("h2", "", `To ${message.to}`), el("p", "hint", ...facts));
 
   /** @param {Sent} latest */
@@ -50,7 +49,7 @@ export async function refreshSent() {
   const messages = await api.newestSent(shown, onlyFailed.checked);
   show(messages);
   byId("sent-empty", HTMLElement).hidden = messages.length > 0;
-  more.hidden = messages.length < shown || shown >= MOST;
+  more.hidden = messages.length < shown;
 }
 
 /** @param {() => void} refresh */

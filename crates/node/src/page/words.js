@@ -1,6 +1,6 @@
 // States, sizes and names in plain words.
 
-/** @import { Sent } from "./api.js" */
+/** @import { Sent, Status } from "./api.js" */
 /** @typedef {{ label: string, tone: "good" | "moving" | "slow" | "bad", detail: string }} Wording */
 
 /** @type {Record<string, string>} */
@@ -60,6 +60,25 @@ export function stateInWords({ state, reason, maybe_delivered }) {
     default:
       return { label: state, tone: "slow", detail: stopped };
   }
+}
+
+/**
+ * @param {Status} status
+ * @returns {Wording}
+ */
+export function readinessInWords({ can_send, why_not, revoked, store }) {
+  if (can_send) return { label: "Ready to send", tone: "good", detail: "" };
+  if (revoked) {
+    const detail = "This office's key has been withdrawn, so nothing can be sent or received. Ask for a new one.";
+    return { label: "Cut off", tone: "bad", detail };
+  }
+  if (store.disk_full) {
+    const detail = "This computer's disk is full, so it takes no new messages. Free some space, and it will go on.";
+    return { label: "Disk full", tone: "bad", detail };
+  }
+  const plain =
+    "Too few relays can be reached just now. You can still write: messages go by themselves once it is safe.";
+  return { label: "Messages will wait", tone: "slow", detail: `${plain}\n\nFor your technician — ${why_not}.` };
 }
 
 /** @param {number} bytes */

@@ -324,9 +324,15 @@ impl Links {
     }
 
     pub fn apply(&mut self, update: &Update, from: Option<LinkId>) -> Result<Applied, splitmesh_roster::Error> {
+        let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
         let applied = self.roster.apply(update)?;
         if matches!(applied, Applied::New) {
             self.notices.push_back(Notice::RosterUpdated(update.clone()));
+            for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
+                let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();
+                let cause = format!("one key is listed in slots {}, so it holds none", slots.join(" and "));
+                self.notices.push_back(Notice::Warning(Warning::RosterRefused(cause)));
+            }
             if !update.is_card() {
                 let mut all: Vec<LinkId> = self.table.keys().copied().collect();
                 all.sort_unstable();

@@ -4,7 +4,7 @@ use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::wire::{Frame, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, Time, Warning};
 use rustc_hash::FxHashMap;
-use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Update, Versions};
+use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Signer, Update, Versions};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// To connect and prove a key that is in the roster.
@@ -16,8 +16,13 @@ const MAX_BLOCKED_TIME: Time = Time::from_secs(60);
 const MAX_LINK_QUEUE: usize = 8 << 20;
 const MAX_ALL_QUEUES: usize = 24 << 20;
 const SYNC_INTERVAL: Time = Time::from_secs(1);
-/// Limits the roster traffic that a stolen office can cause.
+/// Long enough that jammers who all claim a different roster leave most turns to honest relays.
+const SYNC_INTERVAL_WITH_ONE: Time = Time::from_secs(20);
+/// A member that asks for updates waits as if they had gone at this rate, so that asking cannot fill an uplink.
+const SYNC_BYTES_PER_SECOND: u64 = 512;
+/// Limits the roster traffic that a stolen office can cause: by itself, and through other relays.
 const CARD_INTERVAL: Time = Time::from_secs(600);
+const RELAYED_CARD_INTERVAL: Time = Time::from_secs(10);
 const WARNING_INTERVAL: Time = Time::from_secs(10);
 
 pub(crate) enum LinkEvent {
@@ -34,7 +39,15 @@ struct Link {
     dialled: bool,
     /// A stranger's ping is answered once it is admitted.
     owed_pong: bool,
-    next_sync_answer_s: u32,
+}
+
+/// What may happen only so often. It is kept by member, since a new link costs nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Ration {
+    AskOf(Member),
+    AnswerTo(Member),
+    CardBorneBy(OfficeId),
+    CardSignedBy(OfficeId),
 }
 
 #[derive(Default)]
@@ -58,7 +71,7 @@ pub(crate) struct Links {
     queues: BTreeMap<LinkId, FairQueue>,
     queued_bytes: usize,
     next_sync: Time,
-    next_card: BTreeMap<OfficeId, Time>,
+    rations: BTreeMap<Ration, Time>,
     next_warning: BTreeMap<&'static str, Time>,
     pub actions: VecDeque<LinkAction>,
     pub notices: VecDeque<Notice>,
@@ -79,7 +92,7 @@ impl Links {
             queues: BTreeMap::new(),
             queued_bytes: 0,
             next_sync: Time::ZERO,
-            next_card: BTreeMap::new(),
+            rations: BTreeMap::new(),
             next_warning: BTreeMap::new(),
             actions: VecDeque::new(),
             notices: VecDeque::new(),
@@ -266,10 +279,12 @@ impl Links {
             (None, Frame::Ping) => state.owed_pong = true,
             (None, _) => {}
             (Some(_), Frame::Ping) => self.send_pong(link),
-            (Some(_), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, &versions, mutual),
+            (Some(member), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, member, &versions, mutual),
             (Some(member), frame) => {
                 match frame {
-                    Frame::Pong { roster_digest } if roster_digest != self.roster.digest() => self.sync(now, link),
+                    Frame::Pong { roster_digest } if roster_digest != self.roster.digest() => {
+                        self.sync(now, link, member)
+                    }
                     Frame::Refused(refusal) => self.warn_sparingly(now, Warning::Refused(refusal)),
                     _ => {}
                 }
@@ -279,42 +294,55 @@ impl Links {
         None
     }
 
+    fn is_due(&self, now: Time, ration: Ration) -> bool {
+        self.rations.get(&ration).is_none_or(|next| now >= *next)
+    }
+
     /// One at a time, so that an office with 240 links fetches each update once.
-    fn sync(&mut self, now: Time, link: LinkId) {
-        if now >= self.next_sync {
+    fn sync(&mut self, now: Time, link: LinkId, member: Member) {
+        if now >= self.next_sync && self.is_due(now, Ration::AskOf(member)) {
+            self.rations.insert(Ration::AskOf(member), now + SYNC_INTERVAL_WITH_ONE);
             self.next_sync = now + SYNC_INTERVAL;
             self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: true });
         }
     }
 
-    fn answer_sync(&mut self, now: Time, link: LinkId, versions: &Versions, mutual: bool) {
-        let Some(state) = self.table.get_mut(&link) else { return };
-        if now.as_secs() < u64::from(state.next_sync_answer_s) {
+    fn answer_sync(&mut self, now: Time, link: LinkId, member: Member, versions: &Versions, mutual: bool) {
+        if !self.is_due(now, Ration::AnswerTo(member)) {
             return;
         }
-        state.next_sync_answer_s = (now + SYNC_INTERVAL).as_secs() as u32;
+        // Relays have each other to learn the rest from.
+        let is_relay = matches!(self.roster.member(&self.own_key), Some(Member::Relay(_)));
+        let (most, before) = (if is_relay { u64::MAX } else { MAX_FRAME as u64 }, self.counters.upkeep_bytes);
         for update in self.roster.updates_since(versions) {
-            self.send_upkeep(link, &Frame::Update(Box::new(update)));
+            if self.counters.upkeep_bytes - before < most {
+                self.send_upkeep(link, &Frame::Update(Box::new(update)));
+            }
         }
         if mutual {
             self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: false });
         }
+        let pause = Time::from_secs((self.counters.upkeep_bytes - before) / SYNC_BYTES_PER_SECOND);
+        self.rations.insert(Ration::AnswerTo(member), now + pause.max(SYNC_INTERVAL));
     }
 
     fn on_update(&mut self, now: Time, link: LinkId, update: &Update) {
         let member = self.table.get(&link).and_then(|state| state.member);
-        let card_bearer = match member {
-            Some(Member::Office(office)) if update.is_card() => Some(office),
+        let ration = match (update.signer(), member) {
+            // A card enrols nobody.
+            (Signer::Office(_), None) => return,
+            (Signer::Office(_), Some(Member::Office(bearer))) => Some((Ration::CardBorneBy(bearer), CARD_INTERVAL)),
+            (Signer::Office(signer), Some(_)) => Some((Ration::CardSignedBy(signer), RELAYED_CARD_INTERVAL)),
             _ => None,
         };
-        if card_bearer.and_then(|office| self.next_card.get(&office)).is_some_and(|next| now < *next) {
+        if ration.is_some_and(|(ration, _)| !self.is_due(now, ration)) {
             return;
         }
-        match self.apply(update, Some(link)) {
-            Ok(Applied::New) => self.next_card.extend(card_bearer.map(|office| (office, now + CARD_INTERVAL))),
-            Ok(Applied::Known) => {}
-            Err(error) if error.is_gap() && member.is_some() => self.sync(now, link),
-            Err(error) => {
+        match (self.apply(update, Some(link)), member) {
+            (Ok(Applied::New), _) => self.rations.extend(ration.map(|(ration, pause)| (ration, now + pause))),
+            (Ok(Applied::Known), _) => {}
+            (Err(error), Some(member)) if error.is_gap() => self.sync(now, link, member),
+            (Err(error), _) => {
                 self.warn_sparingly(now, Warning::RosterRefused(error.to_string()));
                 if member.is_none() {
                     self.refuse(link, Refusal::Unknown);

@@ -116,7 +116,7 @@ impl Relay {
                 None => (from, self.offices.get(&to).copied(), Frame::Deliver { from, via: None, body }),
                 Some(via) => (from, self.link_to(now, via, Time::from_secs(4)), Frame::Pass { from, to, body }),
             },
-            (Member::Relay(first), Frame::Pass { from, to, body }) => {
+            (Member::Relay(first), Frame::Pass { from, to, body }) if self.roster().office(from).is_some() => {
                 (from, self.offices.get(&to).copied(), Frame::Deliver { from, via: Some(first), body })
             }
             (Member::Relay(slot), Frame::Pong { .. }) => {

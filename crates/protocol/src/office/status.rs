@@ -13,7 +13,7 @@ pub struct OfficeStatus {
     /// The links that can be made have been made.
     pub links_settled: bool,
     pub links_up: usize,
-    /// Why a relay last turned this office away, unless one has let it in since.
+    /// Why a relay last turned this office away, unless it has a live link.
     pub refused: Option<Refusal>,
     /// The office's own roster shows its key as revoked.
     pub revoked: bool,

@@ -161,8 +161,9 @@ impl Reach {
         self.settled
     }
 
+    /// A jammer can say so at any time, so it counts only while no relay has the office in.
     pub fn refused(&self) -> Option<Refusal> {
-        self.refused
+        self.refused.filter(|_| self.ends.is_empty())
     }
 
     pub fn live_link(&self, slot: Slot) -> Option<LinkId> {

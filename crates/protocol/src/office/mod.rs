@@ -140,7 +140,7 @@ impl Office {
 
     /// The conversation with `id`, with its keys if the roster gives any.
     fn peer(&mut self, id: OfficeId) -> (&mut Peer, &mut Shared) {
-        let new = || Box::new(Peer::with_keys(id, agree(&self.identity, &self.shared, id)));
+        let new = || Box::new(Peer::with_keys(id, agree(&self.identity, &self.shared, id), self.shared.uplink.kbit_s));
         (self.peers.entry(id).or_insert_with(new), &mut self.shared)
     }
 

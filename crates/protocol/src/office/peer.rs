@@ -4,11 +4,12 @@ use super::contact::{Contact, Standing};
 use super::driver::{Activity, Reason};
 use super::inbound::{HEARTBEAT, Inbound};
 use super::outbound::Outbound;
+use super::pipe::Pipe;
 use super::routes::Routes;
 use super::shared::Shared;
 use super::view::{Basis, REPORT_LIFE, View};
 use crate::links::{backoff, jitter};
-use crate::wire::{Account, Body, Frame, Stamp, Talk};
+use crate::wire::{Account, Body, Frame, Stamp, Talk, cost_on_link};
 use crate::{MessageId, Time};
 use splitmesh_flow::Lane;
 use splitmesh_roster::{OfficeId, PublicKey};
@@ -25,6 +26,12 @@ const UNKNOWN_DISTANCE: Time = Time::from_millis(700);
 /// A peer that knows this office greets it on its return, so it can be probed more rarely than one that does not.
 const LONGEST_PROBE_OF_ACQUAINTANCE: Time = Time::from_secs(600);
 const LONGEST_PROBE_OF_STRANGER: Time = Time::from_secs(20);
+/// Talks go ahead of shares and a peer can provoke them at will, so those to one peer get only a part of the uplink.
+/// Challenges have a part of their own, since a jammer can provoke them too.
+const UPLINK_PER_TALKS: u32 = 4;
+const UPLINK_PER_CHALLENGES: u32 = 16;
+const TALK_BURST: Time = Time::from_secs(2);
+const UNPACED_KBIT_S: u32 = 32_000;
 
 pub(super) struct Keys {
     /// The peer's key that these were agreed with.
@@ -71,13 +78,16 @@ pub(super) struct Peer {
     unproven: Vec<(Stamp, Owed)>,
     /// A talk whose account is not durable until the given write is.
     withheld: Option<(u64, Vec<Lane>, Vec<u8>)>,
+    talks: Pipe,
+    challenges: Pipe,
     /// Its entries in the office's timers and uplink queue.
     pub wake_at: Time,
     pub queued_as: Option<Time>,
 }
 
 impl Peer {
-    pub fn with_keys(id: OfficeId, keys: Option<Keys>) -> Self {
+    pub fn with_keys(id: OfficeId, keys: Option<Keys>, uplink_kbit_s: Option<u32>) -> Self {
+        let part = |parts| Pipe::new(Some(uplink_kbit_s.unwrap_or(UNPACED_KBIT_S) / parts));
         Self {
             id,
             keys,
@@ -96,6 +106,8 @@ impl Peer {
             owed: None,
             unproven: Vec::new(),
             withheld: None,
+            talks: part(UPLINK_PER_TALKS),
+            challenges: part(UPLINK_PER_CHALLENGES),
             wake_at: Time::MAX,
             queued_as: None,
         }
@@ -224,14 +236,16 @@ impl Peer {
         }
         self.update_view(now, shared);
         let outbound_due = self.outbound.step(now, shared, &self.view);
-        for (stamp, owed) in std::mem::take(&mut self.unproven) {
+        while now >= self.challenges.ready_at(TALK_BURST) && !self.unproven.is_empty() {
+            let (stamp, owed) = self.unproven.remove(0);
             self.challenge(now, shared, stamp, owed);
         }
         if self.withheld.is_none() && now >= self.talk_at() {
             self.talk(now, shared);
         }
         let talk_due = if self.withheld.is_some() { Time::MAX } else { self.talk_at() };
-        inbound_due.min(outbound_due).min(talk_due)
+        let challenge_due = if self.unproven.is_empty() { Time::MAX } else { self.challenges.ready_at(TALK_BURST) };
+        inbound_due.min(outbound_due).min(talk_due).min(challenge_due)
     }
 
     pub fn send_shares(&mut self, now: Time, shared: &mut Shared, most: usize) -> usize {
@@ -251,10 +265,11 @@ impl Peer {
     }
 
     fn talk_at(&self) -> Time {
+        let ready_at = self.talks.ready_at(TALK_BURST);
         if self.owed.is_some() || self.wants_to_report {
-            return Time::ZERO;
+            return ready_at;
         }
-        self.ask_at().min(self.inbound.receipt_at.unwrap_or(Time::MAX))
+        self.ask_at().min(self.inbound.receipt_at.unwrap_or(Time::MAX)).max(ready_at)
     }
 
     /// Answers a talk that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
@@ -270,6 +285,7 @@ impl Peer {
         };
         let lanes = self.lanes(shared, Some(owed), owed.lanes, false);
         if let Some(body) = self.seal(talk) {
+            self.challenges.charge(now, cost_on_link(body.len()) * lanes.len());
             self.transmit(now, shared, &lanes, &body);
         }
     }
@@ -312,10 +328,12 @@ impl Peer {
         }
         let talk = Talk { stamp, echo, ask, report_held: self.view.report.version, report, offer, account };
         let is_idle = ask == 0 && owed.is_none() && talk.report.is_none() && talk.account.is_none();
-        match self.seal(talk).filter(|_| !is_idle) {
-            Some(body) if durable_at > shared.writes_durable => self.withheld = Some((durable_at, lanes, body)),
-            Some(body) => self.transmit(now, shared, &lanes, &body),
-            None => {}
+        let Some(body) = self.seal(talk).filter(|_| !is_idle) else { return };
+        self.talks.charge(now, cost_on_link(body.len()) * lanes.len());
+        if durable_at > shared.writes_durable {
+            self.withheld = Some((durable_at, lanes, body));
+        } else {
+            self.transmit(now, shared, &lanes, &body);
         }
     }
 

@@ -29,6 +29,11 @@ impl Pipe {
         self.free_at.saturating_sub(REFILL_AT)
     }
 
+    /// When it is no more than `burst` behind.
+    pub fn ready_at(&self, burst: Time) -> Time {
+        self.free_at.saturating_sub(burst)
+    }
+
     pub fn free_at(&self) -> Time {
         self.free_at
     }

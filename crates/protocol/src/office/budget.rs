@@ -75,9 +75,13 @@ impl Budget {
         !self.pools[hold.pool].line.is_empty()
     }
 
+    fn pool_for(&self, bytes: usize) -> usize {
+        usize::from(bytes > SMALL) + usize::from(bytes > SMALL.max(self.pools[1].limit / 2))
+    }
+
     /// If refused, the peer is either in line for [`Self::call_next`], or must first give back some of what it holds.
     pub fn request(&mut self, peer: OfficeId, bytes: usize) -> Option<Hold> {
-        let index = usize::from(bytes > SMALL) + usize::from(bytes > SMALL.max(self.pools[1].limit / 2));
+        let index = self.pool_for(bytes);
         let weight = weight(index, bytes);
         if self.places.get(&peer).is_some_and(|(pool, _)| *pool == index) {
             return None;
@@ -114,9 +118,12 @@ impl Budget {
         self.called
     }
 
-    /// Corrects an estimate. Growing past the limit delays later requests.
+    /// Corrects an estimate. A hold that has far outgrown its kind moves up, or it would block that kind's whole pool.
     pub fn resize(&mut self, hold: &mut Hold, bytes: usize) {
         self.refund(hold);
+        if bytes > 2 * hold.bytes {
+            hold.pool = self.pool_for(bytes);
+        }
         hold.bytes = bytes;
         self.charge(hold);
     }

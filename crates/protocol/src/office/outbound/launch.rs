@@ -3,6 +3,7 @@
 use super::backlog::Message;
 use super::flight::{Flight, Plan, Stage, Wave};
 use super::{ALLOWANCE, Outbound};
+use crate::office::budget::Hold;
 use crate::office::driver::{Content, Corrupt, Keying, Reason, Task, Write};
 use crate::office::job::{Input, Ticket};
 use crate::office::pipe::time_to_send;
@@ -21,6 +22,18 @@ const PATIENCE: u32 = 4;
 /// Orders the queue of an uplink whose rate is not known.
 const NOMINAL_KBIT_S: u32 = 100_000;
 const RANDOMNESS_RETRY: Time = Time::from_secs(1);
+
+/// The place in the uplink's queue of `bytes` that are ready now.
+pub(super) fn urgency(now: Time, shared: &Shared, bytes: usize) -> Time {
+    now + time_to_send(bytes, shared.uplink.kbit_s.unwrap_or(NOMINAL_KBIT_S)) * PATIENCE
+}
+
+/// Corrects a flight's memory to what its shares take, and returns how many bytes that is for each hundred of payload.
+fn book(shared: &mut Shared, memory: &mut Hold, shape: &Shape, payload_len: u32) -> usize {
+    let bytes = usize::from(shape.n) * shape.share_len as usize;
+    shared.sending.resize(memory, bytes);
+    (100 * bytes / payload_len.max(1) as usize).max(100)
+}
 
 impl Outbound {
     fn kbit_s(&self, shared: &Shared) -> Option<u32> {
@@ -44,14 +57,19 @@ impl Outbound {
                 break;
             }
             let estimate = (message.payload_len as usize * self.expansion_percent / 100).min(MAX_CHARGE);
-            let Some(memory) = shared.sending.request(self.to, estimate) else { return };
+            let Some(mut memory) = shared.sending.request(self.to, estimate) else { return };
             let plan = (!message.keyed).then(|| self.plan(now, shared, view, message.payload_len));
             self.no_plan = matches!(plan, Some(None)).then(|| view.versions(shared));
             if self.no_plan.is_some() {
                 shared.sending.release(memory);
                 break;
             }
-            let urgency = now + time_to_send(estimate, shared.uplink.kbit_s.unwrap_or(NOMINAL_KBIT_S)) * PATIENCE;
+            if let Some(Some(plan)) = &plan {
+                // At once, so that the next message is not let in on an estimate that this plan has shown to be low.
+                self.expansion_percent = book(shared, &mut memory, &plan.shape, message.payload_len);
+            }
+            let estimate = memory.bytes();
+            let urgency = urgency(now, shared, estimate);
             let stage = Stage::Loading(plan.flatten());
             self.flights.insert(message.order, Flight { id, stage, memory, charge: estimate, granted: false, urgency });
             self.backlog.mark_launched(id);
@@ -120,9 +138,7 @@ impl Outbound {
             _ => return self.give_up_as_damaged(shared, id),
         };
         let Some(flight) = self.flights.get_mut(&order) else { return };
-        let bytes = usize::from(plan.shape.n) * plan.shape.share_len as usize;
-        shared.sending.resize(&mut flight.memory, bytes);
-        self.expansion_percent = (100 * bytes / payload_len.max(1) as usize).max(100);
+        self.expansion_percent = book(shared, &mut flight.memory, &plan.shape, payload_len);
         flight.charge = charge(&plan.shape);
         let is_new = key.is_none();
         let ticket = shared.start_job(id, plan.shape, Input::Split(content, key));

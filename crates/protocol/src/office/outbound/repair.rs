@@ -2,6 +2,7 @@
 
 use super::Outbound;
 use super::flight::{Stage, Wave};
+use super::launch::urgency;
 use crate::office::driver::Reason;
 use crate::office::routes::Routes;
 use crate::office::shared::Shared;
@@ -31,7 +32,7 @@ impl Outbound {
         partials: &[PartialAccount],
     ) {
         let jammers = usize::from(shared.links.roster().rules().policy.jammers);
-        let (mut listed_ahead, mut first_short) = (partials.len(), None);
+        let (mut listed_ahead, mut first_short, mut repair_bytes) = (partials.len(), None, 0);
         for (position, flight) in self.flights.values_mut().enumerate() {
             let id = flight.id;
             let sharings = || partials.iter().filter(|partial| (partial.run, partial.seq) == (id.run, id.seq));
@@ -59,6 +60,9 @@ impl Outbound {
                 shared.reach.probe(now, &mut shared.links, wave.failed_slots(permit, have));
             }
             wave.repair(have, (jammers + 2) << wave.repairs.min(8));
+            // It queues afresh, or a recipient that denied everything would stay ahead of all others for ever.
+            repair_bytes += flight.unsent_bytes();
+            flight.urgency = flight.urgency.max(urgency(now, shared, repair_bytes));
             shared.counters.repairs += 1;
             first_short = first_short.or((position == 0).then_some((id, have.count())));
         }

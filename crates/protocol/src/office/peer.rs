@@ -136,9 +136,7 @@ impl Peer {
     }
 
     pub fn awaits_disk(&self, shared: &Shared) -> bool {
-        self.withheld.is_some()
-            || self.outbound.awaits_disk
-            || shared.buffers.is_disk_behind() && self.inbound.has_partials()
+        self.withheld.is_some() || self.outbound.awaits_disk || self.inbound.awaits_disk(shared)
     }
 
     fn is_unreachable(&self) -> bool {

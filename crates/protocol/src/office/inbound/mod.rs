@@ -26,6 +26,8 @@ const OFFER_PATIENCE: Time = Time::from_secs(2);
 /// Uncollected mail from one sender, with each message counted as at least a page.
 const MAX_UNCOLLECTED: u64 = 8 << 30;
 const SMALLEST_STORED: u32 = 4096;
+/// Each talk walks them. An honest sender has a quarter as many in flight.
+const MAX_PARTIALS: usize = 1024;
 
 /// Memory held for all senders.
 #[derive(Default)]
@@ -122,14 +124,19 @@ impl Inbound {
         self.booked.1
     }
 
-    pub fn has_partials(&self) -> bool {
+    fn has_partials(&self) -> bool {
         !self.partials.is_empty()
+    }
+
+    pub fn awaits_disk(&self, shared: &Shared) -> bool {
+        self.offer.is_some() && self.places.awaits_disk() || shared.buffers.is_disk_behind() && self.has_partials()
     }
 
     /// The sender has restarted, so its last offer is void.
     pub fn forget_offer(&mut self, shared: &mut Shared) {
         self.offer = None;
         self.end_grant(shared);
+        self.book(shared);
     }
 
     /// Cheap, and asked before the tag is checked, so that spare and replayed shares cost little.
@@ -161,6 +168,9 @@ impl Inbound {
         (self.progress_at, self.active_at) = (now, now);
         if is_first && !self.offer.as_ref().is_some_and(|(offer, _)| offer.runs.iter().any(|run| run.run == key.run)) {
             self.ask_for_offer_at.get_or_insert(now + OFFER_PATIENCE);
+        }
+        if self.partials.len() > MAX_PARTIALS {
+            self.in_order().into_iter().skip(MAX_PARTIALS / 2).for_each(|key| drop(self.remove(key)));
         }
         self.book(shared);
         is_first || starts_heartbeat
@@ -257,9 +267,11 @@ impl Inbound {
             let bytes = content.body.len();
             let (key, value) = self.places.deliver(shared, id.run, seq);
             let redelivered = seq < offered.doubt_below;
+            // The body's buffer still holds its padding.
+            let held = usize::from(shape.k) * shape.share_len as usize + value.len() + 512;
             self.places.last_write = shared.write(Write::Deliver { id, content, redelivered, key, value });
-            shared.buffers.unsynced.push_back((self.places.last_write, bytes + 512));
-            shared.buffers.unsynced_bytes += bytes + 512;
+            shared.buffers.unsynced.push_back((self.places.last_write, held));
+            shared.buffers.unsynced_bytes += held;
             shared.counters.messages_received += 1;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
             self.evicted_charge = 0;
@@ -307,7 +319,7 @@ impl Inbound {
     fn in_order(&self) -> Vec<PartialKey> {
         let runs = self.offer.as_ref().map_or(&[][..], |(offer, _)| &offer.runs);
         let mut keys: Vec<PartialKey> = self.partials.keys().copied().collect();
-        keys.sort_by_key(|key| runs.iter().position(|run| run.run == key.run).unwrap_or(usize::MAX));
+        keys.sort_by_cached_key(|key| runs.iter().position(|run| run.run == key.run).unwrap_or(usize::MAX));
         keys
     }
 

@@ -6,11 +6,12 @@ use crate::office::shared::Shared;
 use crate::wire::{RunAccount, RunOffer, Seqs, Tail, append};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 const RUNS_KEPT: usize = 1024;
 const PASSED_RANGES_KEPT: usize = 2048;
+/// An offer costs its sender next to nothing, so after this many records it waits for the disk.
+const RECORDS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Place {
@@ -37,11 +38,12 @@ pub(super) struct Places {
     pub changed: BTreeSet<RunId>,
     /// No account may be sent before this write is durable.
     pub last_write: u64,
+    unsynced_records: usize,
 }
 
 impl Places {
     pub fn new(peer: OfficeId) -> Self {
-        Self { peer, runs: BTreeMap::new(), changed: BTreeSet::new(), last_write: 0 }
+        Self { peer, runs: BTreeMap::new(), changed: BTreeSet::new(), last_write: 0, unsynced_records: 0 }
     }
 
     pub fn restore(&mut self, run: RunId, bytes: &[u8]) -> Option<()> {
@@ -73,19 +75,23 @@ impl Places {
 
     /// Passes over all that the offer does not want, and returns the message that must be delivered next.
     pub fn seek<'a>(&mut self, shared: &mut Shared, offer: &'a [RunOffer]) -> Option<(&'a RunOffer, u64)> {
+        if self.last_write <= shared.writes_durable {
+            self.unsynced_records = 0;
+        }
         // Once a run has begun, the order forbids any before it.
         let begun = offer.iter().rposition(|offered| self.runs.contains_key(&offered.run)).unwrap_or(0);
         for offered in &offer[..begun] {
-            if let Entry::Vacant(unknown) = self.runs.entry(offered.run) {
-                unknown.insert(Place { closed: true, known_from: u64::MAX, ..Place::default() });
+            if !self.runs.contains_key(&offered.run) {
+                self.make_room(shared, offered.run, offer)?;
+                self.runs.insert(offered.run, Place { closed: true, known_from: u64::MAX, ..Place::default() });
                 self.save(shared, offered.run);
-                self.forget_oldest(shared);
             }
         }
         for offered in &offer[begun..] {
             if self.runs.get(&offered.run).is_some_and(|place| place.closed) {
                 continue;
             }
+            self.make_room(shared, offered.run, offer)?;
             let next = self.next(offered.run);
             let wanted = offered.wanted.first_from(next).filter(|seq| *seq < offered.end);
             let target = wanted.unwrap_or(offered.end.max(next));
@@ -130,20 +136,29 @@ impl Places {
                 place.closed = true;
                 self.save(shared, open);
             }
-            self.forget_oldest(shared);
         }
         self.runs.entry(run).or_insert(Place { rank, ..Place::default() })
     }
 
-    fn forget_oldest(&mut self, shared: &mut Shared) {
-        let finished = self.runs.iter().filter(|(_, place)| place.closed && place.uncollected.range_count() == 0);
-        if self.runs.len() > RUNS_KEPT
-            && let Some((&run, _)) = finished.min_by_key(|(_, place)| place.rank)
-        {
-            self.runs.remove(&run);
-            self.changed.remove(&run);
-            shared.write(Write::Record { key: RecordKey { peer: self.peer, run: Some(run) }, value: None });
+    pub fn awaits_disk(&self) -> bool {
+        self.unsynced_records >= RECORDS_AT_ONCE
+    }
+
+    /// `None` if a record of `run` must wait: for the disk, or until all mail of some old run has been collected.
+    fn make_room(&mut self, shared: &mut Shared, run: RunId, offer: &[RunOffer]) -> Option<()> {
+        if self.awaits_disk() {
+            return None;
         }
+        if self.runs.len() >= RUNS_KEPT && !self.runs.contains_key(&run) {
+            let offered: BTreeSet<RunId> = offer.iter().map(|offered| offered.run).collect();
+            let finished = self.runs.iter().filter(|(_, place)| place.closed && place.uncollected.range_count() == 0);
+            let (&oldest, _) =
+                finished.filter(|(run, _)| !offered.contains(run)).min_by_key(|(_, place)| place.rank)?;
+            self.runs.remove(&oldest);
+            self.changed.remove(&oldest);
+            shared.write(Write::Record { key: RecordKey { peer: self.peer, run: Some(oldest) }, value: None });
+        }
+        Some(())
     }
 
     fn record(&self, run: RunId) -> (RecordKey, Vec<u8>) {
@@ -155,6 +170,7 @@ impl Places {
     fn save(&mut self, shared: &mut Shared, run: RunId) {
         let (key, value) = self.record(run);
         self.last_write = shared.write(Write::Record { key, value: Some(value) });
+        self.unsynced_records += 1;
         self.changed.insert(run);
     }
 

@@ -1,0 +1,91 @@
+//! Relays and strangers that abuse a link's upkeep.
+
+use crate::rig::heap_of;
+use crate::rig::relay_script::Bench;
+use crate::rig::world::{FRIEND, STOLEN};
+use crate::{NETWORK, UPLINK_BYTES_S, field_office, keep_up};
+use splitmesh_protocol::wire::{Frame, Refusal, ShareHeader};
+use splitmesh_protocol::{Machine, RunId, Time};
+use splitmesh_roster::{Card, OfficeId, PublicKey, Versions};
+use splitmesh_sharing::Shape;
+
+fn ask_for_the_whole_roster() -> Vec<u8> {
+    Frame::Sync { versions: Versions::default(), mutual: true }.encode()
+}
+
+#[test]
+fn false_digests_do_not_keep_a_revocation_from_an_office() {
+    let (mut world, mut network) = (field_office(), NETWORK.clone());
+    network.revoke(STOLEN).unwrap();
+    world.roster = network.roster;
+    keep_up(&mut world, 10, &mut |world| world.jam(&Frame::Pong { roster_digest: 0 }.encode()));
+    assert!(world.victim.office.roster().office(STOLEN).unwrap().revoked);
+}
+
+#[test]
+fn six_jammers_asking_for_the_roster_would_take_under_a_tenth_of_the_uplink() {
+    let mut world = field_office();
+    let before = world.victim.sent_bytes;
+    keep_up(&mut world, 300, &mut |world| world.jam(&ask_for_the_whole_roster()));
+    let sent = world.victim.sent_bytes - before;
+    assert!((20_000..300 * UPLINK_BYTES_S / 60).contains(&sent), "{sent} bytes went to one");
+}
+
+#[test]
+fn connecting_again_does_not_fetch_the_roster_again() {
+    let mut bench = Bench::new(&NETWORK);
+    let mut fetch = || {
+        let link = bench.connect(NETWORK.offices[STOLEN.0 as usize].public());
+        bench.relay.on_frame(bench.now, link, &ask_for_the_whole_roster());
+        bench.turn().len()
+    };
+    assert!(fetch() > 10);
+    assert_eq!(fetch(), 0);
+}
+
+/// Every card that is taken goes to every node, and to its disk.
+#[test]
+fn cards_are_rationed_whoever_bears_them() {
+    for (bearer, allowed) in [(PublicKey([9; 32]), 0), (NETWORK.relays[1].public(), 2)] {
+        let (mut bench, mut roster, mut taken) = (Bench::new(&NETWORK), NETWORK.roster.clone(), 0);
+        for links in 1..=100 {
+            let card = Card { links: Some(links), ..Card::default() };
+            let update = roster.sign_card(&NETWORK.offices[STOLEN.0 as usize], card).unwrap();
+            roster.apply(&update).unwrap();
+            let link = bench.connect(bearer);
+            bench.relay.on_frame(bench.now, link, &Frame::Update(Box::new(update)).encode());
+            taken += usize::from(bench.relay.roster().digest() == roster.digest());
+            bench.now += Time::from_millis(200);
+        }
+        assert_eq!(taken, allowed);
+    }
+}
+
+#[test]
+fn a_relay_passes_nothing_on_in_an_invented_name() {
+    let mut bench = Bench::new(&NETWORK);
+    bench.connect(NETWORK.offices[FRIEND.0 as usize].public());
+    let jammer = bench.connect(NETWORK.relays[1].public());
+    for from in [STOLEN, OfficeId(9999)] {
+        bench.relay.on_frame(bench.now, jammer, &Frame::Pass { from, to: FRIEND, body: b"share" }.encode());
+    }
+    assert_eq!(bench.relay.stats().forwarded_frames, 1);
+}
+
+#[test]
+fn one_relay_cannot_tell_a_working_office_that_it_is_revoked() {
+    let mut world = field_office();
+    world.jam(&Frame::Refused(Refusal::Revoked).encode());
+    assert_eq!(world.victim.office.status(world.now).refused, None);
+}
+
+#[test]
+fn forging_in_the_name_of_every_office_costs_little_memory() {
+    let mut world = field_office();
+    let shape = Shape::new(2, 1, 1, 4096).unwrap();
+    let body = &world.thief.noise(ShareHeader { run: RunId(0), seq: 0, sharing: RunId(0), shape, index: 0, part: 0 });
+    (3..300).for_each(|from| world.jam(&Frame::Deliver { from: OfficeId(from), via: None, body }.encode()));
+    assert_eq!(world.victim.office.status(world.now).counters.dropped_frames, 297);
+    let each = (heap_of(world.victim.office) - heap_of(field_office().victim.office)) / 297;
+    assert!(each < 2000, "{each} bytes for each name");
+}

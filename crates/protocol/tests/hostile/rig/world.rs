@@ -1,0 +1,170 @@
+//! Two real offices and a stolen one, joined by faultless relays under virtual time.
+
+use super::desk::Desk;
+use super::thief::Thief;
+use super::until_idle;
+use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_protocol::wire::{Frame, ShareHeader};
+use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, MessageId, OfficeConfig, Time};
+use splitmesh_roster::founding::Founded;
+use splitmesh_roster::{OfficeId, Roster};
+use std::collections::VecDeque;
+
+pub const VICTIM: OfficeId = OfficeId(0);
+pub const FRIEND: OfficeId = OfficeId(1);
+pub const STOLEN: OfficeId = OfficeId(2);
+/// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
+pub const JAMMER: Slot = Slot { operator: OperatorId(0), index: 0 };
+const HOP: Time = Time::from_millis(5);
+
+pub struct World {
+    pub now: Time,
+    pub victim: Desk,
+    pub friend: Desk,
+    pub thief: Thief,
+    /// What the relays hold.
+    pub roster: Roster,
+    in_transit: VecDeque<(Time, OfficeId, Slot, Vec<u8>)>,
+}
+
+impl World {
+    /// With its links up.
+    pub fn new(network: &Founded, victims_config: OfficeConfig) -> Self {
+        let mut world = Self {
+            now: Time::ZERO,
+            victim: Desk::new(network, 0, victims_config),
+            friend: Desk::new(network, 1, OfficeConfig::default()),
+            thief: Thief::new(network),
+            roster: network.roster.clone(),
+            in_transit: VecDeque::new(),
+        };
+        world.run_for(Time::from_secs(1));
+        assert!(world.victim.office.status(world.now).can_send);
+        world
+    }
+
+    pub fn desk(&mut self, office: OfficeId) -> &mut Desk {
+        if office == VICTIM { &mut self.victim } else { &mut self.friend }
+    }
+
+    pub fn send(&mut self, from: OfficeId, to: OfficeId, len: usize) -> MessageId {
+        let now = self.now;
+        self.desk(from).accept(now, to, len)
+    }
+
+    /// Hands the victim a frame from the jammer, at once.
+    pub fn jam(&mut self, frame: &[u8]) {
+        self.arrive(VICTIM, JAMMER, frame);
+        self.turn(VICTIM);
+    }
+
+    /// The same, for a body in the stolen office's name.
+    pub fn inject(&mut self, body: &[u8]) {
+        self.jam(&Frame::Deliver { from: STOLEN, via: None, body }.encode());
+    }
+
+    pub fn run_for(&mut self, time: Time) {
+        let end = self.now + time;
+        loop {
+            let arrival = self.in_transit.front().map_or(Time::MAX, |(at, ..)| *at);
+            let next = arrival.min(self.victim.due).min(self.friend.due);
+            let now = next.clamp(self.now, end);
+            self.now = now;
+            if next > end {
+                return;
+            }
+            while let Some((_, office, slot, frame)) = self.in_transit.pop_front_if(|(at, ..)| *at <= next) {
+                self.arrive(office, slot, &frame);
+            }
+            for office in [VICTIM, FRIEND] {
+                if self.desk(office).due <= now {
+                    self.turn(office);
+                }
+            }
+        }
+    }
+
+    fn arrive(&mut self, office: OfficeId, slot: Slot, frame: &[u8]) {
+        let now = self.now;
+        let desk = self.desk(office);
+        if let Some(link) = desk.links.get(&slot) {
+            desk.office.on_frame(now, *link, frame);
+            desk.due = now;
+        }
+    }
+
+    fn turn(&mut self, office: OfficeId) {
+        let now = self.now;
+        let due = until_idle(now, || {
+            let due = self.desk(office).office.advance(now);
+            let mut told = self.desk(office).do_tasks(now);
+            while let Some(action) = self.desk(office).office.poll_link() {
+                told |= matches!(action, LinkAction::Dial { .. });
+                self.act(office, action);
+            }
+            while self.desk(office).office.poll_notice().is_some() {}
+            if told { now } else { due }
+        });
+        self.desk(office).due = due;
+    }
+
+    fn act(&mut self, office: OfficeId, action: LinkAction) {
+        match action {
+            LinkAction::Dial { link, address } => self.connect(office, link, &address),
+            LinkAction::Close { link } => self.desk(office).links.retain(|_, open| *open != link),
+            LinkAction::Send { link, frame } => {
+                assert!(frame.len() <= MAX_FRAME);
+                let desk = self.desk(office);
+                desk.sent_bytes += frame.len();
+                let (&slot, _) = desk.links.iter().find(|(_, open)| **open == link).expect("the link is open");
+                self.relay(office, slot, Frame::parse(&frame).unwrap());
+            }
+        }
+    }
+
+    fn connect(&mut self, office: OfficeId, link: LinkId, address: &str) {
+        let (slot, relay) = self.roster.relays().find(|(_, relay)| relay.address == address).unwrap();
+        let (now, key) = (self.now, relay.key);
+        self.desk(office).links.insert(slot, link);
+        self.desk(office).office.on_connected(now, link, key);
+    }
+
+    fn relay(&mut self, from: OfficeId, slot: Slot, frame: Frame) {
+        match frame {
+            Frame::Ping => self.post(from, slot, &Frame::Pong { roster_digest: self.roster.digest() }),
+            Frame::Sync { versions, .. } if slot != JAMMER => {
+                for update in self.roster.updates_since(&versions) {
+                    self.post(from, slot, &Frame::Update(Box::new(update)));
+                }
+            }
+            Frame::Forward { to, via, body } => {
+                if let Some(ShareHeader { run, seq, index, .. }) = ShareHeader::peek(body) {
+                    let keying = self.desk(from).outbox[&MessageId { from, to, run, seq }].keying.as_ref().unwrap();
+                    let is_allowed = |slot| keying.ledger.share_at(slot) == Some(index);
+                    assert!(is_allowed(slot) && via.is_none_or(is_allowed), "a share left its ledger");
+                }
+                match to {
+                    STOLEN if from == VICTIM => self.thief.hear(body),
+                    VICTIM | FRIEND => {
+                        self.post(to, via.unwrap_or(slot), &Frame::Deliver { from, via: via.map(|_| slot), body });
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn post(&mut self, to: OfficeId, slot: Slot, frame: &Frame) {
+        self.in_transit.push_back((self.now + HOP, to, slot, frame.encode()));
+    }
+
+    /// Has the victim take the thief's present run for the stolen office's living one.
+    pub fn introduce_thief(&mut self) {
+        for _ in 0..2 {
+            let talk = self.thief.talk(|talk| talk.ask = 1);
+            self.inject(&talk);
+            self.run_for(HOP);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A stolen office that the victim answers or writes to.
+
+use crate::rig::world::{STOLEN, VICTIM, World};
+use crate::{NETWORK, assert_friend_is_served, field_office};
+use splitmesh_flow::Slot;
+use splitmesh_protocol::wire::{Account, LinkReport, Talk};
+
+/// Claims the first `slots` of each of the first `operators`.
+fn report_links(world: &mut World, operators: u16, slots: u16, downlink_kbit_s: Option<u32>) {
+    let is_claimed = |slot: &Slot| slot.operator.0 < operators && slot.index < slots;
+    let slots = LinkReport::listing(NETWORK.roster.relays().map(|(slot, _)| slot).filter(is_claimed));
+    let report = LinkReport { version: 1, slots, downlink_kbit_s, ..LinkReport::default() };
+    let talk = world.thief.talk(|talk| talk.report = Some(report));
+    world.inject(&talk);
+}
+
+/// Grants all, and says that nothing has come.
+fn deny_everything(world: &mut World) {
+    let (offer_count, grant) = (u64::MAX, u64::MAX);
+    let account = Account { offer_count, grant, partials: Some(Vec::new()), idle_ms: 1000, runs: Vec::new() };
+    let talk = world.thief.talk(|talk| talk.account = Some(account));
+    world.inject(&talk);
+}
+
+#[test]
+fn asking_for_answers_does_not_fill_the_uplink() {
+    assert_friend_is_served(&mut field_office(), 100, |world| {
+        let talk = world.thief.talk(|talk| talk.ask = Talk::MAX_LANES);
+        world.inject(&talk);
+    });
+}
+
+#[test]
+fn provoking_challenges_does_not_fill_the_uplink() {
+    assert_friend_is_served(&mut field_office(), 100, |world| {
+        let talk = world.thief.talk(|talk| (talk.ask, talk.echo) = (Talk::MAX_LANES, None));
+        world.inject(&talk);
+    });
+}
+
+#[test]
+fn endless_repairs_do_not_fill_the_uplink() {
+    let mut world = field_office();
+    report_links(&mut world, 12, 10, None);
+    (0..20).for_each(|_| _ = world.send(VICTIM, STOLEN, 50_000));
+    assert_friend_is_served(&mut world, 100, deny_everything);
+    assert!(world.victim.office.status(world.now).counters.repairs > 20);
+}
+
+/// On so few links a message grows about 40 times, and at that rate it takes many minutes.
+#[test]
+fn a_starved_and_slow_recipient_does_not_take_the_memory_for_sending() {
+    for len in [150_000, 500_000] {
+        let mut world = field_office();
+        report_links(&mut world, 12, 3, Some(64));
+        let id = world.send(VICTIM, STOLEN, len);
+        assert_friend_is_served(&mut world, len, deny_everything);
+        assert_eq!(world.victim.outbox[&id].keying.as_ref().unwrap().shape.k, 1);
+    }
+}

@@ -82,6 +82,10 @@ pub struct RunFacts {
     pub setup_s: f64,
     /// The CPU time of the lab's own clients.
     pub lab_cpu_s: f64,
+    /// The 99th percentile of how late the clients' timers fired. That much of a wait may be the lab's own.
+    pub lab_lag_ms: f64,
+    /// The most messages that a reader found waiting, up to its page of 1,000. Many means that it fell behind.
+    pub longest_inbox: usize,
     /// What offices say that they sent from time 0, in their last run.
     pub bytes_by_purpose: BTreeMap<String, u64>,
     /// How many messages ended refused, failed or unsettled, by their office's reason.

@@ -86,6 +86,8 @@ fn add_facts(merged: &mut RunFacts, part: &RunFacts) {
     merged.end_ms = merged.end_ms.max(part.end_ms);
     merged.setup_s = merged.setup_s.max(part.setup_s);
     merged.lab_cpu_s += part.lab_cpu_s;
+    merged.lab_lag_ms = merged.lab_lag_ms.max(part.lab_lag_ms);
+    merged.longest_inbox = merged.longest_inbox.max(part.longest_inbox);
     merged.crashes.extend_from_slice(&part.crashes);
     for (reason, count) in &part.reasons {
         *merged.reasons.entry(reason.clone()).or_default() += count;

@@ -101,7 +101,7 @@ pub struct ExposureCount {
 }
 
 impl Percentiles {
-    fn of(values: impl Iterator<Item = f64>) -> Self {
+    pub fn of(values: impl Iterator<Item = f64>) -> Self {
         let mut values: Vec<_> = values.collect();
         values.sort_by(f64::total_cmp);
         let at = |fraction: f64| values.get((fraction * values.len() as f64) as usize).or(values.last());
@@ -230,6 +230,10 @@ impl Figures {
             ("peak memory, MB", memory.join(", ")),
             ("jammed frames", self.jammed_frames.to_string()),
         ];
+        if self.run.lab_cpu_s > 0.0 {
+            let ([lag, cpu], inbox) = ([self.run.lab_lag_ms, self.run.lab_cpu_s].map(number), self.run.longest_inbox);
+            lines.push(("the lab's clients", format!("p99 {lag} ms late, {cpu} s of CPU, at most {inbox} unread")));
+        }
         let Excused { lost, repeated, shared_again } = self.excused;
         if self.excused != Excused::default() {
             lines.push(("due to lost disks", format!("{lost} lost, {repeated} repeated, {shared_again} shared again")));

@@ -69,6 +69,7 @@ impl Clients {
             clients.readers.spawn(reader::read(desk.clone(), clients.ending.subscribe()));
             clients.desks.push(desk);
         }
+        clients.senders.spawn(measure_lag(journal.clone()));
         clients
     }
 
@@ -95,6 +96,14 @@ impl Clients {
             outcome??;
         }
         Ok(())
+    }
+}
+
+async fn measure_lag(journal: Arc<Journal>) -> Result<()> {
+    loop {
+        let due = Instant::now() + RETRY;
+        sleep_until(due).await;
+        journal.lock().lags_ms.push(due.elapsed().as_secs_f64() * 1e3);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::Args;
 use crate::record::{Received, Record, Sent, State};
+use crate::report::figures::Percentiles;
 use anyhow::{Context, Result, ensure};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ pub struct Notes {
     /// By row, why its office last said that it was waiting, overdue or failed.
     pub reasons: FxHashMap<usize, String>,
     received: Vec<Received>,
+    /// How late each of a series of timers fired.
+    pub lags_ms: Vec<f64>,
+    longest_inbox: usize,
     /// Each id that has been read, and when its office confirmed that it was collected.
     pub collected: FxHashMap<String, Option<Instant>>,
 }
@@ -100,11 +104,17 @@ impl Notes {
         }
     }
 
+    pub fn saw_unread(&mut self, messages: usize) {
+        self.longest_inbox = self.longest_inbox.max(messages);
+    }
+
     pub fn move_into(&mut self, record: &mut Record, rows: impl Iterator<Item = usize>) {
         let never_offered =
             |row| Sent { row, id: String::new(), sha256: [0; 32], accepted_ms: None, state: State::Unknown };
         record.sent = rows.map(|row| self.sent.remove(&row).unwrap_or_else(|| never_offered(row))).collect();
         record.received = std::mem::take(&mut self.received);
+        record.run.longest_inbox = self.longest_inbox;
+        record.run.lab_lag_ms = Percentiles::of(self.lags_ms.drain(..).chain([0.0])).p99;
         for (_, reason) in self.reasons.drain() {
             *record.run.reasons.entry(reason).or_default() += 1;
         }

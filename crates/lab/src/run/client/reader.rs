@@ -81,6 +81,7 @@ impl Reader {
     /// Stops at the first message that it cannot fetch, which the next listing then starts with.
     async fn take(&mut self, page: Vec<Listed>, asked_at: Instant) -> Result<()> {
         let desk = &self.desk;
+        desk.journal.lock().saw_unread(page.len());
         let fetches = stream::iter(page).map(|listed| tokio::spawn(fetch(desk.clone(), listed, asked_at)));
         let mut fetches = fetches.buffered(desk.api.width);
         while let Some(fetched) = fetches.next().await {

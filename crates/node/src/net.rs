@@ -9,6 +9,7 @@
 //! ```
 
 mod clock;
+mod gathering;
 mod link;
 mod links;
 mod notices;

@@ -101,11 +101,16 @@ impl Link {
         changed
     }
 
-    pub fn queue(&mut self, frame: &[u8]) -> Result<(), LinkError> {
+    pub fn queue(&mut self, frame: Vec<u8>) -> Result<(), LinkError> {
         let len = u16::try_from(frame.len()).map_err(|_| LinkError::FrameTooLong(frame.len()))?;
-        self.frames.reserve(PREFIX + frame.len());
-        self.frames.extend_from_slice(&len.to_be_bytes());
-        self.frames.extend_from_slice(frame);
+        if self.frames.is_empty() {
+            // Most turns have one frame for a link, whose own allocation will do.
+            self.frames = frame;
+            self.frames.splice(..0, len.to_be_bytes());
+        } else {
+            self.frames.extend_from_slice(&len.to_be_bytes());
+            self.frames.extend_from_slice(&frame);
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The link loop: carries out a machine's actions, sleeps, and feeds it what arrives.
 
 use super::clock::Clock;
+use super::gathering::Gathering;
 use super::link::{Link, LinkError, PRESSURE, Scratch};
 use super::resolver::Resolver;
 use super::session::Session;
@@ -44,6 +45,7 @@ pub struct Links<T> {
     scratch: Scratch,
     /// The machine was told something while its actions were carried out, so it must advance before any sleep.
     machine_has_news: bool,
+    gathering: Gathering,
     stats: LinkStats,
 }
 
@@ -64,8 +66,14 @@ impl<T: Transport> Links<T> {
             write_queue: VecDeque::new(),
             scratch: Scratch::new(),
             machine_has_news: false,
+            gathering: Gathering::default(),
             stats: LinkStats::default(),
         })
+    }
+
+    /// For an office, whose frames come in bursts: during one, turns start at least `period` apart.
+    pub fn gather_bursts(&mut self, period: Duration) {
+        self.gathering = Gathering::every(period);
     }
 
     pub fn now(&self) -> Time {
@@ -95,7 +103,7 @@ impl<T: Transport> Links<T> {
         }
 
         let busy = mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty();
-        let sleep = if busy { Duration::ZERO } else { due.saturating_sub(self.now()).min(LONGEST_SLEEP) };
+        let sleep = if busy { Duration::ZERO } else { self.pause_for_burst(due).min(LONGEST_SLEEP) };
         let mut events = mem::take(&mut self.events);
         self.transport.wait(sleep, &mut events).context("cannot wait for the network")?;
 
@@ -104,15 +112,24 @@ impl<T: Transport> Links<T> {
             self.on_event(event, machine, now);
         }
         self.events = events;
+        self.gathering.on_turn(now, self.read_queue.len());
         self.read_in_turns(machine, now);
         self.dial_resolved(machine);
         self.machine_has_news = false;
         Ok(())
     }
 
+    /// Returns the time that is then left until `due`.
+    fn pause_for_burst(&self, due: Time) -> Duration {
+        if let Some(until) = self.gathering.pause_until() {
+            std::thread::sleep(until.min(due).saturating_sub(self.now()));
+        }
+        due.saturating_sub(self.now())
+    }
+
     fn carry_out(&mut self, action: LinkAction, machine: &mut impl Machine) {
         match action {
-            LinkAction::Send { link, frame } => self.send(link, &frame, machine),
+            LinkAction::Send { link, frame } => self.send(link, frame, machine),
             LinkAction::Close { link } => self.close(link),
             LinkAction::Dial { link, address } => match address.parse() {
                 Ok(address) => self.dial(Link::new(link, None).to(vec![address]), machine),
@@ -124,7 +141,7 @@ impl<T: Transport> Links<T> {
         }
     }
 
-    fn send(&mut self, id: LinkId, frame: &[u8], machine: &mut impl Machine) {
+    fn send(&mut self, id: LinkId, frame: Vec<u8>, machine: &mut impl Machine) {
         let Some(&socket) = self.sockets.get(&id) else { return self.send_when_resolved(id, frame, machine) };
         let Some(link) = link_at(&mut self.links, socket) else { return };
         match link.queue(frame) {
@@ -134,7 +151,7 @@ impl<T: Transport> Links<T> {
         }
     }
 
-    fn send_when_resolved(&mut self, id: LinkId, frame: &[u8], machine: &mut impl Machine) {
+    fn send_when_resolved(&mut self, id: LinkId, frame: Vec<u8>, machine: &mut impl Machine) {
         let Some(link) = self.resolving.get_mut(&id) else { return };
         if link.queue(frame).is_err() {
             self.close(id);

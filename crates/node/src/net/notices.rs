@@ -37,7 +37,7 @@ impl Notices {
                 Notice::Warning(warning) => self.warn(&warning),
             }
         }
-        if self.save_failed.is_none_or(|at| at.elapsed() >= SAVE_RETRY) {
+        if !self.unsaved.is_empty() && self.save_failed.is_none_or(|at| at.elapsed() >= SAVE_RETRY) {
             self.save();
         }
     }

@@ -13,6 +13,7 @@ mod backup;
 mod bodies;
 mod commit;
 mod database;
+mod disk;
 mod error;
 mod prune;
 mod reader;
@@ -25,8 +26,8 @@ mod tests;
 
 pub use accept::{Admission, Draft, Limits, Refusal, RetryKey};
 pub use backup::{Backups, restore, verify_backup};
-pub use bodies::Disk;
 pub use commit::Commit;
+pub use disk::Disk;
 pub use error::{Error, Result};
 pub use reader::{Filter, Reader};
 pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};

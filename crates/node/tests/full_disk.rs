@@ -1,9 +1,12 @@
-//! The kernel refuses the office's writes, as on a full disk. The limit is the process's, so this test has its own.
+//! The kernel refuses the office's writes, as on a full disk. The limit is the process's, so these tests take turns in one of their own.
 
 mod harness;
 
 use harness::{Network, SAFE_FLEET, eventually, ids, noise};
+use parking_lot::Mutex;
 use rlimit::Resource;
+
+static TURN: Mutex<()> = Mutex::new(());
 
 /// While it lives, no file can be written past `bytes`.
 struct DiskLimit((u64, u64));
@@ -24,6 +27,7 @@ impl Drop for DiskLimit {
 
 #[test]
 fn a_full_disk_refuses_clearly_keeps_the_backlog_and_resumes_unaided() {
+    let _turn = TURN.lock();
     let network = Network::start(SAFE_FLEET);
     let (mut sender, mut recipient) = (network.office(0), network.office(1));
     recipient.stop();
@@ -41,6 +45,8 @@ fn a_full_disk_refuses_clearly_keeps_the_backlog_and_resumes_unaided() {
         accepted.push(harness::text(&answer.json(202)["id"]));
         assert!(accepted.len() < 30, "more was accepted than the disk can hold");
     }
+
+    assert!(sender.get("/v1/status").json(200)["store"]["disk_refusal"].is_string());
 
     // Now not even an overwrite succeeds.
     let full = DiskLimit::at(0);
@@ -62,4 +68,21 @@ fn a_full_disk_refuses_clearly_keeps_the_backlog_and_resumes_unaided() {
     }
     eventually("it can send", || status(&sender)["can_send"] == true);
     sender.send("office-1", b"room again");
+    assert!(status(&sender)["store"]["disk_refusal"].is_null());
+}
+
+#[test]
+fn an_outbox_with_no_room_for_its_keys_drains_as_the_recipient_collects() {
+    let _turn = TURN.lock();
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let first = sender.send("office-1", &noise(0, 1 << 20));
+    sender.await_state(&first, "delivered");
+
+    // Room for a second body, and none for its key.
+    let _limit = DiskLimit::at(sender.data().join("bodies").metadata().unwrap().len() + 110_000);
+    let second = sender.send("office-1", &noise(1, 100_000));
+    eventually("the key is stuck", || !sender.get("/v1/status").json(200)["store"]["write_error"].is_null());
+    recipient.delete(&format!("/v1/inbox/{first}")).bytes(204);
+    sender.await_state(&second, "delivered");
 }

@@ -7,12 +7,9 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use futures_util::stream;
 use std::io::{self, BufWriter, Write};
-use std::time::Duration;
 use tokio::sync::mpsc;
 
 const CHUNK: usize = 256 << 10;
-/// Nothing is erased during a backup, so one that is not being read must end.
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
 pub async fn stream(api: App) -> Result<impl IntoResponse> {
     let turn = api.backups.clone().try_acquire_owned();
@@ -37,9 +34,7 @@ struct Pipe<'a>(&'a mpsc::Sender<crate::store::Result<Vec<u8>>>);
 
 impl Write for Pipe<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let permit =
-            tokio::runtime::Handle::current().block_on(tokio::time::timeout(LONGEST_SILENCE, self.0.reserve()));
-        permit?.map_err(|_| io::ErrorKind::BrokenPipe)?.send(Ok(bytes.to_vec()));
+        self.0.blocking_send(Ok(bytes.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
         Ok(bytes.len())
     }
 

@@ -58,8 +58,8 @@ pub async fn batch(
 ) -> Result<impl IntoResponse> {
     let boundary = boundary(&headers)?;
     let batch_key = idempotency_key(&headers)?;
-    let (chunks, memory) = api.uploads.admit(body, MAX_BATCH_BYTES).await?;
-    let mut parts = multer::Multipart::new(chunks, boundary);
+    let mut upload = api.uploads.admit(body, MAX_BATCH_BYTES).await?;
+    let mut parts = multer::Multipart::new(upload.chunks(), boundary);
     let mut drafts = Vec::new();
     while let Some(part) = parts.next_field().await? {
         let index = drafts.len();
@@ -73,7 +73,8 @@ pub async fn batch(
     if drafts.is_empty() {
         return Err(Error::bad_request("a batch needs at least one part"));
     }
-    let receipts = accept(&api, drafts, memory).await?;
+    drop(parts);
+    let receipts = accept(&api, drafts, upload.memory).await?;
     Ok((StatusCode::ACCEPTED, Json(serde_json::json!({ "messages": receipts }))))
 }
 

@@ -22,10 +22,13 @@ const BACKLOG: u32 = 1024;
 /// A connection's buffer, which also limits a request's headers.
 const CONNECTION_BUFFER: usize = 128 << 10;
 const IDLE_CONNECTION: Duration = Duration::from_secs(600);
+/// A client that stops reading holds memory, or keeps a backup open, for no longer than this.
+#[cfg(target_os = "linux")]
+const LONGEST_UNREAD: Duration = Duration::from_secs(45);
 const LINGER: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 /// Room for the largest message and many small ones beside it.
-const LEAST_BUDGET: usize = 10 << 20;
+const LEAST_BUDGET: usize = 12 << 20;
 
 pub struct Server {
     address: SocketAddr,
@@ -70,6 +73,8 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_UNREAD))?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

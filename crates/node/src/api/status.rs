@@ -29,7 +29,10 @@ pub struct StoreStatus {
     pub commits: u64,
     pub disk_free_bytes: u64,
     pub disk_full: bool,
+    /// Why keys, receipts or deliveries are not being stored.
     pub write_error: Option<String>,
+    /// Why a message was refused in the last minute, unless one has been accepted since.
+    pub disk_refusal: Option<String>,
 }
 
 /// One kind of warning since the start, such as a rollback, with the latest of them.
@@ -76,8 +79,9 @@ fn store_status(api: &Api) -> Result<StoreStatus> {
         inbox_bytes: totals.inbox_bytes,
         commits: totals.commits,
         disk_free_bytes: disk.free,
-        disk_full: disk.room() == 0 || write_error.is_some(),
+        disk_full: !disk.can_accept(0) || write_error.is_some(),
         write_error,
+        disk_refusal: api.office.news.disk_refusal(),
     })
 }
 

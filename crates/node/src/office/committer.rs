@@ -3,7 +3,7 @@
 use super::driver::{Event, Mailbox};
 use super::news::News;
 use crate::store::{Admission, Draft, Error, Refusal, Result, Store};
-use splitmesh_protocol::{Corrupt, MessageId, Write};
+use splitmesh_protocol::{Corrupt, MessageId, Progress, Write};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -199,12 +199,23 @@ impl Committer {
             }
         }
         self.set_stall(stall.clone());
+        // If even this does not fit, it is tried again with the rest.
+        let _ = self.settle_early();
         for client in clients {
             let outcomes = self.commit(0, std::slice::from_ref(&client), stall.as_deref());
             let outcomes = outcomes.unwrap_or_else(|error| vec![Outcome::Refused(error.into())]);
             self.announce(0, [client].into_iter().zip(outcomes));
         }
         Ok(())
+    }
+
+    /// A key that has no room would otherwise hold up for ever the very writes that make room. That a
+    /// message was collected is true whatever came before, and writing it again in its turn changes nothing.
+    fn settle_early(&mut self) -> Result<()> {
+        let mut commit = self.store.begin()?;
+        let is_collected = |write: &&Write| matches!(write, Write::Progress { progress: Progress::Collected, .. });
+        self.writes.iter().filter(is_collected).try_for_each(|write| commit.apply(write))?;
+        commit.finish()
     }
 
     fn commit(&mut self, writes: usize, clients: &[ClientRequest], stall: Option<&str>) -> Result<Vec<Outcome>> {
@@ -247,14 +258,23 @@ impl Committer {
                     Admission::New(outgoing) => Some((*outgoing, draft.content)),
                     Admission::Repeat(_) => None,
                 });
-                self.driver.post([Event::Accepted(new.collect(), memory)]);
+                let new: Vec<_> = new.collect();
+                if !new.is_empty() {
+                    self.news.set_disk_refusal(None);
+                    self.driver.post([Event::Accepted(new, memory)]);
+                }
                 let _ = reply.send(Ok(admissions));
             }
             (ClientRequest::Collect { reply, .. }, Outcome::Collected(collected)) => {
                 self.driver.post(collected.into_iter().map(|(id, bytes)| Event::Collected(id, bytes)));
                 let _ = reply.send(Ok(()));
             }
-            (ClientRequest::Accept { reply, .. }, Outcome::Refused(refusal)) => drop(reply.send(Err(refusal))),
+            (ClientRequest::Accept { reply, .. }, Outcome::Refused(refusal)) => {
+                if let Refusal::Disk(cause) = &refusal {
+                    self.news.set_disk_refusal(Some(cause));
+                }
+                let _ = reply.send(Err(refusal));
+            }
             (ClientRequest::Collect { reply, .. }, Outcome::Refused(refusal)) => drop(reply.send(Err(refusal))),
             _ => unreachable!("each outcome comes from its own request"),
         }

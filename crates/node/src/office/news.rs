@@ -1,9 +1,14 @@
 //! What the driver and the committer tell the API without being asked.
 
+use parking_lot::Mutex;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use tokio::sync::watch;
+
+/// A quota does not show in the disk's free space, so a refusal is the only sign of it, and it goes stale.
+const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
 pub struct News {
     pub roster: watch::Sender<Roster>,
@@ -11,8 +16,10 @@ pub struct News {
     pub inbox: watch::Sender<()>,
     /// Why the protocol's writes are not getting onto the disk, while that lasts.
     pub stall: watch::Sender<Option<String>>,
+    /// When and why a message was last refused for lack of disk, unless one has been accepted since.
+    disk_refusal: Mutex<Option<(Instant, String)>>,
     /// One channel a message, so that a commit wakes only the clients that it concerns.
-    watched: parking_lot::Mutex<BTreeMap<MessageId, watch::Sender<()>>>,
+    watched: Mutex<BTreeMap<MessageId, watch::Sender<()>>>,
 }
 
 impl News {
@@ -21,8 +28,20 @@ impl News {
             roster: watch::Sender::new(roster),
             inbox: watch::Sender::new(()),
             stall: watch::Sender::new(None),
-            watched: parking_lot::Mutex::default(),
+            disk_refusal: Mutex::default(),
+            watched: Mutex::default(),
         }
+    }
+
+    pub fn disk_refusal(&self) -> Option<String> {
+        self.disk_refusal.lock().clone().filter(|(at, _)| at.elapsed() < REFUSAL_LIFE).map(|(_, cause)| cause)
+    }
+
+    pub fn set_disk_refusal(&self, cause: Option<&str>) {
+        if let Some(cause) = cause.filter(|_| self.disk_refusal().is_none()) {
+            tracing::error!(cause, "refusing new messages for lack of disk");
+        }
+        *self.disk_refusal.lock() = cause.map(|cause| (Instant::now(), cause.to_owned()));
     }
 
     pub fn watch(&self, id: MessageId) -> MessageWatch<'_> {

@@ -1,5 +1,6 @@
 //! Taking new messages into the outbox: idempotency keys, limits and numbering.
 
+use super::commit::space;
 use super::rows::{self, RetryRow, SentRow, seal};
 use super::{Backlog, Commit, Error, Result};
 use rusqlite::params;
@@ -128,8 +129,8 @@ impl Commit<'_> {
                 return Ok(Some(Refusal::RecipientFull(draft.to)));
             }
         }
-        let disk = self.store.bodies.file().disk()?;
-        let fits = disk.room() > 0 && bytes <= disk.room() + self.store.bodies.spare();
+        let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
+        let fits = disk.can_accept(bytes);
         Ok((!fits).then(|| Refusal::Disk(format!("only {} KiB of the disk are free", disk.free >> 10))))
     }
 

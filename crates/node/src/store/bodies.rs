@@ -3,6 +3,7 @@
 //! Space is reused lowest first, since overwriting costs a fraction of what a new file does. Which
 //! space is in use is written nowhere but in the database's rows, so a crash cannot leak any.
 
+use super::disk::Disk;
 use super::rows::{encode, id_column};
 use super::{Error, Result, database};
 use rangemap::RangeSet;
@@ -37,6 +38,10 @@ pub struct Extent {
 impl Extent {
     pub fn end(self) -> u64 {
         self.offset + u64::from(self.len) + CHECKSUM_LEN
+    }
+
+    pub fn space(self) -> u64 {
+        self.blocks().end - self.offset
     }
 
     fn blocks(self) -> Range<u64> {
@@ -109,22 +114,9 @@ impl BodyFile {
         Ok(Content { envelope, body: self.read(id, Part::Body, content.body)?.into() })
     }
 
-    pub fn disk(&self) -> io::Result<Disk> {
-        let disk = rustix::fs::fstatvfs(&self.0)?;
-        Ok(Disk { free: disk.f_bavail * disk.f_frsize, size: disk.f_blocks * disk.f_frsize })
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Disk {
-    pub free: u64,
-    size: u64,
-}
-
-impl Disk {
-    /// What new messages may take. The rest is for keys and receipts, without which the outbox could not drain.
-    pub fn room(self) -> u64 {
-        self.free.saturating_sub((self.size / 16).min(64 << 20))
+    /// `in_use` is how much of the file rows name.
+    pub fn disk(&self, in_use: u64) -> io::Result<Disk> {
+        Disk::measure(&self.0, in_use)
     }
 }
 
@@ -168,11 +160,6 @@ impl Bodies {
         self.pins.clone()
     }
 
-    /// Bytes that can be written without growing the file, past the last extent in use.
-    pub fn spare(&self) -> u64 {
-        self.len.saturating_sub(self.end_of_use())
-    }
-
     fn end_of_use(&self) -> u64 {
         self.free.last().map_or(self.len, |tail| tail.start)
     }
@@ -200,7 +187,8 @@ impl Bodies {
         let mut last = [rest, &trailer].concat();
         last.resize(last.len().next_multiple_of(BLOCK as usize), 0);
         let blocks = self.allocate((whole.len() + last.len()) as u64);
-        let written = (self.file.0.write_all_at(whole, blocks.start))
+        let written = (self.check_growth(blocks.end))
+            .and_then(|()| self.file.0.write_all_at(whole, blocks.start))
             .and_then(|()| self.file.0.write_all_at(&last, blocks.start + whole.len() as u64));
         if let Err(error) = written {
             self.reclaim(blocks);
@@ -209,6 +197,11 @@ impl Bodies {
         }
         self.len = self.len.max(blocks.end);
         Ok(blocks.start)
+    }
+
+    fn check_growth(&self, to: u64) -> io::Result<()> {
+        let fits = to <= self.len || self.file.disk(self.len)?.can_grow_bodies_by(to - self.len);
+        if fits { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn allocate(&mut self, len: u64) -> Range<u64> {

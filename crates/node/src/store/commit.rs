@@ -70,6 +70,7 @@ impl Commit<'_> {
             self.store.bodies.sync()?;
         }
         self.totals.commits += 1;
+        self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;
         self.execute("UPDATE totals SET row = ?", [seal(&self.totals)])?;
         self.execute("COMMIT", [])?;
@@ -102,12 +103,14 @@ impl Commit<'_> {
         self.execute("UPDATE outbox SET stage = ?, row = ? WHERE ord = ?", values).map(drop)
     }
 
-    fn outbox_row(&self, id: MessageId) -> Result<SentRow> {
-        rows::in_outbox(&self.store.db, id)?.ok_or_else(|| Error::damaged(format!("message {id} is not in the outbox")))
+    /// `None` if the message has settled, after which nothing about it changes.
+    fn outbox_row(&self, id: MessageId) -> Result<Option<SentRow>> {
+        let row = rows::sent(&self.store.db, id)?.ok_or_else(|| Error::damaged(format!("message {id} is missing")))?;
+        Ok(Some(row).filter(|row| !row.progress.is_settled()))
     }
 
     fn key(&mut self, id: MessageId, keying: &Keying, exposure: &Exposure) -> Result<()> {
-        let mut row = self.outbox_row(id)?;
+        let Some(mut row) = self.outbox_row(id)? else { return Ok(()) };
         let ledger = LedgerRow { id, sharing: keying.sharing, shape: keying.shape, ledger: keying.ledger.clone() };
         // A plain INSERT: a second ledger for one message is an error, never a replacement (R6).
         self.execute("INSERT INTO ledgers VALUES (?, ?)", params![row.order, seal(&ledger)])?;
@@ -119,7 +122,8 @@ impl Commit<'_> {
     }
 
     fn progress(&mut self, id: MessageId, progress: Progress) -> Result<()> {
-        let row = SentRow { progress, changed: self.now, ..self.outbox_row(id)? };
+        let Some(row) = self.outbox_row(id)? else { return Ok(()) };
+        let row = SentRow { progress, changed: self.now, ..row };
         if !progress.is_settled() {
             return self.update_outbox(&row);
         }
@@ -163,6 +167,10 @@ impl Commit<'_> {
         self.totals.inbox_bytes += u64::from(row.bytes());
         Ok(())
     }
+}
+
+pub(super) fn space(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| extent.space()).sum()
 }
 
 impl Drop for Commit<'_> {

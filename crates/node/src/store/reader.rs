@@ -1,6 +1,7 @@
 //! A second connection, which sees each commit once it is durable and never waits for one.
 
-use super::bodies::{BodyFile, Disk};
+use super::bodies::BodyFile;
+use super::disk::Disk;
 use super::rows::{self, InboxRow, LedgerRow, SentRow, Stage, Totals};
 use super::{Error, Result, database};
 use rusqlite::{Connection, params};
@@ -34,7 +35,7 @@ impl Reader {
     }
 
     pub fn disk(&self) -> Result<Disk> {
-        Ok(self.bodies.disk()?)
+        Ok(self.bodies.disk(self.totals()?.space)?)
     }
 
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {

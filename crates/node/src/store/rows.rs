@@ -25,6 +25,8 @@ pub struct Totals {
     pub inbox_messages: u64,
     pub inbox_bytes: u64,
     pub(super) records: u64,
+    /// Bytes in use in the file of bodies.
+    pub(super) space: u64,
 }
 
 impl Totals {
@@ -40,6 +42,7 @@ impl Totals {
             inbox_messages: 0,
             inbox_bytes: 0,
             records: 0,
+            space: 0,
         }
     }
 }

@@ -1,0 +1,47 @@
+//! Who may take the last of the disk. New messages stop first, then keys and deliveries, and the
+//! database last, so that an office full of its own messages can still get rid of them.
+
+use std::fs::File;
+use std::io;
+
+const LARGEST_RESERVE: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Disk {
+    pub free: u64,
+    /// Unused space inside the file of bodies.
+    reusable: u64,
+    reserve: u64,
+}
+
+impl Disk {
+    pub(super) fn measure(bodies: &File, in_use: u64) -> io::Result<Self> {
+        let disk = rustix::fs::fstatvfs(bodies)?;
+        Ok(Self {
+            free: disk.f_bavail * disk.f_frsize,
+            reusable: bodies.metadata()?.len().saturating_sub(in_use),
+            reserve: (disk.f_blocks * disk.f_frsize / 8).min(LARGEST_RESERVE),
+        })
+    }
+
+    pub fn can_accept(self, bytes: u64) -> bool {
+        self.free >= self.reserve / 8 && self.free + self.reusable >= bytes + self.reserve
+    }
+
+    pub(super) fn can_grow_bodies_by(self, bytes: u64) -> bool {
+        self.free >= bytes + self.reserve / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_messages_stop_before_keys_do_and_resume_in_reused_space() {
+        let disk = |free, reusable| Disk { free, reusable, reserve: 64 };
+        assert!(disk(70, 0).can_accept(6) && !disk(70, 0).can_accept(7));
+        assert!(disk(60, 0).can_grow_bodies_by(28) && !disk(60, 0).can_grow_bodies_by(29));
+        assert!(disk(32, 100).can_accept(10) && !disk(7, 100).can_accept(0));
+    }
+}

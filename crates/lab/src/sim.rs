@@ -2,24 +2,29 @@
 //! clients. The same seed replays exactly.
 
 mod agenda;
-mod clients;
 mod desk;
 mod disk;
-mod driver;
 mod explore;
 mod faults;
 mod figures;
-mod network;
+mod host;
+mod local;
 mod pipe;
 mod play;
+mod post;
+mod station;
+mod surroundings;
+mod users;
 mod witness;
 mod world;
 
 pub use desk::{Ailments, Answer, Reader};
 pub use explore::{ExploreArgs, Findings, explore, explore_seed};
+pub use local::Fuse;
 pub use pipe::Pipe;
 pub use play::{SimArgs, simulate};
-pub use world::{Fuse, Options, Sieve, Sim, Weather};
+pub use surroundings::{Sieve, Weather};
+pub use world::{Options, Sim};
 
 use crate::workload::{Office, Operator, Relay, Workload};
 

@@ -37,22 +37,26 @@ impl<E> Agenda<E> {
         self.now
     }
 
+    pub fn next_at(&self) -> Nanos {
+        self.heap.peek().map_or(Nanos::MAX, |Reverse((key, _))| (key >> 64) as Nanos)
+    }
+
     /// How many events have been taken.
     pub fn taken(&self) -> u64 {
         self.scheduled - self.heap.len() as u64
     }
 
-    pub fn at(&mut self, time: Nanos, event: impl Into<E>) {
+    pub fn at(&mut self, time: Nanos, event: E) {
         let place = self.free.pop().unwrap_or_else(|| {
             self.shelf.push(None);
             self.shelf.len() as u32 - 1
         });
-        self.shelf[place as usize] = Some(event.into());
+        self.shelf[place as usize] = Some(event);
         self.heap.push(Reverse((u128::from(time.max(self.now)) << 64 | u128::from(self.scheduled), place)));
         self.scheduled += 1;
     }
 
-    pub fn after(&mut self, delay: Nanos, event: impl Into<E>) {
+    pub fn after(&mut self, delay: Nanos, event: E) {
         self.at(self.now.saturating_add(delay), event);
     }
 

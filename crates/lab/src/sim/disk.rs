@@ -40,10 +40,28 @@ pub struct Disk {
 /// Kept for the witness alone. It rolls back with the disk, so it is exactly what this disk could know.
 #[derive(Clone, Default)]
 pub struct History {
-    pub delivered: BTreeSet<MessageId>,
-    pub last_delivered: BTreeMap<OfficeId, MessageId>,
+    delivered: BTreeSet<MessageId>,
+    last_delivered: BTreeMap<OfficeId, MessageId>,
     /// Senders' runs that it had a record of, and the last delivery from that sender before then.
-    pub heard_of: BTreeMap<(OfficeId, RunId), Option<MessageId>>,
+    heard_of: BTreeMap<(OfficeId, RunId), Option<MessageId>>,
+}
+
+/// What a disk's history says about a message that is being delivered to it.
+#[derive(Clone, Copy)]
+pub struct Known {
+    pub delivered: bool,
+    /// From the same sender.
+    pub last_delivered: Option<MessageId>,
+    /// The same, when it first had a record of this message's run, or now if it has none.
+    pub last_before_its_run: Option<MessageId>,
+}
+
+impl History {
+    pub fn about(&self, id: MessageId) -> Known {
+        let last_delivered = self.last_delivered.get(&id.from).copied();
+        let last_before_its_run = self.heard_of.get(&(id.from, id.run)).copied().unwrap_or(last_delivered);
+        Known { delivered: self.delivered.contains(&id), last_delivered, last_before_its_run }
+    }
 }
 
 impl Disk {

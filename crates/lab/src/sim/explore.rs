@@ -117,7 +117,7 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     }
     Ok(Findings {
         breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),
-        messages: sim.requests.len(),
+        messages: sim.workload().traffic.len(),
         events: sim.events(),
         marks: sim.marks().clone(),
     })
@@ -134,14 +134,13 @@ fn settles(sim: &mut Sim, members: &[usize]) -> bool {
 /// Every update, wherever it was handed over, reaches every node.
 fn rosters_agree(sim: &mut Sim) -> bool {
     let laggard = |sim: &Sim| {
-        let rosters =
-            sim.hosts.iter().enumerate().filter_map(|(node, host)| Some((node, host.process.as_ref()?.roster())));
+        let rosters = sim.workload().nodes().filter_map(|node| Some((node, sim.host(node).role.roster()?)));
         let newest = &sim.founded().roster;
         let keys = |roster: &Roster| -> Vec<_> {
             roster.relays().map(|(_, relay)| relay.key).chain(roster.offices().map(|(_, office)| office.key)).collect()
         };
         let mut behind = rosters.filter(|(_, roster)| roster.rules() != newest.rules() || keys(roster) != keys(newest));
-        behind.next().map(|(node, _)| sim.node_at(node))
+        behind.next().map(|(node, _)| node)
     };
     let agree = sim.run_until(SPREADING_TIME, |sim| laggard(sim).is_none());
     if let Some(node) = laggard(sim) {
@@ -153,10 +152,10 @@ fn rosters_agree(sim: &mut Sim) -> bool {
 /// Mail for a revoked office may wait for its successor, as long as it says so.
 fn first_unsettled(sim: &Sim, members: &[usize]) -> Option<String> {
     members.iter().find_map(|&office| {
-        if !sim.desks[office].unanswered.is_empty() {
+        if !sim.desk(office).requests.is_empty() {
             return Some(format!("a client of office {office} never got an answer"));
         }
-        let activity = |sent: &Outgoing| sim.office(office).map(|office| office.activity(sent.id));
+        let activity = |sent: &Outgoing| sim.desk(office).office().map(|office| office.activity(sent.id));
         let may_wait = |sent: &Outgoing| {
             let says_why = sent.progress == Progress::Pending
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));

@@ -1,47 +1,43 @@
 //! A workload's actions, and the faults that only a simulator can cause.
 
-use super::agenda::nanos;
-use super::desk::{Ailments, OfficeEvent};
+use super::desk::Ailments;
 use super::disk::Disk;
-use super::network::NodeIndex;
-use super::world::{Fuse, Process, Sieve, Sim, Weather, address};
+use super::host::{Host, Role};
+use super::local::{Event, Fuse};
+use super::pipe::Packet;
+use super::post::Post;
+use super::station::Parcel;
+use super::surroundings::{Sieve, Surroundings, Weather};
+use super::world::{Sim, address};
 use crate::jammer::Jamming;
 use crate::workload::{Action, Fault, Jam, Node, Relay, Target};
 use anyhow::Result;
 use splitmesh_flow::OperatorId;
 use splitmesh_protocol::MessageId;
-use splitmesh_roster::{OfficeId, Update};
+use splitmesh_roster::{Identity, OfficeId, Update};
 use std::time::Duration;
 
 impl Sim {
     pub fn act(&mut self, action: Action) -> Result<()> {
         self.note(action);
         match action {
-            Action::Jam { relay, jam } => self.jam(relay, with_jam(self.posts[relay].jamming, jam)),
-            Action::Honest { relay } => self.jam(relay, Jamming::default()),
-            Action::Leave { relay } => {
-                self.posts[relay].present = false;
-                self.stop(self.index_of(Node::Relay(relay)), false);
-            }
+            Action::Jam { relay, jam } => self.at_post(relay, |post| post.jam(with_jam(post.jamming, jam))),
+            Action::Honest { relay } => self.at_post(relay, |post| post.jam(Jamming::default())),
+            Action::Leave { relay } => self.set_present(relay, false),
             Action::Join { relay } => self.join(relay)?,
-            Action::Kill(target) => self.each(target, |sim, node| sim.stop(node, false)),
-            Action::Start(target) => self.each(target, Self::start),
-            Action::Pause(target) => {
-                self.each(target, |sim, node| sim.hosts[node].paused = sim.hosts[node].process.is_some())
-            }
-            Action::Resume(target) => self.each(target, |sim, node| {
-                sim.hosts[node].paused = false;
-                sim.catch_up(node);
+            Action::Kill(target) => self.each(target, |host, world| host.stop(world, false)),
+            Action::Start(target) => self.each(target, Host::start),
+            Action::Pause(target) => self.each(target, |host, _| host.paused = host.role.machine().is_some()),
+            Action::Resume(target) => self.each(target, |host, world| {
+                host.paused = false;
+                host.catch_up(world);
+                host.drive(world);
             }),
-            Action::Cut(target) => {
-                self.each(target, |sim, node| sim.network.set_cut(&mut sim.agenda, node, true, true))
-            }
-            Action::Heal(target) => {
-                self.each(target, |sim, node| sim.network.set_cut(&mut sim.agenda, node, false, false))
-            }
-            Action::Snapshot { office } => self.desks[office].snapshot = Some(self.desks[office].disk.clone()),
+            Action::Cut(target) => self.set_cut(target, true, true),
+            Action::Heal(target) => self.set_cut(target, false, false),
+            Action::Snapshot { office } => self.at_desk(office, |desk, _| desk.snapshot = Some(desk.disk.clone())),
             Action::Restore { office } => {
-                self.roll_back(office, self.desks[office].snapshot.clone().unwrap_or_default())
+                self.roll_back(office, self.desk(office).snapshot.clone().unwrap_or_default())
             }
             Action::Wipe { office } => self.roll_back(office, Disk::default()),
             // The machines are never given a wall clock, so there is nothing to shift.
@@ -51,41 +47,59 @@ impl Sim {
     }
 
     fn note(&mut self, action: Action) {
-        self.trace(format_args!("{action:?}"));
-        self.workload.faults.push(Fault { at_ms: self.ms(self.agenda.now()), action });
+        self.witness.trace(format_args!("{action:?}"));
+        self.workload.faults.push(Fault { at_ms: self.witness.ms(self.now), action });
     }
 
-    fn each(&mut self, target: Target, mut action: impl FnMut(&mut Self, NodeIndex)) {
+    fn each(&mut self, target: Target, action: impl Fn(&mut Host, &Surroundings)) {
+        self.workload.nodes_of(target).into_iter().for_each(|node| self.at_host(node, &action));
+    }
+
+    fn at_post(&mut self, relay: usize, action: impl FnOnce(&mut Post)) {
+        self.at_host(Node::Relay(relay), |host, world| {
+            if let Role::Relay(post) = &mut host.role {
+                action(post);
+            }
+            host.drive(world);
+        });
+    }
+
+    fn set_cut(&mut self, target: Target, outward: bool, inward: bool) {
         for node in self.workload.nodes_of(target) {
-            action(self, self.index_of(node));
+            let index = self.index_of(node);
+            (self.world.places[index].cut_outward, self.world.places[index].cut_inward) = (outward, inward);
+        }
+        for node in self.workload.nodes() {
+            if !(outward && inward) && self.host(node).station.has_met_a_cut() {
+                self.at_host(node, |host, world| host.station.resume_after_cuts(&mut host.local, world));
+            }
         }
     }
 
-    fn catch_up(&mut self, node: NodeIndex) {
-        for event in std::mem::take(&mut self.hosts[node].backlog) {
-            self.handle(event);
-        }
-    }
-
-    pub(super) fn jam(&mut self, relay: usize, jamming: Jamming) {
-        let node = self.index_of(Node::Relay(relay));
-        self.posts[relay].jamming = jamming;
-        if let Some(Process::Relay(tap)) = &mut self.hosts[node].process {
-            tap.inner_mut().set(jamming);
-        }
-        if !self.hosts[node].paused {
-            self.drive(node);
-        }
+    fn set_present(&mut self, relay: usize, present: bool) {
+        let index = self.index_of(Node::Relay(relay));
+        self.world.places[index].present = present;
+        self.at_post(relay, |post| post.present = present);
+        self.at_host(
+            Node::Relay(relay),
+            |host, world| if present { host.start(world) } else { host.stop(world, false) },
+        );
     }
 
     fn join(&mut self, relay: usize) -> Result<()> {
-        let node = self.index_of(Node::Relay(relay));
-        self.hosts[node].identity = self.deployment.enrol(&self.workload, relay, address(relay))?;
-        self.hosts[node].roster_file = self.deployment.network.roster.clone();
-        self.posts[relay].present = true;
+        let identity = self.deployment.enrol(&self.workload, relay, address(relay))?;
+        self.install(Node::Relay(relay), identity);
         self.publish_address(relay);
-        self.start(node);
+        self.set_present(relay, true);
         Ok(())
+    }
+
+    /// Gives a node that is down a new key, and the newest roster. The news spreads from there.
+    fn install(&mut self, node: Node, identity: Identity) {
+        let index = self.index_of(node);
+        self.world.places[index].key = identity.public();
+        (self.hosts[index].identity, self.hosts[index].roster_file) =
+            (identity, self.deployment.network.roster.clone());
     }
 
     /// A new relay joins in the slot of `relay`, which must have left. Returns its place in the workload.
@@ -100,123 +114,128 @@ impl Sim {
     }
 
     fn roll_back(&mut self, office: usize, disk: Disk) {
-        self.stop(office, false);
+        self.at_host(Node::Office(office), |host, world| host.stop(world, false));
         self.witness.rolled_back(office, &disk);
-        self.desks[office].disk = disk;
-        self.start(office);
+        self.at_desk(office, |desk, _| desk.disk = disk);
+        self.at_host(Node::Office(office), Host::start);
     }
 
     /// Stops a node with no word to its peers.
     pub fn cut_power(&mut self, node: Node) {
         self.note(Action::Kill(Target::Node(node)));
-        self.stop(self.index_of(node), true);
+        self.at_host(node, |host, world| host.stop(world, true));
     }
 
     /// The node crashes a few steps from now, or into its next start, and then starts again by itself.
     pub fn light_fuse(&mut self, node: Node, fuse: Option<Fuse>) {
-        let node = self.index_of(node);
-        self.hosts[node].fuse = fuse;
+        self.at_host(node, |host, _| host.local.fuse = fuse);
     }
 
     /// Silences only what the node sends, or only what it is sent. `Heal` ends it.
     pub fn cut_one_way(&mut self, node: Node, outward: bool) {
-        let node = self.index_of(node);
-        self.network.set_cut(&mut self.agenda, node, outward, !outward);
+        self.witness.trace(format_args!("{node:?} is cut one way, outward: {outward}"));
+        self.set_cut(Target::Node(node), outward, !outward);
     }
 
-    /// Resets one of the node's connections, as a middlebox might.
+    /// Resets this end of one of the node's connections, as a middlebox might.
     pub fn reset_a_link(&mut self, node: Node) {
-        if let Some((_, end)) = self.random.choice(self.network.links(self.index_of(node))) {
-            self.agenda.after(0, super::world::Event::Land { end, packet: super::pipe::Packet::Close });
-        }
+        self.witness.trace(format_args!("{node:?} has a link reset"));
+        self.at_host(node, |host, _| {
+            if let Some((_, on)) = host.local.random.choice(host.station.links()) {
+                host.local.agenda.after(0, Event::Land(Parcel { on, packet: Packet::Close }));
+            }
+        });
     }
 
     pub fn set_deaf(&mut self, node: Node, deaf: bool) {
-        let node = self.index_of(node);
-        self.hosts[node].deaf = deaf;
-        self.catch_up(node);
+        self.at_host(node, |host, world| {
+            host.deaf = deaf;
+            host.catch_up(world);
+        });
     }
 
     pub fn set_uplink(&mut self, node: Node, mbit_s: f64) {
-        let node = self.index_of(node);
-        self.network.place_mut(node).up.mbit_s = mbit_s;
+        self.at_host(node, |host, _| host.station.up.mbit_s = mbit_s);
     }
 
     pub fn set_weather(&mut self, weather: Weather) {
-        self.trace(format_args!("{weather:?}"));
-        (self.weather, self.network.jitter) = (weather, nanos(weather.jitter));
+        self.witness.trace(format_args!("{weather:?}"));
+        self.world.weather = weather;
     }
 
     pub fn set_sieve(&mut self, sieve: Option<Sieve>) {
-        self.sieve = sieve;
+        self.world.sieve = sieve;
     }
 
     pub fn ail(&mut self, office: usize, change: impl FnOnce(&mut Ailments)) {
-        change(&mut self.desks[office].ailments);
-        self.trace(format_args!("office {office}: {:?}", self.desks[office].ailments));
-        self.later(office, 0, OfficeEvent::Serve);
+        self.at_desk(office, |desk, local| {
+            change(&mut desk.ailments);
+            local.trace(|| format!("Office({office}) has {:?}", desk.ailments));
+            local.agenda.after(0, Event::Serve);
+        });
     }
 
     /// Flips a bit in a stored message, so that its checksum fails from now on.
     pub fn damage(&mut self, id: MessageId) {
-        if let Some(sent) = self.desks[id.from.0 as usize].disk.sent.get_mut(&id) {
-            sent.damaged = true;
-            self.witness.damaged(id);
-        }
+        self.witness.damaged(id);
+        self.at_desk(id.from.0 as usize, |desk, _| _ = desk.disk.sent.entry(id).and_modify(|sent| sent.damaged = true));
     }
 
     /// Signs the change. No node knows of it until [`Self::hand_over`].
     pub fn revoke(&mut self, office: usize) -> Result<Update> {
-        self.trace(format_args!("office {office} is revoked"));
+        self.witness.trace(format_args!("Office({office}) is revoked"));
         self.witness.revoked(office);
         Ok(self.deployment.network.revoke(OfficeId(office as u32))?)
     }
 
-    /// Starts the office under a new key, with its old data or with none. The news spreads from its own roster.
+    /// Starts the office under a new key, with its old data or with none.
     pub fn succeed(&mut self, office: usize, keep_data: bool) -> Result<()> {
-        self.trace(format_args!("office {office} gets a new key"));
-        self.stop(office, false);
+        let target = Target::Node(Node::Office(office));
+        self.witness.trace(format_args!("Office({office}) gets a new key"));
         self.witness.revoked(office);
-        self.hosts[office].identity = self.deployment.network.succeed(OfficeId(office as u32))?.0;
-        self.hosts[office].roster_file = self.deployment.network.roster.clone();
-        self.act(if keep_data { Action::Start(Target::Node(Node::Office(office))) } else { Action::Wipe { office } })
+        self.act(Action::Kill(target))?;
+        let (identity, _) = self.deployment.network.succeed(OfficeId(office as u32))?;
+        self.install(Node::Office(office), identity);
+        self.act(if keep_data { Action::Start(target) } else { Action::Wipe { office } })
     }
 
     /// Signs the change. No node knows of it until [`Self::hand_over`].
     pub fn merge_owners(&mut self, first: usize, second: usize) -> Result<Update> {
-        self.trace(format_args!("operators {first} and {second} have one owner"));
+        self.witness.trace(format_args!("operators {first} and {second} have one owner"));
         self.witness.rules_tightened = true;
         Ok(self.deployment.network.merge_owners(OperatorId(first as u16), OperatorId(second as u16))?)
     }
 
     /// Gives a node a roster update. False if it is not running, or refuses it.
     pub fn hand_over(&mut self, node: Node, update: &Update) -> bool {
-        let index = self.index_of(node);
-        let (now, host) = (self.clock(index), &mut self.hosts[index]);
-        let applied = match host.process.as_mut().filter(|_| !host.paused) {
-            Some(Process::Office(process)) => process.office.submit_update(now, update),
-            Some(Process::Relay(tap)) => tap.inner_mut().relay_mut().submit_update(now, update),
-            None => return false,
-        };
-        self.trace(format_args!("{node:?} is handed a roster update: {applied:?}"));
-        self.drive(index);
-        applied.is_ok()
+        let applied = self.at_host(node, |host, world| {
+            let now = host.local.clock();
+            let applied = match &mut host.role {
+                _ if host.paused => return None,
+                Role::Office(desk) => desk.office_mut()?.submit_update(now, update),
+                Role::Relay(post) => post.process.as_mut()?.inner_mut().relay_mut().submit_update(now, update),
+            };
+            host.drive(world);
+            Some(applied)
+        });
+        self.witness.trace(format_args!("{node:?} is handed a roster update: {applied:?}"));
+        matches!(applied, Some(Ok(_)))
     }
 
     /// A thief sends `frame` on the `nth` link of an office that otherwise runs as usual.
     pub fn speak_as(&mut self, office: usize, nth: usize, frame: &[u8]) {
         self.witness.stolen(office);
-        let links = self.network.links(office);
-        if let Some(&(link, _)) = links.get(nth % links.len().max(1)) {
-            self.network.write(office, link, frame);
-            self.network.flush(&mut self.agenda);
-        }
+        self.at_host(Node::Office(office), |host, world| {
+            let links = host.station.links();
+            links.get(nth % links.len().max(1)).into_iter().for_each(|(link, _)| host.station.write(*link, frame));
+            host.station.flush(&mut host.local, world);
+        });
     }
 
     /// From now on only the policy's jammers are at work, so no message may be given up as stranded.
     pub fn declare_calm(&mut self) {
-        self.trace(format_args!("calm"));
-        self.witness.calm_since = Some(self.agenda.now());
+        self.witness.trace(format_args!("calm"));
+        self.witness.calm_since = Some(self.now);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::pipe::Pipe;
 use super::world::Sim;
-use crate::workload::Node;
+use crate::workload::{Action, Node};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -37,7 +37,7 @@ struct Spread {
 
 impl Spread {
     fn of(sim: &Sim, value: impl Fn(usize) -> f64) -> Self {
-        let mut values: Vec<f64> = (0..sim.desks.len()).map(value).collect();
+        let mut values: Vec<f64> = (0..sim.offices()).map(value).collect();
         values.sort_by(f64::total_cmp);
         let at = |place: usize| values.get(place).copied().unwrap_or_default();
         let mean = values.iter().sum::<f64>() / values.len().max(1) as f64;
@@ -51,8 +51,8 @@ impl Figures {
             |count: fn((Pipe, Pipe)) -> u64| Spread::of(sim, |office| count(sim.pipes(Node::Office(office))) as f64);
         Self {
             events: sim.events(),
-            messages: sim.requests.len(),
-            links: Spread::of(sim, |office| sim.network.links(office).len() as f64),
+            messages: sim.workload().traffic.len(),
+            links: Spread::of(sim, |office| sim.host(Node::Office(office)).station.links().len() as f64),
             up_bytes: per_office(|(up, _)| up.bytes),
             down_bytes: per_office(|(_, down)| down.bytes),
             up_frames: per_office(|(up, _)| up.frames),
@@ -64,19 +64,20 @@ impl Figures {
     }
 
     /// Runs on with no traffic, and with every relay honest.
-    pub fn watch_idle(&mut self, sim: &mut Sim, time: Duration) {
+    pub fn watch_idle(&mut self, sim: &mut Sim, time: Duration) -> Result<()> {
         if time.is_zero() {
-            return;
+            return Ok(());
         }
-        (0..sim.posts.len()).for_each(|relay| sim.jam(relay, Default::default()));
+        (0..sim.workload().relays.len()).try_for_each(|relay| sim.act(Action::Honest { relay }))?;
         sim.run_for(QUIETING);
-        let before: Vec<_> = (0..sim.desks.len()).map(|office| sim.pipes(Node::Office(office))).collect();
+        let before: Vec<_> = (0..sim.offices()).map(|office| sim.pipes(Node::Office(office))).collect();
         sim.run_for(time);
         let rate = |bytes: fn((Pipe, Pipe)) -> u64| {
             let since = |office| bytes(sim.pipes(Node::Office(office))) - bytes(before[office]);
             Some(Spread::of(sim, |office| since(office) as f64 * 8.0 / time.as_secs_f64()))
         };
         (self.idle_up_bit_s, self.idle_down_bit_s) = (rate(|(up, _)| up.bytes), rate(|(_, down)| down.bytes));
+        Ok(())
     }
 
     /// Writes `sim.json`, and prints its main lines.

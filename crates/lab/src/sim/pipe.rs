@@ -14,6 +14,8 @@ pub enum Packet {
     Finished,
     /// Whole frames, each behind its two-byte length.
     Data(Vec<u8>),
+    /// The peer has read this many more bytes.
+    Ack(u32),
     Close,
 }
 
@@ -21,7 +23,7 @@ impl Packet {
     /// With TLS, TCP and IP. Like the real shaper, it charges nothing for a segment with no payload.
     fn wire_bytes(&self) -> u64 {
         wire_bytes(match self {
-            Self::Syn | Self::SynAck | Self::Close => 0,
+            Self::Syn | Self::SynAck | Self::Ack(_) | Self::Close => 0,
             // Mostly the hybrid key exchange: 1,216 bytes one way and 1,120 back.
             Self::ClientHello => 1_400,
             Self::ServerHello => 1_500,

@@ -1,16 +1,19 @@
 //! The `sim` command: plays a workload, and leaves the same record and report as `run`.
 
 use super::agenda::Nanos;
-use super::desk::Answer;
+use super::desk::{Answer, content};
 use super::figures::Figures;
+use super::users::DEFAULT_DEADLINE;
 use super::world::{Options, Sim, from_ms};
 use crate::record::{NodeUse, Received, Record, RunFacts, Sent, State};
 use crate::workload::{Node, Workload};
 use crate::{deployment, report};
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use splitmesh_protocol::{Activity, Progress};
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -33,6 +36,9 @@ pub struct SimArgs {
     /// How long to watch the idle network afterwards, for sim.json
     #[arg(long, default_value_t = 300)]
     pub idle_s: u32,
+    /// Threads to use, which change nothing in the result
+    #[arg(long, default_value = "8")]
+    pub jobs: NonZeroUsize,
     /// Print each fault, durable write, warning and frame between offices
     #[arg(long)]
     pub trace: bool,
@@ -42,20 +48,26 @@ pub struct SimArgs {
 
 /// Returns whether every promise held.
 pub fn simulate(args: &SimArgs) -> Result<bool> {
+    rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?.install(|| play_and_report(args))
+}
+
+fn play_and_report(args: &SimArgs) -> Result<bool> {
     let started = Instant::now();
     let say = |sim: &Sim, what| eprintln!("{:.0} s, {} events: {what}", started.elapsed().as_secs_f64(), sim.events());
     let workload = Workload::read(&args.workload)?;
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
     let SimArgs { seed, observe, trace, .. } = *args;
-    let mut sim =
-        Sim::new(&workload, Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false })?;
+    let mut sim = Sim::new(
+        &workload,
+        Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false, parallel: true },
+    )?;
     sim.bring_up();
     say(&sim, "the network is up");
     sim.play(&workload, Duration::from_secs(args.drain_s.into()))?;
     say(&sim, "the workload is played");
 
     let (record, mut figures) = (sim.record(), Figures::of(&sim));
-    figures.watch_idle(&mut sim, Duration::from_secs(args.idle_s.into()));
+    figures.watch_idle(&mut sim, Duration::from_secs(args.idle_s.into()))?;
     say(&sim, "writing the record");
     let verdict = report::conclude(&workload, &record, &args.out)?;
     figures.write(&args.out)?;
@@ -71,17 +83,19 @@ pub fn simulate(args: &SimArgs) -> Result<bool> {
 impl Sim {
     /// Plays the traffic and the faults, until all is settled or `drain` after the last of them.
     pub fn play(&mut self, workload: &Workload, drain: Duration) -> Result<()> {
-        let mut faults = workload.faults.iter().peekable();
-        for message in workload.traffic.iter().map(Some).chain([None]) {
-            let due_ms = message.map_or(f64::INFINITY, |message| message.at_ms);
-            while let Some(fault) = faults.next_if(|fault| fault.at_ms <= due_ms) {
-                self.run_to(self.origin + from_ms(fault.at_ms));
-                self.act(fault.action)?;
+        let (origin, mut traffic) = (self.witness.origin, workload.traffic.iter().peekable());
+        for fault in workload.faults.iter().map(Some).chain([None]) {
+            while let Some(message) = traffic.next_if(|message| fault.is_none_or(|fault| message.at_ms < fault.at_ms)) {
+                self.send_at(
+                    origin + from_ms(message.at_ms),
+                    message.from,
+                    message.to,
+                    message.bytes,
+                    DEFAULT_DEADLINE,
+                );
             }
-            if let Some(message) = message {
-                self.run_to(self.origin + from_ms(due_ms));
-                self.send(message.from, message.to, message.bytes);
-            }
+            self.run_to(origin + from_ms(fault.map_or(workload.last_due_ms(), |fault| fault.at_ms)));
+            fault.map(|fault| self.act(fault.action)).transpose()?;
         }
         self.settle(drain);
         Ok(())
@@ -89,14 +103,16 @@ impl Sim {
 
     /// The run so far. Nothing here measures a processor or memory, so those columns are 0.
     pub fn record(&self) -> Record {
-        let sent: Vec<Sent> = (0..self.requests.len()).map(|row| self.sent(row)).collect();
+        let digests: Vec<[u8; 32]> =
+            self.witness.requests.par_iter().map(|request| Sha256::digest(content(request).body).into()).collect();
+        let sent: Vec<Sent> = digests.into_iter().enumerate().map(|(row, sha256)| self.sent(row, sha256)).collect();
         let name = |office: splitmesh_roster::OfficeId| self.workload.offices[office.0 as usize].name.clone();
         let received = self.witness.readings.iter().map(|reading| Received {
             office: name(reading.id.to),
             from: name(reading.id.from),
             id: reading.id.to_string(),
             sha256: reading.wrong_bytes.as_ref().map_or(sent[reading.row].sha256, |bytes| Sha256::digest(bytes).into()),
-            at_ms: self.ms(reading.at),
+            at_ms: self.witness.ms(reading.at),
         });
         let received = received.collect();
         let mut observed = self.witness.observed.clone();
@@ -104,16 +120,15 @@ impl Sim {
         let run = RunFacts {
             description: format!("simulated, with seed {}", self.options.seed),
             observe: self.options.observe,
-            end_ms: self.ms(self.agenda.now()),
-            setup_s: Duration::from_nanos(self.origin).as_secs_f64(),
+            end_ms: self.witness.ms(self.now),
+            setup_s: Duration::from_nanos(self.witness.origin).as_secs_f64(),
             bytes_by_purpose: self.bytes_by_purpose(),
             ..RunFacts::default()
         };
         Record { sent, received, observed, nodes: self.workload.nodes().map(|node| self.node_use(node)).collect(), run }
     }
 
-    fn sent(&self, row: usize) -> Sent {
-        let body = self.witness.content(row, self.workload.traffic[row].bytes).body;
+    fn sent(&self, row: usize, sha256: [u8; 32]) -> Sent {
         let (id, accepted): (String, Option<Nanos>) = match self.answer_to(row) {
             Answer::Accepted(id, at) => (id.to_string(), Some(at)),
             Answer::Awaited | Answer::Refused => (String::new(), None),
@@ -128,19 +143,19 @@ impl Sim {
             Some(Progress::Collected) => State::Collected,
             Some(Progress::Failed { .. }) => State::Failed,
         };
-        Sent { row, id, sha256: Sha256::digest(body).into(), accepted_ms: accepted.map(|at| self.ms(at)), state }
+        Sent { row, id, sha256, accepted_ms: accepted.map(|at| self.witness.ms(at)), state }
     }
 
     fn node_use(&self, node: Node) -> NodeUse {
         let (up, down) = self.pipes(node);
-        let jammed = if let Node::Relay(relay) = node { self.jammed(relay) } else { 0 };
+        let jammed = if let Node::Relay(relay) = node { self.post(relay).jammed() } else { 0 };
         let name = self.workload.name_of(node).to_owned();
         NodeUse { name, up_bytes: up.bytes, down_bytes: down.bytes, jammed, ..NodeUse::default() }
     }
 
     fn bytes_by_purpose(&self) -> BTreeMap<String, u64> {
         let mut totals = BTreeMap::new();
-        for status in (0..self.desks.len()).filter_map(|office| self.status(office)) {
+        for status in (0..self.offices()).filter_map(|office| self.status(office)) {
             let bytes = serde_json::to_value(status.counters.sent_bytes)
                 .and_then(serde_json::from_value::<BTreeMap<String, u64>>);
             for (purpose, bytes) in bytes.unwrap_or_default() {

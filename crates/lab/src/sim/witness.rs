@@ -4,16 +4,20 @@ mod delivery;
 mod outcome;
 mod secrecy;
 
+pub use secrecy::report_of_frame;
+
 use super::agenda::{MILLISECOND, Nanos};
+use super::desk::Request;
 use super::disk::Disk;
+use super::local::Report;
 use crate::check::{Breach, Promise};
 use crate::record::Observed;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Rules;
-use splitmesh_protocol::{Content, MessageId, RunId, Time, Write};
-use splitmesh_sharing::Envelope;
-use std::collections::BTreeMap;
+use splitmesh_protocol::{MessageId, RunId, Time, Write};
+use splitmesh_roster::{OfficeId, Roster};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One fault can breach a promise with every frame.
 const MAX_BREACHES: usize = 50;
@@ -22,7 +26,6 @@ const MAX_BREACHES: usize = 50;
 #[derive(Default)]
 struct Story {
     row: usize,
-    bytes: usize,
     /// Its place in the order of submission.
     serial: usize,
     deadline: Time,
@@ -64,8 +67,12 @@ pub struct Reading {
 
 #[derive(Default)]
 pub struct Witness {
-    seed: u64,
+    tracing: bool,
     pub now: Nanos,
+    /// The workload's time 0.
+    pub origin: Nanos,
+    /// By row.
+    pub requests: Vec<Request>,
     /// Since when no fault has been at work, but for jammers within the policy.
     pub calm_since: Option<Nanos>,
     pub rules_tightened: bool,
@@ -83,13 +90,13 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(seed: u64, offices: usize) -> Self {
-        Self { seed, offices: vec![OfficeStory::default(); offices], ..Self::default() }
+    pub fn new(offices: usize, tracing: bool) -> Self {
+        Self { tracing, offices: vec![OfficeStory::default(); offices], ..Self::default() }
     }
 
     pub fn breach(&mut self, promise: Promise, what: impl std::fmt::Display) {
         if self.breaches.len() < MAX_BREACHES {
-            self.breaches.push(Breach { promise, detail: format!("at {} ms, {what}", self.now / MILLISECOND) });
+            self.breaches.push(Breach { promise, detail: format!("at {:.0} ms, {what}", self.ms(self.now)) });
         }
     }
 
@@ -97,16 +104,19 @@ impl Witness {
         *self.marks.entry(name).or_default() += 1;
     }
 
-    /// A row's bytes follow from the seed, so nothing has to keep them.
-    pub fn content(&self, row: usize, bytes: usize) -> Content {
-        let mut body = vec![0; bytes];
-        let start = fastrand::Rng::with_seed(self.seed ^ (row as u64).rotate_left(32)).u64(..);
-        fastrand::Rng::with_seed(start).fill(&mut body);
-        Content { envelope: Envelope::default(), body: body.into() }
+    /// In the workload's time.
+    pub fn ms(&self, time: Nanos) -> f64 {
+        time.saturating_sub(self.origin) as f64 / MILLISECOND as f64
     }
 
-    pub fn submitted(&mut self, id: MessageId, row: usize, bytes: usize, deadline: Time) {
-        let story = Story { row, bytes, serial: self.stories.len(), deadline, ..Story::default() };
+    pub fn trace(&self, what: std::fmt::Arguments) {
+        if self.tracing {
+            println!("{:>12.3}  {what}", self.ms(self.now));
+        }
+    }
+
+    pub fn submitted(&mut self, id: MessageId, row: usize, deadline: Time) {
+        let story = Story { row, serial: self.stories.len(), deadline, ..Story::default() };
         self.stories.insert(id, story);
     }
 
@@ -140,25 +150,12 @@ impl Witness {
         }
     }
 
-    pub fn started(&mut self, office: usize, disk: &Disk) {
-        self.offices[office].starts += 1;
-        if self.offices[office].starts == 1 {
-            return;
-        }
-        let owed = self.stories.iter().filter(|(id, story)| id.from.0 as usize == office && story.accepted);
-        let lost = owed.filter(|(id, story)| !story.forgotten && !disk.sent.contains_key(id)).map(|(id, _)| *id).min();
-        if let Some(id) = lost {
+    /// `known` is every message that its disk has sent or holds.
+    pub fn started(&mut self, office: OfficeId, known: &BTreeSet<MessageId>) {
+        self.offices[office.0 as usize].starts += 1;
+        let owed = self.stories.iter().filter(|(id, story)| id.from == office && story.accepted && !story.forgotten);
+        if let Some(id) = owed.map(|(id, _)| *id).filter(|id| !known.contains(id)).min() {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was accepted, and a crash lost it"));
-        }
-    }
-
-    /// `write` is about to become durable on `disk`, at the office's running time `clock`.
-    pub fn written(&mut self, disk: &Disk, clock: Time, rules: &Rules, write: &Write) {
-        match write {
-            Write::Key { id, keying, exposure } => self.keyed(disk, *id, keying, exposure.worst_coalition, rules),
-            Write::Progress { id, progress } => self.progressed(disk, clock, *id, *progress),
-            Write::Deliver { id, .. } => self.delivered(disk, *id),
-            Write::Record { .. } => {}
         }
     }
 
@@ -169,4 +166,33 @@ impl Witness {
     fn recipient(&self, id: MessageId) -> &OfficeStory {
         &self.offices[id.to.0 as usize]
     }
+}
+
+/// `write` is about to become durable on `disk`, at the office's running time `clock`.
+pub fn report_of_write(disk: &Disk, clock: Time, roster: &Roster, write: &Write) -> Option<Report> {
+    Some(match *write {
+        Write::Key { id, ref keying, ref exposure } => {
+            let keying = secrecy::Keyed {
+                is_first: disk
+                    .sent
+                    .get(&id)
+                    .is_some_and(|sent| !sent.outgoing.keyed && !sent.outgoing.progress.is_settled()),
+                sharing: keying.sharing,
+                needed: keying.shape.needed(),
+                ledger: keying.ledger.clone(),
+                claimed: exposure.worst_coalition,
+            };
+            let roster = roster.clone();
+            Box::new(move |witness| witness.keyed(id, keying, roster.rules()))
+        }
+        Write::Progress { id, progress } => {
+            let before = disk.progress(id);
+            Box::new(move |witness| witness.progressed(clock, id, before, progress))
+        }
+        Write::Deliver { id, .. } => {
+            let known = disk.history.about(id);
+            Box::new(move |witness| witness.delivered(id, known))
+        }
+        Write::Record { .. } => return None,
+    })
 }

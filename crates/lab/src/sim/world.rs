@@ -1,22 +1,28 @@
-//! The whole network in one value, and the loop that moves it from event to event.
+//! The whole network in one value, and the loop that moves it on.
+//!
+//! Time goes in windows as long as the shortest delay. Within one, no host can affect another, so each runs by itself,
+//! on any thread. Packets and reports are then handed on in the hosts' order, so the threads change nothing.
 
-use super::agenda::{Agenda, MILLISECOND, Nanos, nanos};
-use super::desk::{Desk, OfficeEvent, OfficeProcess, Request};
-use super::network::{EndId, Network, NodeIndex, Place};
-use super::pipe::{Packet, Pipe};
+use super::agenda::{MILLISECOND, Nanos, nanos};
+use super::desk::Desk;
+use super::host::{Host, Role};
+use super::local::{Event, Local};
+use super::pipe::Pipe;
+use super::post::Post;
+use super::station::Station;
+use super::surroundings::{HostIndex, Place, Surroundings};
 use super::witness::Witness;
 use crate::deployment::{self, Deployment};
-use crate::jammer::{Jammer, Jamming};
-use crate::record::RelayRef;
-use crate::tap::Tap;
 use crate::workload::{Node, Workload};
 use anyhow::Result;
-use rustc_hash::FxHashMap;
-use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::Frame;
-use splitmesh_protocol::{Machine, OfficeConfig, Time};
-use splitmesh_roster::{Identity, Roster};
+use rayon::prelude::*;
+use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_protocol::OfficeConfig;
+use splitmesh_roster::{Identity, OfficeId};
 use std::time::Duration;
+
+/// With fewer busy hosts, waking other threads costs more than it saves.
+const FEWEST_FOR_THREADS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -26,117 +32,16 @@ pub struct Options {
     pub deployment: deployment::Options,
     /// Also follow every share as it leaves its sender, which a full-size run has no memory for.
     pub thorough: bool,
+    /// Run busy hosts on the current thread pool. The result is the same.
+    pub parallel: bool,
     /// Print each fault, durable write, warning and frame between offices.
     pub trace: bool,
 }
 
 impl Options {
     pub fn new(seed: u64) -> Self {
-        Self { seed, observe: 1, deployment: deployment::Options::default(), thorough: true, trace: false }
+        Self { seed, observe: 1, deployment: Default::default(), thorough: true, parallel: false, trace: false }
     }
-}
-
-/// What may happen to office-to-office frames at any hop, as if every relay were a little unreliable.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Weather {
-    pub lose: f64,
-    pub repeat: f64,
-    /// A frame that is put off comes after later ones, by up to `put_off_for`.
-    pub put_off: f64,
-    pub put_off_for: Duration,
-    /// The most that is added to any packet's delay.
-    pub jitter: Duration,
-}
-
-/// Sees each frame as it reaches a node, and says whether the node gets it.
-pub type Sieve = Box<dyn FnMut(Node, &Frame) -> bool>;
-
-pub enum Event {
-    /// A packet reaches the far side of a downlink.
-    Arrive {
-        end: EndId,
-        packet: Packet,
-    },
-    /// It is through.
-    Land {
-        end: EndId,
-        packet: Packet,
-    },
-    Resend(EndId),
-    Turns(NodeIndex),
-    Pressure {
-        end: EndId,
-        blocked: bool,
-    },
-    Stray {
-        end: EndId,
-        frame: Vec<u8>,
-    },
-    Wake(NodeIndex),
-    Restart(NodeIndex),
-    Office {
-        office: usize,
-        start: u32,
-        event: OfficeEvent,
-    },
-}
-
-pub enum Process {
-    Relay(Box<Tap<Jammer>>),
-    Office(Box<OfficeProcess>),
-}
-
-impl Process {
-    pub fn machine(&mut self) -> &mut dyn Machine {
-        match self {
-            Self::Relay(relay) => &mut **relay,
-            Self::Office(process) => &mut process.office,
-        }
-    }
-
-    pub fn roster(&self) -> &Roster {
-        match self {
-            Self::Relay(relay) => relay.inner().relay().roster(),
-            Self::Office(process) => process.office.roster(),
-        }
-    }
-}
-
-/// A crash that waits for a node's next few steps.
-#[derive(Clone, Copy, Debug)]
-pub struct Fuse {
-    pub steps: u32,
-    pub power_cut: bool,
-    pub down_for: Duration,
-}
-
-/// One machine, through all its restarts.
-pub struct Host {
-    pub identity: Identity,
-    pub roster_file: Roster,
-    pub process: Option<Process>,
-    pub starts: u32,
-    pub started_at: Nanos,
-    pub clock_at_start: Time,
-    pub wake_at: Nanos,
-    pub wanted_wake: Nanos,
-    /// How often in a row its machine has asked to be called again at once.
-    pub spins: u32,
-    pub fuse: Option<Fuse>,
-    pub paused: bool,
-    /// It runs, and never reads from a link that is up.
-    pub deaf: bool,
-    /// What came while it was paused or deaf.
-    pub backlog: Vec<Event>,
-}
-
-pub struct Post {
-    pub slot: Slot,
-    pub in_record: RelayRef,
-    pub jamming: Jamming,
-    /// By its earlier runs.
-    pub jammed: u64,
-    pub present: bool,
 }
 
 pub struct Sim {
@@ -144,20 +49,13 @@ pub struct Sim {
     pub(super) workload: Workload,
     pub(super) options: Options,
     pub(super) deployment: Deployment,
-    pub(super) agenda: Agenda<Event>,
-    pub(super) network: Network,
-    /// Offices first, and then relays, so that relays can be added.
+    pub(super) world: Surroundings,
     pub(super) hosts: Vec<Host>,
-    pub(super) desks: Vec<Desk>,
-    pub(super) posts: Vec<Post>,
-    pub(super) addresses: FxHashMap<String, Vec<NodeIndex>>,
+    /// When each host next has something to do.
+    next_at: Vec<Nanos>,
     pub(super) witness: Witness,
     pub(super) random: fastrand::Rng,
-    pub(super) weather: Weather,
-    pub(super) sieve: Option<Sieve>,
-    pub(super) requests: Vec<Request>,
-    /// The workload's time 0.
-    pub(super) origin: Nanos,
+    pub(super) now: Nanos,
 }
 
 impl Sim {
@@ -170,210 +68,188 @@ impl Sim {
                 entry.seeds = vec![format!("operator-{operator}.invalid:7400")];
             }
         })?;
-        let mut random = fastrand::Rng::with_seed(options.seed);
-        let delays = workload.delays_ms.iter().map(|row| row.iter().copied().map(from_ms).collect()).collect();
+        let region_delays = workload.delays_ms.iter().map(|row| row.iter().copied().map(from_ms).collect()).collect();
         let mut sim = Self {
             deployment,
-            agenda: Agenda::default(),
-            network: Network::new(delays, random.fork()),
+            world: Surroundings { region_delays, ..Surroundings::default() },
             hosts: Vec::new(),
-            desks: Vec::new(),
-            posts: Vec::new(),
-            addresses: FxHashMap::default(),
-            witness: Witness::new(random.u64(..), workload.offices.len()),
-            weather: Weather::default(),
-            sieve: None,
-            requests: Vec::new(),
-            origin: 0,
+            next_at: Vec::new(),
+            witness: Witness::new(workload.offices.len(), options.trace),
+            random: fastrand::Rng::with_seed(options.seed),
+            now: 0,
             workload,
             options,
-            random,
         };
-        (0..sim.workload.offices.len()).for_each(|office| sim.add_office(office));
+        (0..sim.offices()).for_each(|office| sim.add_office(office));
         (0..sim.workload.relays.len()).try_for_each(|relay| sim.add_relay(relay))?;
         Ok(sim)
     }
 
     fn add_office(&mut self, index: usize) {
-        let office = &self.workload.offices[index];
-        self.network.add(Place {
-            region: office.region,
-            access_delay: from_ms(office.delay_ms),
-            up: Pipe::new(office.up_mbit_s),
-            down: Pipe::new(office.down_mbit_s),
-            operator: None,
-            blocked_operators: office.blocked_operators.clone(),
-        });
-        self.add_host(self.deployment.network.offices[index].clone());
-        let setup = self.deployment.offices[index];
+        let (office, setup) = (self.workload.offices[index].clone(), self.deployment.offices[index]);
         let config = OfficeConfig {
             links: setup.links,
             uplink_kbit_s: Some(setup.uplink_kbit_s),
             downlink_kbit_s: Some(setup.downlink_kbit_s),
             memory_bytes: (setup.memory_mb as usize) << 20,
         };
-        self.desks.push(Desk::new(config, self.random.fork()));
+        let role = Role::Office(Box::new(Desk::new(OfficeId(index as u32), config, self.options.thorough)));
+        let identity = self.deployment.network.offices[index].clone();
+        let place =
+            self.add_host(Node::Office(index), role, identity, office.region, [office.up_mbit_s, office.down_mbit_s]);
+        (place.access_delay, place.blocked_operators) = (from_ms(office.delay_ms), office.blocked_operators);
     }
 
     pub(super) fn add_relay(&mut self, index: usize) -> Result<()> {
-        let relay = &self.workload.relays[index];
-        self.network.add(Place {
-            region: relay.region,
-            access_delay: 0,
-            up: Pipe::new(relay.mbit_s),
-            down: Pipe::new(relay.mbit_s),
-            operator: Some(relay.operator),
-            blocked_operators: Vec::new(),
-        });
-        let in_record = self.witness.observed.relay(&relay.name)?;
-        let slot = Slot { operator: splitmesh_flow::OperatorId(relay.operator as u16), index: relay.slot };
-        let present = !relay.joins_later;
-        self.posts.push(Post { slot, in_record, jamming: Jamming::default(), jammed: 0, present });
+        let relay = self.workload.relays[index].clone();
+        let (slot, present) =
+            (Slot { operator: OperatorId(relay.operator as u16), index: relay.slot }, !relay.joins_later);
+        let post = Post::new(slot, self.witness.observed.relay(&relay.name)?, self.options.observe, present);
         // One that joins later gets its key then.
-        self.add_host(
-            self.deployment.network.relays.get(index).cloned().unwrap_or_else(|| Identity::from_seed([0; 32])),
-        );
+        let identity =
+            self.deployment.network.relays.get(index).cloned().unwrap_or_else(|| Identity::from_seed([0; 32]));
+        let place =
+            self.add_host(Node::Relay(index), Role::Relay(Box::new(post)), identity, relay.region, [relay.mbit_s; 2]);
+        (place.slot, place.present) = (Some(slot), present);
         if present {
             self.publish_address(index);
         }
         Ok(())
     }
 
-    /// An operator's lasting names lead to each of its relays.
+    fn add_host(&mut self, node: Node, role: Role, identity: Identity, region: usize, mbit_s: [f64; 2]) -> &mut Place {
+        let (index, key, [up, down]) = (self.hosts.len(), identity.public(), mbit_s.map(Pipe::new));
+        let (local, station) = (Local::new(self.random.fork(), self.options.trace), Station::new(index, up, down));
+        self.hosts.push(Host::new(node, role, local, station, identity, self.deployment.network.roster.clone()));
+        self.next_at.push(Nanos::MAX);
+        let (access_delay, slot, blocked_operators, cut_outward, cut_inward) = Default::default();
+        self.world.places.push_mut(Place {
+            key,
+            region,
+            access_delay,
+            slot,
+            blocked_operators,
+            present: true,
+            cut_outward,
+            cut_inward,
+        })
+    }
+
+    /// Its own address leads to it, and its operator's lasting one may.
     pub(super) fn publish_address(&mut self, relay: usize) {
-        let (slot, node, roster) =
-            (self.posts[relay].slot, self.index_of(Node::Relay(relay)), &self.deployment.network.roster);
-        let own = roster.relay(slot).map(|entry| &entry.address);
-        let seeds = roster.charter().operator(slot.operator).into_iter().flat_map(|operator| &operator.seeds);
-        for address in own.into_iter().chain(seeds) {
-            self.addresses.entry(address.clone()).or_default().push(node);
+        let operator = &self.deployment.network.roster.charter().operators[self.workload.relays[relay].operator];
+        let host = self.index_of(Node::Relay(relay));
+        for address in operator.seeds.iter().cloned().chain([address(relay)]) {
+            self.world.addresses.entry(address).or_default().push(host);
         }
     }
 
-    fn add_host(&mut self, identity: Identity) {
-        self.hosts.push(Host {
-            identity,
-            roster_file: self.deployment.network.roster.clone(),
-            process: None,
-            starts: 0,
-            started_at: 0,
-            clock_at_start: Time::ZERO,
-            wake_at: Nanos::MAX,
-            wanted_wake: Nanos::MAX,
-            spins: 0,
-            fuse: None,
-            paused: false,
-            deaf: false,
-            backlog: Vec::new(),
-        });
-    }
-
-    pub(super) fn index_of(&self, node: Node) -> NodeIndex {
-        match node {
-            Node::Office(office) => office,
-            Node::Relay(relay) => self.desks.len() + relay,
-        }
-    }
-
-    pub(super) fn node_at(&self, index: NodeIndex) -> Node {
-        index.checked_sub(self.desks.len()).map_or(Node::Office(index), Node::Relay)
-    }
-
-    /// What a node's own clock says.
-    pub(super) fn clock(&self, node: NodeIndex) -> Time {
-        let host = &self.hosts[node];
-        host.clock_at_start + Duration::from_nanos(self.agenda.now() - host.started_at)
-    }
-
-    /// Since the workload's time 0.
-    pub fn now(&self) -> Duration {
-        Duration::from_nanos(self.agenda.now() - self.origin)
-    }
-
-    pub(super) fn ms(&self, time: Nanos) -> f64 {
-        time.saturating_sub(self.origin) as f64 / MILLISECOND as f64
+    pub fn offices(&self) -> usize {
+        self.workload.offices.len()
     }
 
     pub fn workload(&self) -> &Workload {
         &self.workload
     }
 
+    pub(super) fn index_of(&self, node: Node) -> HostIndex {
+        match node {
+            Node::Office(office) => office,
+            Node::Relay(relay) => self.offices() + relay,
+        }
+    }
+
+    pub(super) fn host(&self, node: Node) -> &Host {
+        &self.hosts[self.index_of(node)]
+    }
+
+    pub(super) fn desk(&self, office: usize) -> &Desk {
+        match &self.host(Node::Office(office)).role {
+            Role::Office(desk) => desk,
+            Role::Relay(_) => panic!("there is no office {office}"),
+        }
+    }
+
+    pub(super) fn post(&self, relay: usize) -> &Post {
+        match &self.host(Node::Relay(relay)).role {
+            Role::Relay(post) => post,
+            Role::Office(_) => panic!("there is no relay {relay}"),
+        }
+    }
+
+    /// Does something to a host now, between two windows.
+    pub(super) fn at_host<T>(&mut self, node: Node, action: impl FnOnce(&mut Host, &Surroundings) -> T) -> T {
+        let index = self.index_of(node);
+        self.hosts[index].run_to(&self.world, self.now);
+        let result = action(&mut self.hosts[index], &self.world);
+        self.hand_on(index);
+        self.witness.now = self.now;
+        result
+    }
+
+    pub(super) fn at_desk(&mut self, office: usize, action: impl FnOnce(&mut Desk, &mut Local)) {
+        self.at_host(Node::Office(office), |host, _| {
+            if let Role::Office(desk) = &mut host.role {
+                action(desk, &mut host.local);
+            }
+        });
+    }
+
+    /// Since the workload's time 0.
+    pub fn now(&self) -> Duration {
+        Duration::from_nanos(self.now - self.witness.origin)
+    }
+
     pub fn events(&self) -> u64 {
-        self.agenda.taken()
+        self.hosts.iter().map(|host| host.local.agenda.taken()).sum()
     }
 
     pub fn run_for(&mut self, time: Duration) {
-        self.run_to(self.agenda.now() + nanos(time));
+        self.run_to(self.now + nanos(time));
     }
 
     /// Runs until `done`, which is asked ever more rarely, or for `limit`. Returns the last answer.
     pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
-        let (start, end) = (self.agenda.now(), self.agenda.now() + nanos(limit));
+        let (start, end) = (self.now, self.now + nanos(limit));
         while !done(self) {
-            let now = self.agenda.now();
-            if now >= end {
+            if self.now >= end {
                 return false;
             }
-            self.run_to(end.min(now + ((now - start) / 50).max(10 * MILLISECOND)));
+            self.run_to(end.min(self.now + ((self.now - start) / 50).max(10 * MILLISECOND)));
         }
         true
     }
 
     pub(super) fn run_to(&mut self, time: Nanos) {
-        while let Some(event) = self.agenda.next_until(time) {
-            self.witness.now = self.agenda.now();
-            self.handle(event);
+        let (window, mut busy) = (self.world.shortest_delay(), Vec::new());
+        while let Some(start) = self.next_at.iter().copied().min().filter(|&start| start <= time) {
+            let (end, world) = (time.min(start + window - 1), &self.world);
+            busy.extend((0..self.hosts.len()).filter(|&host| self.next_at[host] <= end));
+            if self.options.parallel && busy.len() >= FEWEST_FOR_THREADS {
+                let due = self.hosts.iter_mut().zip(&self.next_at).filter(|(_, next_at)| **next_at <= end);
+                due.collect::<Vec<_>>().into_par_iter().with_max_len(8).for_each(|(host, _)| host.run_to(world, end));
+            } else {
+                busy.iter().for_each(|&host| self.hosts[host].run_to(world, end));
+            }
+            busy.drain(..).for_each(|host| self.hand_on(host));
         }
-        self.witness.now = self.agenda.now();
+        self.now = self.now.max(time);
+        self.witness.now = self.now;
     }
 
-    pub(super) fn handle(&mut self, event: Event) {
-        if let Some(node) = self.held_up_at(&event) {
-            return self.hosts[node].backlog.push(event);
+    fn hand_on(&mut self, index: HostIndex) {
+        let host = &mut self.hosts[index];
+        self.next_at[index] = host.local.agenda.next_at();
+        for (time, report) in host.local.reports.drain(..) {
+            self.witness.now = time;
+            report(&mut self.witness);
         }
-        match event {
-            Event::Arrive { end, packet } => self.arrive(end, packet),
-            Event::Resend(end) => {
-                self.network.take_stalled(end).into_iter().for_each(|packet| self.arrive(end, packet))
-            }
-            Event::Land { end, packet } => self.land(end, packet),
-            Event::Turns(node) => self.network.give_turns(&mut self.agenda, node),
-            Event::Pressure { end, blocked } => {
-                self.tell(end, |machine, now, link| machine.on_pressure(now, link, blocked))
-            }
-            Event::Stray { end, frame } => self.tell(end, |machine, now, link| machine.on_frame(now, link, &frame)),
-            Event::Wake(node) => self.wake(node),
-            Event::Restart(node) => self.start(node),
-            Event::Office { office, start, event } if start == self.hosts[office].starts => {
-                self.office_event(office, event)
-            }
-            Event::Office { .. } => {}
+        let mut outbox = std::mem::take(&mut host.station.outbox);
+        for (arrival, to, parcel) in outbox.drain(..) {
+            self.hosts[to].local.agenda.at(arrival, Event::Arrive(parcel));
+            self.next_at[to] = self.next_at[to].min(arrival);
         }
-    }
-
-    /// The node that cannot take `event` yet.
-    fn held_up_at(&self, event: &Event) -> Option<NodeIndex> {
-        let (node, is_read) = match event {
-            Event::Land { end, packet } => {
-                (self.network.owner(*end)?.0, matches!(packet, Packet::Data(_) | Packet::Close))
-            }
-            Event::Pressure { end, .. } | Event::Stray { end, .. } => (self.network.owner(*end)?.0, false),
-            Event::Wake(node) | Event::Office { office: node, .. } => (*node, false),
-            Event::Arrive { .. } | Event::Resend(_) | Event::Turns(_) | Event::Restart(_) => return None,
-        };
-        (self.hosts[node].paused || is_read && self.hosts[node].deaf).then_some(node)
-    }
-
-    fn arrive(&mut self, end: EndId, packet: Packet) {
-        if let Some((through, packet)) = self.network.arrive(&mut self.agenda, end, packet) {
-            self.agenda.at(through, Event::Land { end, packet });
-        }
-    }
-
-    pub(super) fn trace(&self, what: std::fmt::Arguments) {
-        if self.options.trace {
-            println!("{:>12.3}  {what}", self.ms(self.agenda.now()));
-        }
+        self.hosts[index].station.outbox = outbox;
     }
 }
 

@@ -33,7 +33,7 @@ fn lab(arguments: &[&str], dir: &Path) -> Output {
 }
 
 #[test]
-fn sim_plays_every_action_leaves_a_record_that_check_passes_and_replays_exactly() {
+fn sim_plays_every_action_leaves_a_record_that_check_passes_and_replays_exactly_on_any_threads() {
     let dir = tempfile::tempdir().unwrap();
     let mut workload = uniform_workload(12, 72, 3);
     let message =
@@ -42,16 +42,17 @@ fn sim_plays_every_action_leaves_a_record_that_check_passes_and_replays_exactly(
     workload.write(&dir.path().join("workload")).unwrap();
     fs::write(dir.path().join("workload/faults.csv"), EVERY_ACTION).unwrap();
 
-    let record = |out: &str, seed: &str| {
-        let output = lab(&["sim", "workload", "--out", out, "--seed", seed, "--idle-s", "10"], dir.path());
+    let record = |out: &str, seed: &str, jobs: &str| {
+        let output =
+            lab(&["sim", "workload", "--out", out, "--seed", seed, "--jobs", jobs, "--idle-s", "10"], dir.path());
         assert!(output.status.success(), "{output:?}");
         let files = ["sent.csv", "received.csv", "observed.csv", "nodes.csv", "report.json", "report.html", "sim.json"];
         files.map(|file| fs::read_to_string(dir.path().join(out).join(file)).unwrap())
     };
-    let first = record("first", "1");
+    let first = record("first", "1", "1");
     assert!(first[1].lines().count() > 60, "{}", first[1]);
-    assert!(first == record("again", "1"));
-    assert!(first[1] != record("other", "2")[1]);
+    assert!(first == record("again", "1", "3"));
+    assert!(first[1] != record("other", "2", "1")[1]);
     assert!(lab(&["check", "workload", "first"], dir.path()).status.success());
 }
 

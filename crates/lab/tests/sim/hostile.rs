@@ -7,8 +7,7 @@ use splitmesh_protocol::RunId;
 use splitmesh_protocol::wire::{Body, Frame, Offer, PART_LEN, RunOffer, Seqs, ShareHeader, Stamp, Tail, Talk, tag_key};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Shape, TagKey};
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 const BYSTANDER: usize = 2;
@@ -79,13 +78,13 @@ struct Thief {
 
 impl Thief {
     fn steal(sim: &mut Sim) -> Self {
-        let overheard = Rc::new(RefCell::new(None));
+        let overheard = Arc::new(Mutex::new(None));
         let ear = overheard.clone();
         sim.set_sieve(Some(Box::new(move |at, frame| {
             if let (Node::Office(RECIPIENT), Frame::Deliver { body, .. }) = (at, frame)
                 && let Ok(Body::Talk(talk)) = Body::parse(body)
             {
-                ear.replace(Some(talk));
+                *ear.lock().unwrap() = Some(talk);
             }
             true
         })));
@@ -93,7 +92,11 @@ impl Thief {
         sim.set_sieve(None);
         let (network, [from, to]) = (sim.founded(), [SENDER, RECIPIENT].map(|office| OfficeId(office as u32)));
         let secret = network.offices[SENDER].agree(network.roster.office(to).unwrap()).unwrap();
-        Self { key: tag_key(&secret, network.roster.network(), from, to), talk: overheard.take().unwrap(), frames: 0 }
+        Self {
+            key: tag_key(&secret, network.roster.network(), from, to),
+            talk: overheard.lock().unwrap().take().unwrap(),
+            frames: 0,
+        }
     }
 
     fn say(&mut self, sim: &mut Sim, body: &Body) {

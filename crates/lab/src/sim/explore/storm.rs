@@ -183,7 +183,7 @@ impl Storm {
     /// Most often the newest, whose delivery is the likeliest to be under way.
     fn recent_row(&mut self, sim: &Sim) -> Option<usize> {
         let back = [0, 0, 1, self.random.usize(..10)][self.random.usize(..4)];
-        sim.requests.len().checked_sub(back + 1)
+        sim.workload().traffic.len().checked_sub(back + 1)
     }
 
     fn cancel(&mut self, sim: &mut Sim) -> Result<()> {
@@ -262,7 +262,6 @@ impl Storm {
 
     fn cut_one_way(&mut self, sim: &mut Sim) -> Result<()> {
         let (node, outward) = (self.node(sim), self.random.bool());
-        sim.trace(format_args!("{node:?} is cut one way, outward: {outward}"));
         sim.cut_one_way(node, outward);
         self.cures.push(Cure::Act(Action::Heal(Target::Node(node))));
         Ok(())
@@ -289,7 +288,7 @@ impl Storm {
 
     fn restore(&mut self, sim: &mut Sim) -> Result<()> {
         self.offices().into_iter().try_for_each(|office| {
-            sim.act(if sim.desks[office].snapshot.is_some() {
+            sim.act(if sim.desk(office).snapshot.is_some() {
                 Action::Restore { office }
             } else {
                 Action::Snapshot { office }
@@ -353,5 +352,5 @@ impl Storm {
 }
 
 fn present_relays(sim: &Sim) -> Vec<usize> {
-    (0..sim.posts.len()).filter(|&relay| sim.posts[relay].present).collect()
+    (0..sim.workload().relays.len()).filter(|&relay| sim.post(relay).present).collect()
 }

@@ -2,11 +2,12 @@
 
 use super::{Reading, Witness};
 use crate::check::Promise;
-use crate::sim::disk::{Disk, Letter};
-use splitmesh_protocol::{MessageId, RunId};
+use crate::sim::desk::content;
+use crate::sim::disk::Known;
+use splitmesh_protocol::{Content, MessageId};
 
 impl Witness {
-    pub(super) fn delivered(&mut self, disk: &Disk, id: MessageId) {
+    pub(super) fn delivered(&mut self, id: MessageId, known: Known) {
         let Some(story) = self.stories.get(&id) else {
             if !self.sender(id).stolen {
                 self.breach(Promise::SameBytes, format_args!("{id} was delivered, and nobody sent it"));
@@ -18,12 +19,12 @@ impl Witness {
         if story.failed_in_life == Some(self.sender(id).rollbacks) && !self.recipient(id).revoked {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
         }
-        if disk.history.delivered.contains(&id) {
+        if known.delivered {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was delivered twice to one disk"));
         }
-        self.check_order_on_disk(disk, id);
+        self.check_order_on_disk(id, known);
         if first_time {
-            self.check_first_order(disk, id);
+            self.check_first_order(id);
         } else {
             self.mark("delivered again after a rollback");
         }
@@ -35,13 +36,10 @@ impl Witness {
         serial(id) < serial(other)
     }
 
-    fn check_order_on_disk(&mut self, disk: &Disk, id: MessageId) {
-        let Some(&later) = disk.history.last_delivered.get(&id.from).filter(|&&last| self.is_before(id, last)) else {
-            return;
-        };
+    fn check_order_on_disk(&mut self, id: MessageId, known: Known) {
+        let Some(later) = known.last_delivered.filter(|&last| self.is_before(id, last)) else { return };
         // The one remainder: neither disk knew of this run when a later message went through.
-        let heard_after = disk.history.heard_of.get(&(id.from, id.run));
-        let unheard_of = heard_after.is_none_or(|last| last.is_some_and(|last| self.is_before(id, last)));
+        let unheard_of = known.last_before_its_run.is_some_and(|last| self.is_before(id, last));
         if self.stories[&id].resurrected && unheard_of {
             self.mark("resurrected after later messages");
         } else {
@@ -50,24 +48,22 @@ impl Witness {
     }
 
     /// Order must also hold across the recipient's disks, wherever either office could still know it.
-    fn check_first_order(&mut self, disk: &Disk, id: MessageId) {
+    fn check_first_order(&mut self, id: MessageId) {
         let furthest = *self.furthest.entry((id.from.0, id.to.0)).or_insert(id);
         if !self.is_before(id, furthest) {
             self.furthest.insert((id.from.0, id.to.0), id);
             return;
         }
-        if !disk.history.delivered.contains(&furthest) && !self.stories[&id].resurrected {
+        if !self.stories[&id].resurrected {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
         }
     }
 
-    /// The reader of the run `run` lists `letter` and takes its bytes.
-    pub fn shown(&mut self, run: RunId, letter: &Letter) {
-        let id = letter.id;
-        let marked = letter.redelivered || letter.stored_by != run;
+    /// A reader lists a message, `marked` as redelivered or not, and takes its bytes.
+    pub fn shown(&mut self, id: MessageId, shown: &Content, marked: bool) {
         let Some(story) = self.stories.get(&id) else { return };
         let (row, seen_before, repeat) = (story.row, story.shown, story.being_collected);
-        let intact = letter.content == self.content(row, story.bytes);
+        let intact = *shown == content(&self.requests[row]);
         if !intact {
             self.breach(Promise::SameBytes, format_args!("{id} was read with other bytes than were sent"));
         }
@@ -86,7 +82,7 @@ impl Witness {
         }
         self.stories.entry(id).and_modify(|story| (story.shown, story.being_collected) = (true, true));
         if !repeat {
-            let wrong_bytes = (!intact).then(|| letter.content.body.clone());
+            let wrong_bytes = (!intact).then(|| shown.body.clone());
             self.readings.push(Reading { id, row, wrong_bytes, at: self.now });
         }
     }

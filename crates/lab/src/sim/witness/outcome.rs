@@ -3,7 +3,6 @@
 use super::Witness;
 use crate::check::Promise;
 use crate::sim::agenda::{Nanos, SECOND};
-use crate::sim::disk::Disk;
 use splitmesh_protocol::{MessageId, Progress, Reason, Time};
 
 const STRANDED_AFTER: Nanos = 600 * SECOND;
@@ -11,8 +10,8 @@ const STRANDED_AFTER: Nanos = 600 * SECOND;
 const RECOVERY: Nanos = 120 * SECOND;
 
 impl Witness {
-    pub(super) fn progressed(&mut self, disk: &Disk, clock: Time, id: MessageId, progress: Progress) {
-        let Some(before) = disk.progress(id).filter(|before| !before.is_settled()) else {
+    pub(super) fn progressed(&mut self, clock: Time, id: MessageId, before: Option<Progress>, progress: Progress) {
+        let Some(before) = before.filter(|before| !before.is_settled()) else {
             return self
                 .breach(Promise::ExactlyOnce, format_args!("{id} is not in the outbox, and became {progress:?}"));
         };

@@ -3,14 +3,13 @@
 use super::Witness;
 use crate::check::{Promise, worst_coalition};
 use crate::record::{self, RelayRef, SharingRef};
-use crate::sim::disk::Disk;
+use crate::sim::local::Report;
 use crate::tap::Observation;
 use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
 use splitmesh_protocol::wire::{Frame, ShareHeader};
-use splitmesh_protocol::{Keying, MessageId};
-use splitmesh_roster::OfficeId;
+use splitmesh_protocol::{MessageId, Office, RunId};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
@@ -25,13 +24,34 @@ pub struct Sharing {
     frames: FxHashMap<(u16, u16), u64>,
 }
 
+/// A ledger that is being written.
+pub struct Keyed {
+    /// The message is in the outbox, and has no other.
+    pub is_first: bool,
+    pub sharing: RunId,
+    pub needed: usize,
+    pub ledger: Ledger,
+    pub claimed: u16,
+}
+
+/// `office` hands `frame` to one of its links.
+pub fn report_of_frame(office: &Office, frame: &[u8]) -> Option<Report> {
+    let Ok(Frame::Forward { to, body, .. }) = Frame::parse(frame) else { return None };
+    let header = ShareHeader::peek(body)?;
+    let (id, roster) = (MessageId { from: office.id(), to, run: header.run, seq: header.seq }, office.roster().clone());
+    // The tag is left out, since it changes when either office gets a new key.
+    let hash = FxBuildHasher.hash_one(&body[..body.len() - splitmesh_sharing::TAG_LEN]);
+    Some(Box::new(move |witness| witness.sent(id, &header, hash, roster.rules())))
+}
+
 impl Witness {
-    pub(super) fn keyed(&mut self, disk: &Disk, id: MessageId, keying: &Keying, claimed: u16, rules: &Rules) {
-        if disk.sent.get(&id).is_none_or(|sent| sent.outgoing.keyed || sent.outgoing.progress.is_settled()) {
+    pub(super) fn keyed(&mut self, id: MessageId, keyed: Keyed, rules: &Rules) {
+        let Keyed { is_first, sharing: keyed_by, needed, ledger, claimed } = keyed;
+        if !is_first {
             self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already or was settled"));
         }
-        let (ledger, jammers) = (keying.ledger.clone(), usize::from(rules.policy.jammers));
-        if surviving_shares(&ledger, jammers) < keying.shape.needed() {
+        let jammers = usize::from(rules.policy.jammers);
+        if surviving_shares(&ledger, jammers) < needed {
             self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
         }
         if self.stories.get_mut(&id).is_some_and(|story| story.keyed_at.replace(self.now).is_some()) {
@@ -39,7 +59,7 @@ impl Witness {
         }
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
-        self.sharings.insert((id, keying.sharing), sharing);
+        self.sharings.insert((id, keyed_by), sharing);
     }
 
     fn number_of(&mut self, rules: &Rules) -> usize {
@@ -49,17 +69,12 @@ impl Witness {
         })
     }
 
-    /// An office hands `frame` to one of its links.
-    pub fn sent(&mut self, from: OfficeId, frame: &[u8], rules: &Rules) {
-        let Ok(Frame::Forward { to, body, .. }) = Frame::parse(frame) else { return };
-        let Some(header) = ShareHeader::peek(body) else { return };
-        let (id, rules) = (MessageId { from, to, run: header.run, seq: header.seq }, self.number_of(rules));
+    fn sent(&mut self, id: MessageId, header: &ShareHeader, hash: u64, rules: &Rules) {
+        let rules = self.number_of(rules);
         let Some(sharing) = self.sharings.get_mut(&(id, header.sharing)) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
         };
         sharing.rules = sharing.rules.max(rules);
-        // The tag is left out, since it changes when either office gets a new key.
-        let hash = FxBuildHasher.hash_one(&body[..body.len() - splitmesh_sharing::TAG_LEN]);
         match sharing.frames.insert((header.index, header.part), hash) {
             Some(earlier) if earlier != hash => {
                 self.breach(Promise::Secrecy, format_args!("share {} of {id} changed its bytes", header.index));

@@ -1,0 +1,95 @@
+//! One host's own time, luck and events, and its line to the witness.
+
+use super::agenda::{Agenda, Nanos};
+use super::desk::OfficeEvent;
+use super::station::{Connection, Parcel};
+use super::witness::Witness;
+use splitmesh_protocol::Time;
+use std::time::Duration;
+
+pub enum Event {
+    /// A packet reaches the far side of the downlink.
+    Arrive(Parcel),
+    /// It is through.
+    Land(Parcel),
+    /// What a cut held up has crossed the path again.
+    Resend(Connection),
+    UplinkTurns,
+    Pressure(Connection, bool),
+    /// A frame that was repeated or put off.
+    Stray(Connection, Vec<u8>),
+    Wake,
+    Start,
+    /// An office's clients have something for it.
+    Serve,
+    /// For the process of this start only.
+    Office(u32, OfficeEvent),
+}
+
+/// A crash that waits for a node's next few steps.
+#[derive(Clone, Copy, Debug)]
+pub struct Fuse {
+    pub steps: u32,
+    pub power_cut: bool,
+    pub down_for: Duration,
+}
+
+/// Going on, unless this fuse has blown.
+pub type Step = Result<(), Fuse>;
+
+pub type Report = Box<dyn FnOnce(&mut Witness) + Send>;
+
+pub struct Local {
+    pub agenda: Agenda<Event>,
+    pub random: fastrand::Rng,
+    pub fuse: Option<Fuse>,
+    pub starts: u32,
+    pub started_at: Nanos,
+    pub clock_at_start: Time,
+    pub reports: Vec<(Nanos, Report)>,
+    pub tracing: bool,
+}
+
+impl Local {
+    pub fn new(random: fastrand::Rng, tracing: bool) -> Self {
+        let (agenda, reports) = Default::default();
+        Self { agenda, random, fuse: None, starts: 0, started_at: 0, clock_at_start: Time::ZERO, reports, tracing }
+    }
+
+    pub fn now(&self) -> Nanos {
+        self.agenda.now()
+    }
+
+    /// What the process's own clock says at `now`.
+    pub fn clock_at(&self, now: Nanos) -> Time {
+        self.clock_at_start + Duration::from_nanos(now - self.started_at)
+    }
+
+    pub fn clock(&self) -> Time {
+        self.clock_at(self.now())
+    }
+
+    /// Called before each step that the world could see.
+    pub fn step(&mut self) -> Step {
+        if let Some(blown) = self.fuse.take_if(|fuse| fuse.steps == 0) {
+            return Err(blown);
+        }
+        self.fuse.iter_mut().for_each(|fuse| fuse.steps -= 1);
+        Ok(())
+    }
+
+    pub fn report(&mut self, report: impl FnOnce(&mut Witness) + Send + 'static) {
+        self.reports.push((self.now(), Box::new(report)));
+    }
+
+    pub fn mark(&mut self, name: &'static str) {
+        self.report(move |witness| witness.mark(name));
+    }
+
+    pub fn trace(&mut self, what: impl FnOnce() -> String) {
+        if self.tracing {
+            let what = what();
+            self.report(move |witness| witness.trace(format_args!("{what}")));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! A relay, inside the jammer and the tap that the lab puts around every one.
+
+use super::local::Local;
+use crate::jammer::{Jammer, Jamming};
+use crate::record::RelayRef;
+use crate::tap::Tap;
+use splitmesh_flow::Slot;
+use splitmesh_protocol::{Relay, StartError, Time};
+use splitmesh_roster::{Identity, Roster};
+
+pub struct Post {
+    slot: Slot,
+    in_record: RelayRef,
+    observe: u32,
+    pub present: bool,
+    pub jamming: Jamming,
+    jammed_in_earlier_runs: u64,
+    pub process: Option<Tap<Jammer>>,
+}
+
+impl Post {
+    pub fn new(slot: Slot, in_record: RelayRef, observe: u32, present: bool) -> Self {
+        Self {
+            slot,
+            in_record,
+            observe,
+            present,
+            jamming: Jamming::default(),
+            jammed_in_earlier_runs: 0,
+            process: None,
+        }
+    }
+
+    pub fn relay(&self) -> Option<&Relay> {
+        Some(self.process.as_ref()?.inner().relay())
+    }
+
+    pub fn start(&mut self, local: &mut Local, identity: &Identity, roster: Roster) -> Result<(), StartError> {
+        let relay = Relay::new(identity, roster, local.random.u64(..), Time::ZERO)?;
+        self.process = Some(Tap::new(Jammer::new(relay, local.random.u64(..)), self.observe.into()));
+        self.jam(self.jamming);
+        Ok(())
+    }
+
+    pub fn stop(&mut self, local: &mut Local) {
+        self.read_tap(local);
+        self.jammed_in_earlier_runs = self.jammed();
+        self.process = None;
+    }
+
+    pub fn jam(&mut self, jamming: Jamming) {
+        self.jamming = jamming;
+        self.process.iter_mut().for_each(|tap| tap.inner_mut().set(jamming));
+    }
+
+    /// On how many frames it has misbehaved.
+    pub fn jammed(&self) -> u64 {
+        self.jammed_in_earlier_runs + self.process.as_ref().map_or(0, |tap| tap.inner().jammed())
+    }
+
+    pub fn read_tap(&mut self, local: &mut Local) {
+        let (relay, slot) = (self.in_record, self.slot);
+        while let Some(observation) = self.process.as_mut().and_then(Tap::poll_observation) {
+            local.report(move |witness| witness.sighted(relay, slot, &observation));
+        }
+    }
+}

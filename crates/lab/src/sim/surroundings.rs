@@ -1,0 +1,80 @@
+//! What lies between the hosts. It changes only while they stand still, so they can all read it at once.
+
+use super::agenda::{MICROSECOND, Nanos};
+use crate::workload::Node;
+use rustc_hash::FxHashMap;
+use splitmesh_flow::Slot;
+use splitmesh_protocol::wire::Frame;
+use splitmesh_roster::PublicKey;
+use std::time::Duration;
+
+/// Offices come first, and then relays, so that relays can be added.
+pub type HostIndex = usize;
+
+/// Even on one machine.
+const SHORTEST_DELAY: Nanos = 50 * MICROSECOND;
+
+/// What may happen to office-to-office frames at any hop, as if every relay were a little unreliable.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weather {
+    pub lose: f64,
+    pub repeat: f64,
+    /// A frame that is put off comes after later ones, by up to `put_off_for`.
+    pub put_off: f64,
+    pub put_off_for: Duration,
+    /// The most that is added to any packet's delay.
+    pub jitter: Duration,
+}
+
+/// Sees each frame as it reaches a node, and says whether the node gets it.
+pub type Sieve = Box<dyn Fn(Node, &Frame) -> bool + Send + Sync>;
+
+pub struct Place {
+    pub key: PublicKey,
+    pub region: usize,
+    pub access_delay: Nanos,
+    /// A relay's.
+    pub slot: Option<Slot>,
+    pub blocked_operators: Vec<usize>,
+    /// False for a relay that has left, or is yet to join.
+    pub present: bool,
+    pub cut_outward: bool,
+    pub cut_inward: bool,
+}
+
+#[derive(Default)]
+pub struct Surroundings {
+    pub places: Vec<Place>,
+    pub region_delays: Vec<Vec<Nanos>>,
+    pub addresses: FxHashMap<String, Vec<HostIndex>>,
+    pub weather: Weather,
+    pub sieve: Option<Sieve>,
+}
+
+impl Surroundings {
+    pub fn delay(&self, from: HostIndex, to: HostIndex) -> Nanos {
+        let (from, to) = (&self.places[from], &self.places[to]);
+        (from.access_delay + self.region_delays[from.region][to.region] + to.access_delay).max(SHORTEST_DELAY)
+    }
+
+    /// Nothing that one host does can reach another sooner.
+    pub fn shortest_delay(&self) -> Nanos {
+        self.region_delays.iter().flatten().copied().min().unwrap_or(0).max(SHORTEST_DELAY)
+    }
+
+    pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
+        self.places[from].cut_outward || self.places[to].cut_inward
+    }
+
+    /// An address leads to a relay that is present if it can, and otherwise to a closed port.
+    pub fn resolve(&self, address: &str, random: &mut fastrand::Rng) -> Option<HostIndex> {
+        let listed = self.addresses.get(address)?;
+        let (before, from) = listed.split_at(random.usize(..listed.len()));
+        from.iter().chain(before).find(|&&host| self.places[host].present).or(from.first()).copied()
+    }
+
+    pub fn is_blocked(&self, office: HostIndex, relay: HostIndex) -> bool {
+        let blocked = &self.places[office].blocked_operators;
+        self.places[relay].slot.is_some_and(|slot| blocked.contains(&slot.operator.0.into()))
+    }
+}

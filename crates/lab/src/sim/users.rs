@@ -1,0 +1,147 @@
+//! Bringing the network up, and what its users can do and see.
+
+use super::agenda::{MILLISECOND, Nanos};
+use super::desk::{Answer, OfficeEvent, Request};
+use super::local::Event;
+use super::pipe::Pipe;
+use super::world::Sim;
+use crate::check::Breach;
+use crate::workload::{Message, Node};
+use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Outgoing, Progress, Relay, RelayStats};
+use splitmesh_roster::OfficeId;
+use splitmesh_roster::founding::Founded;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
+const LONGEST_SETUP: Duration = Duration::from_secs(120);
+
+impl Sim {
+    /// Takes effect at the office's next start.
+    pub fn configure(&mut self, office: usize, change: impl FnOnce(&mut OfficeConfig)) {
+        self.at_desk(office, |desk, _| change(&mut desk.config));
+    }
+
+    /// Starts the relays and then the offices, not all in one instant.
+    pub fn start_all(&mut self) {
+        for (turn, node) in (0..).zip(self.workload.nodes()) {
+            self.at_host(node, |host, _| host.local.agenda.after(turn * MILLISECOND, Event::Start));
+        }
+        self.run_for(Duration::from_millis(self.hosts.len() as u64));
+    }
+
+    /// Starts every node and waits until each office has made the links that it can. Then it is time 0.
+    pub fn bring_up(&mut self) {
+        self.start_all();
+        let mut ready = 0;
+        self.run_until(LONGEST_SETUP, |sim| {
+            while ready < sim.offices() && sim.status(ready).is_some_and(|status| status.links_settled) {
+                ready += 1;
+            }
+            ready == sim.offices()
+        });
+        self.witness.origin = self.now;
+        for pipe in self.hosts.iter_mut().flat_map(|host| [&mut host.station.up, &mut host.station.down]) {
+            (pipe.bytes, pipe.frames) = (0, 0);
+        }
+    }
+
+    /// A client hands a message to an office, and keeps trying while that is down. Returns its row.
+    pub fn send(&mut self, from: usize, to: usize, bytes: usize) -> usize {
+        self.send_within(from, to, bytes, DEFAULT_DEADLINE)
+    }
+
+    pub fn send_within(&mut self, from: usize, to: usize, bytes: usize, deadline: Duration) -> usize {
+        self.send_at(self.now, from, to, bytes, deadline)
+    }
+
+    /// Rows must be given in the order that they are due.
+    pub(super) fn send_at(&mut self, due: Nanos, from: usize, to: usize, bytes: usize, deadline: Duration) -> usize {
+        let row = self.workload.traffic.len();
+        self.workload.traffic.push(Message { at_ms: self.witness.ms(due), from, to, bytes });
+        let request = Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline };
+        self.witness.requests.push(request);
+        self.at_desk(from, |desk, local| {
+            desk.requests.insert(row, request);
+            local.agenda.at(due, Event::Serve);
+        });
+        row
+    }
+
+    pub fn cancel(&mut self, row: usize) {
+        let Some(id) = self.id(row) else { return };
+        self.witness.trace(format_args!("{id} is cancelled"));
+        self.at_desk(id.from.0 as usize, |_, local| {
+            local.agenda.after(0, Event::Office(local.starts, OfficeEvent::Cancel(id)))
+        });
+    }
+
+    pub fn answer_to(&self, row: usize) -> Answer {
+        self.desk(self.workload.traffic[row].from).answers.get(&row).copied().unwrap_or(Answer::Awaited)
+    }
+
+    /// `None` unless it has been accepted.
+    pub fn id(&self, row: usize) -> Option<MessageId> {
+        match self.answer_to(row) {
+            Answer::Accepted(id, _) => Some(id),
+            Answer::Awaited | Answer::Refused => None,
+        }
+    }
+
+    /// What its sender's disk says.
+    pub fn progress(&self, row: usize) -> Option<Progress> {
+        self.id(row).and_then(|id| self.desk(id.from.0 as usize).disk.progress(id))
+    }
+
+    pub fn activity(&self, row: usize) -> Option<Activity> {
+        let id = self.id(row)?;
+        Some(self.desk(id.from.0 as usize).office()?.activity(id))
+    }
+
+    /// Each row that was read and when, in the order that each office read them.
+    pub fn readings(&self) -> impl ExactSizeIterator<Item = (usize, Duration)> {
+        let since_origin = |time| Duration::from_nanos(time - self.witness.origin);
+        self.witness.readings.iter().map(move |reading| (reading.row, since_origin(reading.at)))
+    }
+
+    pub fn unsettled(&self, office: usize) -> impl Iterator<Item = Outgoing> {
+        self.desk(office).disk.unsettled()
+    }
+
+    /// Runs until all clients have their answers and all outboxes are empty, or for `limit`. Returns whether they are.
+    pub fn settle(&mut self, limit: Duration) -> bool {
+        let is_settled =
+            |sim: &Self, office| sim.desk(office).requests.is_empty() && sim.unsettled(office).next().is_none();
+        self.run_until(limit, |sim| (0..sim.offices()).all(|office| is_settled(sim, office)))
+    }
+
+    pub fn status(&self, office: usize) -> Option<OfficeStatus> {
+        Some(self.desk(office).office()?.status(self.host(Node::Office(office)).local.clock_at(self.now)))
+    }
+
+    pub fn relay_stats(&self, relay: usize) -> Option<RelayStats> {
+        self.post(relay).relay().map(Relay::stats)
+    }
+
+    /// A node's uplink and downlink, with their counts from time 0.
+    pub fn pipes(&self, node: Node) -> (Pipe, Pipe) {
+        let station = &self.host(node).station;
+        (station.up, station.down)
+    }
+
+    /// The newest roster, and the keys that the network was founded with.
+    pub fn founded(&self) -> &Founded {
+        &self.deployment.network
+    }
+
+    /// How often each outcome, warning and rare case has come up.
+    pub fn marks(&self) -> &BTreeMap<&'static str, u64> {
+        &self.witness.marks
+    }
+
+    /// The breaches so far.
+    pub fn breaches(&mut self) -> &[Breach] {
+        self.witness.check_coalitions(&self.workload);
+        &self.witness.breaches
+    }
+}

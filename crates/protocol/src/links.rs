@@ -344,7 +344,8 @@ impl Links {
             (Err(error), Some(member)) if error.is_gap() => self.sync(now, link, member),
             (Err(error), _) => {
                 self.warn_sparingly(now, Warning::RosterRefused(error.to_string()));
-                if member.is_none() {
+                // The update that enrols a stranger may follow one that this roster has moved past.
+                if member.is_none() && !error.is_outdated() {
                     self.refuse(link, Refusal::Unknown);
                 }
             }

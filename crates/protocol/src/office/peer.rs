@@ -76,7 +76,7 @@ pub(super) struct Peer {
     wants_to_report: bool,
     owed: Option<Owed>,
     unproven: Vec<(Stamp, Owed)>,
-    /// A talk whose account is not durable until the given write is.
+    /// A talk whose offer or account is not durable until the given write is.
     withheld: Option<(u64, Vec<Lane>, Vec<u8>)>,
     talks: Pipe,
     challenges: Pipe,
@@ -318,7 +318,8 @@ impl Peer {
         if account.as_ref().is_some_and(is_stalled) {
             shared.reach.sweep(now, &mut shared.links);
         }
-        let durable_at = if account.is_some() { self.inbound.last_write() } else { 0 };
+        let durable_at = account.as_ref().map_or(0, |_| self.inbound.last_write());
+        let durable_at = durable_at.max(offer.as_ref().map_or(0, |_| self.outbound.last_write()));
         let stamp = self.contact.next_stamp(shared.run);
         self.wants_to_report = false;
         if let Some(tries) = tries {

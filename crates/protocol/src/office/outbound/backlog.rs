@@ -52,6 +52,8 @@ pub(super) struct Backlog {
     /// The recipient needs a new offer to get on.
     pub offer_outdated: bool,
     offer_was_cut: bool,
+    /// No offer may be sent before this write is durable, or a crash could bring back what it leaves out.
+    pub last_release: u64,
 }
 
 impl Backlog {
@@ -65,6 +67,7 @@ impl Backlog {
             pending_bytes: 0,
             offer_outdated: true,
             offer_was_cut: false,
+            last_release: 0,
         }
     }
 
@@ -298,7 +301,10 @@ impl Backlog {
         } else if progress == Progress::Delivered {
             run.wanted.insert(seq..seq + 1);
         }
-        shared.write(Write::Progress { id, progress });
+        let write = shared.write(Write::Progress { id, progress });
+        if progress != Progress::Delivered {
+            self.last_release = write;
+        }
     }
 
     fn drop_finished_runs(&mut self, current: RunId) {

@@ -116,6 +116,10 @@ impl Outbound {
         self.backlog.has_work()
     }
 
+    pub fn last_write(&self) -> u64 {
+        self.backlog.last_release
+    }
+
     pub fn has_flights(&self) -> bool {
         !self.flights.is_empty()
     }

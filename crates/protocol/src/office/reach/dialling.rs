@@ -170,13 +170,13 @@ impl Reach {
         self.operators.entry(slot.operator).and_modify(|operator| operator.dialled_at = now);
     }
 
-    /// An office whose roster is so old that no relay in it answers fetches a new one from an operator's lasting address.
+    /// An office whose roster is so old that few relays in it answer fetches a new one from an operator's lasting address.
     fn dial_seed(&mut self, now: Time, links: &mut Links) -> Time {
         if now >= self.next_seed {
-            self.next_seed = now + SEED_INTERVAL;
+            self.next_seed = now + SEED_INTERVAL * if self.ends.is_empty() { 1 } else { 6 };
             self.seed_link.take().into_iter().for_each(|link| links.close(link));
             let has_tried = self.ties.values().any(|tie| is_failing(now, tie));
-            let seeds = links.roster().seeds().filter(|_| self.ends.is_empty() && has_tried);
+            let seeds = links.roster().seeds().filter(|_| (self.ends.is_empty() || self.is_eager(now)) && has_tried);
             if let Some(seed) = self.rng.choice(seeds.map(str::to_owned).collect::<Vec<_>>()) {
                 self.seed_link = Some(links.dial(now, &seed));
             }

@@ -48,8 +48,8 @@ struct Options {
     /// Relays take at most one turn in this long, and so batch their reads and writes
     #[arg(long, default_value_t = 0)]
     relay_batch_us: u64,
-    /// The same for offices
-    #[arg(long, default_value_t = 0)]
+    /// Offices do so during a burst. Real ones use 500
+    #[arg(long, default_value_t = 500)]
     office_batch_us: u64,
     #[arg(long, default_value_t = 21_999)]
     port: u16,
@@ -168,13 +168,14 @@ fn now() -> Duration {
 
 fn run_node<T: Transport>(job: &Job, name: &str, shape: impl FnOnce(Tcp) -> Result<T>) -> Result<()> {
     let (options, folder) = (&job.options, Folder::at(job.dir.join(name)));
-    let batched =
-        |micros| move |tcp| Ok(Batched { inner: shape(tcp)?, every: Duration::from_micros(micros), last: None });
     let Some(index) = name.strip_prefix("office-") else {
-        return relay::run_with(folder.path(), batched(options.relay_batch_us), Ok);
+        let batched =
+            |tcp| Ok(Batched { inner: shape(tcp)?, every: Duration::from_micros(options.relay_batch_us), last: None });
+        return relay::run_with(folder.path(), batched, Ok);
     };
-    let transport = batched(options.office_batch_us)(Tcp::for_process(None)?)?;
+    let transport = shape(Tcp::for_process(None)?)?;
     let mut links = Links::new(&folder.identity()?, transport, Clock::starting_at(now()))?;
+    links.gather_bursts(Duration::from_micros(options.office_batch_us));
     let addresses: Vec<_> = folder.roster()?.relays().map(|(_, relay)| relay.address.clone()).collect();
     let mut office = Office::new(job, index.parse()?, addresses);
     let end = job.start + Duration::from_secs(options.seconds + 2);

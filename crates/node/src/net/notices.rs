@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// Peers cause warnings, so they must not be able to fill the log.
-const ALWAYS_LOGGED: u64 = 20;
+/// Of each kind. Peers cause warnings, so they must not be able to fill the log.
+const LOGGED_A_MINUTE: u32 = 20;
+const MINUTE: Duration = Duration::from_secs(60);
 const SAVE_RETRY: Duration = Duration::from_secs(10);
 
 pub struct Notices {
@@ -17,6 +18,8 @@ pub struct Notices {
     save_failed: Option<Instant>,
     counts: BTreeMap<&'static str, u64>,
     latest: BTreeMap<&'static str, String>,
+    /// When each kind's minute began, and its warnings since.
+    this_minute: BTreeMap<&'static str, (Instant, u32)>,
 }
 
 impl Notices {
@@ -27,6 +30,7 @@ impl Notices {
             save_failed: None,
             counts: BTreeMap::new(),
             latest: BTreeMap::new(),
+            this_minute: BTreeMap::new(),
         }
     }
 
@@ -55,7 +59,12 @@ impl Notices {
     fn warn(&mut self, warning: &Warning) {
         let count = self.counts.entry(warning.kind()).or_default();
         *count += 1;
-        if *count <= ALWAYS_LOGGED || count.is_power_of_two() {
+        let (began, recent) = self.this_minute.entry(warning.kind()).or_insert((Instant::now(), 0));
+        if began.elapsed() >= MINUTE {
+            (*began, *recent) = (Instant::now(), 0);
+        }
+        if *recent < LOGGED_A_MINUTE {
+            *recent += 1;
             tracing::warn!(kind = warning.kind(), count = *count, detail = warning.to_string());
         }
         self.latest.insert(warning.kind(), warning.to_string());

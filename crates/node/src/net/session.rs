@@ -1,5 +1,8 @@
 //! One TLS connection, on rustls's unbuffered API so that an idle link holds keys and nothing else.
 
+#[cfg(test)]
+mod tests;
+
 use super::tls::{Tls, peer_key};
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;

@@ -30,11 +30,16 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(identity: &Identity) -> Result<Self, Error> {
-        let provider = Arc::new(CryptoProvider {
+        let provider = CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
             ..aws_lc_rs::default_provider()
-        });
+        };
+        Self::with_provider(identity, provider)
+    }
+
+    pub(super) fn with_provider(identity: &Identity, provider: CryptoProvider) -> Result<Self, Error> {
+        let provider = Arc::new(provider);
         let secret = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&identity.pkcs8()[..]))?;
         let public = [&ED25519_SPKI_PREFIX[..], &identity.public().0].concat();
         let key = Arc::new(CertifiedKey::new(vec![public.into()], secret));

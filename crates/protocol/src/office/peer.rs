@@ -20,6 +20,7 @@ const FEW_LANES: u8 = 2;
 /// Unanswered asks before the peer counts as unreachable. All but the first go on more lanes than there are jammers.
 const TRIES: u32 = 4;
 const LONGEST_LAG: Time = Time::from_secs(60);
+const SLOWEST_KBIT_S: u32 = 32;
 const ANSWER_GRACE: Time = Time::from_millis(150);
 /// Covers a satellite link, until the peer has said how far away it is.
 const UNKNOWN_DISTANCE: Time = Time::from_millis(700);
@@ -193,6 +194,10 @@ impl Peer {
                 self.asking.as_mut().filter(|_| account.idle_ms < Account::STALL_MS && account.runs.is_empty())
             {
                 (asking.retry_at, asking.tries) = (asking.retry_at.max(now + HEARTBEAT * 2), 1);
+                if now >= asking.since + HEARTBEAT * 2 && account.arriving_kbit_s > 0 {
+                    self.outbound.downlink.measured_kbit_s =
+                        Some((account.arriving_kbit_s / 8 * 7).max(SLOWEST_KBIT_S));
+                }
             }
             self.outbound.on_account(now, shared, &self.view, account, talk.stamp.count);
         }
@@ -204,6 +209,9 @@ impl Peer {
         {
             // One late answer may only mean a pause or a cut, so it takes several to be believed.
             self.lag = (now - asked_at).min(self.lag * 2 + HEARTBEAT).min(LONGEST_LAG);
+            if self.lag < HEARTBEAT {
+                self.outbound.downlink.speed_up();
+            }
         }
     }
 

@@ -9,16 +9,24 @@ const REFILL_AT: Time = Time::from_millis(4);
 #[derive(Default)]
 pub(super) struct Pipe {
     pub kbit_s: Option<u32>,
+    /// What was getting through while a long queue stood somewhere on the way.
+    pub measured_kbit_s: Option<u32>,
     free_at: Time,
 }
 
 impl Pipe {
     pub fn new(kbit_s: Option<u32>) -> Self {
-        Self { kbit_s, free_at: Time::ZERO }
+        Self { kbit_s, ..Self::default() }
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.free_at = self.free_at.max(now) + self.kbit_s.map_or(Time::ZERO, |rate| time_to_send(bytes, rate));
+        let rate = self.kbit_s.into_iter().chain(self.measured_kbit_s).min();
+        self.free_at = self.free_at.max(now) + rate.map_or(Time::ZERO, |rate| time_to_send(bytes, rate));
+    }
+
+    /// The queue has gone, so there may be room for more.
+    pub fn speed_up(&mut self) {
+        self.measured_kbit_s = self.measured_kbit_s.and_then(|rate| rate.checked_add(rate / 4));
     }
 
     pub fn is_full(&self, now: Time) -> bool {

@@ -88,6 +88,8 @@ pub struct Account {
     pub partials: Option<Vec<PartialAccount>>,
     /// Since the next useful share from this sender was due, at the pace of those before.
     pub idle_ms: u32,
+    /// That pace, while a message is arriving. Otherwise zero.
+    pub arriving_kbit_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

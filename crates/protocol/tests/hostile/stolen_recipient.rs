@@ -17,7 +17,7 @@ fn report_links(world: &mut World, operators: u16, slots: u16, downlink_kbit_s: 
 /// Grants all, and says that nothing has come.
 fn deny_everything(world: &mut World) {
     let (offer_count, grant) = (u64::MAX, u64::MAX);
-    let account = Account { offer_count, grant, partials: Some(Vec::new()), idle_ms: 1000, runs: Vec::new() };
+    let account = Account { offer_count, grant, partials: Some(Vec::new()), idle_ms: 1000, ..Account::default() };
     let talk = world.thief.talk(|talk| talk.account = Some(account));
     world.inject(&talk);
 }

@@ -79,6 +79,7 @@ pub(super) struct Inbound {
     progress_at: Time,
     /// The usual time between two shares of one message. On a thin link it is seconds.
     share_gap: Time,
+    part_len: usize,
     /// The last useful share or offer.
     active_at: Time,
     pub receipt_at: Option<Time>,
@@ -101,6 +102,7 @@ impl Inbound {
             uncollected_bytes: 0,
             progress_at: Time::ZERO,
             share_gap: Time::ZERO,
+            part_len: 0,
             active_at: Time::ZERO,
             receipt_at: None,
             ask_for_offer_at: None,
@@ -161,7 +163,7 @@ impl Inbound {
         if !is_first {
             // One long pause is a loss, and must not pass for the link's pace.
             let gap = (now - self.progress_at).min(self.share_gap * 4 + Time::from_millis(100));
-            self.share_gap = (self.share_gap * 7 + gap) / 8;
+            (self.share_gap, self.part_len) = ((self.share_gap * 7 + gap) / 8, (self.part_len * 7 + data.len()) / 8);
         }
         let starts_heartbeat = self.receipt_at.is_none();
         self.receipt_by(now + HEARTBEAT);
@@ -355,6 +357,11 @@ impl Inbound {
             grant: self.grant.as_ref().map_or(0, |grant| grant.bytes() as u64),
             partials: full.then(|| self.in_order().into_iter().take(Talk::MAX_PARTIALS).map(describe).collect()),
             idle_ms: idle_ms(self.progress_at),
+            arriving_kbit_s: if self.has_partials() {
+                (self.part_len as u128 * 8 / self.share_gap.as_millis().max(1)) as u32
+            } else {
+                0
+            },
         })
     }
 }

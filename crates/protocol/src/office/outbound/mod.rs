@@ -205,6 +205,7 @@ impl Outbound {
         if self.flights.is_empty() && !self.backlog.has_work() {
             (self.grant, self.grant_asked_for, self.no_plan) = (0, None, None);
             self.please_link.clear();
+            self.downlink.measured_kbit_s = None;
         }
     }
 

@@ -114,7 +114,14 @@ impl<'a> Draw<'a> {
             idle_ms: draw.number() as u32,
         };
         let partials = self.maybe(|draw| draw.some(partial));
-        Account { offer_count: self.number(), runs, grant: self.number(), partials, idle_ms: self.number() as u32 }
+        Account {
+            offer_count: self.number(),
+            runs,
+            grant: self.number(),
+            partials,
+            idle_ms: self.number() as u32,
+            arriving_kbit_s: self.number() as u32,
+        }
     }
 
     pub fn share_header(&mut self) -> ShareHeader {

@@ -2,7 +2,7 @@
 #![no_main]
 
 use splitmesh_fuzz::rig::{SMALL_NETWORK, office_script::UPDATES};
-use splitmesh_roster::{Update, Versions, file};
+use splitmesh_roster::{Roster, Update, Versions, file};
 use std::sync::LazyLock;
 
 /// All that was ever signed: the founding, and then updates that the founded roster lacks.
@@ -28,15 +28,10 @@ fn offer(update: &Update) {
     assert!(roster.digest() == SMALL_NETWORK.roster.digest() || !is_refused && SIGNED.contains(update));
 }
 
-/// A node reads its own file without checking signatures, so that must survive anything that passes the checksum.
-fn load(updates: &[Update]) {
-    let saved = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&saved, file::encode_updates(updates)).unwrap();
-    let Ok(roster) = file::load(saved.path()) else { return };
-    roster.relays().for_each(|(slot, _)| _ = roster.relay(slot));
-    roster.offices().for_each(|(_, office)| _ = roster.member(&office.key));
-    roster.updates_since(&roster.versions());
-    file::export(&roster);
+/// The same, for a whole roster from elsewhere.
+fn import(updates: &[Update]) {
+    let Ok(roster) = Roster::verified(updates) else { return };
+    assert!(roster.updates_since(&Versions::default()).iter().all(|update| SIGNED.contains(update)));
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -48,7 +43,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for candidate in [bytes, &edited(postcard::to_stdvec(&SIGNED[at]).unwrap(), edits)] {
         if let Ok(update) = postcard::from_bytes::<Update>(candidate) {
             offer(&update);
-            load(&[&SIGNED[..at], &[update], &SIGNED[at + 1..]].concat());
+            import(&[&SIGNED[..at.min(1)], &[update]].concat());
         }
     }
     for candidate in [bytes, &edited(file::encode_updates(&SIGNED), edits)] {

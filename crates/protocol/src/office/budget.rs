@@ -118,10 +118,15 @@ impl Budget {
         self.called
     }
 
-    /// Corrects an estimate. A hold that has far outgrown its kind moves up, or it would block that kind's whole pool.
+    /// Whether `bytes` is too far above the estimate for the pool that let it in.
+    pub fn is_outgrown(&self, hold: &Hold, bytes: usize) -> bool {
+        bytes > 2 * hold.bytes || self.pool_for(bytes) == OVERSIZE_POOL && hold.pool != OVERSIZE_POOL
+    }
+
+    /// Corrects an estimate. A hold that is outgrown moves up, or it would block its whole pool.
     pub fn resize(&mut self, hold: &mut Hold, bytes: usize) {
         self.refund(hold);
-        if bytes > 2 * hold.bytes {
+        if self.is_outgrown(hold, bytes) {
             hold.pool = self.pool_for(bytes);
         }
         hold.bytes = bytes;

@@ -2,6 +2,7 @@
 
 mod jammer;
 mod rig;
+mod roster;
 mod scripts;
 mod stolen_recipient;
 mod stolen_sender;

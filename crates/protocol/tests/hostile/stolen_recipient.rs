@@ -1,15 +1,17 @@
 //! A stolen office that the victim answers or writes to.
 
 use crate::rig::world::{STOLEN, VICTIM, World};
-use crate::{NETWORK, assert_friend_is_served, field_office};
+use crate::{NETWORK, TICK, assert_friend_is_served, field_office};
 use splitmesh_flow::Slot;
+use splitmesh_protocol::OfficeConfig;
 use splitmesh_protocol::wire::{Account, LinkReport, Talk};
 
-/// Claims the first `slots` of each of the first `operators`.
-fn report_links(world: &mut World, operators: u16, slots: u16, downlink_kbit_s: Option<u32>) {
-    let is_claimed = |slot: &Slot| slot.operator.0 < operators && slot.index < slots;
+/// Claims the first `slots` of each operator.
+fn report_links(world: &mut World, slots: u16, downlink_kbit_s: Option<u32>) {
+    let is_claimed = |slot: &Slot| slot.index < slots;
     let slots = LinkReport::listing(NETWORK.roster.relays().map(|(slot, _)| slot).filter(is_claimed));
-    let report = LinkReport { version: 1, slots, downlink_kbit_s, ..LinkReport::default() };
+    let report =
+        LinkReport { version: world.thief.stamp.count as u32, slots, downlink_kbit_s, ..LinkReport::default() };
     let talk = world.thief.talk(|talk| talk.report = Some(report));
     world.inject(&talk);
 }
@@ -41,7 +43,7 @@ fn provoking_challenges_does_not_fill_the_uplink() {
 #[test]
 fn endless_repairs_do_not_fill_the_uplink() {
     let mut world = field_office();
-    report_links(&mut world, 12, 10, None);
+    report_links(&mut world, 10, None);
     (0..20).for_each(|_| _ = world.send(VICTIM, STOLEN, 50_000));
     assert_friend_is_served(&mut world, 100, deny_everything);
     assert!(world.victim.office.status(world.now).counters.repairs > 20);
@@ -52,9 +54,24 @@ fn endless_repairs_do_not_fill_the_uplink() {
 fn a_starved_and_slow_recipient_does_not_take_the_memory_for_sending() {
     for len in [150_000, 500_000] {
         let mut world = field_office();
-        report_links(&mut world, 12, 3, Some(64));
+        report_links(&mut world, 3, Some(64));
         let id = world.send(VICTIM, STOLEN, len);
         assert_friend_is_served(&mut world, len, deny_everything);
         assert_eq!(world.victim.outbox[&id].keying.as_ref().unwrap().shape.k, 1);
     }
+}
+
+#[test]
+fn a_recipient_that_alternates_its_links_has_one_swollen_message_at_a_time() {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    world.introduce_thief();
+    for _ in 0..10 {
+        for (slots, len) in [(10, 0), (3, 500_000)] {
+            report_links(&mut world, slots, None);
+            world.send(VICTIM, STOLEN, len);
+            world.run_for(TICK);
+        }
+    }
+    let used = world.victim.office.status(world.now).memory_bytes;
+    assert!((15 << 20..30 << 20).contains(&used), "{used} bytes are in use");
 }

@@ -1,10 +1,12 @@
 //! A stolen office that writes to the victim.
 
-use crate::rig::heap_of;
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
+use crate::rig::{found, heap_of};
 use crate::{NETWORK, TICK, field_office};
+use splitmesh_flow::Slot;
 use splitmesh_protocol::wire::{Offer, RunOffer, Seqs, ShareHeader, Tail, Talk};
 use splitmesh_protocol::{OfficeConfig, RunId, Time};
+use splitmesh_roster::founding::Blueprint;
 use splitmesh_sharing::Shape;
 
 /// Offers runs that have `end` messages each, and wants none of them if they have ended.
@@ -104,4 +106,19 @@ fn shares_under_a_seized_key_are_dropped_with_it_even_if_they_had_a_grant() {
     let (_, update) = NETWORK.clone().succeed(STOLEN).unwrap();
     world.victim.office.submit_update(world.now, &update).unwrap();
     assert_eq!(world.victim.office.status(world.now).memory_bytes, 0);
+}
+
+#[test]
+fn a_sender_cannot_have_the_office_link_to_every_relay() {
+    let network = found(&Blueprint::uniform(12, 1200, 3));
+    let mut world = World::new(&network, OfficeConfig::default());
+    world.introduce_thief();
+    let slots: Vec<Slot> = network.roster.relays().map(|(slot, _)| slot).collect();
+    for some in slots.chunks(Talk::MAX_PLEASE_LINK) {
+        let talk = world.thief.talk(|talk| talk.offer = Some(Offer { please_link: some.into(), ..Offer::default() }));
+        world.inject(&talk);
+        world.run_for(5 * TICK);
+    }
+    let links = world.victim.links.len();
+    assert!((300..400).contains(&links), "it has {links} links");
 }

@@ -203,7 +203,7 @@ impl Inbound {
             }
             _ => {}
         }
-        shared.reach.demand(now, self.peer, std::mem::take(&mut offer.please_link));
+        shared.reach.request(now, self.peer, std::mem::take(&mut offer.please_link));
         let least = offer.least_grant.max(self.evicted_charge as u64).min(MAX_CHARGE as u64) as usize;
         let full = least.max(offer.full_grant.min(shared.grants.peer_limit() as u64) as usize);
         let held = self.grant.as_ref().map_or(0, Hold::bytes);

@@ -3,7 +3,6 @@
 use super::backlog::Message;
 use super::flight::{Flight, Plan, Stage, Wave};
 use super::{ALLOWANCE, Outbound};
-use crate::office::budget::Hold;
 use crate::office::driver::{Content, Corrupt, Keying, Reason, Task, Write};
 use crate::office::job::{Input, Ticket};
 use crate::office::pipe::time_to_send;
@@ -28,11 +27,10 @@ pub(super) fn urgency(now: Time, shared: &Shared, bytes: usize) -> Time {
     now + time_to_send(bytes, shared.uplink.kbit_s.unwrap_or(NOMINAL_KBIT_S)) * PATIENCE
 }
 
-/// Corrects a flight's memory to what its shares take, and returns how many bytes that is for each hundred of payload.
-fn book(shared: &mut Shared, memory: &mut Hold, shape: &Shape, payload_len: u32) -> usize {
+/// The bytes of all its shares, and how many that is for each hundred of payload.
+fn expansion(shape: &Shape, payload_len: u32) -> (usize, usize) {
     let bytes = usize::from(shape.n) * shape.share_len as usize;
-    shared.sending.resize(memory, bytes);
-    (100 * bytes / payload_len.max(1) as usize).max(100)
+    (bytes, (100 * bytes).div_ceil(payload_len.max(1) as usize).max(100))
 }
 
 impl Outbound {
@@ -56,7 +54,7 @@ impl Outbound {
             {
                 break;
             }
-            let estimate = (message.payload_len as usize * self.expansion_percent / 100).min(MAX_CHARGE);
+            let estimate = (message.payload_len as usize * self.expansion_percent).div_ceil(100).min(MAX_CHARGE);
             let Some(mut memory) = shared.sending.request(self.to, estimate) else { return };
             let plan = (!message.keyed).then(|| self.plan(now, shared, view, message.payload_len));
             self.no_plan = matches!(plan, Some(None)).then(|| view.versions(shared));
@@ -65,8 +63,14 @@ impl Outbound {
                 break;
             }
             if let Some(Some(plan)) = &plan {
-                // At once, so that the next message is not let in on an estimate that this plan has shown to be low.
-                self.expansion_percent = book(shared, &mut memory, &plan.shape, message.payload_len);
+                let bytes;
+                (bytes, self.expansion_percent) = expansion(&plan.shape, message.payload_len);
+                if shared.sending.is_outgrown(&memory, bytes) && estimate < MAX_CHARGE {
+                    // It asks again, at its true size.
+                    shared.sending.release(memory);
+                    continue;
+                }
+                shared.sending.resize(&mut memory, bytes);
             }
             let estimate = memory.bytes();
             let urgency = urgency(now, shared, estimate);
@@ -138,7 +142,9 @@ impl Outbound {
             _ => return self.give_up_as_damaged(shared, id),
         };
         let Some(flight) = self.flights.get_mut(&order) else { return };
-        self.expansion_percent = book(shared, &mut flight.memory, &plan.shape, payload_len);
+        let bytes;
+        (bytes, self.expansion_percent) = expansion(&plan.shape, payload_len);
+        shared.sending.resize(&mut flight.memory, bytes);
         flight.charge = charge(&plan.shape);
         let is_new = key.is_none();
         let ticket = shared.start_job(id, plan.shape, Input::Split(content, key));

@@ -12,6 +12,8 @@ use splitmesh_roster::OfficeId;
 const PROMPT_DIAL: Time = Time::from_secs(3);
 const SILENCE_BEFORE_REDIAL: Time = Time::from_secs(40);
 const SPARE_LINK_LIFE: Time = Time::from_secs(120);
+/// The slots that one peer may ask for in that time.
+const MAX_REQUESTED: usize = 128;
 /// After this many failures in a row, an operator is tried one slot at a time.
 const FAILURES_OF_A_LOST_OPERATOR: u32 = 4;
 /// With fewer live links, plans are poor or impossible.
@@ -49,6 +51,15 @@ impl Reach {
             self.demanded.insert(peer, (slots, now + SPARE_LINK_LIFE));
             self.next_dialling = self.next_dialling.min(now + Time::from_millis(10));
         }
+    }
+
+    /// The same, on the peer's own word.
+    pub fn request(&mut self, now: Time, peer: OfficeId, mut slots: Vec<Slot>) {
+        slots.retain(|slot| {
+            let (known, _) = self.requested.entry(peer).or_insert((Default::default(), now + SPARE_LINK_LIFE));
+            known.contains(slot) || known.len() < MAX_REQUESTED && known.insert(*slot)
+        });
+        self.demand(now, peer, slots);
     }
 
     /// Returns how long until it should be called again.
@@ -146,6 +157,7 @@ impl Reach {
 
     fn dial_demanded(&mut self, now: Time, links: &mut Links) -> Time {
         self.demanded.retain(|_, (_, until)| now < *until);
+        self.requested.retain(|_, (_, until)| now < *until);
         let slots: std::collections::BTreeSet<Slot> =
             self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
         let mut walk = Walk::default();

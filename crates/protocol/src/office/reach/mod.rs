@@ -76,6 +76,8 @@ pub(super) struct Reach {
     slot_on: FxHashMap<LinkId, Slot>,
     /// Links wanted for repairs, by the peer that they are for.
     demanded: BTreeMap<OfficeId, (Vec<Slot>, Time)>,
+    /// The slots that each peer has asked for lately, and when that is forgotten.
+    requested: BTreeMap<OfficeId, (BTreeSet<Slot>, Time)>,
     seed_link: Option<LinkId>,
     next_seed: Time,
     next_dialling: Time,
@@ -103,6 +105,7 @@ impl Reach {
             ties: FxHashMap::default(),
             slot_on: FxHashMap::default(),
             demanded: BTreeMap::new(),
+            requested: BTreeMap::new(),
             seed_link: None,
             next_seed: Time::ZERO,
             next_dialling: Time::ZERO,

@@ -3,7 +3,7 @@
 use super::desk::Desk;
 use super::thief::Thief;
 use super::until_idle;
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::Slot;
 use splitmesh_protocol::wire::{Frame, ShareHeader};
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, MessageId, OfficeConfig, Time};
 use splitmesh_roster::founding::Founded;
@@ -13,8 +13,6 @@ use std::collections::VecDeque;
 pub const VICTIM: OfficeId = OfficeId(0);
 pub const FRIEND: OfficeId = OfficeId(1);
 pub const STOLEN: OfficeId = OfficeId(2);
-/// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
-pub const JAMMER: Slot = Slot { operator: OperatorId(0), index: 0 };
 const HOP: Time = Time::from_millis(5);
 
 pub struct World {
@@ -52,9 +50,14 @@ impl World {
         self.desk(from).accept(now, to, len)
     }
 
+    /// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
+    fn jammer(&self) -> Slot {
+        *self.victim.links.keys().next().unwrap()
+    }
+
     /// Hands the victim a frame from the jammer, at once.
     pub fn jam(&mut self, frame: &[u8]) {
-        self.arrive(VICTIM, JAMMER, frame);
+        self.arrive(VICTIM, self.jammer(), frame);
         self.turn(VICTIM);
     }
 
@@ -132,7 +135,7 @@ impl World {
     fn relay(&mut self, from: OfficeId, slot: Slot, frame: Frame) {
         match frame {
             Frame::Ping => self.post(from, slot, &Frame::Pong { roster_digest: self.roster.digest() }),
-            Frame::Sync { versions, .. } if slot != JAMMER => {
+            Frame::Sync { versions, .. } if slot != self.jammer() => {
                 for update in self.roster.updates_since(&versions) {
                     self.post(from, slot, &Frame::Update(Box::new(update)));
                 }

@@ -26,8 +26,12 @@ impl<'a> Network<'a> {
         let (workload, layout) = (&*run.workload, run.layout);
         let deployment = Deployment::found(workload, run.seed, &run.args.deployment, |relay| layout.address(relay))?;
         let nodes: Vec<_> = workload.nodes().filter(|&node| layout.is_here(workload, node)).collect();
-        if !run.args.hosts.resume {
-            scratch::in_parallel(&nodes, |&node| run.create_node(&deployment, node))?;
+        // Before time 0 no node holds anything, so a host that was stopped that early begins again.
+        if run.journal.lock().counters_at_zero.is_none() {
+            scratch::in_parallel(&nodes, |&node| {
+                remove(run.folder(node).path())?;
+                run.create_node(&deployment, node)
+            })?;
             run.scratch.make_durable()?;
         }
         let member = |node| {

@@ -27,10 +27,7 @@ impl Scratch {
 
     /// A host that resumes after a power cut needs the nodes' folders, and the folders above them.
     pub fn make_durable(&self) -> Result<()> {
-        if self.may_resume {
-            rustix::fs::syncfs(File::open(&self.nodes)?)?;
-        }
-        Ok(())
+        [self.nodes.clone(), self.nodes.join("..")].iter().try_for_each(|dir| Ok(File::open(dir)?.sync_all()?))
     }
 
     pub fn will_not_resume(&mut self) {

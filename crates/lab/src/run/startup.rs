@@ -24,7 +24,10 @@ pub async fn bring_up(workload: &Workload, fleet: &mut Fleet, apis: &Apis, start
     let everything: Vec<_> = fleet.members.keys().copied().collect();
     match start {
         None => in_turn(workload, fleet, apis).await,
-        Some(start) if start <= Instant::now() => fleet.enact(&everything),
+        Some(start) if start <= Instant::now() => {
+            eprintln!("warning: time 0 has come, so every node starts at once, with no links up");
+            fleet.enact(&everything)
+        }
         Some(start) => timeout_at(start, in_turn(workload, fleet, apis)).await.unwrap_or_else(|_| {
             eprintln!("warning: some links were not up at time 0: choose a later --start-at");
             fleet.enact(&everything)

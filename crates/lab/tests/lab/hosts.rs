@@ -44,8 +44,8 @@ fn a_killed_host_takes_its_nodes_with_it_and_resumes_and_the_records_merge() {
     };
     let mut labs: Vec<_> = (0..4).map(|host| run(host).spawn().unwrap()).collect();
 
-    wait_until("host 3 is under load", || SystemTime::now() > start + Duration::from_secs(2));
-    assert!(processes_using(&data(3)) > 1);
+    wait_until("host 3 has started its offices", || processes_using(&data(3)) > workload.offices.len() / 2);
+    wait_until("it is under load", || SystemTime::now() > start + Duration::from_secs(2));
     labs[3].kill().unwrap();
     labs[3].wait().unwrap();
     wait_until("its nodes have gone", || processes_using(&data(3)) == 0);

@@ -1,6 +1,7 @@
 use crate::{Bench, shipped};
 use splitmesh_lab::record::{Record, State};
 use splitmesh_lab::workload::{Action, Fault, Message, Node, Target, Workload};
+use std::collections::BTreeSet;
 
 const HQ: usize = 0;
 const COUNTRY: usize = 1;
@@ -118,6 +119,9 @@ fn wrong_clocks_stop_nothing_and_expire_nothing() {
     let bench = Bench::new(&workload);
     bench.run("--no-shaping");
     bench.assert_all_read();
+    let log = std::fs::read_to_string(bench.path("out/nodes.log")).unwrap();
+    let years: BTreeSet<_> = log.split(r#""timestamp":""#).skip(1).map(|timestamp| &timestamp[..4]).collect();
+    assert!(years.len() > 1, "no node noticed its clock: {years:?}");
 }
 
 #[test]

@@ -57,8 +57,8 @@ fn weight(pool: usize, bytes: usize) -> usize {
 }
 
 impl Budget {
-    pub fn new(bytes: usize) -> Self {
-        let pools = [bytes / 4, bytes / 4 * 3, OVERSIZE_AT_ONCE].map(|limit| Pool { limit, ..Pool::default() });
+    pub fn new(for_small: usize, for_large: usize) -> Self {
+        let pools = [for_small, for_large, OVERSIZE_AT_ONCE].map(|limit| Pool { limit, ..Pool::default() });
         Self { pools, places: BTreeMap::new(), tickets: 0, called: None, bytes: 0 }
     }
 
@@ -161,7 +161,7 @@ mod tests {
 
     #[test]
     fn one_peer_cannot_take_a_pool() {
-        let mut budget = Budget::new(16 * MB);
+        let mut budget = Budget::new(4 * MB, 12 * MB);
         let holds: Vec<Hold> = std::iter::from_fn(|| budget.request(OfficeId(0), MB)).collect();
         assert_eq!(holds.len(), 4);
         assert!(budget.request(OfficeId(1), MB).is_some());
@@ -169,7 +169,7 @@ mod tests {
 
     #[test]
     fn peers_are_served_in_turn_and_small_requests_do_not_wait() {
-        let mut budget = Budget::new(16 * MB);
+        let mut budget = Budget::new(4 * MB, 12 * MB);
         let mut holds: Vec<Hold> = (0..3).filter_map(|peer| budget.request(OfficeId(peer), 4 * MB)).collect();
         assert!(budget.request(OfficeId(3), 4 * MB).is_none());
         assert!(budget.request(OfficeId(4), 4096).is_some());

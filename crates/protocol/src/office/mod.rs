@@ -36,7 +36,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 /// Bytes sent in one turn, after which the driver gets to write them and to read.
 const TURN_BYTES: usize = 4 << 20;
 /// Grants add up to no more than the downlink carries in this time, so that many senders cannot bury it.
-const GRANT_SECONDS: usize = 8;
+const GRANT_SECONDS: usize = 6;
 
 pub struct Office {
     identity: Identity,
@@ -70,7 +70,8 @@ impl Office {
         let Some((id, _)) = roster.offices().find(|(_, office)| office.key == identity.public()) else {
             return Err(StartError::NotEnrolled("an office"));
         };
-        let (mut rng, fifth) = (fastrand::Rng::with_seed(run.0), config.memory_bytes / 5);
+        let mut rng = fastrand::Rng::with_seed(run.0);
+        let percent = |part: usize| config.memory_bytes / 100 * part;
         let downlink_bytes = config.downlink_kbit_s.map_or(usize::MAX, |rate| rate as usize * 125 * GRANT_SECONDS);
         let rules = roster.rules().clone();
         let shared = Shared {
@@ -80,9 +81,10 @@ impl Office {
             links: Links::new(identity.public(), roster),
             planner: Planner::default(),
             uplink: Pipe::new(config.uplink_kbit_s),
-            sending: Budget::new(2 * fifth),
-            grants: Budget::new(downlink_bytes.min(2 * fifth)),
-            buffers: Buffers::new(fifth),
+            sending: Budget::new(percent(7), percent(24)),
+            // Slow senders hold a grant for seconds, so this sets how fast a hub can take in large messages.
+            grants: Budget::new(percent(4).min(downlink_bytes / 4), percent(50).min(downlink_bytes)),
+            buffers: Buffers::new(percent(15)),
             config,
             deadlines: BTreeSet::new(),
             tasks: VecDeque::new(),
@@ -267,7 +269,7 @@ impl Office {
 
     /// Takes from the senders that hold the most without a grant, which are rarely the honest ones.
     fn evict(&mut self) {
-        let target = self.shared.buffers.ungranted_limit / 4 * 3;
+        let target = self.shared.room_for_ungranted() / 8 * 7;
         let mut holders: Vec<(usize, OfficeId)> =
             self.peers.iter().map(|(id, peer)| (peer.inbound.ungranted(), *id)).collect();
         holders.sort_unstable();

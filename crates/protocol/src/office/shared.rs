@@ -55,6 +55,12 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    /// When everyone writes at once, their first shares need more than their own part of the budget.
+    pub fn room_for_ungranted(&self) -> usize {
+        let others = self.sending.used() + self.buffers.used() - self.buffers.ungranted;
+        self.buffers.ungranted_limit.max((self.config.memory_bytes / 4 * 3).saturating_sub(others))
+    }
+
     /// Returns the write's number.
     pub fn write(&mut self, write: Write) -> u64 {
         self.tasks.push_back(Task::Write(write));

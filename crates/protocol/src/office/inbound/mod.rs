@@ -1,14 +1,15 @@
 //! The recipient's side of a conversation: gathers shares, grants room, and releases messages in order.
 
+mod grant;
 mod partial;
 mod places;
 
-use super::budget::Hold;
 use super::driver::{Content, Write};
 use super::job::{Input, Ticket};
 use super::shared::{MAX_CHARGE, Shared, charge};
 use crate::wire::{Account, Offer, PartialAccount, ShareHeader, Talk};
 use crate::{MessageId, RunId, Time, Warning};
+use grant::Grant;
 use partial::{Partial, PartialKey, Stage};
 use places::Places;
 use splitmesh_planted::{Bug, is_planted};
@@ -19,7 +20,6 @@ use std::collections::{BTreeMap, VecDeque};
 const RECEIPT_DELAY: Time = Time::from_millis(15);
 /// While a long message arrives its sender is told so this often, since its own asks may be queued behind its shares.
 pub(super) const HEARTBEAT: Time = Time::from_secs(2);
-const GRANT_IDLE_LIMIT: Time = Time::from_secs(10);
 const PARTIAL_IDLE_LIMIT: Time = Time::from_secs(120);
 /// How long shares wait for their offer before the sender is asked for it, and how often it is asked.
 const OFFER_PATIENCE: Time = Time::from_secs(2);
@@ -35,6 +35,7 @@ pub(super) struct Buffers {
     buffered: usize,
     /// The part of `buffered` that no grant covers. It can be evicted.
     pub ungranted: usize,
+    /// What it may always take. It can also borrow what the rest of the budget is not using.
     pub ungranted_limit: usize,
     /// Released, and waiting for the disk.
     unsynced: VecDeque<(u64, usize)>,
@@ -70,9 +71,7 @@ pub(super) struct Inbound {
     buffered: usize,
     /// What `Buffers` has on its books for this sender: all, and ungranted.
     booked: (usize, usize),
-    grant: Option<Hold>,
-    granted_at: Time,
-    wants_grant: Option<usize>,
+    grant: Grant,
     /// The largest charge evicted since the last delivery. It is granted unasked, or it might be evicted for ever.
     evicted_charge: usize,
     uncollected_bytes: u64,
@@ -95,9 +94,7 @@ impl Inbound {
             partials: BTreeMap::new(),
             buffered: 0,
             booked: (0, 0),
-            grant: None,
-            granted_at: Time::ZERO,
-            wants_grant: None,
+            grant: Grant::new(peer),
             evicted_charge: 0,
             uncollected_bytes: 0,
             progress_at: Time::ZERO,
@@ -137,7 +134,7 @@ impl Inbound {
     /// The sender has restarted, so its last offer is void.
     pub fn forget_offer(&mut self, shared: &mut Shared) {
         self.offer = None;
-        self.end_grant(shared);
+        self.grant.end(&mut shared.grants);
         self.book(shared);
     }
 
@@ -205,15 +202,7 @@ impl Inbound {
         }
         shared.reach.request(now, self.peer, std::mem::take(&mut offer.please_link));
         let least = offer.least_grant.max(self.evicted_charge as u64).min(MAX_CHARGE as u64) as usize;
-        let full = least.max(offer.full_grant.min(shared.grants.peer_limit() as u64) as usize);
-        let held = self.grant.as_ref().map_or(0, Hold::bytes);
-        let contended = self.grant.as_ref().is_some_and(|grant| shared.grants.is_wanted(grant));
-        if least == 0 {
-            self.end_grant(shared);
-        } else if held < least || held < full && !contended {
-            self.grant.take().into_iter().for_each(|grant| shared.grants.release(grant));
-            self.wants_grant = Some(full);
-        }
+        self.grant.ask(&mut shared.grants, least, usize::try_from(offer.full_grant).unwrap_or(usize::MAX));
         self.retain(|key| offer.runs.iter().any(|run| run.run == key.run));
         (self.offer, self.ask_for_offer_at, self.active_at) = (Some((offer, count)), None, now);
     }
@@ -236,21 +225,14 @@ impl Inbound {
         }
         if now >= self.active_at + PARTIAL_IDLE_LIMIT {
             self.retain(|_| false);
-            self.end_grant(shared);
+            self.grant.end(&mut shared.grants);
         }
-        if let Some(full) = self.wants_grant
-            && let Some(grant) = shared.grants.request(self.peer, full)
-        {
-            (self.grant, self.wants_grant, self.receipt_at) = (Some(grant), None, Some(now));
-            self.granted_at = now;
+        if self.grant.take_turn(now, &mut shared.grants) {
+            self.receipt_at = Some(now);
         }
-        let grant_ends = self.grant.as_ref().map(|_| self.progress_at.max(self.granted_at) + GRANT_IDLE_LIMIT);
-        if grant_ends.is_some_and(|at| now >= at) {
-            self.end_grant(shared);
-        }
+        let grant_due = self.grant.lapse(now, &mut shared.grants, self.progress_at + self.share_gap * 3);
         self.book(shared);
-        let partials_end = self.has_partials().then(|| self.active_at + PARTIAL_IDLE_LIMIT);
-        [grant_ends.filter(|at| now < *at), partials_end].into_iter().flatten().min().unwrap_or(Time::MAX)
+        if self.has_partials() { grant_due.min(self.active_at + PARTIAL_IDLE_LIMIT) } else { grant_due }
     }
 
     fn release(&mut self, shared: &mut Shared, offer: &Offer) {
@@ -277,28 +259,13 @@ impl Inbound {
             shared.counters.messages_received += 1;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
             self.evicted_charge = 0;
-            self.spend_grant(shared, charge(&shape));
+            self.grant.spend(&mut shared.grants, charge(&shape), !self.partials.is_empty());
         }
         if self.places.last_write != first_write {
             let past: Vec<PartialKey> =
                 self.partials.keys().filter(|key| self.places.is_past(key.run, key.seq)).copied().collect();
             past.into_iter().for_each(|key| drop(self.remove(key)));
         }
-    }
-
-    /// While others wait, a grant is used up. Otherwise it is a window that slides.
-    fn spend_grant(&mut self, shared: &mut Shared, bytes: usize) {
-        let Some(grant) = self.grant.as_mut().filter(|grant| shared.grants.is_wanted(grant)) else { return };
-        match grant.bytes().saturating_sub(bytes) {
-            left if left > 0 && !self.partials.is_empty() => shared.grants.resize(grant, left),
-            _ => self.end_grant(shared),
-        }
-    }
-
-    fn end_grant(&mut self, shared: &mut Shared) {
-        self.wants_grant = None;
-        shared.grants.withdraw(self.peer);
-        self.grant.take().into_iter().for_each(|grant| shared.grants.release(grant));
     }
 
     fn remove(&mut self, key: PartialKey) -> Option<Partial> {
@@ -311,7 +278,7 @@ impl Inbound {
     }
 
     fn book(&mut self, shared: &mut Shared) {
-        let ungranted = self.buffered.saturating_sub(self.grant.as_ref().map_or(0, Hold::bytes));
+        let ungranted = self.buffered.saturating_sub(self.grant.bytes());
         shared.buffers.buffered = shared.buffers.buffered - self.booked.0 + self.buffered;
         shared.buffers.ungranted = shared.buffers.ungranted - self.booked.1 + ungranted;
         self.booked = (self.buffered, ungranted);
@@ -354,7 +321,7 @@ impl Inbound {
         Some(Account {
             offer_count: *offer_count,
             runs: listed.map(|run| self.places.account(run, &mut room)).collect(),
-            grant: self.grant.as_ref().map_or(0, |grant| grant.bytes() as u64),
+            grant: self.grant.bytes() as u64,
             partials: full.then(|| self.in_order().into_iter().take(Talk::MAX_PARTIALS).map(describe).collect()),
             idle_ms: idle_ms(self.progress_at),
             arriving_kbit_s: if self.has_partials() {

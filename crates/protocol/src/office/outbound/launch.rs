@@ -34,7 +34,7 @@ fn expansion(shape: &Shape, payload_len: u32) -> (usize, usize) {
 }
 
 impl Outbound {
-    fn kbit_s(&self, shared: &Shared) -> Option<u32> {
+    pub(super) fn kbit_s(&self, shared: &Shared) -> Option<u32> {
         [shared.uplink.kbit_s, self.downlink.kbit_s].into_iter().flatten().min()
     }
 

@@ -345,11 +345,14 @@ impl Outbound {
         let in_flight: usize = self.flights.values().map(|flight| flight.charge).sum();
         let backlog = self.backlog.pending_bytes.saturating_mul(self.expansion_percent as u64) / 100;
         let least = self.flights.values().next().filter(|_| in_flight > ALLOWANCE).map_or(0, |flight| flight.charge);
+        let has_more = self.flights.len() > 1 || self.backlog.next_to_launch(shared.id).is_some();
+        // More than the link carries in a long round trip would only keep memory from other senders.
+        let usable = self.kbit_s(shared).map_or(u64::MAX, |rate| u64::from(rate) * 125 + least as u64);
+        let full = if has_more { backlog.max(in_flight as u64).min(usable) } else { least as u64 };
         Offer {
             runs: self.backlog.offer(shared),
             least_grant: least as u64,
-            // Twice the backlog when there is more than one message, since more are likely to follow.
-            full_grant: backlog.max(in_flight as u64) * self.flights.len().min(2) as u64,
+            full_grant: full,
             please_link: std::mem::take(&mut self.please_link),
         }
     }

@@ -114,6 +114,14 @@ def one_pair(draft: Draft) -> None:
     draft.faults = []
 
 
+def backlog(draft: Draft) -> None:
+    """One office hands 500 messages of --bytes to another at once, on 2 Mbit/s, with no faults."""
+    draft.offices = [replace(office, up=2, down=2) for office in draft.offices[:2]]
+    sender, recipient = (office.name for office in draft.offices)
+    draft.traffic = [(0, sender, recipient, draft.args.bytes)] * 500
+    draft.faults = []
+
+
 def idle(draft: Draft) -> None:
     """No traffic."""
     draft.traffic = []
@@ -136,7 +144,7 @@ VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
         *(plain, mass_loss, retries, headquarters, stragglers, roll_call),
-        *(bulletin, bursts, one_pair, idle, fixed_size, thin_links),
+        *(bulletin, bursts, one_pair, backlog, idle, fixed_size, thin_links),
     )
 }
 

@@ -8,13 +8,15 @@ pub(crate) use label::label;
 
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::wire::{Frame, ShareHeader};
-use splitmesh_protocol::{LinkAction, LinkId, Machine, MessageId, Notice, RunId, Time};
+use splitmesh_protocol::{Bundle, LinkAction, LinkId, Machine, MessageId, Notice, RunId, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
 use std::collections::VecDeque;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Observation {
     pub id: MessageId,
+    /// How many messages the share is of, ending with `id`.
+    pub members: u16,
     pub sharing: RunId,
     pub index: u16,
     pub n: u16,
@@ -30,8 +32,8 @@ impl Observation {
             Frame::Pass { from, to, body } => (from, to, body),
             _ => return None,
         };
-        let ShareHeader { run, seq, sharing, shape, index, .. } = ShareHeader::peek(body)?;
-        Some(Self { id: MessageId { from, to, run, seq }, sharing, index, n: shape.n, z: shape.z, k: shape.k })
+        let ShareHeader { run, seq, members, sharing, shape, index, .. } = ShareHeader::peek(body)?;
+        Some(Self { id: MessageId { from, to, run, seq }, members, sharing, index, n: shape.n, z: shape.z, k: shape.k })
     }
 }
 
@@ -95,7 +97,10 @@ impl<M: Machine + KnowsMembers> Machine for Tap<M> {
         let (seen, frame) = label::strip(frame).unwrap_or_else(|| {
             (Frame::parse(frame).ok().and_then(|parsed| Observation::of(&parsed, || self.office_on(link))), frame)
         });
-        self.observations.extend(seen.filter(|seen| is_observed(&seen.id, self.observe)));
+        let of_each = |seen: Observation| {
+            Bundle { last: seen.id, members: seen.members }.ids().map(move |id| Observation { id, members: 1, ..seen })
+        };
+        self.observations.extend(seen.into_iter().flat_map(of_each).filter(|seen| is_observed(&seen.id, self.observe)));
         self.inner.on_frame(now, link, frame);
     }
 

@@ -170,7 +170,7 @@ fn plan() -> Result<(Keying, Exposure)> {
     let request = Request { rules, sender: &ends, recipient: &ends, payload_len, kbit_s: None, seed: 1 };
     let Ok(ledger) = Planner::default().plan(&request) else { bail!("120 relays have no plan") };
     let (shape, exposure) = (Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len)?, ledger.exposure(rules));
-    Ok((Keying { sharing: RunId(1), shape, ledger, key: Key::from_bytes(Vec::new()) }, exposure))
+    Ok((Keying { sharing: RunId(1), shape, ledger, key: Key::from_bytes(Vec::new()), members: 1 }, exposure))
 }
 
 /// The mission's sizes: log-normal around 32 KB, from 4 KB to 2 MB.

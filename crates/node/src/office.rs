@@ -74,7 +74,9 @@ fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
     match roster.offices().find(|(_, office)| office.key == key) {
         Some((id, _)) => Ok(id),
         None if roster.member(&key).is_some() => bail!("this folder is a relay's: start it with `splitmesh relay`"),
-        None if roster.was_revoked(&key) => bail!("this office's key has been revoked, and another has taken its place"),
+        None if roster.was_revoked(&key) => {
+            bail!("this office's key has been revoked, and another has taken its place")
+        }
         None => bail!("this office's key is not in its roster: have it enrolled first"),
     }
 }
@@ -100,6 +102,8 @@ fn explain(error: Error, dir: &Path) -> anyhow::Error {
 fn config(settings: &OfficeSettings) -> OfficeConfig {
     OfficeConfig {
         links: settings.links,
+        bundle_bytes: 0,
+        keys_late: false,
         uplink_kbit_s: settings.uplink_kbit_s,
         downlink_kbit_s: settings.downlink_kbit_s,
         memory_bytes: (settings.memory_mb as usize) << 20,

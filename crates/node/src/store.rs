@@ -88,7 +88,7 @@ impl Store {
         let key = Key::from_bytes(self.bodies.file().read(id, Part::Key, key)?);
         let LedgerRow { sharing, shape, ledger, .. } =
             rows::ledger(&self.db, &row)?.ok_or_else(|| missing("ledger"))?;
-        Ok((content, Some(Keying { sharing, shape, ledger, key })))
+        Ok((content, Some(Keying { sharing, shape, ledger, key, members: 1 })))
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

@@ -12,6 +12,7 @@ pub mod wire;
 
 pub use ids::{BadMessageId, MessageId, RunId};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time, Warning};
+pub use office::bundle::Bundle;
 pub use office::driver::{
     Activity, Content, Corrupt, Keying, OfficeConfig, Outgoing, Progress, Reason, RecordKey, Stored, Task, Write,
 };

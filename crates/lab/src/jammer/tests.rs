@@ -27,13 +27,13 @@ fn key() -> TagKey {
 
 fn share(index: u16) -> Vec<u8> {
     let shape = Shape::new(SHARES, 30, 20, 4096).unwrap();
-    let header = ShareHeader { run: RunId(5), seq: 6, sharing: RunId(5), shape, index, part: 0 };
+    let header = ShareHeader { run: RunId(5), seq: 6, members: 1, sharing: RunId(5), shape, index, part: 0 };
     Body::Share(header, &vec![index as u8; shape.share_len as usize]).seal(&key())
 }
 
 fn observation(index: u16) -> Observation {
     let id = MessageId { from: SENDER, to: RECIPIENT, run: RunId(5), seq: 6 };
-    Observation { id, sharing: RunId(5), index, n: SHARES, z: 30, k: 20 }
+    Observation { id, members: 1, sharing: RunId(5), index, n: SHARES, z: 30, k: 20 }
 }
 
 fn observed(tap: &mut Tap<Jammer>) -> Vec<Observation> {

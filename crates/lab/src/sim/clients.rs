@@ -150,3 +150,10 @@ impl Sim {
         &self.witness.breaches
     }
 }
+
+impl Sim {
+    /// Whether its sender's disk still holds its bytes.
+    pub fn holds_body(&self, row: usize) -> bool {
+        self.id(row).is_some_and(|id| self.desks[id.from.0 as usize].disk.sent[&id].content.is_some())
+    }
+}

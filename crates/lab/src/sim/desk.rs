@@ -5,7 +5,7 @@ use super::disk::Disk;
 use super::world::{Event, Process, Sim};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::{
-    Content, Done, MessageId, Office, OfficeConfig, Outgoing, Progress, RunId, StartError, Task, Time, Write,
+    Bundle, Content, Done, MessageId, Office, OfficeConfig, Outgoing, Progress, RunId, StartError, Task, Time, Write,
 };
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Entropy, payload_len};
@@ -52,7 +52,10 @@ pub struct Desk {
 }
 
 impl Desk {
-    pub fn new(config: OfficeConfig, random: fastrand::Rng) -> Self {
+    pub fn new(mut config: OfficeConfig, random: fastrand::Rng) -> Self {
+        // Switches for the experiment, so that `sim`, `explore` and the tests all take them.
+        let switch = |name| std::env::var(name).map_or(0, |text| text.parse::<u32>().expect("a whole number"));
+        (config.bundle_bytes, config.keys_late) = (switch("BUNDLE_KIB") << 10, switch("KEYS_LATE") == 1);
         let (disk, snapshot, ailments, unanswered) = Default::default();
         Self { config, disk, snapshot, ailments, unanswered, random }
     }
@@ -100,7 +103,7 @@ enum Operation {
     Accept(usize, Outgoing, Content),
     Collect(MessageId),
     Write(Box<Write>),
-    Load(MessageId),
+    Load(Bundle),
 }
 
 impl Operation {
@@ -198,7 +201,8 @@ impl Sim {
             }
             match task {
                 Task::Write(write) => self.enqueue(office, Operation::Write(Box::new(write))),
-                Task::Load(id) => self.enqueue(office, Operation::Load(id)),
+                Task::Load(last) => self.enqueue(office, Operation::Load(Bundle { last, members: 1 })),
+                Task::LoadBundle(bundle) => self.enqueue(office, Operation::Load(bundle)),
                 Task::Work(job) => {
                     let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;
                     let done = job.run(&mut self.desks[office]);
@@ -278,7 +282,7 @@ impl Sim {
                 disk.apply(process.run, *write);
                 Outcome::Written
             }
-            Operation::Load(id) => Outcome::Loaded(id, Box::new(disk.load(id))),
+            Operation::Load(bundle) => Outcome::Loaded(bundle.last, Box::new(disk.load_bundle(bundle))),
         };
         process.queue.drain(..count).map(apply).collect()
     }

@@ -1,7 +1,7 @@
 //! What an office's store holds durably. A snapshot is a clone, and a wipe is the default.
 
 use splitmesh_protocol::{
-    Content, Corrupt, Keying, MessageId, Outgoing, Progress, RecordKey, RunId, Stored, Time, Write,
+    Bundle, Content, Corrupt, Keying, MessageId, Outgoing, Progress, RecordKey, RunId, Stored, Time, Write,
 };
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,8 @@ pub struct Sent {
     pub content: Option<Content>,
     pub keying: Option<Keying>,
     pub damaged: bool,
+    /// Once it is keyed. The last member holds the keying.
+    pub bundle: Option<Bundle>,
 }
 
 #[derive(Clone)]
@@ -50,10 +52,15 @@ impl Disk {
     pub fn stored(&self) -> Stored {
         let mut outbox: Vec<Outgoing> = self.unsettled().collect();
         outbox.sort_by_key(|outgoing| outgoing.order);
+        let keyed_bundle = |sent: &Sent| {
+            let shape = sent.keying.as_ref()?.shape;
+            Some((sent.bundle?, u32::from(shape.k) * shape.share_len))
+        };
         Stored {
             outbox,
             inbox: self.inbox.values().map(|letter| (letter.id, letter.content.body.len() as u32)).collect(),
             records: self.records.iter().map(|(key, value)| (*key, value.clone())).collect(),
+            bundles: self.sent.values().filter_map(keyed_bundle).collect(),
         }
     }
 
@@ -67,12 +74,24 @@ impl Disk {
 
     pub fn accept(&mut self, row: usize, outgoing: Outgoing, content: Content) {
         self.by_row.insert(row, outgoing.id);
-        self.sent.insert(outgoing.id, Sent { outgoing, content: Some(content), keying: None, damaged: false });
+        self.sent
+            .insert(outgoing.id, Sent { outgoing, content: Some(content), keying: None, damaged: false, bundle: None });
     }
 
     pub fn load(&self, id: MessageId) -> Result<(Content, Option<Keying>), Corrupt> {
         let sent = self.sent.get(&id).filter(|sent| !sent.damaged).ok_or(Corrupt)?;
         Ok((sent.content.clone().ok_or(Corrupt)?, sent.keying.clone()))
+    }
+
+    pub fn load_bundle(&self, bundle: Bundle) -> Result<(Content, Option<Keying>), Corrupt> {
+        let contents: Result<_, _> = bundle.ids().map(|id| Ok(self.load(id)?.0)).collect();
+        Ok((Bundle::pack(contents?), self.load(bundle.last)?.1))
+    }
+
+    /// The other messages of its sharing.
+    pub fn neighbours(&self, id: MessageId) -> impl Iterator<Item = &Sent> {
+        let members = self.sent.get(&id).and_then(|sent| sent.bundle).into_iter().flat_map(Bundle::ids);
+        members.filter(move |member| *member != id).filter_map(|member| self.sent.get(&member))
     }
 
     /// Takes a message out of the inbox, and gives its length if it was there.
@@ -84,15 +103,22 @@ impl Disk {
     pub fn apply(&mut self, run: RunId, write: Write) {
         match write {
             Write::Key { id, keying, .. } => {
-                if let Some(sent) = self.sent.get_mut(&id) {
-                    (sent.keying, sent.outgoing.keyed) = (Some(keying), true);
+                let bundle = Bundle { last: id, members: keying.members };
+                for member in bundle.ids() {
+                    self.sent
+                        .entry(member)
+                        .and_modify(|sent| (sent.bundle, sent.outgoing.keyed) = (Some(bundle), true));
                 }
+                self.sent.entry(id).and_modify(|sent| sent.keying = Some(keying));
             }
             Write::Progress { id, progress } => {
                 let Some(sent) = self.sent.get_mut(&id) else { return };
                 sent.outgoing.progress = progress;
-                if progress.is_settled() {
-                    (sent.content, sent.keying) = (None, None);
+                let bundle = sent.bundle.unwrap_or(Bundle { last: id, members: 1 });
+                if progress.is_settled() && self.neighbours(id).all(|sent| sent.outgoing.progress.is_settled()) {
+                    for member in bundle.ids() {
+                        self.sent.entry(member).and_modify(|sent| (sent.content, sent.keying) = (None, None));
+                    }
                 }
             }
             Write::Record { key, value: Some(value) } => self.record(key, value),

@@ -11,7 +11,7 @@ use crate::record::Observed;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Rules;
-use splitmesh_protocol::{Content, MessageId, RunId, Time, Write};
+use splitmesh_protocol::{Bundle, Content, MessageId, RunId, Time, Write};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
 
@@ -155,7 +155,13 @@ impl Witness {
     /// `write` is about to become durable on `disk`, at the office's running time `clock`.
     pub fn written(&mut self, disk: &Disk, clock: Time, rules: &Rules, write: &Write) {
         match write {
-            Write::Key { id, keying, exposure } => self.keyed(disk, *id, keying, exposure.worst_coalition, rules),
+            Write::Key { id, keying, exposure } => {
+                for member in (Bundle { last: *id, members: keying.members }).ids() {
+                    self.keyed(disk, member, keying, exposure.worst_coalition, rules);
+                    self.mark(if keying.members > 1 { "keyed in company" } else { "keyed alone" });
+                }
+                self.mark("sharings");
+            }
             Write::Progress { id, progress } => self.progressed(disk, clock, *id, *progress),
             Write::Deliver { id, .. } => self.delivered(disk, *id),
             Write::Record { .. } => {}

@@ -208,6 +208,8 @@ impl Sim {
         let setup = self.deployment.offices[index];
         let config = OfficeConfig {
             links: setup.links,
+            bundle_bytes: 0,
+            keys_late: false,
             uplink_kbit_s: Some(setup.uplink_kbit_s),
             downlink_kbit_s: Some(setup.downlink_kbit_s),
             memory_bytes: (setup.memory_mb as usize) << 20,

@@ -85,7 +85,7 @@ struct Fields {
 }
 
 impl From<&Observation> for Fields {
-    fn from(&Observation { id, sharing, index, n, z, k }: &Observation) -> Self {
+    fn from(&Observation { id, sharing, index, n, z, k, .. }: &Observation) -> Self {
         Self {
             offices: [id.from.0, id.to.0].map(u32::to_le_bytes),
             numbers: [id.run.0, id.seq, sharing.0].map(u64::to_le_bytes),
@@ -99,7 +99,7 @@ impl From<Fields> for Observation {
         let [from, to] = fields.offices.map(u32::from_le_bytes).map(OfficeId);
         let [run, seq, sharing] = fields.numbers.map(u64::from_le_bytes);
         let [index, n, z, k] = fields.share.map(u16::from_le_bytes);
-        Self { id: MessageId { from, to, run: RunId(run), seq }, sharing: RunId(sharing), index, n, z, k }
+        Self { members: 1, id: MessageId { from, to, run: RunId(run), seq }, sharing: RunId(sharing), index, n, z, k }
     }
 }
 
@@ -115,7 +115,7 @@ mod tests {
 
         let id = |seq| MessageId { from: OfficeId(1), to: OfficeId(u32::MAX), run: RunId(u64::MAX), seq };
         let all: Vec<_> = (0..5000)
-            .map(|seq| Observation { id: id(seq), sharing: RunId(7), index: 300, n: 400, z: 4, k: 5 })
+            .map(|seq| Observation { id: id(seq), members: 1, sharing: RunId(7), index: 300, n: 400, z: 4, k: 5 })
             .collect();
         for run in all.chunks(3000) {
             let mut file = TapFile::open(&path).unwrap();

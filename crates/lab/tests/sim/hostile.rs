@@ -105,7 +105,7 @@ impl Thief {
     fn share(&mut self, sim: &mut Sim, seq: u64, shape: Shape, index: u16) {
         let run = self.talk.stamp.run;
         let data = vec![0; PART_LEN.min(shape.share_len as usize)];
-        self.say(sim, &Body::Share(ShareHeader { run, seq, sharing: run, shape, index, part: 0 }, &data));
+        self.say(sim, &Body::Share(ShareHeader { run, seq, members: 1, sharing: run, shape, index, part: 0 }, &data));
     }
 
     /// Claims `runs` new runs of endless messages before its true one, and asks for every byte there is.

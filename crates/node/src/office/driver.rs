@@ -112,6 +112,7 @@ impl Driver {
         while let Some(task) = self.office.poll_task() {
             match (task, &self.workers) {
                 (Task::Write(write), _) => requests.push(Request::Write(write)),
+                (Task::LoadBundle(_), _) => unreachable!("a real office sets `bundle_bytes` to 0"),
                 (Task::Load(id), _) => requests.push(Request::Load(id)),
                 (Task::Work(job), Some(workers)) => workers.submit(job),
                 (Task::Work(job), None) => {

@@ -90,7 +90,7 @@ fn key(id: MessageId) -> Write {
     let (ledger, exposure) = PLAN.clone();
     let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len(&Envelope::default(), 0)).unwrap();
     // The sharing's number marks this message's ledger on the disk.
-    let keying = Keying { sharing: sharing(id), shape, ledger, key: Key::from_bytes(key_bytes(id)) };
+    let keying = Keying { sharing: sharing(id), shape, ledger, key: Key::from_bytes(key_bytes(id)), members: 1 };
     Write::Key { id, keying, exposure }
 }
 

@@ -1,5 +1,6 @@
 //! What an office asks of its driver, and what the driver keeps for it.
 
+use super::bundle::Bundle;
 use super::job::Job;
 use crate::{MessageId, RunId, Time};
 use bytes::Bytes;
@@ -17,11 +18,22 @@ pub struct OfficeConfig {
     pub downlink_kbit_s: Option<u32>,
     /// For messages in flight, both ways.
     pub memory_bytes: usize,
+    /// The most payload in a sharing of several messages. Only the simulator's disk can keep one.
+    pub bundle_bytes: u32,
+    /// Keys nothing while the link is busy with this recipient's earlier shares, so that more are found queued.
+    pub keys_late: bool,
 }
 
 impl Default for OfficeConfig {
     fn default() -> Self {
-        Self { links: Some(240), uplink_kbit_s: None, downlink_kbit_s: None, memory_bytes: 40 << 20 }
+        Self {
+            links: Some(240),
+            uplink_kbit_s: None,
+            downlink_kbit_s: None,
+            memory_bytes: 40 << 20,
+            bundle_bytes: 0,
+            keys_late: false,
+        }
     }
 }
 
@@ -33,6 +45,8 @@ pub struct Stored {
     /// Uncollected messages, with their lengths.
     pub inbox: Vec<(MessageId, u32)>,
     pub records: Vec<(RecordKey, Vec<u8>)>,
+    /// Sharings of several messages that are not all settled, with their payloads' lengths.
+    pub bundles: Vec<(Bundle, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +145,8 @@ pub struct Keying {
     pub shape: Shape,
     pub ledger: Ledger,
     pub key: Key,
+    /// It covers this many messages, ending with its own. No body of theirs may be erased until all are settled.
+    pub members: u16,
 }
 
 /// Names a small blob of conversation state: with a run, the recipient's place in it; without, the sender's notes.
@@ -150,6 +166,8 @@ pub enum Task {
     Write(Write),
     /// The answer must reflect every write polled before.
     Load(MessageId),
+    /// Answered under the last member's id, with [`Bundle::pack`] of them all.
+    LoadBundle(Bundle),
     Work(Job),
 }
 

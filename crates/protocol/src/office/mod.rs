@@ -1,6 +1,7 @@
 //! An office: routes each input to its conversation, and shares time, memory and the uplink between them.
 
 mod budget;
+pub(crate) mod bundle;
 mod card;
 mod contact;
 pub(crate) mod driver;
@@ -122,6 +123,9 @@ impl Office {
         }
         for outgoing in stored.outbox {
             self.on_accepted(now, outgoing, None);
+        }
+        for (bundle, payload_len) in stored.bundles {
+            self.stir(bundle.last.to).0.outbound.restore_bundle(bundle, payload_len);
         }
         self.review_keys();
         Ok(())

@@ -2,6 +2,7 @@
 
 use super::{Frame, Malformed, Talk, append};
 use crate::RunId;
+use crate::office::bundle::MAX_MEMBERS;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -19,6 +20,8 @@ pub fn tag_key(secret: &[u8; 32], network: NetworkId, from: OfficeId, to: Office
 pub struct ShareHeader {
     pub run: RunId,
     pub seq: u64,
+    /// How many messages the sharing holds, ending with `seq`.
+    pub members: u16,
     /// The run that keyed the message. A run keys a message at most once.
     pub sharing: RunId,
     pub shape: Shape,
@@ -31,6 +34,7 @@ pub struct ShareHeader {
 enum Header {
     Share { run: RunId, seq: u64, keyed_later: Option<RunId>, shape: Shape, index: u16, part: u16 },
     Talk(Box<Talk>),
+    Bundle { run: RunId, seq: u64, members: u16, keyed_later: Option<RunId>, shape: Shape, index: u16, part: u16 },
 }
 
 /// A parsed body. Nothing in it may be believed until [`Body::is_tagged_by`] says so.
@@ -43,12 +47,20 @@ pub enum Body<'a> {
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (tagged, _) = bytes.split_last_chunk::<TAG_LEN>().ok_or(Malformed)?;
-        match postcard::take_from_bytes(tagged).map_err(|_| Malformed)? {
+        let (mut header, data) = postcard::take_from_bytes(tagged).map_err(|_| Malformed)?;
+        if let Header::Share { run, seq, keyed_later, shape, index, part } = header {
+            header = Header::Bundle { run, seq, members: 1, keyed_later, shape, index, part };
+        }
+        match (header, data) {
             (Header::Talk(talk), []) if talk.is_within_limits() => Ok(Self::Talk(talk)),
-            (Header::Talk(_), _) => Err(Malformed),
-            (Header::Share { run, seq, keyed_later, shape, index, part }, data) => {
-                let header = ShareHeader { run, seq, sharing: keyed_later.unwrap_or(run), shape, index, part };
-                let sound = shape.validate().is_ok() && index < shape.n && seq < u64::MAX;
+            (Header::Talk(_) | Header::Share { .. }, _) => Err(Malformed),
+            (Header::Bundle { run, seq, members, keyed_later, shape, index, part }, data) => {
+                let header = ShareHeader { run, seq, members, sharing: keyed_later.unwrap_or(run), shape, index, part };
+                let sound = shape.validate().is_ok()
+                    && index < shape.n
+                    && seq < u64::MAX
+                    && (1..=MAX_MEMBERS).contains(&members)
+                    && u64::from(members) <= seq + 1;
                 if sound && !data.is_empty() && data.len() == header.part_range().len() {
                     Ok(Self::Share(header, data))
                 } else {
@@ -104,7 +116,11 @@ impl ShareHeader {
     }
 
     fn compact(&self) -> Header {
-        let Self { run, seq, sharing, shape, index, part } = *self;
-        Header::Share { run, seq, keyed_later: (sharing != run).then_some(sharing), shape, index, part }
+        let Self { run, seq, members, sharing, shape, index, part } = *self;
+        let keyed_later = (sharing != run).then_some(sharing);
+        match members {
+            1 => Header::Share { run, seq, keyed_later, shape, index, part },
+            _ => Header::Bundle { run, seq, members, keyed_later, shape, index, part },
+        }
     }
 }

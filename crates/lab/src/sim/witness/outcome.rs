@@ -16,6 +16,19 @@ impl Witness {
             return self
                 .breach(Promise::ExactlyOnce, format_args!("{id} is not in the outbox, and became {progress:?}"));
         };
+        if progress == Progress::Overdue(Reason::Corrupt)
+            && self.stories.get(&id).is_some_and(|story| !story.damaged)
+            && disk.neighbours(id).any(|sent| sent.damaged)
+        {
+            // With one sharing each this would be a breach. Here it is counted as a cost.
+            self.mark("cost: given up for a neighbour's damage");
+            self.damaged(id);
+        }
+        if disk.neighbours(id).any(|sent| matches!(sent.outgoing.progress, Progress::Pending | Progress::Delivered))
+            && progress == Progress::Overdue(Reason::Cancelled)
+        {
+            self.mark("cost: cancelled, and stays in a live sharing");
+        }
         if let Some(fault) = self.fault_in(clock, id, before, progress) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} went from {before:?} to {progress:?}, {fault}"));
         }

@@ -9,7 +9,7 @@ use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
 use splitmesh_protocol::wire::{Frame, ShareHeader};
-use splitmesh_protocol::{Keying, MessageId};
+use splitmesh_protocol::{Bundle, Keying, MessageId};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -54,10 +54,14 @@ impl Witness {
         let Ok(Frame::Forward { to, body, .. }) = Frame::parse(frame) else { return };
         let Some(header) = ShareHeader::peek(body) else { return };
         let (id, rules) = (MessageId { from, to, run: header.run, seq: header.seq }, self.number_of(rules));
+        for member in (Bundle { last: id, members: header.members }).ids() {
+            self.sharings
+                .entry((member, header.sharing))
+                .and_modify(|sharing| sharing.rules = sharing.rules.max(rules));
+        }
         let Some(sharing) = self.sharings.get_mut(&(id, header.sharing)) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
         };
-        sharing.rules = sharing.rules.max(rules);
         // The tag is left out, since it changes when either office gets a new key.
         let hash = FxBuildHasher.hash_one(&body[..body.len() - splitmesh_sharing::TAG_LEN]);
         match sharing.frames.insert((header.index, header.part), hash) {

@@ -4,6 +4,7 @@ mod partial;
 mod places;
 
 use super::budget::Hold;
+use super::bundle::Bundle;
 use super::driver::{Content, Write};
 use super::job::{Input, Ticket};
 use super::shared::{MAX_CHARGE, Shared, charge};
@@ -144,7 +145,7 @@ impl Inbound {
     pub fn on_share(&mut self, now: Time, shared: &mut Shared, header: &ShareHeader, data: &[u8]) -> bool {
         let key = PartialKey::of(header);
         let is_first = !self.partials.contains_key(&key);
-        let partial = self.partials.entry(key).or_insert_with(|| Partial::new(now, header.shape));
+        let partial = self.partials.entry(key).or_insert_with(|| Partial::new(now, header.shape, header.members));
         let before = if is_first { 0 } else { partial.bytes };
         if let Some(shares) = partial.add(now, header, data) {
             let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
@@ -175,11 +176,20 @@ impl Inbound {
         let is_awaited =
             |partial: &Partial| matches!(partial.stage, Stage::Joining { ticket: number } if number == ticket.number);
         let Some((&key, partial)) = sharings.find(|(_, partial)| is_awaited(partial)) else { return };
-        if let Some(content) = content {
-            partial.stage = Stage::Whole(content);
-        } else {
-            shared.links.warn_sparingly(now, Warning::Undecodable(ticket.id));
+        let Partial { shape, members, bytes, progress_at, .. } = *partial;
+        let bundle = Bundle { last: ticket.id, members };
+        self.remove(key);
+        let Some(contents) = content.and_then(|content| bundle.unpack(content)) else {
+            return shared.links.warn_sparingly(now, Warning::Undecodable(ticket.id));
+        };
+        // From here each member is released, or passed over, by itself.
+        for (id, content) in bundle.ids().zip(contents) {
+            let (key, bytes) = (PartialKey { seq: id.seq, ..key }, bytes / usize::from(members));
             self.remove(key);
+            if !self.places.is_past(id.run, id.seq) {
+                self.partials.insert(key, Partial { shape, members, stage: Stage::Whole(content), bytes, progress_at });
+                self.buffered += bytes;
+            }
         }
     }
 
@@ -251,7 +261,7 @@ impl Inbound {
             let whole = self.partials.range(candidates).find(|(_, partial)| matches!(partial.stage, Stage::Whole(_)));
             let has_room = self.uncollected_bytes < MAX_UNCOLLECTED && !shared.buffers.is_disk_behind();
             let Some(key) = whole.filter(|_| has_room).map(|(key, _)| *key) else { break };
-            let Some(Partial { shape, stage: Stage::Whole(content), .. }) = self.remove(key) else { break };
+            let Some(Partial { shape, members, stage: Stage::Whole(content), .. }) = self.remove(key) else { break };
 
             let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
             let bytes = content.body.len();
@@ -263,7 +273,7 @@ impl Inbound {
             shared.counters.messages_received += 1;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
             self.evicted_charge = 0;
-            self.spend_grant(shared, charge(&shape));
+            self.spend_grant(shared, charge(&shape) / usize::from(members));
         }
         if self.places.last_write != first_write {
             let past: Vec<PartialKey> =

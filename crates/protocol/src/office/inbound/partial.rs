@@ -32,21 +32,24 @@ pub(super) enum Stage {
 
 pub(super) struct Partial {
     pub shape: Shape,
+    pub members: u16,
     pub stage: Stage,
     pub bytes: usize,
     pub progress_at: Time,
 }
 
 impl Partial {
-    pub fn new(now: Time, shape: Shape) -> Self {
+    pub fn new(now: Time, shape: Shape, members: u16) -> Self {
         let stage = Stage::Gathering { shares: vec![Vec::new(); usize::from(shape.n)], complete: 0 };
-        Self { shape, stage, bytes: partial_overhead(&shape), progress_at: now }
+        Self { shape, members, stage, bytes: partial_overhead(&shape), progress_at: now }
     }
 
     /// The parts of a share are taken in order only. One that is out of order is sent again with its share.
     pub fn wants(&self, header: &ShareHeader) -> bool {
         let Stage::Gathering { shares, .. } = &self.stage else { return false };
-        header.shape == self.shape && shares[usize::from(header.index)].len() == header.part_range().start
+        header.shape == self.shape
+            && header.members == self.members
+            && shares[usize::from(header.index)].len() == header.part_range().start
     }
 
     /// Takes a part that it wants. Returns the shares once there are enough.

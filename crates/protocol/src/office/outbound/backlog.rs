@@ -1,5 +1,6 @@
 //! The messages that a sender holds for one recipient, and what the recipient's word makes of them.
 
+use crate::office::bundle::{Bundle, MAX_MEMBERS};
 use crate::office::driver::{Outgoing, Progress, Reason, RecordKey, Write};
 use crate::office::shared::Shared;
 use crate::wire::{RunAccount, RunOffer, Seqs, Tail, Talk, append};
@@ -31,6 +32,10 @@ struct Run {
     keyed_below: u64,
     doubt_below: u64,
     delivered_below: u64,
+    /// Keyed sharings of several messages and their payloads' lengths, by the last member.
+    bundles: BTreeMap<u64, (Bundle, u32)>,
+    /// Messages below this go alone, since one of them could not be read.
+    alone_below: u64,
 }
 
 /// The recipient's run as last seen, and for each of the sender's runs what an earlier one may have shown.
@@ -90,6 +95,8 @@ impl Backlog {
                 keyed_below,
                 doubt_below,
                 delivered_below,
+                bundles: BTreeMap::new(),
+                alone_below: 0,
             });
             self.offer_outdated = true;
         }
@@ -148,6 +155,39 @@ impl Backlog {
             let seq = run.wanted.first_from(run.launch_from.max(run.from))?;
             Some((MessageId { from, to: self.to, run: run.id, seq }, *run.messages.get(&seq)?))
         })
+    }
+
+    /// The sharing that `id` is in, or else `id` and the unkeyed messages right behind it, with the payload's length.
+    pub fn bundle_from(&self, id: MessageId, message: Message, most_bytes: u32) -> (Bundle, u32) {
+        let (mut bundle, mut bytes) = (Bundle { last: id, members: 1 }, message.payload_len);
+        let Some(run) = self.run(id.run) else { return (bundle, bytes) };
+        if message.keyed || id.seq < run.alone_below {
+            let keyed = run.bundles.range(id.seq..).next().map(|(_, keyed)| *keyed);
+            return keyed.filter(|(bundle, _)| bundle.contains(id)).unwrap_or((bundle, bytes));
+        }
+        while let Some(next) = run.messages.get(&(bundle.last.seq + 1))
+            && !next.keyed
+            && next.progress == Progress::Pending
+            && bytes + next.payload_len <= most_bytes
+            && bundle.members < MAX_MEMBERS
+        {
+            bundle.last.seq += 1;
+            bundle.members += 1;
+            bytes += next.payload_len;
+        }
+        (bundle, bytes)
+    }
+
+    pub fn keep_bundle(&mut self, bundle: Bundle, payload_len: u32) {
+        if let Some(at) = self.position(bundle.last.run).filter(|_| bundle.members > 1) {
+            self.runs[at].bundles.insert(bundle.last.seq, (bundle, payload_len));
+        }
+    }
+
+    pub fn break_up(&mut self, bundle: Bundle) {
+        if let Some(at) = self.position(bundle.last.run) {
+            self.runs[at].alone_below = bundle.last.seq + 1;
+        }
     }
 
     pub fn mark_launched(&mut self, id: MessageId) {
@@ -302,6 +342,10 @@ impl Backlog {
     }
 
     fn drop_finished_runs(&mut self, current: RunId) {
+        for run in &mut self.runs {
+            let floor = run.messages.keys().next().copied().unwrap_or(run.end);
+            run.bundles.retain(|last, _| *last >= floor);
+        }
         self.runs.retain(|run| run.id == current || !run.messages.is_empty());
     }
 }

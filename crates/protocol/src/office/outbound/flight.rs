@@ -1,6 +1,7 @@
 //! One message on its way: from its plan, through its durable ledger, to its shares on their lanes.
 
 use crate::office::budget::Hold;
+use crate::office::bundle::Bundle;
 use crate::office::driver::Content;
 use crate::office::routes::Routes;
 use crate::wire::{Bits, PART_LEN, ShareHeader};
@@ -30,7 +31,9 @@ pub(super) enum Stage {
 }
 
 pub(super) struct Flight {
-    pub id: MessageId,
+    pub bundle: Bundle,
+    pub payload_len: u32,
+    pub keyed: bool,
     pub stage: Stage,
     pub memory: Hold,
     /// What it counts for in a grant. An estimate until its shape is known.
@@ -77,10 +80,10 @@ pub(super) struct Wave {
 }
 
 impl Wave {
-    pub fn new(id: MessageId, plan: &Plan, shares: Shares) -> Box<Self> {
+    pub fn new(Bundle { last: id, members }: Bundle, plan: &Plan, shares: Shares) -> Box<Self> {
         let Plan { shape, sharing, .. } = *plan;
         Box::new(Self {
-            header: ShareHeader { run: id.run, seq: id.seq, sharing, shape, index: 0, part: 0 },
+            header: ShareHeader { run: id.run, seq: id.seq, members, sharing, shape, index: 0, part: 0 },
             shares,
             tries: vec![0; usize::from(shape.n)],
             // A share with no lane is skipped, and so the reserve steps in.

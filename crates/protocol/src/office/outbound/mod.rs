@@ -5,6 +5,7 @@ mod flight;
 mod launch;
 mod repair;
 
+use super::bundle::Bundle;
 use super::driver::{Activity, Content, Outgoing, Reason};
 use super::pipe::Pipe;
 use super::routes::Routes;
@@ -34,7 +35,7 @@ pub(super) struct Outbound {
     to: OfficeId,
     backlog: Backlog,
     at_hand: AtHand,
-    loading: BTreeSet<MessageId>,
+    loading: BTreeMap<MessageId, Bundle>,
     /// By order.
     flights: BTreeMap<u64, Flight>,
     last_key_write: u64,
@@ -72,7 +73,7 @@ impl Outbound {
             to,
             backlog: Backlog::new(to),
             at_hand: Vec::new(),
-            loading: BTreeSet::new(),
+            loading: BTreeMap::new(),
             flights: BTreeMap::new(),
             last_key_write: 0,
             launch_after: Time::ZERO,
@@ -130,7 +131,7 @@ impl Outbound {
 
     pub fn activity(&self, now: Time, id: MessageId, view: &View) -> Activity {
         match self.backlog.get(id) {
-            Some(message) if self.flights.contains_key(&message.order) => Activity::Sending,
+            Some(_) if self.flights.values().any(|flight| flight.bundle.contains(id)) => Activity::Sending,
             _ if self.no_plan.is_some() && view.basis == Basis::Report => Activity::Waiting(Reason::NoSafePlan),
             _ if now < self.launch_after => Activity::Waiting(Reason::NoRandomness),
             _ => Activity::Waiting(Reason::Queued),
@@ -141,6 +142,28 @@ impl Outbound {
     pub fn withdraw(&mut self, shared: &mut Shared, id: MessageId, reason: Reason) {
         if self.backlog.is_pending(id) {
             self.give_up(shared, id, reason);
+        }
+        // Until the key is drawn, the others can still go without it.
+        if self.flights.values().any(|flight| !flight.keyed && flight.bundle.contains(id)) {
+            self.ground(shared);
+        }
+    }
+
+    pub fn restore_bundle(&mut self, bundle: Bundle, payload_len: u32) {
+        self.backlog.keep_bundle(bundle, payload_len);
+    }
+
+    fn flight(&mut self, last: MessageId) -> Option<&mut Flight> {
+        self.flights.values_mut().find(|flight| flight.bundle.last == last)
+    }
+
+    /// The members share one fate.
+    fn give_up_flight(&mut self, shared: &mut Shared, last: MessageId, reason: Reason) {
+        let Some(bundle) = self.flight(last).map(|flight| flight.bundle) else { return };
+        for id in bundle.ids() {
+            if self.backlog.is_owed(id) {
+                self.give_up(shared, id, reason);
+            }
         }
     }
 
@@ -190,7 +213,9 @@ impl Outbound {
 
     /// Ends the flights that are no longer owed. `receipt_at` is given if that is by a receipt.
     fn land(&mut self, shared: &mut Shared, receipt_at: Option<Time>) {
-        for (_, flight) in self.flights.extract_if(.., |_, flight| !self.backlog.is_owed(flight.id)) {
+        for (_, flight) in
+            self.flights.extract_if(.., |_, flight| !flight.bundle.ids().any(|id| self.backlog.is_owed(id)))
+        {
             if let (Some(now), Some(wave)) =
                 (receipt_at, flight.wave().filter(|wave| wave.repairs == 0 && !wave.is_sending()))
             {

@@ -33,7 +33,7 @@ impl Outbound {
         let jammers = usize::from(shared.links.roster().rules().policy.jammers);
         let (mut listed_ahead, mut first_short) = (partials.len(), None);
         for (position, flight) in self.flights.values_mut().enumerate() {
-            let id = flight.id;
+            let (id, is_alone) = (flight.bundle.last, flight.bundle.members == 1);
             let sharings = || partials.iter().filter(|partial| (partial.run, partial.seq) == (id.run, id.seq));
             let unlisted_may_be_held = listed_ahead == 0 && partials.len() == Talk::MAX_PARTIALS;
             listed_ahead = listed_ahead.saturating_sub(sharings().count());
@@ -43,7 +43,9 @@ impl Outbound {
                 continue;
             };
             let nothing = Bits::default();
-            let have = match sharings().find(|partial| partial.sharing == wave.sharing() || partial.have.is_none()) {
+            let have = match sharings()
+                .find(|partial| partial.sharing == wave.sharing() || is_alone && partial.have.is_none())
+            {
                 Some(partial) => partial.have.as_ref().filter(|_| partial.is_stalled()),
                 None if unlisted_may_be_held => None,
                 None => (listed_ahead > 0 || account.idle_ms >= Account::STALL_MS).then_some(&nothing),
@@ -77,10 +79,10 @@ impl Outbound {
         };
         let stalled_for = now - stall.since;
         shared.reach.be_eager(now);
-        let payload_len = self.backlog.get(id).map_or(0, |message| message.payload_len);
+        let payload_len = self.flight(id).map_or(0, |flight| flight.payload_len);
         if stalled_for >= STRANDED_AFTER {
             if self.plan(now, shared, view, payload_len).is_some() {
-                self.give_up(shared, id, Reason::Stranded);
+                self.give_up_flight(shared, id, Reason::Stranded);
             }
             // With no plan either, the relays that come back get their full time to finish it.
             self.stall = None;

@@ -78,6 +78,19 @@ fn ten_large_messages_cross_256_kbit_s_steadily_and_under_5_percent_is_resent() 
     }
 }
 
+/// On a narrow plan each link gets more than it can send in a minute, and a link that stuck would be closed.
+#[test]
+fn a_sender_that_does_not_know_how_thin_its_link_is_finds_out() {
+    let mut workload = uniform_workload(3, 51, 2);
+    workload.offices[SENDER].up_mbit_s = 0.4;
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    sim.configure(SENDER, |config| config.uplink_kbit_s = None);
+    sim.bring_up();
+    send_many(&mut sim, 2, 500_000);
+    // Their shares come to 26 MB, which take 9 minutes.
+    assert_all_delivered(&mut sim, minutes(20));
+}
+
 /// Each sender paces itself to the whole link, so shares queue for minutes, and talks queue behind them.
 #[test]
 fn five_senders_share_one_thin_link_without_collapsing_it() {
@@ -92,8 +105,7 @@ fn five_senders_share_one_thin_link_without_collapsing_it() {
         (1..=5).cycle().take(15).for_each(|from| _ = sim.send(from, 0, 500_000));
         assert_all_delivered(&mut sim, minutes(15));
         let (resent, sent) = (count_of(&sim, "share sent again"), sim.record().observed.sightings().len() as u64);
-        // With no rate to pace to, a talk can overtake shares, which are then sent again.
-        assert!(!rate_known || resent * 20 < sent, "{resent} of {sent} shares were resent");
+        assert!(resent * 20 < sent, "{resent} of {sent} shares were resent, with the rate known: {rate_known}");
     }
 }
 

@@ -5,7 +5,7 @@ use crate::office::budget::{Budget, Hold};
 use splitmesh_roster::OfficeId;
 
 /// A grant that brings no share for this long lapses.
-const IDLE_LIMIT: Time = Time::from_secs(10);
+const IDLE_LIMIT: Time = Time::from_secs(60);
 /// The same while others wait. It covers a round trip between two satellite links.
 const CONTENDED_IDLE_LIMIT: Time = Time::from_secs(2);
 

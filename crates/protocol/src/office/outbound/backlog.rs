@@ -194,7 +194,10 @@ impl Backlog {
         }
         let (mut offers, mut room) = (Vec::new(), Talk::MAX_RANGES);
         (self.offer_outdated, self.offer_was_cut) = (false, self.runs.len() > Talk::MAX_RUNS);
-        for run in self.runs.iter().take(Talk::MAX_RUNS) {
+        // Runs that await only collection give way to those with something to deliver.
+        let delivered = self.runs.iter().take_while(|run| run.messages.range(run.from..).next().is_none()).count();
+        let left_out = delivered.min(self.runs.len().saturating_sub(Talk::MAX_RUNS));
+        for run in self.runs.iter().skip(left_out).take(Talk::MAX_RUNS) {
             let floor = run.messages.keys().next().copied().unwrap_or(run.end);
             let from = run.from.max(floor);
             let (wanted, cut) = run.wanted.excerpt(from, &mut room);

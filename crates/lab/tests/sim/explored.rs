@@ -2,7 +2,7 @@
 
 use splitmesh_lab::sim::{Findings, explore_seed};
 
-fn explore_clean(seeds: impl IntoIterator<Item = u64>) -> Findings {
+pub fn explore_clean(seeds: impl IntoIterator<Item = u64>) -> Findings {
     let mut total = Findings::default();
     seeds.into_iter().for_each(|seed| total.add(explore_seed(seed, false).unwrap()));
     assert!(total.breaches.is_empty(), "{:#?}", total.breaches);

@@ -21,6 +21,8 @@ pub enum Reader {
     Collects,
     /// Reads, and leaves the messages in the inbox.
     Peeks,
+    /// Reads all, and collects some.
+    Picks,
     Away,
 }
 
@@ -116,12 +118,17 @@ impl Desk {
 
     pub(super) fn read_inbox(&mut self, local: &mut Local) {
         let Some(process) = self.process.as_mut().filter(|_| self.ailments.reader != Reader::Away) else { return };
-        for (position, letter) in self.disk.inbox.range(process.cursors.read_below..) {
+        let first_new = process.cursors.read_below;
+        for (position, letter) in self.disk.inbox.range(first_new..) {
             // As the real store does, it marks all that an earlier run stored.
             let (id, content, marked) =
                 (letter.id, letter.content.clone(), letter.redelivered || letter.stored_by != process.run);
             local.report(move |witness| witness.shown(id, &content, marked));
             process.cursors.read_below = position + 1;
+        }
+        if self.ailments.reader == Reader::Picks {
+            let picked = self.disk.inbox.range(first_new..).filter(|_| local.random.bool());
+            process.queue.extend(picked.map(|(_, letter)| Operation::Collect(letter.id)));
         }
         if self.ailments.reader == Reader::Collects {
             let read = self.disk.inbox.range(process.cursors.collected_below..);

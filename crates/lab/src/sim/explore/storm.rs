@@ -321,7 +321,7 @@ impl Storm {
     }
 
     fn change_reader(&mut self, sim: &mut Sim) -> Result<()> {
-        let reader = [Reader::Peeks, Reader::Away][self.random.usize(..2)];
+        let reader = [Reader::Peeks, Reader::Picks, Reader::Away, Reader::Away][self.random.usize(..4)];
         self.ail(sim, |office| office.reader = reader, |office| office.reader = Reader::Collects)
     }
 

@@ -1,0 +1,60 @@
+//! Conversations with more in them than one talk can describe.
+
+use crate::support::*;
+use splitmesh_flow::Policy;
+use splitmesh_lab::sim::{Options, Reader, Sim, uniform_workload};
+use splitmesh_lab::workload::Action;
+use splitmesh_protocol::Progress;
+use splitmesh_protocol::wire::Talk;
+
+/// Six relays under a small policy, since only the talks matter here.
+fn small_network() -> Sim {
+    let mut options = Options::new(1);
+    options.deployment.policy = Policy { spies: 1, jammers: 1 };
+    let mut sim = Sim::new(&uniform_workload(3, 6, 2), options).unwrap();
+    sim.bring_up();
+    sim
+}
+
+#[test]
+fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
+    let mut sim = small_network();
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Picks);
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    let rows = send_many(&mut sim, 10 * Talk::MAX_RANGES, 10);
+    sim.run_for(seconds(1));
+    restart(&mut sim, SENDER);
+    let (cancelled, kept): (Vec<usize>, Vec<usize>) = rows.iter().partition(|row| *row % 2 == 0);
+    cancelled.iter().for_each(|&row| sim.cancel(row));
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    assert!(sim.run_until(minutes(5), |sim| sim.readings().len() == kept.len()));
+
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert!(sim.settle(minutes(30)));
+    assert_eq!(rows_read(&sim), kept);
+    assert!(kept.iter().all(|&row| sim.progress(row) == Some(Progress::Collected)));
+    assert!(cancelled.iter().all(|&row| matches!(sim.progress(row), Some(Progress::Failed { .. }))));
+    assert!(sim.breaches().is_empty());
+}
+
+#[test]
+fn mail_from_more_runs_than_an_offer_holds_is_delivered_though_none_is_collected() {
+    let mut sim = small_network();
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Peeks);
+    act(&mut sim, [Action::Kill(office(RECIPIENT))]);
+    let send_and_restart = |_| {
+        let row = sim.send(SENDER, RECIPIENT, 10);
+        sim.run_for(ms(5));
+        restart(&mut sim, SENDER);
+        row
+    };
+    let rows: Vec<usize> = (0..2 * Talk::MAX_RUNS + 50).map(send_and_restart).collect();
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    sim.run_until(minutes(5), |sim| sim.readings().len() == rows.len());
+    assert_eq!(rows_read(&sim).len(), rows.len());
+
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert!(sim.settle(minutes(30)));
+    assert_eq!(rows_read(&sim), rows);
+    assert!(sim.breaches().is_empty());
+}

@@ -1,0 +1,93 @@
+//! Bugs that seeds found. A seed keeps its network and its faults, but the protocol's timing moves on, so each bug
+//! also has a test that aims at it.
+
+use crate::explored::explore_clean;
+use crate::support::*;
+use splitmesh_lab::sim::{Options, Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::wire::Frame;
+
+#[test]
+fn the_seeds_that_found_bugs_keep_every_promise() {
+    let evicted_for_ever = [56, 76, 103, 121];
+    let sent_after_a_merger = [817, 1477, 2391, 3043];
+    let collapsed_a_thin_link = [980, 1618, 21514];
+    let withdrawn_before_the_sync = [5828, 11105, 21115];
+    let trapped_by_an_old_roster = [5733, 6110, 12812];
+    explore_clean(
+        [
+            &evicted_for_ever[..],
+            &sent_after_a_merger,
+            &collapsed_a_thin_link,
+            &withdrawn_before_the_sync,
+            &trapped_by_an_old_roster,
+        ]
+        .concat(),
+    );
+}
+
+#[test]
+fn a_message_too_small_to_ask_for_a_grant_is_not_evicted_for_ever() {
+    let mut sim = Sim::new(&uniform_workload(12, 72, 2), Options::new(1)).unwrap();
+    sim.configure(RECIPIENT, |config| config.memory_bytes = 1 << 20);
+    sim.bring_up();
+    sim.send(SENDER, RECIPIENT, 130_000);
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn shares_that_wait_for_a_slow_link_do_not_leave_after_a_merger() {
+    let mut workload = uniform_workload(4, 60, 2);
+    workload.offices[SENDER].up_mbit_s = 1.0;
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    sim.configure(SENDER, |config| config.uplink_kbit_s = None);
+    sim.bring_up();
+    introduce(&mut sim);
+    sim.send(SENDER, RECIPIENT, 2_000_000);
+    sim.run_for(seconds(2));
+    let merger = sim.merge_owners(0, 1).unwrap();
+    assert!(sim.hand_over(Node::Office(SENDER), &merger));
+    assert!(sim.settle(minutes(5)));
+    assert!(sim.breaches().is_empty());
+}
+
+#[test]
+fn a_cancel_that_a_crash_undoes_has_not_reached_the_recipient() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    let row = sim.send(SENDER, RECIPIENT, 1_000);
+    sim.run_for(seconds(1));
+    sim.ail(SENDER, |office| office.disk_full = true);
+    sim.cancel(row);
+    sim.run_for(seconds(20));
+    sim.cut_power(Node::Office(SENDER));
+    sim.ail(SENDER, |office| office.disk_full = false);
+    sim.set_sieve(None);
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn a_successor_gets_in_though_its_roster_starts_with_an_outdated_update() {
+    let mut sim = network(3);
+    act(&mut sim, [Action::Cut(office(SENDER)), Action::Cut(office(2))]);
+    sim.succeed(2, true).unwrap();
+    sim.succeed(SENDER, true).unwrap();
+    let revocation = sim.revoke(2).unwrap();
+    assert!(sim.hand_over(Node::Relay(0), &revocation));
+    sim.run_for(seconds(30));
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    sim.send(SENDER, RECIPIENT, 1_000);
+    assert_all_delivered(&mut sim, minutes(3));
+}
+
+#[test]
+fn one_stale_relay_does_not_keep_an_office_from_the_new_ones() {
+    let mut sim = network(2);
+    act(&mut sim, (1..72).map(|relay| Action::Leave { relay }));
+    (1..72).for_each(|relay| _ = sim.replace(relay).unwrap());
+    sim.set_sieve(Some(Box::new(|at, frame| at != Node::Relay(0) || !matches!(frame, Frame::Update(_)))));
+    sim.send(SENDER, RECIPIENT, 1_000);
+    assert_all_delivered(&mut sim, minutes(5));
+}

@@ -1,5 +1,6 @@
 //! A client of one office's HTTP API.
 
+use crate::parallel::SYNCS_AT_ONCE;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -101,6 +102,8 @@ impl Client {
         let config = Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
+            .max_idle_connections(SYNCS_AT_ONCE)
+            .max_idle_connections_per_host(SYNCS_AT_ONCE)
             .http_status_as_error(false)
             .timeout_connect(Some(Duration::from_secs(5)))
             .timeout_send_body(Some(2 * LONGEST_WAIT))

@@ -149,7 +149,7 @@ impl Reader {
 
     fn save(&self, folder: &OutFolder) -> Result<Vec<Received>> {
         let mut messages = self.client.inbox(None, SAVED_AT_ONCE, Duration::ZERO)?;
-        let (paths, outcome) = folder.save(&messages, |message| self.client.content(&message.id));
+        let (paths, outcome) = folder.save(&messages, &self.client);
         messages.truncate(paths.len());
         if !messages.is_empty() {
             self.client.collect(&messages)?;

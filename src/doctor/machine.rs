@@ -34,10 +34,12 @@ pub fn disk(folder: &Folder, store: Option<&StoreStatus>) -> Result<Finding> {
 fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) -> Finding {
     let no_room =
         matches!(trial.as_ref().map(io::Error::kind), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
-    let error = store.and_then(|store| store.write_error.clone()).or(trial.map(|error| error.to_string()));
-    if free < LEAST_FREE || no_room || store.is_some_and(|store| store.disk_full) {
+    let refusal = store.and_then(|store| store.write_error.clone().or(store.disk_refusal.clone()));
+    let office_found_full = refusal.is_some() || store.is_some_and(|store| store.disk_full);
+    let error = refusal.or(trial.map(|error| error.to_string()));
+    if free < LEAST_FREE || no_room || office_found_full {
         let cause = error.map(|error| format!("; {error}")).unwrap_or_default();
-        let detail = format!("the disk is full or nearly so ({} free{cause})", HumanBytes(free));
+        let detail = format!("the disk or its quota is full, or nearly so ({} free{cause})", HumanBytes(free));
         let advice = "Free some space, outside the node's folder. It resumes by itself, with its backlog intact.";
         return Finding::bad("disk", "disk_full", detail, advice);
     }

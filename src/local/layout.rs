@@ -2,6 +2,7 @@
 
 use super::ports::Claim;
 use crate::durable;
+use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Slot};
@@ -112,14 +113,16 @@ fn create(dir: &Path, size: Size) -> Result<Claim> {
     let network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
 
     save_signers(dir, &network)?;
-    for ((n, identity), &listen) in (0..).zip(&network.relays).zip(listeners) {
-        let settings = RelaySettings { listen, metrics: None };
-        Folder::at(dir.join(relay_name(n))).create_relay(identity, &network.roster, &settings)?;
-    }
-    for ((n, identity), &api) in (0..).zip(&network.offices).zip(apis) {
-        let settings = OfficeSettings { api, ..OfficeSettings::default() };
-        Folder::at(dir.join(office_name(n))).create_office(identity, &network.roster, &settings)?;
-    }
+    let relay = |&n: &u16| {
+        let settings = RelaySettings { listen: listeners[usize::from(n)], metrics: None };
+        Folder::at(dir.join(relay_name(n))).create_relay(&network.relays[usize::from(n)], &network.roster, &settings)
+    };
+    let office = |&n: &u16| {
+        let settings = OfficeSettings { api: apis[usize::from(n)], ..OfficeSettings::default() };
+        Folder::at(dir.join(office_name(n))).create_office(&network.offices[usize::from(n)], &network.roster, &settings)
+    };
+    parallel::map(&Vec::from_iter(0..size.relays), SYNCS_AT_ONCE, relay).into_iter().collect::<Result<()>>()?;
+    parallel::map(&Vec::from_iter(0..size.offices), SYNCS_AT_ONCE, office).into_iter().collect::<Result<Vec<_>>>()?;
     durable::replace_json(&dir.join(MANIFEST), &Manifest { size, port_blocks: claim.blocks()? })?;
     Ok(claim)
 }

@@ -1,12 +1,13 @@
 //! Saving messages under names that their senders chose.
 
-use crate::client::Received;
+use crate::client::{Client, Received};
 use crate::output::is_deceptive;
+use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 
 /// Leaves room, in the usual 255 bytes, for an id and a counter.
 const MAX_STEM: usize = 160;
@@ -25,15 +26,12 @@ impl OutFolder {
     }
 
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
-    pub fn save(
-        &self,
-        messages: &[Received],
-        fetch: impl Fn(&Received) -> Result<Vec<u8>> + Sync,
-    ) -> (Vec<PathBuf>, Result<()>) {
+    pub fn save(&self, messages: &[Received], client: &Client) -> (Vec<PathBuf>, Result<()>) {
+        let drafts = parallel::map(messages, SYNCS_AT_ONCE, |message| self.write(&client.content(&message.id)?));
         let mut paths = Vec::new();
-        let outcome = messages.iter().try_for_each(|message| {
-            let file = self.write(&fetch(message)?).with_context(|| self.cannot_save(message))?;
-            paths.push(self.name(file, message).with_context(|| self.cannot_save(message))?);
+        let outcome = messages.iter().zip(drafts).try_for_each(|(message, draft)| {
+            let path = draft.and_then(|draft| Ok(self.name(draft, message)?));
+            paths.push(path.with_context(|| self.cannot_save(message))?);
             Ok(())
         });
         match File::open(&self.0).and_then(|folder| folder.sync_all()) {
@@ -47,22 +45,22 @@ impl OutFolder {
     }
 
     /// Written under a hidden name first, so that no other program finds half a file.
-    fn write(&self, body: &[u8]) -> std::io::Result<NamedTempFile> {
+    fn write(&self, body: &[u8]) -> Result<TempPath> {
         let mut file = crate::durable::draft_in(&self.0)?;
         file.write_all(body)?;
         file.as_file().sync_all()?;
-        Ok(file)
+        Ok(file.into_temp_path())
     }
 
-    fn name(&self, mut file: NamedTempFile, message: &Received) -> std::io::Result<PathBuf> {
+    fn name(&self, mut file: TempPath, message: &Received) -> std::io::Result<PathBuf> {
         let mut attempt = 0;
         loop {
             let path = self.0.join(file_name(message.filename.as_deref(), &message.id, attempt));
             match file.persist_noclobber(&path) {
-                Ok(_) => return Ok(path),
-                Err(taken) if taken.error.kind() == ErrorKind::AlreadyExists => file = taken.file,
+                Ok(()) => return Ok(path),
+                Err(taken) if taken.error.kind() == ErrorKind::AlreadyExists => file = taken.path,
                 // Some file systems take fewer characters, or shorter names, than others.
-                Err(odd) if attempt < 2 => (file, attempt) = (odd.file, 1),
+                Err(odd) if attempt < 2 => (file, attempt) = (odd.path, 1),
                 Err(other) => return Err(other.error),
             }
             attempt += 1;

@@ -29,7 +29,7 @@ aim was 80 µs for all three.
 Runs of one binary ranged from 91 to 126 µs. Variants that run **at the same time** agree to about 2%, so the comparisons
 below were made that way unless they say otherwise.
 
-| at `158f9c5`, three runs | relay | both offices | whole frame |
+| `158f9c5` or just after, three runs | relay | both offices | whole frame |
 | --- | --- | --- | --- |
 | µs of CPU | 59.4, 62.7, 65.8 | 31.4, 28.8, 33.4 | 91, 92, 99 |
 
@@ -48,7 +48,7 @@ second a relay needs 46 µs. So what remains to gain is in sending fewer frames.
 | CUBIC for BBR, one run after the other | 118.0, 118.1 and 118.3, 112.7 | A tie. The system's default stays. |
 
 The wrong guess was that page-table walks and the allocator could be bought off separately: neither moved. Taking the keys
-out of rustls and writing the record layer here was not tried. All of TLS is about 8% of the profile, and most of that is
+out of rustls and writing the record layer here was not tried. All of TLS is about 8% of the profile, and half of that is
 the cipher, which would stay.
 
 ## Starting

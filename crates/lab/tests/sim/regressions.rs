@@ -29,7 +29,7 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
 #[test]
 fn a_message_too_small_to_ask_for_a_grant_is_not_evicted_for_ever() {
     let mut sim = Sim::new(&uniform_workload(12, 72, 2), Options::new(1)).unwrap();
-    sim.configure(RECIPIENT, |config| config.memory_bytes = 1 << 20);
+    sim.configure(RECIPIENT, |config| config.memory_bytes = 256 << 10);
     sim.bring_up();
     sim.send(SENDER, RECIPIENT, 130_000);
     assert_all_delivered(&mut sim, minutes(1));
@@ -37,14 +37,14 @@ fn a_message_too_small_to_ask_for_a_grant_is_not_evicted_for_ever() {
 
 #[test]
 fn shares_that_wait_for_a_slow_link_do_not_leave_after_a_merger() {
-    let mut workload = uniform_workload(4, 60, 2);
+    let mut workload = uniform_workload(5, 60, 2);
     workload.offices[SENDER].up_mbit_s = 1.0;
     let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
     sim.configure(SENDER, |config| config.uplink_kbit_s = None);
     sim.bring_up();
     introduce(&mut sim);
-    sim.send(SENDER, RECIPIENT, 2_000_000);
-    sim.run_for(seconds(2));
+    sim.send(SENDER, RECIPIENT, 4_000_000);
+    sim.run_for(seconds(8));
     let merger = sim.merge_owners(0, 1).unwrap();
     assert!(sim.hand_over(Node::Office(SENDER), &merger));
     assert!(sim.settle(minutes(5)));

@@ -4,6 +4,7 @@
 //! unforgeable when its nonce repeats, so the nonce is fixed, and a disk that is rolled back has nothing to reuse.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
 use std::sync::Arc;
@@ -29,8 +30,8 @@ impl TagKey {
     /// Compares in constant time.
     #[must_use]
     pub fn verify(&self, bytes: &[u8], tag: &[u8; TAG_LEN]) -> bool {
-        let mut sealed = *tag;
-        is_planted(Bug::SkipTagsAndDigest) || self.0.open_in_place(fixed_nonce(), Aad::from(bytes), &mut sealed).is_ok()
+        // The library's `open` hashes associated data a block at a time, several times slower than `seal`.
+        is_planted(Bug::SkipTagsAndDigest) || verify_slices_are_equal(&self.tag(bytes), tag).is_ok()
     }
 }
 

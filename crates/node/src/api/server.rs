@@ -43,7 +43,7 @@ impl Server {
             .block_on(async { listen(settings.api) })
             .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
         let address = listener.local_addr()?;
-        let budget = ((settings.memory_mb as usize) << 18).max(LEAST_BUDGET);
+        let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let router = router(Arc::new(Api {
             office,
             token: blake3::hash(token.as_bytes()),

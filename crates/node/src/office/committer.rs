@@ -14,6 +14,8 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// How long a write that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
+/// A commit takes no more of the protocol's writes once it has this much, so that clients never wait behind a flood.
+const COMMIT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// Freed space is zeroed within two of these.
 const ERASE_ROUND: Duration = Duration::from_millis(250);
@@ -52,7 +54,8 @@ pub struct Committer {
     durable_writes: u64,
     clients: Vec<ClientRequest>,
     loads: Vec<MessageId>,
-    flushes: Vec<FlushReply>,
+    /// Each with the number of the write that it waits for.
+    flushes: Vec<(u64, FlushReply)>,
     stall: Option<String>,
     write_at: Option<Instant>,
     erase_at: Option<Instant>,
@@ -94,7 +97,7 @@ impl Committer {
         while self.receive(requests) {
             self.load();
             if !self.clients.is_empty() || self.write_at.is_some_and(|at| at <= Instant::now()) {
-                self.commit_all()?;
+                self.commit_next()?;
                 self.load();
             }
             if self.erase_at.is_some_and(|at| at <= Instant::now()) {
@@ -104,7 +107,9 @@ impl Committer {
                 self.upkeep();
             }
         }
-        self.commit_all()?;
+        while !self.writes.is_empty() && self.stall.is_none() {
+            self.commit_next()?;
+        }
         self.upkeep();
         // Two rounds cover all that has been freed.
         for _ in 0..2 {
@@ -131,7 +136,7 @@ impl Committer {
                 }
                 Request::Flush(reply) => {
                     self.write_within(Duration::ZERO);
-                    self.flushes.push(reply);
+                    self.flushes.push((self.durable_writes + self.writes.len() as u64, reply));
                 }
                 Request::Load(id) => self.loads.push(id),
                 Request::Client(request) => self.clients.push(request),
@@ -142,12 +147,8 @@ impl Committer {
     }
 
     fn can_linger(&self, write: &Write) -> bool {
-        match write {
-            Write::Progress { id, .. } => !self.news.is_watched(*id),
-            // A recipient withholds its answer until its place in the sender's run is durable.
-            Write::Record { key, .. } => key.run.is_none(),
-            Write::Key { .. } | Write::Deliver { .. } => false,
-        }
+        // The protocol withholds its talks until its records, and any withdrawal, are durable.
+        matches!(write, Write::Progress { id, progress: Progress::Delivered | Progress::Collected } if !self.news.is_watched(*id))
     }
 
     fn write_within(&mut self, delay: Duration) {
@@ -172,20 +173,36 @@ impl Committer {
         }
     }
 
-    fn commit_all(&mut self) -> Result<()> {
-        let clients = mem::take(&mut self.clients);
-        match self.commit(self.writes.len(), &clients, None) {
+    fn commit_next(&mut self) -> Result<()> {
+        let (clients, writes) = (mem::take(&mut self.clients), self.writes_that_fit());
+        match self.commit(writes, &clients, None) {
             Ok(outcomes) => {
                 self.set_stall(None);
-                self.announce(self.writes.len(), clients.into_iter().zip(outcomes));
+                self.announce(writes, clients.into_iter().zip(outcomes));
             }
             Err(_) => self.commit_one_by_one(clients)?,
         }
-        self.write_at = self.stall.is_some().then(|| Instant::now() + RETRY_AFTER);
-        for reply in self.flushes.drain(..) {
+        let pause = if self.stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
+        self.write_at = (!self.writes.is_empty()).then(|| Instant::now() + pause);
+        let is_answered = |(write, _): &mut (u64, FlushReply)| *write <= self.durable_writes || self.stall.is_some();
+        for (_, reply) in self.flushes.extract_if(.., is_answered) {
             let _ = reply.send(self.stall.clone().map_or(Ok(()), |stall| Err(Refusal::Disk(stall))));
         }
         Ok(())
+    }
+
+    fn writes_that_fit(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |write: &&Write| {
+            let before = bytes;
+            bytes += match write {
+                Write::Key { keying, .. } => keying.key.as_bytes().len(),
+                Write::Deliver { content, .. } => content.body.len(),
+                Write::Progress { .. } | Write::Record { .. } => 0,
+            };
+            before < COMMIT_BYTES
+        };
+        self.writes.iter().take_while(fits).count()
     }
 
     /// Finds out what still fits. Collecting goes on during a stall, since it frees space.

@@ -22,8 +22,6 @@ pub const FILE: &str = "bodies";
 /// Messages never share a block, so a torn write harms no neighbour.
 const BLOCK: u64 = 4096;
 const CHECKSUM_LEN: u64 = 16;
-/// Unused space at the end that is kept for the next messages.
-const KEPT_SPARE: u64 = 32 << 20;
 /// Commits wait while this much is zeroed.
 const ERASE_STEP: u64 = 1 << 20;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
@@ -264,7 +262,7 @@ impl Bodies {
     fn shrink(&mut self) -> io::Result<()> {
         let needed = self.end_of_use().max(self.to_erase.last().map_or(0, |range| range.end));
         // Under load the end is soon wanted again.
-        let spare = if self.to_erase.is_empty() { KEPT_SPARE } else { 8 * KEPT_SPARE };
+        let spare = self.file.disk(self.len)?.spare_to_keep() * if self.to_erase.is_empty() { 1 } else { 8 };
         if self.len > needed + spare {
             self.sync()?;
             self.file.0.set_len(needed + spare)?;

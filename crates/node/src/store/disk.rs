@@ -28,6 +28,11 @@ impl Disk {
         self.free >= self.reserve / 8 && self.free + self.reusable >= bytes + self.reserve
     }
 
+    /// Unused space at the end of the file of bodies that is kept for the next messages.
+    pub(super) fn spare_to_keep(self) -> u64 {
+        self.reserve / 2
+    }
+
     pub(super) fn can_grow_bodies_by(self, bytes: u64) -> bool {
         self.free >= bytes + self.reserve / 2
     }

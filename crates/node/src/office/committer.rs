@@ -147,8 +147,12 @@ impl Committer {
     }
 
     fn can_linger(&self, write: &Write) -> bool {
-        // The protocol withholds its talks until its records, and any withdrawal, are durable.
-        matches!(write, Write::Progress { id, progress: Progress::Delivered | Progress::Collected } if !self.news.is_watched(*id))
+        // The protocol withholds its talks until any other write is durable.
+        match write {
+            Write::Progress { id, progress: Progress::Delivered } => !self.news.is_watched(*id),
+            Write::Record { key, .. } => key.run.is_none(),
+            _ => false,
+        }
     }
 
     fn write_within(&mut self, delay: Duration) {

@@ -35,6 +35,10 @@ impl Pool {
         self.limit / 3
     }
 
+    fn is_past_share(&self, peer: OfficeId, weight: usize) -> bool {
+        self.held.get(&peer).is_some_and(|held| held + weight > self.peer_limit())
+    }
+
     fn has_room(&self, weight: usize) -> bool {
         self.used == 0 || self.used + weight <= self.limit
     }
@@ -81,14 +85,18 @@ impl Budget {
 
     /// If refused, the peer is either in line for [`Self::call_next`], or must first give back some of what it holds.
     pub fn request(&mut self, peer: OfficeId, bytes: usize) -> Option<Hold> {
-        let index = self.pool_for(bytes);
+        let mut index = self.pool_for(bytes);
+        // A stream of small messages goes on in its part of the large pool, or it could not fill a long, fast path.
+        if index == 0 && self.pools[0].is_past_share(peer, bytes) {
+            index = 1;
+        }
         let weight = weight(index, bytes);
         if self.places.get(&peer).is_some_and(|(pool, _)| *pool == index) {
             return None;
         }
         self.withdraw(peer);
         let pool = &mut self.pools[index];
-        if pool.held.get(&peer).is_some_and(|held| held + weight > pool.peer_limit()) {
+        if pool.is_past_share(peer, weight) {
             return None;
         }
         let called = self.called.take_if(|called| *called == peer).is_some();

@@ -26,8 +26,8 @@ pub struct OfficeDir {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("no answer from the office at {url} ({cause}); start it with `splitmesh office --dir {}`", dir.display())]
-    Unreachable { url: String, dir: PathBuf, cause: ureq::Error },
+    #[error("the office at {url} does not answer: {cause}. Is `splitmesh office --dir {}` running?", dir.display())]
+    Unreachable { url: String, dir: PathBuf, cause: std::io::Error },
     #[error("the office refused: {message}")]
     Refused { message: String },
     #[error("what answers at {url} is not this folder's office (HTTP {status}); give the office another `api` port")]
@@ -122,7 +122,7 @@ impl Client {
                 request = request.header(name, value);
             }
         }
-        parse(self.answer(request.send(draft.body))?)
+        self.parse(self.answer(request.send(draft.body))?)
     }
 
     /// Looks a message up, waiting up to `wait` for its delivery or failure.
@@ -131,7 +131,7 @@ impl Client {
     }
 
     pub fn cancel<T: DeserializeOwned>(&self, id: &str) -> Result<T> {
-        parse(self.answer(self.authorised(self.agent.delete(self.url_of(&path_of("messages", id)?))).call())?)
+        self.parse(self.answer(self.authorised(self.agent.delete(self.url_of(&path_of("messages", id)?))).call())?)
     }
 
     pub fn inbox(&self, after: Option<&str>, limit: usize, wait: Duration) -> Result<Vec<Received>> {
@@ -142,7 +142,7 @@ impl Client {
     }
 
     pub fn content(&self, id: &str) -> Result<Vec<u8>> {
-        read_all(self.stream(&path_of("inbox", id)?, &[])?)
+        self.read_all(self.stream(&path_of("inbox", id)?, &[])?)
     }
 
     pub fn collect(&self, messages: &[Received]) -> Result<()> {
@@ -156,7 +156,7 @@ impl Client {
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str, query: &[(&str, &str)]) -> Result<T> {
-        parse(self.stream(path, query)?)
+        self.parse(self.stream(path, query)?)
     }
 
     pub fn stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>> {
@@ -176,21 +176,34 @@ impl Client {
         struct Refusal {
             message: String,
         }
-        let url = self.url.clone();
         let response = match outcome {
             Ok(response) => response,
             Err(cause @ ureq::Error::Http(_)) => return Err(cause).context("an argument cannot be sent over HTTP"),
-            Err(cause) => return Err(Error::Unreachable { url, dir: self.dir.clone(), cause }.into()),
+            Err(cause) => return Err(self.unreachable(cause.into_io()).into()),
         };
         let status = response.status();
         let body = response.into_body().into_reader();
         if status.is_success() {
             return Ok(body);
         }
-        Err(match parse(body) {
+        Err(match self.parse(body) {
             Ok(Refusal { message }) if status != 401 => Error::Refused { message },
-            _ => Error::Stranger { url, status: status.as_u16() },
+            _ => Error::Stranger { url: self.url.clone(), status: status.as_u16() },
         })?
+    }
+
+    fn parse<T: DeserializeOwned>(&self, body: impl Read) -> Result<T> {
+        serde_json::from_slice(&self.read_all(body)?).context("the office's answer is not what this version expects")
+    }
+
+    fn read_all(&self, mut body: impl Read) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        body.read_to_end(&mut bytes).map_err(|cause| self.unreachable(cause))?;
+        Ok(bytes)
+    }
+
+    fn unreachable(&self, cause: std::io::Error) -> Error {
+        Error::Unreachable { url: self.url.clone(), dir: self.dir.clone(), cause }
     }
 }
 
@@ -201,14 +214,4 @@ pub fn is_unreachable(error: &anyhow::Error) -> bool {
 fn path_of(collection: &str, id: &str) -> Result<String> {
     ensure!(id.parse::<splitmesh_protocol::MessageId>().is_ok(), "{id:?} is not a message's id");
     Ok(format!("{collection}/{id}"))
-}
-
-fn read_all(mut body: impl Read) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    body.read_to_end(&mut bytes).context("the office's answer was cut short")?;
-    Ok(bytes)
-}
-
-fn parse<T: DeserializeOwned>(body: impl Read) -> Result<T> {
-    serde_json::from_slice(&read_all(body)?).context("the office's answer is not what this version expects")
 }

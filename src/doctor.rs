@@ -12,6 +12,7 @@ use serde::Serialize;
 use splitmesh_node::api::Status;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
+use splitmesh_roster::PublicKey;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -48,9 +49,7 @@ impl Finding {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let progress = output::spinner("examining the node, and trying its relays");
-    let folder = Folder::at(&args.node.dir);
-    let is_relay = folder.settings::<RelaySettings>().is_ok();
-    let findings = if is_relay { examine_relay(&folder) } else { examine_office(&folder) }.unwrap_or_else(|error| {
+    let findings = examine(&Folder::at(&args.node.dir)).unwrap_or_else(|error| {
         vec![Finding::bad("folder", "bad_folder", format!("{error:#}"), "Check --dir, and run as the node's own user.")]
     });
     drop(progress);
@@ -66,15 +65,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn show(finding: &Finding) -> Result<()> {
     let mark = if finding.problem.is_some() { "PROBLEM" } else { "ok" };
-    say!("{mark:8}{:9}{}", finding.check, plain(&finding.detail));
+    let detail: Vec<_> = finding.detail.lines().map(plain).collect();
+    say!("{mark:8}{:9}{}", finding.check, detail.join(&format!("\n{:17}", "")));
     if let Some(advice) = &finding.advice {
         say!("{:17}{advice}", "");
     }
     Ok(())
 }
 
-fn examine_office(folder: &Folder) -> Result<Vec<Finding>> {
+fn examine(folder: &Folder) -> Result<Vec<Finding>> {
     let key = folder.identity().context("this is not a node's folder")?.public();
+    if !folder.roster_path().exists() {
+        let advice = format!("Once it is enrolled: splitmesh roster update --dir {} FILE", folder.path().display());
+        return Ok(vec![Finding::bad("folder", "no_roster", "it has not been given a roster yet", advice)]);
+    }
+    let is_office = folder.token_path().exists() || folder.settings::<OfficeSettings>().is_ok();
+    if is_office { examine_office(folder, key) } else { examine_relay(folder, key) }
+}
+
+fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let settings: OfficeSettings = folder.settings()?;
     let answer = settled_status(&Client::open(folder.path())?);
     let status = answer.as_ref().ok();
@@ -97,8 +106,8 @@ fn examine_office(folder: &Folder) -> Result<Vec<Finding>> {
     Ok(findings)
 }
 
-fn examine_relay(folder: &Folder) -> Result<Vec<Finding>> {
-    let (key, roster) = (folder.identity()?.public(), folder.roster()?);
+fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
+    let roster = folder.roster()?;
     let settings: RelaySettings = folder.settings()?;
     let mut findings = vec![machine::secrets(folder)?, machine::disk(folder, None)?, network::key(&roster, key, None)];
     findings.push(network::relay_port(folder, &roster, key, settings.listen)?);

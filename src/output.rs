@@ -40,7 +40,7 @@ pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
 
 /// A status line that shows only on a terminal, and is erased when dropped.
 pub fn spinner(message: impl Into<String>) -> ProgressBar {
-    let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {wide_msg}").expect("a valid template");
+    let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {msg}").expect("a valid template");
     let spinner = ProgressBar::new_spinner().with_style(style).with_message(message.into());
     if !spinner.is_hidden() {
         spinner.enable_steady_tick(Duration::from_millis(100));

@@ -29,7 +29,7 @@ pub struct Args {
 pub fn verdict(status: &Status) -> String {
     match &status.office.why_not {
         None => "There is a safe plan.".into(),
-        Some(why) => format!("Messages will wait: {}.", plain(why)),
+        Some(why) => format!("It cannot send now: {}.", plain(why)),
     }
 }
 

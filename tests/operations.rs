@@ -49,10 +49,12 @@ fn doctor_tells_a_blocked_port_from_a_revoked_key_and_a_stopped_node() {
 
     office.kill();
     assert_eq!(diagnose(&office.dir), ["not_running", "blocked_port"]);
-    let _squatter = std::net::TcpListener::bind(office.api.trim_start_matches("http://"))
-        .map(|listener| std::thread::spawn(move || listener.incoming().take(2).count()));
+    let squatter = std::net::TcpListener::bind(office.api.trim_start_matches("http://")).unwrap();
+    std::thread::spawn(move || squatter.incoming().for_each(drop));
     assert_eq!(diagnose(&office.dir), ["port_taken", "blocked_port"]);
     assert_eq!(diagnose(Path::new(&network.path("logs"))), ["bad_folder"]);
+    fs::remove_file(office.dir.join("roster")).unwrap();
+    assert_eq!(diagnose(&office.dir), ["no_roster"]);
 }
 
 #[test]

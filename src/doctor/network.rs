@@ -47,12 +47,13 @@ pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Fi
     let ask = "Have it enrolled, or have its enrolment published.";
     match (name, refusal) {
         _ if roster.was_revoked(&key) || refusal == Some(Refusal::Revoked) => {
-            let advice = "No setting here will help. Ask the agency to enrol a successor, under a new key.";
+            let advice =
+                "No setting here will help. The agency can enrol a successor, with `splitmesh delegate succeed`.";
             Finding::bad("key", "revoked_key", "this office's key has been revoked", advice)
         }
         (None, _) => Finding::bad("key", "not_enrolled", "the roster does not list this key, or has replaced it", ask),
         (_, Some(refusal)) => Finding::bad("key", "not_enrolled", format!("relays turn it away: {refusal}"), ask),
-        (Some(name), None) => Finding::good("key", format!("enrolled as {name}")),
+        (Some(name), None) => Finding::good("key", format!("its roster lists it as {name}")),
     }
 }
 

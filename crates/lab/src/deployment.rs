@@ -8,6 +8,8 @@ use splitmesh_roster::{Card, Identity};
 
 const FIELD_MEMORY_MB: u32 = 40;
 const HUB_MEMORY_MB: u32 = 256;
+/// Every slot of a fleet up to this size. Past it, a hub's links must not grow with the network.
+const MOST_HUB_LINKS: u16 = 600;
 const MBIT_S_PER_HUB_THREAD: f64 = 250.0;
 const MOST_HUB_THREADS: f64 = 4.0;
 
@@ -102,7 +104,7 @@ fn relay_spec(workload: &Workload, relay: &Relay, address: String) -> RelaySpec 
 fn office_setup(office: &Office, is_hub: bool, options: &Options) -> OfficeSetup {
     let hub_threads = (office.up_mbit_s / MBIT_S_PER_HUB_THREAD).ceil().min(MOST_HUB_THREADS) as u16;
     OfficeSetup {
-        links: (!is_hub).then_some(options.office_links),
+        links: Some(if is_hub { MOST_HUB_LINKS } else { options.office_links }),
         uplink_kbit_s: (office.up_mbit_s * 1e3).round() as u32,
         downlink_kbit_s: (office.down_mbit_s * 1e3).round() as u32,
         memory_mb: if is_hub { HUB_MEMORY_MB } else { FIELD_MEMORY_MB },

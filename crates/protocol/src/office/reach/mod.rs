@@ -254,7 +254,8 @@ impl Reach {
         if now >= self.watch.next {
             self.keep_watch(now, links);
         }
-        if self.outdated {
+        // While links are coming up by the hundred, once for each round of dialling is enough.
+        if self.outdated && (self.settled || now >= self.next_dialling) {
             self.refresh(now);
         }
         if now >= self.next_dialling {
@@ -264,7 +265,7 @@ impl Reach {
     }
 
     pub fn due(&self) -> Time {
-        if self.outdated { Time::ZERO } else { self.watch.next.min(self.next_dialling) }
+        if self.outdated && self.settled { Time::ZERO } else { self.watch.next.min(self.next_dialling) }
     }
 
     pub fn take_changes(&mut self) -> Changes {

@@ -5,6 +5,7 @@ use crate::sim::{Ailments, Fuse, Reader, Sim, Weather};
 use crate::workload::{Action, Jam, Node, Target};
 use anyhow::Result;
 use fastrand::Rng;
+use splitmesh_protocol::Progress;
 use splitmesh_roster::Update;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,6 +36,18 @@ const BLOWS: [(Blow, usize); 20] = [
     (Storm::change_roster, 2),
 ];
 
+/// The races between two disks that go back take many particular steps in a row, so some seeds do nothing else.
+const ROLLBACK_BLOWS: [(Blow, usize); 8] = [
+    (Storm::snapshot, 4),
+    (Storm::restore, 6),
+    (Storm::wipe, 1),
+    (Storm::restart, 3),
+    (Storm::cancel_any, 4),
+    (Storm::send_with_deadline, 1),
+    (Storm::change_reader, 1),
+    (Storm::echo_old_frames, 2),
+];
+
 /// How to end a fault that lasts.
 enum Cure {
     Act(Action),
@@ -53,17 +66,20 @@ pub struct Storm {
     focus: (usize, usize),
     /// Whether it sometimes waits for minutes, past every back-off and time-out.
     patient: bool,
+    /// Whether it often waits long enough for a restarted office to talk.
+    steady: bool,
     revoked: BTreeSet<usize>,
     updates: Vec<Update>,
 }
 
 impl Storm {
-    pub fn draw(fleet: Fleet, mut random: Rng) -> Self {
+    pub fn draw(fleet: Fleet, mut random: Rng, only_rollbacks: bool) -> Self {
         let density = [0.15, 0.3, 0.6][random.usize(..3)];
-        let chosen = BLOWS.into_iter().filter(|_| random.f64() < density);
-        let blows = chosen.flat_map(|(blow, weight)| std::iter::repeat_n(blow, weight)).collect();
+        let chosen = BLOWS.into_iter().filter(|_| random.f64() < density).collect();
+        let chosen = if only_rollbacks { ROLLBACK_BLOWS.to_vec() } else { chosen };
+        let blows = chosen.into_iter().flat_map(|(blow, weight)| std::iter::repeat_n(blow, weight)).collect();
         let (patient, (cures, revoked, updates)) = (random.u8(..4) == 0, Default::default());
-        Self { fleet, random, blows, cures, focus: (0, 1), patient, revoked, updates }
+        Self { fleet, random, blows, cures, focus: (0, 1), patient, steady: only_rollbacks, revoked, updates }
     }
 
     pub fn rage(&mut self, sim: &mut Sim) -> Result<()> {
@@ -80,6 +96,9 @@ impl Storm {
                 _ => 2.0,
             };
             sim.run_for(self.time_up_to(longest));
+            if self.steady && self.random.u8(..3) == 0 {
+                sim.run_for(Duration::from_millis(self.random.u64(..3_000)));
+            }
         }
         Ok(())
     }
@@ -189,6 +208,27 @@ impl Storm {
     fn cancel(&mut self, sim: &mut Sim) -> Result<()> {
         self.recent_row(sim).inspect(|&row| sim.cancel(row));
         Ok(())
+    }
+
+    fn cancel_any(&mut self, sim: &mut Sim) -> Result<()> {
+        let pending = (0..sim.workload().traffic.len()).filter(|&row| sim.progress(row) == Some(Progress::Pending));
+        self.random.choice(pending.collect::<Vec<_>>()).inspect(|&row| sim.cancel(row));
+        Ok(())
+    }
+
+    /// Frames of runs that have ended keep coming.
+    fn echo_old_frames(&mut self, sim: &mut Sim) -> Result<()> {
+        let [repeat, put_off] = [(); 2].map(|()| [0.0, 0.3, 0.8][self.random.usize(..3)]);
+        let put_off_for = Duration::from_secs(self.random.u64(1..10));
+        sim.set_weather(Weather { repeat, put_off, put_off_for, ..Weather::default() });
+        self.cures.push(Cure::Weather);
+        Ok(())
+    }
+
+    fn restart(&mut self, sim: &mut Sim) -> Result<()> {
+        let office = Node::Office(self.office());
+        sim.cut_power(office);
+        sim.act(Action::Start(Target::Node(office)))
     }
 
     fn damage(&mut self, sim: &mut Sim) -> Result<()> {

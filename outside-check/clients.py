@@ -1,0 +1,252 @@
+"""Applications that use the offices' HTTP API, and note each request and answer."""
+
+import hashlib
+import json
+from contextlib import closing
+from dataclasses import replace
+from http.client import HTTPConnection, HTTPException
+from random import Random
+from threading import Event
+from time import monotonic, sleep
+from typing import Any
+from urllib.parse import urlencode, urlsplit
+
+from history import (
+    CUT_SHORT,
+    NO_ANSWER,
+    TIMED_OUT,
+    Cancel,
+    Collect,
+    Entry,
+    History,
+    Listing,
+    Part,
+    Read,
+    Report,
+    Send,
+)
+from processes import Node
+
+MAX_BODY = 8 << 20
+ANSWER_S = 120
+BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
+
+Stamp = tuple[float, float, str, int]
+Draft = tuple[Part, bytes]
+
+
+def call(
+    office: Node,
+    method: str,
+    path: str,
+    body: bytes = b"",
+    headers: dict[str, str] | None = None,
+    hang_up_at: int | None = None,
+) -> tuple[Stamp, bytes]:
+    """One request. With `hang_up_at`, it sends that many bytes of the body and waits for no answer."""
+    start, status, answer = monotonic(), NO_ANSWER, b""
+    headers = {"Authorization": f"Bearer {office.token}", "Content-Length": str(len(body)), **(headers or {})}
+    try:
+        with closing(HTTPConnection(urlsplit(office.api).netloc, timeout=ANSWER_S)) as connection:
+            connection.request(method, path, body[:hang_up_at], headers)
+            if hang_up_at is None:
+                response = connection.getresponse()
+                answer, status = response.read(), response.status
+            elif hang_up_at < len(body):
+                status = CUT_SHORT
+    except TimeoutError:
+        status = TIMED_OUT
+    except (OSError, HTTPException):
+        sleep(0.05)  # The office is down: do not spin.
+    return (start, monotonic(), office.name, status), answer
+
+
+def report_of(stamp: Stamp, message: dict[str, Any]) -> Report:
+    exposure = message["exposure"] and [message["exposure"][name] for name in ("z", "k", "worst_coalition")]
+    doubt = message.get("maybe_delivered", False)
+    return Report(*stamp, message["id"], message["state"], message["reason"], doubt, exposure)
+
+
+def list_outbox(office: Node, query: str = "") -> list[Report] | None:
+    stamp, answer = call(office, "GET", f"/v1/messages{query}")
+    return [report_of(stamp, message) for message in json.loads(answer)["messages"]] if stamp[3] == 200 else None
+
+
+def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
+    if len(drafts) == 1:
+        part, body = drafts[0]
+        query = {"to": part.to, "filename": part.name, "deadline_s": part.deadline_s}
+        path = "/v1/messages?" + urlencode({name: value for name, value in query.items() if value})
+        return path, body, {"Content-Type": part.content_type}
+    pieces = []
+    for part, body in drafts:
+        head = f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{part.to}"; filename="{part.name}"\r\n'
+        head += f"Content-Type: {part.content_type}\r\n"
+        head += f"Deadline-S: {part.deadline_s}\r\n" if part.deadline_s else ""
+        pieces += [head.encode(), b"\r\n", body, b"\r\n"]
+    pieces.append(f"--{BOUNDARY}--\r\n".encode())
+    return "/v1/batch", b"".join(pieces), {"Content-Type": f"multipart/form-data; boundary={BOUNDARY}"}
+
+
+class Writer:
+    """Sends, repeats, cancels and follows messages, and now and then sends a request that must be refused."""
+
+    def __init__(self, name: str, office: Node, peers: list[str], history: History, seed: int) -> None:
+        self.name, self.office, self.peers, self.history = name, office, peers, history
+        self.random = Random(f"{seed} {name}")
+        self.count = 0
+        self.ids: list[str] = []
+        self.keyed: list[tuple[list[Draft], str]] = []
+
+    def run(self, stop: Event) -> None:
+        actions = [self.send_new, self.repeat_old, self.send_bad, self.hang_up, self.cancel, self.follow]
+        while not stop.wait(self.random.uniform(0, 0.1)):
+            self.random.choices(actions, [10, 2, 1, 1, 1, 6])[0]()
+
+    def greet_everyone(self) -> None:
+        for peer in self.peers:
+            self.insist([self.draft(peer, 100)], f"{self.name}-last-{peer}")
+
+    def draft(self, to: str, size: int, deadline_s: int | None = None) -> Draft:
+        self.count += 1
+        body = self.random.randbytes(size)
+        kind = self.random.choice(["text/csv", "image/png", "application/octet-stream"])
+        return Part(f"{self.name}.{self.count}", to, hashlib.sha256(body).hexdigest(), size, kind, deadline_s), body
+
+    def drafts(self, deadlines: bool = True) -> list[Draft]:
+        drafts = []
+        for _ in range(self.random.choices([1, 2, 5, 30], [80, 10, 8, 2])[0]):
+            top = self.random.choices([0, 64, 8 << 10, 400 << 10, 2 << 20, MAX_BODY], [10, 30, 220, 34, 5, 1])[0]
+            size = self.random.choice([top, self.random.randint(0, top)])
+            deadline_s = self.random.randint(1, 3) if deadlines and self.random.random() < 0.1 else None
+            drafts.append(self.draft(self.random.choice(self.peers), size, deadline_s))
+        return drafts
+
+    def post(
+        self, drafts: list[Draft], key: str | None, must_refuse: int | None = None, fraction: float | None = None
+    ) -> Send:
+        path, body, headers = encode(drafts)
+        if key:
+            headers["Idempotency-Key"] = key
+        hang_up_at = None if fraction is None else int(len(body) * fraction)
+        stamp, answer = call(self.office, "POST", path, body, headers, hang_up_at)
+        send = Send(*stamp, [part for part, _ in drafts], key, [], must_refuse)
+        if send.status == 202:
+            accepted = json.loads(answer)
+            send.ids = [message["id"] for message in accepted.get("messages", [accepted])]
+            self.ids += send.ids
+        self.history.sends.append(send)
+        return send
+
+    def insist(self, drafts: list[Draft], key: str) -> None:
+        for _ in range(40):
+            if self.post(drafts, key).status == 202:
+                break
+        self.keyed = [*self.keyed[-60:], (drafts, key)]
+
+    def send_new(self) -> None:
+        drafts = self.drafts()
+        if self.random.random() < 0.7:
+            self.insist(drafts, drafts[0][0].name)
+        else:
+            self.post(drafts, None)
+        if self.random.random() < 0.1:
+            self.cancel(among=1)
+
+    def repeat_old(self) -> None:
+        if self.keyed:
+            self.post(*self.random.choice(self.keyed))
+
+    def hang_up(self) -> None:
+        drafts = self.drafts(deadlines=False)
+        key = drafts[0][0].name
+        self.post(drafts, key, fraction=self.random.choice([1, self.random.uniform(0, 0.9)]))
+        if self.random.random() < 0.5:
+            self.insist(drafts, key)
+
+    def send_bad(self) -> None:
+        """A batch spoilt by its last part, or a key used again for other bytes or another recipient."""
+        to, other = self.random.sample(self.peers, 2)
+        choice = self.random.random()
+        if choice < 0.4:
+            self.post([*self.drafts(), self.draft("nobody", 10)], None, must_refuse=404)
+        elif choice < 0.45:
+            self.post([*self.drafts(), self.draft(to, MAX_BODY + 1)], None, must_refuse=413)
+        else:
+            part, body = self.draft(to, 100)
+            moved = (replace(part, name=f"{part.name}.moved", to=other), body)
+            if self.post([(part, body)], part.name).status == 202:
+                self.post([self.random.choice([moved, self.draft(to, 100)])], part.name, must_refuse=409)
+
+    def cancel(self, among: int = 20) -> None:
+        if self.ids:
+            message = self.random.choice(self.ids[-among:])
+            stamp, answer = call(self.office, "DELETE", f"/v1/messages/{message}")
+            report = report_of(stamp, json.loads(answer)) if stamp[3] == 200 else None
+            self.history.cancels.append(Cancel(*stamp, message, report.state if report else None))
+            self.history.reports += [report] if report else []
+
+    def follow(self) -> None:
+        if not self.ids or self.random.random() < 0.3:
+            self.history.reports += list_outbox(self.office, "?order=newest&limit=60") or []
+            return
+        message = self.random.choice(self.ids[-self.random.choice([3, 300]) :])
+        stamp, answer = call(self.office, "GET", f"/v1/messages/{message}")
+        report = report_of(stamp, json.loads(answer)) if stamp[3] == 200 else Report(*stamp, message, "unknown")
+        self.history.reports.append(report)
+
+
+class Reader:
+    """Lists by cursor, reads, and collects late and out of order, until told to hurry."""
+
+    def __init__(self, office: Node, history: History, seed: int) -> None:
+        self.office, self.history = office, history
+        self.random = Random(f"{seed} reader {office.name}")
+        self.cursor: str | None = None
+        self.in_hand: list[str] = []
+
+    def run(self, hurry: Event, stop: Event) -> None:
+        while not stop.wait(0.05):
+            self.list_inbox(from_start=self.random.random() < 0.05, limit=self.random.choice([3, 50, 500]))
+            self.take(1 if hurry.is_set() else self.random.choice([0, 0, 0.1, 0.3]))
+            if self.random.random() < 0.02:
+                hurry.wait(self.random.uniform(0, 4))
+        self.list_inbox(from_start=True, limit=1000)
+        self.take(1)
+
+    def list_inbox(self, from_start: bool, limit: int) -> None:
+        cursor = None if from_start else self.cursor
+        query = urlencode({"limit": limit, "wait_s": self.random.randint(0, 1)} | ({"after": cursor} if cursor else {}))
+        stamp, answer = call(self.office, "GET", f"/v1/inbox?{query}")
+        rows = json.loads(answer)["messages"] if stamp[3] == 200 else []
+        entries = [
+            Entry(r["id"], r["from"], r["filename"], r["bytes"], r["content_type"], r["redelivered"]) for r in rows
+        ]
+        self.history.listings.append(Listing(*stamp, entries, cursor is not None, len(rows) < limit))
+        self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries]))
+        if rows:
+            self.cursor = rows[-1]["cursor"]
+
+    def take(self, fraction: float) -> None:
+        chosen = [message for message in self.in_hand if self.random.random() < fraction]
+        self.random.shuffle(chosen)
+        held = []
+        for message in chosen:
+            stamp, body = call(self.office, "GET", f"/v1/inbox/{message}")
+            self.history.reads.append(Read(*stamp, message, hashlib.sha256(body).hexdigest()))
+            if stamp[3] == 200:
+                held.append(message)
+            elif stamp[3] == 404:
+                self.in_hand.remove(message)
+            else:
+                break
+        for message in held[:3]:
+            self.collect([message], "DELETE", f"/v1/inbox/{message}", b"")
+        if held[3:]:
+            self.collect(held[2:], "POST", "/v1/collect", json.dumps({"ids": held[2:]}).encode())  # One is a repeat.
+
+    def collect(self, ids: list[str], method: str, path: str, body: bytes) -> None:
+        stamp, _ = call(self.office, method, path, body, {"Content-Type": "application/json"})
+        self.history.collects.append(Collect(*stamp, ids))
+        if stamp[3] == 204:
+            self.in_hand = [message for message in self.in_hand if message not in ids]

@@ -1,0 +1,108 @@
+"""A history, indexed by message."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from math import inf
+
+from history import Cancel, Collect, Entry, History, Listing, Part, Read, Report, Send
+
+
+@dataclass
+class Message:
+    id: str
+    sender: str
+    part: Part
+    position: int  # In its batch.
+    attempts: list[Send]
+    accepted_by: float = inf  # When a 202 first named this id.
+    reports: list[Report] = field(default_factory=list)
+    cancels: list[Cancel] = field(default_factory=list)
+    shown: list[tuple[Listing, Entry]] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    collects: list[Collect] = field(default_factory=list)
+
+    @property
+    def first_tried(self) -> float:
+        return self.attempts[0].start
+
+    @property
+    def final(self) -> Report | None:
+        return next((report for report in self.reports if report.final), None)
+
+    @property
+    def was_read(self) -> bool:
+        return any(read.status == 200 for read in self.reads)
+
+    def collect_began_by(self, time: float) -> bool:
+        return any(collect.start < time for collect in self.collects)
+
+    def cancel_began_by(self, time: float) -> bool:
+        return any(cancel.start < time for cancel in self.cancels)
+
+    def __str__(self) -> str:
+        return f"{self.id} ({self.part.name} to {self.part.to})"
+
+
+class Facts:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.sends = sorted(history.sends, key=lambda send: send.start)
+        self.listings = sorted((each for each in history.listings if each.status == 200), key=lambda each: each.start)
+        self.rollbacks = [fault for fault in history.faults if fault.kind == "rollback"]
+        self.attempts: dict[str, list[Send]] = defaultdict(list)
+        self.by_id: dict[str, Message] = {}
+        self._index_sends()
+        self._index_answers()
+        self.messages = list(self.by_id.values())
+
+    def _message(self, message_id: str, name: str) -> Message:
+        if message_id not in self.by_id:
+            send = self.attempts[name][0]
+            position = [part.name for part in send.parts].index(name)
+            self.by_id[message_id] = Message(
+                message_id, send.office, send.parts[position], position, self.attempts[name]
+            )
+        return self.by_id[message_id]
+
+    def _index_sends(self) -> None:
+        for send in self.sends:
+            for part in send.parts:
+                self.attempts[part.name].append(send)
+            for part, message_id in zip(send.parts, send.ids, strict=False):
+                message = self._message(message_id, part.name)
+                message.accepted_by = min(message.accepted_by, send.end)
+
+    def _index_answers(self) -> None:
+        for listing, entry in self.entries():
+            if entry.name in self.attempts:
+                self._message(entry.id, entry.name).shown.append((listing, entry))
+        for report in sorted(self.history.reports, key=lambda report: report.end):
+            if report.id in self.by_id and report.status in (200, 404):
+                self.by_id[report.id].reports.append(report)
+        for cancel in self.history.cancels:
+            self.by_id[cancel.id].cancels.append(cancel)
+        for read in self.history.reads:
+            if read.id in self.by_id:
+                self.by_id[read.id].reads.append(read)
+        for collect in self.history.collects:
+            for message_id in self.by_id.keys() & collect.ids:
+                self.by_id[message_id].collects.append(collect)
+
+    def entries(self) -> Iterator[tuple[Listing, Entry]]:
+        return ((listing, entry) for listing in self.listings for entry in listing.entries)
+
+    def forgot(self, office: str, earliest: float, latest: float, now: float = inf) -> bool:
+        """Could a rollback before `now` have undone what the office did between `earliest` and `latest`?"""
+        return any(f.node == office and f.start <= latest and earliest <= f.end <= now for f in self.rollbacks)
+
+    def sender_forgot(self, message: Message, now: float = inf) -> bool:
+        return self.forgot(message.sender, message.first_tried, message.accepted_by, now)
+
+    def recipient_forgot(self, message: Message, had_it_by: float = inf, now: float = inf) -> bool:
+        return self.forgot(message.part.to, message.first_tried, had_it_by, now)
+
+    def restarted(self, office: str, earliest: float, latest: float) -> bool:
+        return any(
+            f.node == office and f.kind == "restart" and earliest <= f.end <= latest for f in self.history.faults
+        )

@@ -1,0 +1,123 @@
+"""What the clients sent and were told, and which faults struck. Times are monotonic seconds."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+NO_ANSWER = 0
+CUT_SHORT = -1  # The client hung up before the end of its own body.
+TIMED_OUT = -2
+
+
+@dataclass
+class Call:
+    start: float
+    end: float
+    office: str
+    status: int
+
+
+@dataclass
+class Part:
+    name: str  # Unique, and sent as the file name: it identifies even an empty or unanswered message.
+    to: str
+    sha256: str
+    size: int
+    content_type: str
+    deadline_s: int | None
+
+
+@dataclass
+class Send(Call):
+    parts: list[Part]
+    key: str | None
+    ids: list[str]
+    must_refuse: int | None = None  # The status that a deliberately bad request has earned.
+
+
+@dataclass
+class Report(Call):
+    """A sender's word on one message. The state is `unknown` for a 404."""
+
+    id: str
+    state: str
+    reason: str | None = None
+    maybe_delivered: bool = False
+    exposure: list[int] | None = None  # z, k, worst coalition
+    final: bool = False
+
+
+@dataclass
+class Cancel(Call):
+    id: str
+    state: str | None
+
+
+@dataclass
+class Entry:
+    id: str
+    sender: str
+    name: str
+    size: int
+    content_type: str
+    redelivered: bool
+
+
+@dataclass
+class Listing(Call):
+    entries: list[Entry]
+    after_cursor: bool
+    to_the_end: bool  # No limit cut it short.
+
+
+@dataclass
+class Read(Call):
+    id: str
+    sha256: str
+
+
+@dataclass
+class Collect(Call):
+    ids: list[str]
+
+
+@dataclass
+class Fault:
+    """`restart`, `rollback` and `crash` happen at `end`. A rollback undoes all since `start`."""
+
+    kind: str
+    node: str
+    start: float
+    end: float
+
+
+@dataclass
+class History:
+    sends: list[Send] = field(default_factory=list)
+    reports: list[Report] = field(default_factory=list)
+    cancels: list[Cancel] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    collects: list[Collect] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps(asdict(self)))
+
+    @staticmethod
+    def load(path: Path) -> "History":
+        raw: dict[str, list[dict[str, Any]]] = json.loads(path.read_text())
+        for send in raw["sends"]:
+            send["parts"] = [Part(**part) for part in send["parts"]]
+        for listing in raw["listings"]:
+            listing["entries"] = [Entry(**entry) for entry in listing["entries"]]
+        return History(
+            [Send(**row) for row in raw["sends"]],
+            [Report(**row) for row in raw["reports"]],
+            [Cancel(**row) for row in raw["cancels"]],
+            [Listing(**row) for row in raw["listings"]],
+            [Read(**row) for row in raw["reads"]],
+            [Collect(**row) for row in raw["collects"]],
+            [Fault(**row) for row in raw["faults"]],
+        )

@@ -1,0 +1,126 @@
+#!/usr/bin/env python3
+"""Holds the splitmesh binary to its promises from outside, under load and seeded faults. Exits 1 on a breach."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from dataclasses import replace
+from pathlib import Path
+from threading import Event
+from time import monotonic, sleep
+
+from clients import Reader, Writer, list_outbox
+from facts import Facts
+from faults import OfficeFaults, RelayFaults
+from history import History, Report
+from processes import Network, running_network
+from promises import is_settled, judge
+
+WRITERS_PER_OFFICE = 2
+DRAIN_S = 660  # The longest documented back-off, and a minute.
+
+
+def settle(network: Network, drain_s: float) -> list[Report]:
+    give_up = monotonic() + drain_s
+    while True:
+        outboxes = [list_outbox(office) for office in network.offices]
+        if None in outboxes:
+            raise RuntimeError("an office does not list its outbox: see its log")
+        reports = [replace(report, final=True) for outbox in outboxes for report in outbox or []]
+        if all(map(is_settled, reports)) or monotonic() > give_up:
+            return reports
+        sleep(1)
+
+
+def play(network: Network, history: History, shelf: Path, seed: int, seconds: float, drain_s: float) -> None:
+    names = [office.name for office in network.offices]
+    writers = [
+        Writer(f"{office.name}.{number}", office, names, history, seed)
+        for office in network.offices
+        for number in range(WRITERS_PER_OFFICE)
+    ]
+    offices, relays = OfficeFaults(network.offices, history, seed, shelf), RelayFaults(network.relays, history, seed)
+    calm, done = Event(), Event()
+    with ThreadPoolExecutor(len(writers) + len(names) + 2) as pool:
+        try:
+            reading = [pool.submit(Reader(office, history, seed).run, calm, done) for office in network.offices]
+            storm = [pool.submit(run, calm) for run in (offices.run, relays.run, *(writer.run for writer in writers))]
+            wait(reading + storm, seconds, FIRST_EXCEPTION)
+            calm.set()
+            for task in storm:
+                task.result()
+            for writer in writers:
+                writer.greet_everyone()
+            start = monotonic()
+            history.reports += settle(network, drain_s)
+            print(f"the drain took {monotonic() - start:.0f} s")
+        finally:
+            calm.set()
+            done.set()
+            offices.note_crashes(network.offices + network.relays)
+        for task in reading:
+            task.result()
+
+
+def describe(history: History) -> None:
+    """Shows what the run reached, so that a pass can be weighed."""
+    messages = Facts(history).messages
+    ends = Counter(
+        " ".join(filter(None, [final.state, final.reason, "maybe_delivered" * final.maybe_delivered]))
+        if (final := message.final)
+        else "forgotten by a rolled-back sender"
+        for message in messages
+    )
+    print(f"{len(messages)} messages, {sum(message.part.size for message in messages) >> 20} MiB: {dict(ends)}")
+    print(f"marked redelivered: {sum(any(entry.redelivered for _, entry in m.shown) for m in messages)}")
+    print("faults:", dict(Counter(f"{fault.node.split('-')[0]} {fault.kind}" for fault in history.faults)))
+
+
+def verdict(history: History) -> bool:
+    describe(history)
+    results = judge(history)
+    for name, breaches in results.items():
+        print(f"{name}: {f'{len(breaches)} BREACHES' if breaches else 'ok'}")
+        for breach in breaches[:5]:
+            print(f"    {breach}")
+    return not any(results.values())
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=60, help="how long the load and the faults last")
+    parser.add_argument("--drain-s", type=float, default=DRAIN_S, help="the longest wait for all to settle")
+    parser.add_argument("--binary", type=Path, default=Path(__file__).parent.parent / "target/release/splitmesh")
+    parser.add_argument("--keep", action="store_true", help="keep the record and the logs after a pass too")
+    parser.add_argument("--record", type=Path, help="run nothing, and judge this record.json")
+    arguments = parser.parse_args()
+    if arguments.record:
+        return 0 if verdict(History.load(arguments.record)) else 1
+    if not arguments.binary.is_file():
+        parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or give --binary")
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
+    out, history, finished = Path(tempfile.mkdtemp(prefix="outside-check-")), History(), True
+    print(f"seed {arguments.seed}, in {out}", flush=True)
+    try:
+        with running_network(arguments.binary.resolve(), out) as network, tempfile.TemporaryDirectory(dir=out) as shelf:
+            play(network, history, Path(shelf), arguments.seed, arguments.seconds, arguments.drain_s)
+    except Exception:
+        traceback.print_exc()
+        finished = False
+    history.save(out / "record.json")
+    passed = finished and verdict(history)
+    if passed and not arguments.keep:
+        shutil.rmtree(out)
+    print("passed" if passed else f"FAILED: the record and the logs are in {out}")
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,303 @@
+"""The promises, each as a function that yields its breaches. docs/outside-check.md gives their sources."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+from math import inf
+
+from facts import Facts, Message
+from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, History, Report
+
+Breaches = Iterator[str]
+ARRIVED = ("delivered", "collected")
+MOVING = {"waiting", "sending", "overdue", "delivered", "collected", "failed"}
+MAY_FOLLOW = {
+    "waiting": MOVING,
+    "sending": MOVING,
+    "overdue": {"overdue", "delivered", "collected", "failed"},
+    "delivered": {"delivered", "collected"},
+    "collected": {"collected"},
+    "failed": {"failed"},
+    "unknown": {"unknown"},
+}
+
+
+def nothing_lost(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        final = message.final
+        for report in message.reports:
+            if report.state == "unknown" and not facts.sender_forgot(message, report.end):
+                yield f"{message} was unknown to its sender at {report.end:.2f}"
+        if final is None:
+            if not facts.sender_forgot(message):
+                yield f"{message} is missing from its sender's last list"
+        elif final.reason == "lost_by_recipient":
+            if not facts.recipient_forgot(message):
+                yield f"{message} is reported lost by a recipient that lost nothing"
+        elif final.state in ARRIVED and not message.was_read:
+            yield f"{message} ended {final.state}, but could never be read"
+
+
+def once(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for collect in (collect for collect in message.collects if collect.status == 204):
+            # A rollback since the last listing may have left nothing to collect.
+            listed = max((listing.start for listing, _ in message.shown if listing.end <= collect.start), default=0)
+            for listing, _ in message.shown:
+                if listing.start > collect.end and not facts.forgot(collect.office, listed, collect.end, listing.end):
+                    yield f"{message} was collected at {collect.end:.2f} and listed at {listing.end:.2f}"
+    for listing in facts.listings:
+        if len({entry.id for entry in listing.entries}) < len(listing.entries):
+            yield f"{listing.office} listed a message twice at {listing.end:.2f}"
+
+
+def same_bytes(facts: Facts) -> Breaches:
+    for listing, entry in facts.entries():
+        message = facts.by_id.get(entry.id)
+        got = (entry.sender, listing.office, entry.name, entry.size, entry.content_type)
+        if message is None:
+            yield f"{listing.office} listed {entry}, which nobody sent"
+        elif got != (message.sender, message.part.to, message.part.name, message.part.size, message.part.content_type):
+            yield f"{message} was listed as {got}"
+    for message in facts.messages:
+        if any(read.status == 200 and read.sha256 != message.part.sha256 for read in message.reads):
+            yield f"{message} was read with other bytes"
+
+
+def cap(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        keyed: Report | None = None
+        for report in message.reports:
+            if report.exposure and report.exposure[2] > report.exposure[0]:
+                yield f"{message} has z, k and worst coalition {report.exposure}"
+            changed = keyed and keyed.end < report.start and keyed.exposure != report.exposure
+            if keyed and changed and not facts.forgot(message.sender, message.first_tried, keyed.end, report.end):
+                yield f"{message} was keyed as {keyed.exposure}, and at {report.end:.2f} as {report.exposure}"
+            keyed = report if report.exposure else keyed
+
+
+def sent_before(first: Message, second: Message) -> bool:
+    if first.attempts[0] is not second.attempts[0]:
+        return first.accepted_by < second.first_tried
+    # A batch that its sender forgot and accepted afresh has two sets of ids.
+    together = any(first.id in send.ids and second.id in send.ids for send in first.attempts)
+    return first.position < second.position and (together or len(first.attempts) == 1)
+
+
+def order(facts: Facts) -> Breaches:
+    """Of first showings, and again of all that an office shows between two rollbacks."""
+    streams: dict[tuple[str, str, int | None], dict[str, Message]] = defaultdict(dict)
+    for listing, entry in facts.entries():
+        disk = sum(fault.node == listing.office and fault.end < listing.end for fault in facts.rollbacks)
+        unsure = facts.forgot(listing.office, listing.start, inf, listing.end)
+        for span in [None] if unsure else [None, disk]:
+            if entry.id in facts.by_id:
+                streams[entry.sender, listing.office, span].setdefault(entry.id, facts.by_id[entry.id])
+    for (_, _, span), stream in streams.items():
+        ahead: Message | None = None
+        for message in stream.values():
+            if ahead and sent_before(message, ahead) and not (span is None and revived(facts, message)):
+                yield f"{message} was sent before {ahead}, and shown after it"
+            elif ahead is None or message.first_tried >= ahead.first_tried:
+                ahead = message
+
+
+def revived(facts: Facts, message: Message) -> bool:
+    """It may have been given up, and then both offices forgot that."""
+    shown = message.shown[0][0].end
+    given_up = message.part.deadline_s is not None or message.cancel_began_by(shown)
+    both = all(facts.forgot(office, message.first_tried, inf, shown) for office in (message.sender, message.part.to))
+    return given_up and both
+
+
+def never_weaker(facts: Facts) -> Breaches:
+    for fault in (fault for fault in facts.history.faults if fault.kind == "starved"):
+        for message in facts.messages:
+            inside = message.shown and fault.start < message.first_tried and message.shown[0][0].end < fault.end
+            if inside and message.sender != message.part.to:
+                yield f"{message} crossed while no safe plan existed"
+
+
+def failed_excludes_delivered(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for report in (report for report in message.reports if report.state == "failed"):
+            for listing, _ in message.shown:
+                if facts.forgot(message.sender, report.start, report.end, listing.end):
+                    continue
+                if not report.maybe_delivered or listing.start > report.end:
+                    yield f"{message} was failed at {report.end:.2f}, and listed at {listing.end:.2f}"
+                    break
+
+
+def failures_have_causes(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for report in (report for report in message.reports if report.state in ("failed", "overdue")):
+            causes = {
+                "deadline": message.first_tried + (message.part.deadline_s or inf) <= report.end,
+                "cancelled": message.cancel_began_by(report.end),
+                "superseded": facts.forgot(message.sender, message.first_tried, inf, report.end),
+            }
+            if not causes.get(report.reason or ""):
+                yield f"{message} was {report.state} as {report.reason}, without that cause"
+            if report.maybe_delivered and not facts.restarted(message.part.to, 0, report.end):
+                yield f"{message} is maybe_delivered, though its recipient never restarted"
+
+
+def states_go_forward(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for old, new in pairwise(message.reports):
+            backward = old.end < new.start and new.state not in MAY_FOLLOW[old.state]
+            if backward and not facts.forgot(message.sender, old.start, old.end, new.end):
+                yield f"{message} went from {old.state} to {new.state} at {new.end:.2f}"
+
+
+def states_are_true(facts: Facts) -> Breaches:
+    whole = [listing for listing in facts.listings if listing.to_the_end]
+    for message in facts.messages:
+        if any(each.state == "collected" and not message.collect_began_by(each.end) for each in message.reports):
+            yield f"{message} was called collected before anyone collected it"
+        report = next((report for report in message.reports if report.state in ARRIVED), None)
+        due = report and next((x for x in whole if x.start > report.end and x.office == message.part.to), None)
+        if report and due and not facts.recipient_forgot(message, report.end, due.end):
+            if not message.shown or message.shown[0][0].start > due.start:
+                yield f"{message} was delivered by {report.end:.2f}, but not listed by {due.end:.2f}"
+
+
+def inbox_keeps(facts: Facts) -> Breaches:
+    whole = [listing for listing in facts.listings if listing.to_the_end and not listing.after_cursor]
+    for message in (message for message in facts.messages if message.shown):
+        first, showing = message.shown[0][0], {id(listing) for listing, _ in message.shown}
+        misses: list[Call] = [read for read in message.reads if read.status == 404]
+        misses += [x for x in whole if x.office == first.office and x.start > first.end and id(x) not in showing]
+        for miss in (miss for miss in misses if not message.collect_began_by(miss.end)):
+            last = max((listing for listing, _ in message.shown if listing.start < miss.start), key=lambda x: x.start)
+            if not facts.forgot(miss.office, last.start, last.end, miss.end):
+                yield f"{message} had left the inbox uncollected at {miss.end:.2f}"
+
+
+def redelivered(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for listing, entry in message.shown:
+            if not entry.redelivered and facts.restarted(listing.office, message.shown[0][0].end, listing.start):
+                yield f"{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
+            if entry.redelivered and not facts.restarted(listing.office, 0, listing.end):
+                yield f"{message} is marked redelivered by an office that never restarted"
+
+
+def cursors(facts: Facts) -> Breaches:
+    """That a cursor skips nothing follows from `order` and `states_are_true`."""
+    last: dict[str, tuple[float, set[str]]] = {}
+    for listing in (listing for listing in facts.listings if listing.entries):
+        if listing.after_cursor and listing.office in last:
+            start, ids = last[listing.office]
+            if ids & {entry.id for entry in listing.entries} and not facts.restarted(
+                listing.office, start, listing.end
+            ):
+                yield f"{listing.office} listed from before its cursor at {listing.end:.2f}"
+        last[listing.office] = (listing.start, {entry.id for entry in listing.entries})
+
+
+def idempotency(facts: Facts) -> Breaches:
+    by_name = defaultdict(list)
+    for message in facts.messages:
+        by_name[message.part.name].append(message)
+    for copies in by_name.values():
+        copies.sort(key=lambda message: message.accepted_by)
+        for one, other in pairwise(copies):
+            if not facts.sender_forgot(one, other.accepted_by):
+                yield f"{one} also has the id {other.id}"
+    for send in facts.sends:
+        for part, message_id in zip(send.parts, send.ids, strict=False):
+            if facts.by_id[message_id].part.name != part.name:
+                yield f"{part.name} was given the id of {facts.by_id[message_id]}"
+
+
+def refusals(facts: Facts) -> Breaches:
+    first_use = {send.key: send for send in reversed(facts.sends)}
+    for send in facts.sends:
+        if send.must_refuse and send.status > NO_ANSWER and send.status not in (send.must_refuse, 503):
+            first = first_use[send.key]
+            if send.must_refuse != 409 or not facts.forgot(send.office, first.start, first.end, send.end):
+                yield f"{send.parts[-1].name} got {send.status}, not {send.must_refuse}"
+    for message in facts.messages:
+        if all(send.status == CUT_SHORT or send.status >= 400 for send in message.attempts):
+            yield f"{message} was refused or cut short, yet delivered"
+
+
+def batches(facts: Facts) -> Breaches:
+    known = {message.part.name for message in facts.messages}
+    for send in facts.sends:
+        if send.status == 202 and len(set(send.ids)) != len(send.parts):
+            yield f"the batch of {send.parts[0].name} got {len(set(send.ids))} ids for {len(send.parts)} parts"
+        missing = [part.name for part in send.parts if part.name not in known and not part.deadline_s]
+        begun = any(part.name in known for part in send.parts)
+        if missing and begun and not facts.forgot(send.office, facts.attempts[missing[0]][0].start, inf):
+            yield f"a batch was delivered without {missing}"
+
+
+def cancels(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for cancel in message.cancels:
+            if cancel.status == 200 and cancel.state not in ("failed", "overdue"):
+                yield f"{message} was cancelled, and left {cancel.state}"
+            later = next((report for report in message.reports if report.start > cancel.end), None)
+            if cancel.status == 409 and later and later.state not in ARRIVED:
+                if not facts.forgot(message.sender, cancel.start, cancel.end, later.end):
+                    yield f"{message} was too late to cancel, and then {later.state}"
+
+
+def is_settled(report: Report) -> bool:
+    return report.state in ("collected", "failed") or report.reason == "lost_by_recipient"
+
+
+def liveness(facts: Facts) -> Breaches:
+    for report in facts.history.reports:
+        if report.final and not is_settled(report):
+            yield f"{report.id} is still {report.state} ({report.reason})"
+
+
+def service(facts: Facts) -> Breaches:
+    history = facts.history
+    expected: list[tuple[list[Call], set[int]]] = [
+        ([send for send in history.sends if not send.must_refuse], {202, CUT_SHORT}),
+        ([*history.reports, *history.reads], {200, 404}),
+        ([*history.cancels], {200, 404, 409}),
+        ([*history.listings], {200}),
+        ([*history.collects], {204}),
+    ]
+    for calls, statuses in expected:
+        for call in (call for call in calls if call.status not in statuses | {NO_ANSWER, 503}):
+            status = "no answer in time" if call.status == TIMED_OUT else call.status
+            yield f"{call.office} gave {status} to a {type(call).__name__} at {call.start:.2f}"
+    for fault in (fault for fault in history.faults if fault.kind == "crash"):
+        yield f"{fault.node} died by itself before {fault.end:.2f}"
+    if not any(message.was_read and message.sender != message.part.to for message in facts.messages):
+        yield "no message crossed the network"
+
+
+CHECKS: list[Callable[[Facts], Breaches]] = [
+    nothing_lost,
+    once,
+    same_bytes,
+    cap,
+    order,
+    never_weaker,
+    failed_excludes_delivered,
+    failures_have_causes,
+    states_go_forward,
+    states_are_true,
+    inbox_keeps,
+    redelivered,
+    cursors,
+    idempotency,
+    refusals,
+    batches,
+    cancels,
+    liveness,
+    service,
+]
+
+
+def judge(history: History) -> dict[str, list[str]]:
+    facts = Facts(history)
+    return {check.__name__: list(dict.fromkeys(check(facts))) for check in CHECKS}

@@ -1,0 +1,171 @@
+"""Each check passes a sound record, and fails once that record is doctored."""
+
+import tempfile
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+from history import CUT_SHORT, Cancel, Collect, Entry, Fault, History, Listing, Part, Read, Report, Send
+from promises import CHECKS, judge
+
+Doctor = Callable[[History], object]
+
+
+def part(name: str) -> Part:
+    return Part(name, "b", f"sha-{name}", 3, "text/csv", None)
+
+
+def entry(name: str) -> Entry:
+    return Entry(f"id-{name}", "a", name, 3, "text/csv", False)
+
+
+def report(at: float, name: str, state: str, reason: str | None = None, final: bool = False) -> Report:
+    return Report(at, at + 0.1, "a", 200, f"id-{name}", state, reason, False, [30, 10, 30], final)
+
+
+def listing(at: float, *names: str, after_cursor: bool = False) -> Listing:
+    return Listing(at, at + 0.1, "b", 200, [entry(name) for name in names], after_cursor, True)
+
+
+def sound() -> History:
+    """Office `a` sends `x`, then a batch of `y` and `z`, and then `w`, which it cancels."""
+    return History(
+        sends=[
+            Send(1, 1.1, "a", 202, [part("x")], "key", ["id-x"]),
+            Send(2, 2.1, "a", 202, [part("y"), part("z")], None, ["id-y", "id-z"]),
+            Send(3, 3.1, "a", 202, [part("w")], None, ["id-w"]),
+        ],
+        reports=[
+            report(5, "x", "delivered"),
+            *(report(20, name, "collected", final=True) for name in "xyz"),
+            report(20, "w", "failed", "cancelled", final=True),
+        ],
+        cancels=[Cancel(4, 4.1, "a", 200, "id-w", "overdue")],
+        listings=[listing(6, "x", "y", "z"), listing(7, "x", "y", "z"), listing(12)],
+        reads=[Read(8, 8.1, "b", 200, f"id-{name}", f"sha-{name}") for name in "xyz"],
+        collects=[Collect(9, 9.1, "b", 204, ["id-x", "id-y", "id-z"])],
+    )
+
+
+def fault(kind: str, node: str, start: float, end: float) -> Doctor:
+    return lambda h: h.faults.append(Fault(kind, node, start, end))
+
+
+def both(first: Doctor, second: Doctor) -> Doctor:
+    return lambda h: (first(h), second(h))
+
+
+def forget_y(history: History) -> None:
+    del history.reports[2]
+
+
+def show_x_again(history: History) -> None:
+    history.listings.append(listing(11, "x"))
+
+
+def show_w_late(history: History) -> None:
+    history.listings.append(listing(30, "w"))
+
+
+def give_x_a_second_id(history: History) -> None:
+    history.sends.append(Send(15, 15.1, "a", 202, [part("x")], "key", ["id-other"]))
+
+
+def step_x_back(history: History) -> None:
+    history.reports.append(report(7, "x", "sending"))
+
+
+def deliver_half_a_batch(history: History) -> None:
+    history.sends[1] = Send(2, 2.1, "a", 0, [part("y"), part("z"), part("never")], None, [])
+
+
+def fail_x_in_doubt(history: History) -> None:
+    history.cancels.append(Cancel(4, 4.1, "a", 200, "id-x", "overdue"))
+    history.reports[:2] = [replace(report(20, "x", "failed", "cancelled", final=True), maybe_delivered=True)]
+
+
+DOCTORED: list[tuple[str, Doctor]] = [
+    ("nothing_lost", forget_y),
+    ("nothing_lost", lambda h: h.reads.pop()),
+    ("nothing_lost", lambda h: h.reports.append(report(4, "y", "unknown"))),
+    ("nothing_lost", lambda h: setattr(h.reports[1], "reason", "lost_by_recipient")),
+    ("once", show_x_again),
+    ("once", lambda h: h.listings[0].entries.append(entry("z"))),
+    ("same_bytes", lambda h: setattr(h.reads[0], "sha256", "other")),
+    ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "sender", "c")),
+    ("same_bytes", lambda h: h.listings[0].entries.append(entry("forged"))),
+    ("cap", lambda h: setattr(h.reports[2], "exposure", [30, 10, 31])),
+    ("cap", lambda h: setattr(h.reports[0], "exposure", [31, 10, 30])),
+    ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "yxz"])),
+    ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "xzy"])),
+    ("order", both(fault("rollback", "b", 0, 10), lambda h: h.listings.append(listing(11, "y", "x")))),
+    ("never_weaker", fault("starved", "relays", 0.5, 7)),
+    ("failed_excludes_delivered", lambda h: h.listings[0].entries.append(entry("w"))),
+    ("failed_excludes_delivered", both(show_w_late, lambda h: setattr(h.reports[4], "maybe_delivered", True))),
+    ("failures_have_causes", lambda h: h.cancels.clear()),
+    ("failures_have_causes", lambda h: setattr(h.reports[4], "reason", "deadline")),
+    ("failures_have_causes", lambda h: setattr(h.reports[4], "reason", "superseded")),
+    ("failures_have_causes", fail_x_in_doubt),
+    ("states_go_forward", step_x_back),
+    ("states_are_true", lambda h: setattr(h.reports[0], "state", "collected")),
+    ("states_are_true", lambda h: h.listings.append(listing(5.5, after_cursor=True))),
+    ("inbox_keeps", lambda h: h.listings[1].entries.pop()),
+    ("inbox_keeps", lambda h: setattr(h.reads[0], "status", 404)),
+    ("redelivered", fault("restart", "b", 6.5, 6.5)),
+    ("redelivered", lambda h: setattr(h.listings[0].entries[0], "redelivered", True)),
+    ("cursors", lambda h: setattr(h.listings[1], "after_cursor", True)),
+    ("idempotency", give_x_a_second_id),
+    ("idempotency", lambda h: setattr(h.sends[1], "ids", ["id-x", "id-z"])),
+    ("refusals", lambda h: setattr(h.sends[0], "must_refuse", 409)),
+    ("refusals", lambda h: setattr(h.sends[1], "status", CUT_SHORT)),
+    ("batches", deliver_half_a_batch),
+    ("batches", lambda h: h.sends[1].ids.pop()),
+    ("cancels", lambda h: setattr(h.cancels[0], "state", "sending")),
+    ("cancels", lambda h: setattr(h.cancels[0], "status", 409)),
+    ("liveness", lambda h: setattr(h.reports[2], "state", "waiting")),
+    ("service", lambda h: setattr(h.listings[2], "status", 500)),
+    ("service", fault("crash", "a", 5, 5)),
+    ("service", lambda h: h.reads.clear()),
+]
+
+# A breach, the fault that excuses it, and a like fault that does not.
+EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
+    ("nothing_lost", forget_y, fault("rollback", "a", 1.5, 10), fault("rollback", "a", 2.5, 10)),
+    ("once", show_x_again, fault("rollback", "b", 8, 10), fault("rollback", "b", 9.5, 10)),
+    ("once", show_x_again, fault("rollback", "b", 8, 10), fault("restart", "b", 10, 10)),
+    ("idempotency", give_x_a_second_id, fault("rollback", "a", 0, 10), fault("rollback", "b", 0, 10)),
+    ("states_go_forward", step_x_back, fault("rollback", "a", 2, 6), fault("rollback", "a", 5.5, 6)),
+    ("failed_excludes_delivered", show_w_late, fault("rollback", "a", 3.5, 25), fault("rollback", "b", 0, 25)),
+    ("failures_have_causes", fail_x_in_doubt, fault("restart", "b", 10, 10), fault("restart", "a", 10, 10)),
+]
+
+
+def breaches(check: str, doctor: Doctor) -> list[str]:
+    history = sound()
+    doctor(history)
+    return judge(history)[check]
+
+
+class Checks(unittest.TestCase):
+    def test_a_sound_record_passes(self) -> None:
+        self.assertEqual(judge(sound()), {check.__name__: [] for check in CHECKS})
+
+    def test_every_check_has_a_doctored_record(self) -> None:
+        self.assertEqual({name for name, _ in DOCTORED}, {check.__name__ for check in CHECKS})
+
+    def test_each_doctored_record_fails_its_check(self) -> None:
+        for number, (check, doctor) in enumerate(DOCTORED):
+            with self.subTest(check=check, number=number):
+                self.assertTrue(breaches(check, doctor))
+
+    def test_an_exception_covers_only_its_own_case(self) -> None:
+        for number, (check, breach, excuse, no_excuse) in enumerate(EXCEPTIONS):
+            with self.subTest(check=check, number=number):
+                self.assertEqual(breaches(check, both(breach, excuse)), [])
+                self.assertTrue(breaches(check, both(breach, no_excuse)))
+
+    def test_a_record_survives_its_file(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            sound().save(Path(folder, "record.json"))
+            self.assertEqual(History.load(Path(folder, "record.json")), sound())

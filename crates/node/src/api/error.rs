@@ -73,7 +73,7 @@ impl Error {
         match refusal {
             Refusal::KeyConflict(index) => Self::new(
                 Code::IdempotencyConflict,
-                format!("the idempotency key of message {} was used for other bytes or another recipient", index + 1),
+                format!("the idempotency key of message {} was used for other bytes, recipient or batch", index + 1),
             ),
             Refusal::OutboxFull => Self::new(Code::OutboxFull, format!("the outbox is full: {advice}")),
             Refusal::RecipientFull(to) => Self::new(

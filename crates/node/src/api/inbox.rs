@@ -120,6 +120,9 @@ pub async fn collect_many(api: App, body: Body) -> Result<StatusCode> {
 }
 
 async fn collect_all(api: &Api, ids: Vec<MessageId>) -> Result<StatusCode> {
+    if let Some(id) = ids.iter().find(|id| id.to != api.office.id) {
+        return Err(Error::new(Code::UnknownMessage, format!("{id} is addressed to another office: collect it there")));
+    }
     api.office.collect(ids).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     Ok(StatusCode::NO_CONTENT)
 }

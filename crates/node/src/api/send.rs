@@ -74,6 +74,10 @@ pub async fn batch(
         return Err(Error::bad_request("a batch needs at least one part"));
     }
     drop(parts);
+    let count = drafts.len();
+    for draft in drafts.iter_mut().filter(|_| batch_key.is_some()) {
+        draft.retry = draft.retry.map(|key| key.among(count));
+    }
     let receipts = accept(&api, drafts, upload.memory).await?;
     Ok((StatusCode::ACCEPTED, Json(serde_json::json!({ "messages": receipts }))))
 }
@@ -86,7 +90,12 @@ async fn read_part(api: &Api, mut part: multer::Field<'_>, defaults: Options, ke
         filename: part.file_name().map(str::to_owned).or(defaults.filename),
     };
     let blank = blank_draft(api, options, headers)?;
-    let key = idempotency_key(headers)?.map(<[u8]>::to_vec).or(key);
+    let key = match (idempotency_key(headers)?, key) {
+        (Some(_), Some(_)) => {
+            return Err(Error::bad_request("put `Idempotency-Key` on the batch or its parts, not both"));
+        }
+        (own, from_batch) => own.map(<[u8]>::to_vec).or(from_batch),
+    };
     let (mut chunks, mut len) = (Vec::new(), 0);
     while let Some(chunk) = part.chunk().await? {
         len += chunk.len();

@@ -37,10 +37,18 @@ pub struct RetryKey {
 
 impl RetryKey {
     pub fn new(key: &[u8], body: &[u8]) -> Self {
-        let shorten = |hash: blake3::Hash| std::array::from_fn(|at| hash.as_bytes()[at]);
         let key = blake3::hash(key);
         Self { key: shorten(key), fingerprint: shorten(blake3::keyed_hash(key.as_bytes(), body)) }
     }
+
+    /// For a key that stands for a whole batch, and so must not fit a longer or shorter one.
+    pub fn among(self, parts: usize) -> Self {
+        Self { fingerprint: shorten(blake3::hash(&[&self.fingerprint[..], &parts.to_be_bytes()].concat())), ..self }
+    }
+}
+
+fn shorten(hash: blake3::Hash) -> [u8; 16] {
+    std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
 pub enum Admission {

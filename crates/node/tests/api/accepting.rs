@@ -26,6 +26,9 @@ fn a_batch_is_accepted_in_order_or_not_at_all() {
 
     let headers = &[("Content-Type", "multipart/form-data; boundary=cut-here"), ("Idempotency-Key", "monday")];
     let accepted = office.post("/v1/batch", headers, &multipart(parts.clone())).json(202);
+    for other in [parts[..2].to_vec(), [&parts[..], &parts[..1]].concat()] {
+        office.post("/v1/batch", headers, &multipart(other)).error(409, "idempotency_conflict");
+    }
     let again = office.post("/v1/batch", headers, &multipart(parts)).json(202);
     let listed = office.list("/v1/messages");
     assert_eq!(ids(&listed), ids(accepted["messages"].as_array().unwrap()));

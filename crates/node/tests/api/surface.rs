@@ -45,6 +45,8 @@ fn a_bad_request_gets_a_json_error_and_accepts_nothing() {
     office.post("/v1/messages?to=nobody", &[], b"x").error(404, "unknown_recipient");
     office.get("/v1/messages/0-1-0000000000000000-0").error(404, "unknown_message");
     office.get("/v1/inbox/..%2Ftoken").error(404, "unknown_message");
+    office.delete("/v1/inbox/0-1-0000000000000000-0").error(404, "unknown_message");
+    office.post("/v1/collect", &[], br#"{"ids": ["0-1-0000000000000000-0"]}"#).error(404, "unknown_message");
     office.get("/v2/messages").error(404, "not_found");
     office.call("PUT", "/v1/messages", &[], b"").error(405, "method_not_allowed");
     office.call("PUT", "/healthz", &[], b"").error(405, "method_not_allowed");

@@ -10,6 +10,7 @@ use splitmesh_protocol::wire::Frame;
 #[test]
 fn the_seeds_that_found_bugs_keep_every_promise() {
     let evicted_for_ever = [56, 76, 103, 121];
+    let evicted_for_a_dead_sharing = [56640];
     let sent_after_a_merger = [817, 1477, 2391, 3043];
     let collapsed_a_thin_link = [980, 1618, 21514];
     let withdrawn_before_the_sync = [5828, 11105, 21115];
@@ -17,6 +18,7 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
     explore_clean(
         [
             &evicted_for_ever[..],
+            &evicted_for_a_dead_sharing,
             &sent_after_a_merger,
             &collapsed_a_thin_link,
             &withdrawn_before_the_sync,

@@ -288,7 +288,11 @@ impl Inbound {
     fn in_order(&self) -> Vec<PartialKey> {
         let runs = self.offer.as_ref().map_or(&[][..], |(offer, _)| &offer.runs);
         let mut keys: Vec<PartialKey> = self.partials.keys().copied().collect();
-        keys.sort_by_cached_key(|key| runs.iter().position(|run| run.run == key.run).unwrap_or(usize::MAX));
+        let place = |key: &PartialKey| runs.iter().position(|run| run.run == key.run).unwrap_or(usize::MAX);
+        // Of two sharings of one message, the one that the sender has given up on must be evicted first.
+        keys.sort_by_cached_key(|key| {
+            (place(key), key.run, key.seq, std::cmp::Reverse(self.partials[key].progress_at))
+        });
         keys
     }
 

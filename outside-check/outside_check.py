@@ -19,7 +19,7 @@ from facts import Facts
 from faults import OfficeFaults, RelayFaults
 from history import History, Report
 from processes import Network, running_network
-from promises import is_settled, judge
+from promises import is_breach, is_settled, judge
 
 WRITERS_PER_OFFICE = 2
 DRAIN_S = 660  # The longest documented back-off, and a minute.
@@ -84,11 +84,13 @@ def describe(history: History) -> None:
 def verdict(history: History) -> bool:
     describe(history)
     results = judge(history)
-    for name, breaches in results.items():
-        print(f"{name}: {f'{len(breaches)} BREACHES' if breaches else 'ok'}")
-        for breach in breaches[:5]:
-            print(f"    {breach}")
-    return not any(results.values())
+    for name, findings in results.items():
+        breaches = sum(map(is_breach, findings))
+        admitted = f", {len(findings) - breaches} admitted" if len(findings) > breaches else ""
+        print(f"{name}: {f'{breaches} BREACHES' if breaches else 'ok'}{admitted}")
+        for finding in sorted(findings, key=is_breach, reverse=True)[:5]:
+            print(f"    {finding}")
+    return not any(is_breach(finding) for findings in results.values() for finding in findings)
 
 
 def main() -> int:

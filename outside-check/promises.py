@@ -20,6 +20,18 @@ MAY_FOLLOW = {
     "failed": {"failed"},
     "unknown": {"unknown"},
 }
+ADMITTED = "admitted in docs/promises.md: "
+
+
+def is_breach(finding: str) -> bool:
+    """An admitted finding goes beyond the rules' plain words, but the manual warns of it. It is shown, and passes."""
+    return not finding.startswith(ADMITTED)
+
+
+def needless_mark(facts: Facts, message: Message, mark: str, time: float) -> Breaches:
+    if not facts.restarted(message.part.to, 0, time):
+        admitted = facts.restarted(message.sender, message.first_tried, time)
+        yield f"{ADMITTED * admitted}{message} is marked {mark}, though its recipient never restarted"
 
 
 def nothing_lost(facts: Facts) -> Breaches:
@@ -86,20 +98,28 @@ def sent_before(first: Message, second: Message) -> bool:
 
 def order(facts: Facts) -> Breaches:
     """Of first showings, and again of all that an office shows between two rollbacks."""
-    streams: dict[tuple[str, str, int | None], dict[str, Message]] = defaultdict(dict)
+    streams: dict[tuple[str, str, int | None], dict[str, float]] = defaultdict(dict)
     for listing, entry in facts.entries():
         disk = sum(fault.node == listing.office and fault.end < listing.end for fault in facts.rollbacks)
         unsure = facts.forgot(listing.office, listing.start, inf, listing.end)
         for span in [None] if unsure else [None, disk]:
             if entry.id in facts.by_id:
-                streams[entry.sender, listing.office, span].setdefault(entry.id, facts.by_id[entry.id])
+                streams[entry.sender, listing.office, span].setdefault(entry.id, listing.end)
     for (_, _, span), stream in streams.items():
         ahead: Message | None = None
-        for message in stream.values():
+        for message_id, shown in stream.items():
+            message = facts.by_id[message_id]
             if ahead and sent_before(message, ahead) and not (span is None and revived(facts, message)):
-                yield f"{message} was sent before {ahead}, and shown after it"
+                admitted = span is not None and neither_can_tell(facts, message, ahead, shown)
+                yield f"{ADMITTED * admitted}{message} was sent before {ahead}, and shown after it"
             elif ahead is None or message.first_tried >= ahead.first_tried:
                 ahead = message
+
+
+def neither_can_tell(facts: Facts, late: Message, ahead: Message, shown: float) -> bool:
+    """The recipient forgot the late message, and the sender forgot the later run that overtook it."""
+    other_run = late.id.rpartition("-")[0] != ahead.id.rpartition("-")[0]
+    return other_run and facts.recipient_forgot(late, late.shown[0][0].end, shown) and facts.sender_forgot(ahead, shown)
 
 
 def revived(facts: Facts, message: Message) -> bool:
@@ -139,8 +159,8 @@ def failures_have_causes(facts: Facts) -> Breaches:
             }
             if not causes.get(report.reason or ""):
                 yield f"{message} was {report.state} as {report.reason}, without that cause"
-            if report.maybe_delivered and not facts.restarted(message.part.to, 0, report.end):
-                yield f"{message} is maybe_delivered, though its recipient never restarted"
+            if report.maybe_delivered:
+                yield from needless_mark(facts, message, "maybe_delivered", report.end)
 
 
 def states_go_forward(facts: Facts) -> Breaches:
@@ -180,8 +200,8 @@ def redelivered(facts: Facts) -> Breaches:
         for listing, entry in message.shown:
             if not entry.redelivered and facts.restarted(listing.office, message.shown[0][0].end, listing.start):
                 yield f"{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
-            if entry.redelivered and not facts.restarted(listing.office, 0, listing.end):
-                yield f"{message} is marked redelivered by an office that never restarted"
+            if entry.redelivered:
+                yield from needless_mark(facts, message, "redelivered", listing.end)
 
 
 def cursors(facts: Facts) -> Breaches:

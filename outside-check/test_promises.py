@@ -7,7 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from history import CUT_SHORT, Cancel, Collect, Entry, Fault, History, Listing, Part, Read, Report, Send
-from promises import CHECKS, judge
+from promises import CHECKS, is_breach, judge
 
 Doctor = Callable[[History], object]
 
@@ -85,6 +85,16 @@ def fail_x_in_doubt(history: History) -> None:
     history.reports[:2] = [replace(report(20, "x", "failed", "cancelled", final=True), maybe_delivered=True)]
 
 
+def mark_x(history: History) -> None:
+    history.listings[0].entries[0].redelivered = True
+
+
+def repeat_an_old_run_late(history: History) -> None:
+    history.faults.append(Fault("rollback", "b", 0, 10))
+    history.sends.append(Send(12, 12.1, "a", 202, [part("newer-v")], None, ["id-newer-v"]))
+    history.listings += [listing(13, "newer-v"), listing(15, "newer-v", "x")]
+
+
 DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", forget_y),
     ("nothing_lost", lambda h: h.reads.pop()),
@@ -113,7 +123,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("inbox_keeps", lambda h: h.listings[1].entries.pop()),
     ("inbox_keeps", lambda h: setattr(h.reads[0], "status", 404)),
     ("redelivered", fault("restart", "b", 6.5, 6.5)),
-    ("redelivered", lambda h: setattr(h.listings[0].entries[0], "redelivered", True)),
+    ("redelivered", mark_x),
     ("cursors", lambda h: setattr(h.listings[1], "after_cursor", True)),
     ("idempotency", give_x_a_second_id),
     ("idempotency", lambda h: setattr(h.sends[1], "ids", ["id-x", "id-z"])),
@@ -137,14 +147,17 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("idempotency", give_x_a_second_id, fault("rollback", "a", 0, 10), fault("rollback", "b", 0, 10)),
     ("states_go_forward", step_x_back, fault("rollback", "a", 2, 6), fault("rollback", "a", 5.5, 6)),
     ("failed_excludes_delivered", show_w_late, fault("rollback", "a", 3.5, 25), fault("rollback", "b", 0, 25)),
-    ("failures_have_causes", fail_x_in_doubt, fault("restart", "b", 10, 10), fault("restart", "a", 10, 10)),
+    ("failures_have_causes", fail_x_in_doubt, fault("restart", "b", 10, 10), fault("restart", "c", 10, 10)),
+    ("failures_have_causes", fail_x_in_doubt, fault("restart", "a", 10, 10), fault("restart", "a", 0.5, 0.5)),
+    ("redelivered", mark_x, fault("restart", "a", 4, 4), fault("restart", "a", 0.5, 0.5)),
+    ("order", repeat_an_old_run_late, fault("rollback", "a", 4, 14), fault("restart", "a", 14, 14)),
 ]
 
 
 def breaches(check: str, doctor: Doctor) -> list[str]:
     history = sound()
     doctor(history)
-    return judge(history)[check]
+    return list(filter(is_breach, judge(history)[check]))
 
 
 class Checks(unittest.TestCase):

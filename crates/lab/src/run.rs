@@ -10,6 +10,8 @@ mod setup;
 mod startup;
 mod usage;
 
+pub(crate) use client::bytes_since;
+
 use crate::deployment;
 use crate::record::parts::Part;
 use crate::record::{Record, RunFacts};

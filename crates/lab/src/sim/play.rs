@@ -6,6 +6,7 @@ use super::figures::Figures;
 use super::users::DEFAULT_DEADLINE;
 use super::world::{Options, Sim, from_ms};
 use crate::record::{NodeUse, Received, Record, RunFacts, Sent, State};
+use crate::run::bytes_since;
 use crate::workload::{Node, Workload};
 use crate::{deployment, report};
 use anyhow::{Context, Result};
@@ -122,7 +123,8 @@ impl Sim {
             observe: self.options.observe,
             end_ms: self.witness.ms(self.now),
             setup_s: Duration::from_nanos(self.witness.origin).as_secs_f64(),
-            bytes_by_purpose: self.bytes_by_purpose(),
+            bytes_by_purpose: bytes_since(&self.bytes_at_origin, &self.bytes_by_purpose()),
+            reasons: self.reasons(),
             ..RunFacts::default()
         };
         Record { sent, received, observed, nodes: self.workload.nodes().map(|node| self.node_use(node)).collect(), run }
@@ -153,15 +155,26 @@ impl Sim {
         NodeUse { name, up_bytes: up.bytes, down_bytes: down.bytes, jammed, ..NodeUse::default() }
     }
 
-    fn bytes_by_purpose(&self) -> BTreeMap<String, u64> {
-        let mut totals = BTreeMap::new();
-        for status in (0..self.offices()).filter_map(|office| self.status(office)) {
-            let bytes = serde_json::to_value(status.counters.sent_bytes)
-                .and_then(serde_json::from_value::<BTreeMap<String, u64>>);
-            for (purpose, bytes) in bytes.unwrap_or_default() {
-                *totals.entry(purpose).or_default() += bytes;
-            }
+    /// By office and purpose, since each office's last start.
+    pub(super) fn bytes_by_purpose(&self) -> BTreeMap<usize, BTreeMap<String, u64>> {
+        let of_office = |office| {
+            let bytes = serde_json::to_value(self.status(office)?.counters.sent_bytes).ok()?;
+            Some((office, serde_json::from_value(bytes).ok()?))
+        };
+        (0..self.offices()).filter_map(of_office).collect()
+    }
+
+    /// Why the rows that were not delivered were not.
+    fn reasons(&self) -> BTreeMap<String, usize> {
+        let reason = |row| match (self.progress(row), self.activity(row)) {
+            (Some(Progress::Failed { reason, .. } | Progress::Overdue(reason)), _)
+            | (Some(Progress::Pending), Some(Activity::Waiting(reason))) => Some(reason.code()),
+            _ => (self.answer_to(row) == Answer::Refused).then_some("refused with 507"),
+        };
+        let mut counts = BTreeMap::new();
+        for reason in (0..self.workload.traffic.len()).filter_map(reason) {
+            *counts.entry(reason.to_owned()).or_default() += 1;
         }
-        totals
+        counts
     }
 }

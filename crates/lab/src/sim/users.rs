@@ -40,7 +40,7 @@ impl Sim {
             }
             ready == sim.offices()
         });
-        self.witness.origin = self.now;
+        (self.witness.origin, self.bytes_at_origin) = (self.now, self.bytes_by_purpose());
         for pipe in self.hosts.iter_mut().flat_map(|host| [&mut host.station.up, &mut host.station.down]) {
             (pipe.bytes, pipe.frames) = (0, 0);
         }

@@ -19,6 +19,7 @@ use rayon::prelude::*;
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::OfficeConfig;
 use splitmesh_roster::{Identity, OfficeId};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// With fewer busy hosts, waking other threads costs more than it saves.
@@ -56,6 +57,7 @@ pub struct Sim {
     pub(super) witness: Witness,
     pub(super) random: fastrand::Rng,
     pub(super) now: Nanos,
+    pub(super) bytes_at_origin: BTreeMap<usize, BTreeMap<String, u64>>,
 }
 
 impl Sim {
@@ -77,6 +79,7 @@ impl Sim {
             witness: Witness::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
             now: 0,
+            bytes_at_origin: BTreeMap::new(),
             workload,
             options,
         };

@@ -143,6 +143,7 @@ fn nothing_is_sent_to_an_office_that_reaches_one_operator() {
     sim.run_for(minutes(2));
     assert_eq!(sim.activity(row), Some(Activity::Waiting(Reason::NoSafePlan)));
     assert!(sim.record().observed.sightings().is_empty());
+    assert_eq!(sim.record().run.reasons, [("no_safe_plan".to_owned(), 1)].into());
 }
 
 /// A small policy and six relays keep a week of pings affordable.

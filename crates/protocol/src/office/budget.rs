@@ -87,7 +87,14 @@ impl Budget {
     pub fn request(&mut self, peer: OfficeId, bytes: usize) -> Option<Hold> {
         let mut index = self.pool_for(bytes);
         // A stream of small messages goes on in its part of the large pool, or it could not fill a long, fast path.
-        if index == 0 && self.pools[0].is_past_share(peer, bytes) {
+        let [small, large, _] = &self.pools;
+        let is_queued = self.places.contains_key(&peer);
+        let overflows = !is_queued
+            && !small.has_room(bytes)
+            && large.line.is_empty()
+            && large.has_room(bytes)
+            && !large.is_past_share(peer, bytes);
+        if index == 0 && (small.is_past_share(peer, bytes) || overflows) {
             index = 1;
         }
         let weight = weight(index, bytes);

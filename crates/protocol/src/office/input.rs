@@ -129,7 +129,7 @@ impl Office {
         };
         self.stirred.extend(stirs.then_some(from));
         if self.shared.buffers.ungranted > self.shared.room_for_ungranted() {
-            self.evict();
+            self.evict(now);
         }
     }
 

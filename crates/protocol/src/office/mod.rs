@@ -27,7 +27,7 @@ use inbound::Buffers;
 use peer::{Keys, Peer};
 use pipe::Pipe;
 use reach::Reach;
-use shared::Shared;
+use shared::{ALLOWANCE, Shared};
 use splitmesh_flow::{Planner, Request, Rules};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
 use std::cell::OnceCell;
@@ -37,6 +37,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const TURN_BYTES: usize = 4 << 20;
 /// Grants add up to no more than the downlink carries in this time, so that many senders cannot bury it.
 const GRANT_SECONDS: usize = 6;
+
+/// Looking for senders to evict walks them all.
+const EVICTION_PAUSE: Time = Time::from_millis(100);
 
 pub struct Office {
     identity: Identity,
@@ -267,15 +270,28 @@ impl Office {
         Time::MAX
     }
 
-    /// Takes from the senders that hold the most without a grant, which are rarely the honest ones.
-    fn evict(&mut self) {
-        let target = self.shared.room_for_ungranted() / 8 * 7;
-        let mut holders: Vec<(usize, OfficeId)> =
-            self.peers.iter().map(|(id, peer)| (peer.inbound.ungranted(), *id)).collect();
+    /// Takes from the senders that hold the most without a grant. It spares those under way, short of an emergency.
+    fn evict(&mut self, now: Time) {
+        let room = self.shared.room_for_ungranted();
+        let is_emergency = self.shared.buffers.ungranted > room + room / 4 + ALLOWANCE;
+        if now < self.shared.buffers.next_eviction && !is_emergency {
+            return;
+        }
+        let evictable = self.peers.iter().filter(|(_, peer)| is_emergency || peer.inbound.is_evictable(now));
+        let mut holders: Vec<(usize, OfficeId)> = evictable.map(|(id, peer)| (peer.inbound.ungranted(), *id)).collect();
+        holders.retain(|(held, _)| *held > 0);
         holders.sort_unstable();
+        let target = room / 8 * 7;
         while let Some((held, id)) = holders.pop().filter(|_| self.shared.buffers.ungranted > target) {
             let (peer, shared) = self.stir(id);
             peer.inbound.evict(shared, held.saturating_sub(shared.buffers.ungranted - target));
+            // It looked honest, so there are too many senders rather than one bad one.
+            if held <= 2 * ALLOWANCE {
+                shared.buffers.note_crowding(now);
+            }
+        }
+        if self.shared.buffers.ungranted > target {
+            self.shared.buffers.next_eviction = now + EVICTION_PAUSE;
         }
     }
 

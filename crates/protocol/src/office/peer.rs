@@ -17,6 +17,8 @@ use splitmesh_sharing::TagKey;
 
 /// Two operators, so that one jammer or one outage costs no time.
 const FEW_LANES: u8 = 2;
+/// On average. New picks get past a jammer that swallows receipts.
+const LANE_REUSES: u8 = 16;
 /// Unanswered asks before the peer counts as unreachable. All but the first go on more lanes than there are jammers.
 const TRIES: u32 = 4;
 const LONGEST_LAG: Time = Time::from_secs(60);
@@ -77,6 +79,8 @@ pub(super) struct Peer {
     wants_to_report: bool,
     owed: Option<Owed>,
     unproven: Vec<(Stamp, Owed)>,
+    /// The last routine talk's lanes, and what was known when they were picked. Picking walks the whole fleet.
+    usual_lanes: Option<([u64; 3], Vec<Lane>)>,
     /// A talk whose offer or account is not durable until the given write is.
     withheld: Option<(u64, Vec<Lane>, Vec<u8>)>,
     talks: Pipe,
@@ -106,6 +110,7 @@ impl Peer {
             wants_to_report: false,
             owed: None,
             unproven: Vec::new(),
+            usual_lanes: None,
             withheld: None,
             talks: part(UPLINK_PER_TALKS),
             challenges: part(UPLINK_PER_CHALLENGES),
@@ -321,7 +326,8 @@ impl Peer {
         self.report_sent = report.as_ref().map_or(self.report_sent, |report| report.version);
         let offer = (is_read && ask > 0 && !self.outbound.is_empty()).then(|| self.outbound.offer(shared));
         let has_receipt = self.inbound.receipt_at.is_some();
-        let account = if owed.is_some() || has_receipt { self.inbound.account(now, owed.is_some()) } else { None };
+        let account =
+            if owed.is_some() || has_receipt { self.inbound.account(now, shared, owed.is_some()) } else { None };
         let is_stalled = |account: &Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
         if account.as_ref().is_some_and(is_stalled) {
             shared.reach.sweep(now, &mut shared.links);
@@ -367,11 +373,21 @@ impl Peer {
         }
     }
 
-    fn lanes(&self, shared: &mut Shared, owed: Option<Owed>, count: u8, searching: bool) -> Vec<Lane> {
+    fn lanes(&mut self, shared: &mut Shared, owed: Option<Owed>, count: u8, searching: bool) -> Vec<Lane> {
+        let is_routine = !searching && count == FEW_LANES;
+        let versions = self.view.versions(shared);
+        let usual = self.usual_lanes.take().filter(|(picked_with, _)| is_routine && *picked_with == versions);
+        let usual = usual.map(|(_, lanes)| lanes).unwrap_or_default();
         let mut lanes: Vec<Lane> = owed.map(|owed| owed.lane).into_iter().collect();
         lanes.retain(|lane| shared.reach.live_link(lane.first).is_some());
         let routes = Routes { reach: &shared.reach, theirs: &self.view.report };
+        let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
+        let reused: Vec<Lane> = usual.iter().filter(is_apart).take(usize::from(count) - lanes.len()).copied().collect();
+        lanes.extend(reused);
         routes.fill_talk_lanes(&mut lanes, usize::from(count), searching || count > FEW_LANES, &mut shared.rng);
+        if is_routine && shared.rng.u8(..LANE_REUSES) > 0 {
+            self.usual_lanes = Some((versions, if usual.is_empty() { lanes.clone() } else { usual }));
+        }
         lanes
     }
 

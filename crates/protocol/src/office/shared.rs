@@ -15,6 +15,9 @@ use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Shape;
 use std::collections::{BTreeSet, VecDeque};
 
+/// Undelivered bytes that may be out without a grant: about what a field link sends in one round trip.
+pub(super) const ALLOWANCE: usize = 384 << 10;
+
 /// The largest grant. Only a large message on a starved fleet comes near it.
 pub(super) const MAX_CHARGE: usize = 320 << 20;
 

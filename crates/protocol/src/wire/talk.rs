@@ -84,6 +84,8 @@ pub struct Account {
     pub runs: Vec<RunAccount>,
     /// Bytes of undelivered messages, each charged at `z+k` shares, that the recipient has room for.
     pub grant: u64,
+    /// The recipient is short of room: send nothing that no grant covers.
+    pub crowded: bool,
     /// Present in the answer to an ask, which also lists every run offered. A receipt has neither.
     pub partials: Option<Vec<PartialAccount>>,
     /// Since the next useful share from this sender was due, at the pace of those before.

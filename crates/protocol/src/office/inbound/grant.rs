@@ -6,8 +6,8 @@ use splitmesh_roster::OfficeId;
 
 /// A grant that brings no share for this long lapses.
 const IDLE_LIMIT: Time = Time::from_secs(60);
-/// The same while others wait. It covers a round trip between two satellite links.
-const CONTENDED_IDLE_LIMIT: Time = Time::from_secs(2);
+/// The same while others wait. It covers the queue that other grants can make on the downlink.
+const CONTENDED_IDLE_LIMIT: Time = Time::from_secs(8);
 
 pub(super) struct Grant {
     peer: OfficeId,
@@ -28,7 +28,7 @@ impl Grant {
         self.hold.as_ref().map_or(0, Hold::bytes)
     }
 
-    fn is_contended(&self, budget: &Budget) -> bool {
+    pub fn is_contended(&self, budget: &Budget) -> bool {
         self.hold.as_ref().is_some_and(|hold| budget.is_wanted(hold))
     }
 

@@ -1,12 +1,15 @@
 //! The recipient's side of a conversation: gathers shares, grants room, and releases messages in order.
 
+mod buffers;
 mod grant;
 mod partial;
 mod places;
 
+pub(super) use buffers::Buffers;
+
 use super::driver::{Content, Write};
 use super::job::{Input, Ticket};
-use super::shared::{MAX_CHARGE, Shared, charge};
+use super::shared::{ALLOWANCE, MAX_CHARGE, Shared, charge};
 use crate::wire::{Account, Offer, PartialAccount, ShareHeader, Talk};
 use crate::{MessageId, RunId, Time, Warning};
 use grant::Grant;
@@ -14,7 +17,8 @@ use partial::{Partial, PartialKey, Stage};
 use places::Places;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
-use std::collections::{BTreeMap, VecDeque};
+use splitmesh_sharing::Shape;
+use std::collections::BTreeMap;
 
 /// Long enough for a prompt reader to collect, so that one receipt says both.
 const RECEIPT_DELAY: Time = Time::from_millis(15);
@@ -26,41 +30,9 @@ const OFFER_PATIENCE: Time = Time::from_secs(2);
 /// Uncollected mail from one sender, with each message counted as at least a page.
 const MAX_UNCOLLECTED: u64 = 8 << 30;
 const SMALLEST_STORED: u32 = 4096;
+const EVICTABLE_AFTER: Time = Time::from_secs(2);
 /// Each talk walks them. An honest sender has a quarter as many in flight.
 const MAX_PARTIALS: usize = 1024;
-
-/// Memory held for all senders.
-#[derive(Default)]
-pub(super) struct Buffers {
-    buffered: usize,
-    /// The part of `buffered` that no grant covers. It can be evicted.
-    pub ungranted: usize,
-    /// What it may always take. It can also borrow what the rest of the budget is not using.
-    pub ungranted_limit: usize,
-    /// Released, and waiting for the disk.
-    unsynced: VecDeque<(u64, usize)>,
-    unsynced_bytes: usize,
-}
-
-impl Buffers {
-    pub fn new(ungranted_limit: usize) -> Self {
-        Self { ungranted_limit, ..Self::default() }
-    }
-
-    pub fn used(&self) -> usize {
-        self.buffered + self.unsynced_bytes
-    }
-
-    pub fn on_durable(&mut self, writes: u64) {
-        while let Some((_, bytes)) = self.unsynced.pop_front_if(|(write, _)| *write <= writes) {
-            self.unsynced_bytes -= bytes;
-        }
-    }
-
-    pub fn is_disk_behind(&self) -> bool {
-        self.unsynced_bytes > self.ungranted_limit
-    }
-}
 
 pub(super) struct Inbound {
     peer: OfficeId,
@@ -74,6 +46,8 @@ pub(super) struct Inbound {
     grant: Grant,
     /// The largest charge evicted since the last delivery. It is granted unasked, or it might be evicted for ever.
     evicted_charge: usize,
+    /// A message was turned away, so its later shares could only begin one that cannot finish.
+    turned_away: bool,
     uncollected_bytes: u64,
     progress_at: Time,
     /// The usual time between two shares of one message. On a thin link it is seconds.
@@ -96,6 +70,7 @@ impl Inbound {
             booked: (0, 0),
             grant: Grant::new(peer),
             evicted_charge: 0,
+            turned_away: false,
             uncollected_bytes: 0,
             progress_at: Time::ZERO,
             share_gap: Time::ZERO,
@@ -150,13 +125,16 @@ impl Inbound {
     pub fn on_share(&mut self, now: Time, shared: &mut Shared, header: &ShareHeader, data: &[u8]) -> bool {
         let key = PartialKey::of(header);
         let is_first = !self.partials.contains_key(&key);
+        if is_first && self.turns_away(now, shared, &header.shape) {
+            return false;
+        }
         let partial = self.partials.entry(key).or_insert_with(|| Partial::new(now, header.shape));
-        let before = if is_first { 0 } else { partial.bytes };
+        let before = if is_first { 0 } else { partial.bytes() };
         if let Some(shares) = partial.add(now, header, data) {
             let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
             partial.stage = Stage::Joining { ticket: shared.start_job(id, header.shape, Input::Join(shares)) };
         }
-        self.buffered += partial.bytes - before;
+        self.buffered += partial.bytes() - before;
         if !is_first {
             // One long pause is a loss, and must not pass for the link's pace.
             let gap = (now - self.progress_at).min(self.share_gap * 4 + Time::from_millis(100));
@@ -173,6 +151,25 @@ impl Inbound {
         }
         self.book(shared);
         is_first || starts_heartbeat
+    }
+
+    /// With no room, a new message is refused whole. Evicting those that are under way would let none finish.
+    fn turns_away(&mut self, now: Time, shared: &mut Shared, shape: &Shape) -> bool {
+        let is_full = shared.buffers.ungranted > shared.room_for_ungranted();
+        if is_full {
+            shared.buffers.note_crowding(now);
+        }
+        self.turned_away = self.grant.bytes() == 0 && (is_full || self.turned_away && shared.buffers.is_crowded(now));
+        if self.turned_away {
+            self.evicted_charge = self.evicted_charge.max(charge(shape));
+            shared.counters.dropped_frames += 1;
+        }
+        self.turned_away
+    }
+
+    /// It holds more than an honest sender would, or its shares have stopped coming.
+    pub fn is_evictable(&self, now: Time) -> bool {
+        self.ungranted() > 2 * ALLOWANCE || now >= self.progress_at + self.share_gap * 3 + EVICTABLE_AFTER
     }
 
     fn receipt_by(&mut self, time: Time) {
@@ -229,6 +226,10 @@ impl Inbound {
         }
         if self.grant.take_turn(now, &mut shared.grants) {
             self.receipt_at = Some(now);
+            // Letting everyone send freely again while they still queue for grants would start it all over.
+            if shared.buffers.is_crowded(now) && self.grant.is_contended(&shared.grants) {
+                shared.buffers.note_crowding(now);
+            }
         }
         let grant_due = self.grant.lapse(now, &mut shared.grants, self.progress_at + self.share_gap * 3);
         self.book(shared);
@@ -254,8 +255,7 @@ impl Inbound {
             // The body's buffer still holds its padding.
             let held = usize::from(shape.k) * shape.share_len as usize + value.len() + 512;
             self.places.last_write = shared.write(Write::Deliver { id, content, redelivered, key, value });
-            shared.buffers.unsynced.push_back((self.places.last_write, held));
-            shared.buffers.unsynced_bytes += held;
+            shared.buffers.add_unsynced(self.places.last_write, held);
             shared.counters.messages_received += 1;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
             self.evicted_charge = 0;
@@ -269,12 +269,12 @@ impl Inbound {
     }
 
     fn remove(&mut self, key: PartialKey) -> Option<Partial> {
-        self.partials.remove(&key).inspect(|partial| self.buffered -= partial.bytes)
+        self.partials.remove(&key).inspect(|partial| self.buffered -= partial.bytes())
     }
 
     fn retain(&mut self, keep: impl Fn(&PartialKey) -> bool) {
         self.partials.retain(|key, _| keep(key));
-        self.buffered = self.partials.values().map(|partial| partial.bytes).sum();
+        self.buffered = self.partials.values().map(|partial| partial.bytes()).sum();
     }
 
     fn book(&mut self, shared: &mut Shared) {
@@ -310,7 +310,7 @@ impl Inbound {
     }
 
     /// A `full` account answers an ask. Otherwise it is a receipt, with only the runs that have news.
-    pub fn account(&mut self, now: Time, full: bool) -> Option<Account> {
+    pub fn account(&mut self, now: Time, shared: &Shared, full: bool) -> Option<Account> {
         self.receipt_at = None;
         let changed = std::mem::take(&mut self.places.changed);
         let (offer, offer_count) = self.offer.as_ref()?;
@@ -326,6 +326,7 @@ impl Inbound {
             offer_count: *offer_count,
             runs: listed.map(|run| self.places.account(run, &mut room)).collect(),
             grant: self.grant.bytes() as u64,
+            crowded: shared.buffers.is_crowded(now),
             partials: full.then(|| self.in_order().into_iter().take(Talk::MAX_PARTIALS).map(describe).collect()),
             idle_ms: idle_ms(self.progress_at),
             arriving_kbit_s: if self.has_partials() {

@@ -1,7 +1,7 @@
 //! A message that has begun to arrive.
 
 use crate::office::driver::Content;
-use crate::office::shared::{SHARE_OVERHEAD, partial_overhead};
+use crate::office::shared::{ALLOWANCE, SHARE_OVERHEAD, charge, partial_overhead};
 use crate::wire::{Bits, ShareHeader};
 use crate::{RunId, Time};
 use splitmesh_sharing::Shape;
@@ -33,14 +33,19 @@ pub(super) enum Stage {
 pub(super) struct Partial {
     pub shape: Shape,
     pub stage: Stage,
-    pub bytes: usize,
+    held: usize,
     pub progress_at: Time,
 }
 
 impl Partial {
     pub fn new(now: Time, shape: Shape) -> Self {
         let stage = Stage::Gathering { shares: vec![Vec::new(); usize::from(shape.n)], complete: 0 };
-        Self { shape, stage, bytes: partial_overhead(&shape), progress_at: now }
+        Self { shape, stage, held: partial_overhead(&shape), progress_at: now }
+    }
+
+    /// What it holds, or will once the sender's allowance has come. A message that is let in has room to finish.
+    pub fn bytes(&self) -> usize {
+        self.held.max(charge(&self.shape).min(ALLOWANCE))
     }
 
     /// The parts of a share are taken in order only. One that is out of order is sent again with its share.
@@ -54,7 +59,7 @@ impl Partial {
         let Stage::Gathering { shares, complete } = &mut self.stage else { return None };
         let (share, share_len) = (&mut shares[usize::from(header.index)], self.shape.share_len as usize);
         if share.is_empty() {
-            self.bytes += share_len + SHARE_OVERHEAD;
+            self.held += share_len + SHARE_OVERHEAD;
         }
         // It grows with the bytes that come, not with the length that is claimed.
         if share.len() == share.capacity() {

@@ -1,13 +1,13 @@
 //! Gets messages ready to fly: plans them, splits them, and waits until their ledgers are durable.
 
+use super::Outbound;
 use super::backlog::Message;
 use super::flight::{Flight, Plan, Stage, Wave};
-use super::{ALLOWANCE, Outbound};
 use crate::office::driver::{Content, Corrupt, Keying, Reason, Task, Write};
 use crate::office::job::{Input, Ticket};
 use crate::office::pipe::time_to_send;
 use crate::office::routes::Routes;
-use crate::office::shared::{MAX_CHARGE, Shared, charge};
+use crate::office::shared::{ALLOWANCE, MAX_CHARGE, Shared, charge};
 use crate::office::view::{Basis, View};
 use crate::{MessageId, Time, Warning};
 use splitmesh_flow::{End, Request};

@@ -8,7 +8,7 @@ mod repair;
 use super::driver::{Activity, Content, Outgoing, Reason};
 use super::pipe::Pipe;
 use super::routes::Routes;
-use super::shared::Shared;
+use super::shared::{ALLOWANCE, Shared};
 use super::view::{Basis, View};
 use crate::links::backoff;
 use crate::wire::{Account, Offer};
@@ -20,8 +20,8 @@ use splitmesh_roster::OfficeId;
 use splitmesh_sharing::TagKey;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Undelivered bytes that may be out without a grant: about what a field link sends in one round trip.
-const ALLOWANCE: usize = 384 << 10;
+/// A recipient's word that it is crowded is forgotten after this long with nothing to send.
+const CROWDING_MEMORY: Time = Time::from_secs(30);
 /// Added to the lanes' delays before a receipt counts as late.
 const RECEIPT_GRACE: Time = Time::from_millis(80);
 const FIRST_CHECK: Time = Time::from_secs(2);
@@ -53,6 +53,8 @@ pub(super) struct Outbound {
     /// Messages of which the recipient last said that it has some shares.
     begun: BTreeSet<(RunId, u64)>,
     grant: usize,
+    /// None while the recipient is crowded.
+    allowance: usize,
     /// What [`Self::ungranted`] was when a grant was last asked for.
     grant_asked_for: Option<(u64, usize)>,
     please_link: Vec<Slot>,
@@ -84,6 +86,7 @@ impl Outbound {
             grounded_since: None,
             begun: BTreeSet::new(),
             grant: 0,
+            allowance: ALLOWANCE,
             grant_asked_for: None,
             please_link: Vec::new(),
             downlink: Pipe::default(),
@@ -102,6 +105,9 @@ impl Outbound {
 
     pub fn add(&mut self, now: Time, shared: &mut Shared, outgoing: Outgoing, content: Option<Content>) {
         if !self.backlog.has_work() {
+            if now >= self.progress_at + CROWDING_MEMORY {
+                self.allowance = ALLOWANCE;
+            }
             self.note_progress(now);
         }
         self.backlog.add(now, shared, outgoing);
@@ -217,6 +223,11 @@ impl Outbound {
             return;
         }
         self.account_count = count;
+        self.allowance = if account.crowded { 0 } else { ALLOWANCE };
+        // The queue was everyone's, and grants now bound it. A slow sender would only keep its grant longer.
+        self.downlink.measured_kbit_s.take_if(|_| account.crowded);
+        // Waiting for a turn is not the ledger's fault.
+        self.stall.take_if(|_| account.crowded && account.grant == 0);
         let grant = usize::try_from(account.grant).unwrap_or(usize::MAX);
         let mut is_news = grant > std::mem::replace(&mut self.grant, grant);
         for run in &account.runs {
@@ -256,7 +267,7 @@ impl Outbound {
     fn next_sender(&self) -> Option<(u64, usize)> {
         let mut ahead = 0;
         for (order, flight) in &self.flights {
-            let limit = if flight.granted { usize::MAX } else { ALLOWANCE.saturating_sub(ahead) };
+            let limit = if flight.granted { usize::MAX } else { self.allowance.saturating_sub(ahead) };
             if let Some(wave) = flight.wave().filter(|wave| wave.is_sending()) {
                 // A message that fits goes whole, spare shares and all.
                 let limit = if flight.charge <= limit { usize::MAX } else { limit };
@@ -313,7 +324,7 @@ impl Outbound {
         let mut charged = 0;
         self.flights.iter().find_map(|(order, flight)| {
             charged += flight.charge;
-            (!flight.granted && charged > ALLOWANCE).then_some((*order, charged))
+            (!flight.granted && charged > self.allowance).then_some((*order, charged))
         })
     }
 
@@ -344,7 +355,8 @@ impl Outbound {
         self.grant_asked_for = self.ungranted();
         let in_flight: usize = self.flights.values().map(|flight| flight.charge).sum();
         let backlog = self.backlog.pending_bytes.saturating_mul(self.expansion_percent as u64) / 100;
-        let least = self.flights.values().next().filter(|_| in_flight > ALLOWANCE).map_or(0, |flight| flight.charge);
+        let least =
+            self.flights.values().next().filter(|_| in_flight > self.allowance).map_or(0, |flight| flight.charge);
         let has_more = self.flights.len() > 1 || self.backlog.next_to_launch(shared.id).is_some();
         // More than the link carries in a long round trip would only keep memory from other senders.
         let usable = self.kbit_s(shared).map_or(u64::MAX, |rate| u64::from(rate) * 125 + least as u64);

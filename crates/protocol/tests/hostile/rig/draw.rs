@@ -115,6 +115,7 @@ impl<'a> Draw<'a> {
         };
         let partials = self.maybe(|draw| draw.some(partial));
         Account {
+            crowded: self.below(4) == 3,
             offer_count: self.number(),
             runs,
             grant: self.number(),

@@ -36,9 +36,7 @@ pub fn run(args: &Args) -> Result<()> {
     logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
     match spec.role {
-        // Shaping moves sockets between two sets and polls them itself, so it has to make its own writes.
-        Role::Office if spec.shaping => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),
-        Role::Office => office::run_with(&args.dir, shape(office::sockets(&args.dir)?)?),
+        Role::Office => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),
         Role::Relay => relay::run_with(&args.dir, shape, |relay| {
             let machine = Tap::new(Jammer::new(relay, spec.seed), spec.observe);
             Ok(Rigged { machine, file: TapFile::open(&rig.tap_path())?, panel: panel.clone(), counted: 0 })

@@ -19,7 +19,6 @@ mod session;
 mod tcp;
 mod tls;
 mod transport;
-mod writers;
 
 pub use clock::Clock;
 pub use links::{LinkStats, Links};

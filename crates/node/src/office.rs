@@ -36,12 +36,7 @@ const BURST_PERIOD: Duration = Duration::from_micros(500);
 
 /// Runs the office in `dir` until SIGINT or SIGTERM.
 pub fn run(dir: &Path) -> Result<()> {
-    run_with(dir, sockets(dir)?)
-}
-
-/// The sockets of the office in `dir`, when it has a process to itself.
-pub fn sockets(dir: &Path) -> Result<Tcp> {
-    Tcp::for_process(None)?.with_writers(Folder::at(dir).settings::<OfficeSettings>()?.threads)
+    run_with(dir, Tcp::for_process(None)?)
 }
 
 /// Runs the office in `dir` until the transport's waker is told to stop.

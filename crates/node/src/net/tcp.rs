@@ -1,7 +1,6 @@
 //! Plain TCP under one edge-triggered poll. A socket is registered once, for life.
 
 use super::transport::{Event, SocketId, Transport, Waker};
-use super::writers::Writers;
 use anyhow::{Context, Result};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
@@ -37,7 +36,6 @@ pub struct Tcp {
     /// Set while connections may be left in the backlog, of which the poll will not tell again.
     accept_within: Option<Duration>,
     streams: Slab<TcpStream>,
-    writers: Option<Writers>,
 }
 
 impl Tcp {
@@ -67,13 +65,7 @@ impl Tcp {
             signals: None,
             accept_within: None,
             streams: Slab::new(),
-            writers: None,
         })
-    }
-
-    /// Has `threads` others make the writes.
-    pub fn with_writers(self, threads: u16) -> Result<Self> {
-        Ok(Self { writers: Writers::start(threads).context("cannot start a thread")?, ..self })
     }
 
     pub fn listening_on(&self) -> Option<SocketAddr> {
@@ -87,7 +79,6 @@ impl Tcp {
 
     /// Takes a socket away, for another `Tcp` to [`adopt`](Self::adopt).
     pub fn release(&mut self, socket: SocketId) -> io::Result<TcpStream> {
-        self.writers.iter_mut().for_each(|writers| writers.forget(socket));
         let mut stream = self.streams.try_remove(socket.0).ok_or(ErrorKind::NotConnected)?;
         self.poll.registry().deregister(&mut stream)?;
         Ok(stream)
@@ -132,7 +123,6 @@ impl Transport for Tcp {
     }
 
     fn wait(&mut self, timeout: Duration, events: &mut Vec<Event>) -> io::Result<()> {
-        self.writers.iter_mut().for_each(Writers::hand_over);
         let timeout = self.accept_within.map_or(timeout, |within| within.min(timeout));
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
@@ -148,10 +138,7 @@ impl Transport for Tcp {
                     events.push(Event::HungUp(SocketId(index)))
                 }
                 Token(index) => {
-                    if event.is_writable() {
-                        self.writers.iter_mut().for_each(|writers| writers.on_writable(SocketId(index)));
-                        events.push(Event::Writable(SocketId(index)));
-                    }
+                    events.extend(event.is_writable().then_some(Event::Writable(SocketId(index))));
                     events.extend(event.is_readable().then_some(Event::Readable(SocketId(index))));
                 }
             }
@@ -175,14 +162,10 @@ impl Transport for Tcp {
     }
 
     fn write(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize> {
-        match (&mut self.writers, self.streams.get(socket.0)) {
-            (Some(writers), Some(stream)) => writers.write(socket, stream.as_fd(), bytes),
-            _ => self.stream(socket)?.write(bytes),
-        }
+        self.stream(socket)?.write(bytes)
     }
 
     fn close(&mut self, socket: SocketId) {
-        self.writers.iter_mut().for_each(|writers| writers.forget(socket));
         self.streams.try_remove(socket.0);
     }
 }

@@ -91,7 +91,6 @@ pub struct Office {
 impl Office {
     pub fn start(&mut self) -> anyhow::Result<()> {
         let (tcp, dir) = (Tcp::new(None)?, self.dir.path().to_owned());
-        let tcp = tcp.with_writers(Folder::at(&dir).settings::<OfficeSettings>()?.threads)?;
         let waker = tcp.waker();
         let thread = thread::spawn(move || splitmesh_node::office::run_with(&dir, tcp));
         eventually("the office listens", || thread.is_finished() || TcpStream::connect(self.address).is_ok());

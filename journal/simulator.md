@@ -77,3 +77,7 @@ Beside the six planted bugs, eight more faults were put into the protocol, one a
 
 The three zeros led to one seed in six drawing only snapshots, restores, restarts, cancels and late frames (98fdf2d). The last fault
 is still held only by a unit test in `contact.rs`.
+
+## The long runs
+
+The first run of 100,000 seeds found one breach, seed 56640. The second, at 193e588, found none.

@@ -40,6 +40,28 @@ Simulated, 1,500 offices, one run each. `variants.py headquarters --seed 34 --se
 The first column's p50 got worse, from 252 ms to 344 ms. The likely cause is that large messages now get their part of a downlink that is
 nearly full.
 
+## Collapse
+
+At ten times the mission's load, on separate machines, headquarters delivered 55 messages a second: half of what it did at a tenth
+of the load. It made 200,037 evictions for 3,157 deliveries, and did not recover. Eviction took from whoever held the most, which was
+meant for a thief, and among honest senders means the message nearest to done. Its next share then began a new partial that could
+never finish. "Resending is free" is true of exposure, and not of a full link.
+
+Now a message is let in only with room to finish, and is otherwise turned away whole. A crowded recipient sets the allowance to zero, so
+that grants bound all that is in flight. The 2 s after which a contended grant lapsed was also wrong: the queue that grants themselves
+make can be longer, so it is 8 s.
+
+Simulated, with `variants.py headquarters --seed 1 --offices 1000 --relays 240 --seconds 20 --load 3` and headquarters' downlink cut to
+200 Mbit/s. The floor's p99 is 22.9 s.
+
+| | read, of 11,093, within 120 s of the end | p99 |
+| --- | --- | --- |
+| before | 10,898 | infinite |
+| turning away, and no allowance when crowded | 11,039 | 93 s |
+| and a sender forgets the slow rate that it measured in the crowd (`2db2f46`) | 11,093 | 68 s |
+
+It is not free. The 200 KB roll call above went from 4.65 s to 5.56 s at p99, because some messages that would have squeezed in now wait for a grant.
+
 ## What stands in the way
 
 The 1 MB roll call is bound by memory. A sender on 5 Mbit/s holds 1.3 MB of headquarters' memory for two seconds, so 128 MB of grants

@@ -44,6 +44,10 @@ If a sender is wiped, sends, and is then restored to a still older copy whose ru
 resurrected messages arrive after the later ones. Neither disk knows of the other, so without clocks this looks exactly
 like "wiped, accepted mail, restarted before any contact". Failing the messages in both cases would punish the common one.
 
+A check written from the documents alone found a second way there, in 6 of its 14 runs: the recipient is wiped, gets mail from
+the sender's run 2, and the sender is restored into run 1. Run 1's messages, long since read, were shown again after run 2's. That one
+can be decided, because run 2 did know of run 1. Offers now name the finished ones among the last 8 runs, and the recipient closes them.
+
 ## Deadlines
 
 Wall-clock deadlines expire a whole outbox when a clock jumps. They count the office's running time instead. The price is

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
-use splitmesh_lab::workload::{Action, Node};
+use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::{Activity, Progress, Reason};
 
 /// Leaves five messages delivered and not yet collected.
@@ -125,5 +125,26 @@ fn nothing_more_reaches_a_revoked_office_and_its_mail_fails_visibly_or_waits_for
     sim.succeed(RECIPIENT, false).unwrap();
     assert!(sim.settle(minutes(2)));
     assert_eq!(rows_read(&sim), [first, patient]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_run_that_a_restore_revives_is_not_shown_after_a_later_one_even_to_a_wiped_recipient() {
+    let mut sim = network(2);
+    let mut rows = deliver_five_unread(&mut sim);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert!(sim.settle(minutes(1)));
+    sim.run_for(seconds(1));
+    let sender = Target::Node(Node::Office(SENDER));
+    act(&mut sim, [Action::Kill(sender), Action::Start(sender), Action::Wipe { office: RECIPIENT }]);
+    rows.push(sim.send(SENDER, RECIPIENT, 2_000));
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    rows.push(sim.send(SENDER, RECIPIENT, 2_000));
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(rows_read(&sim), rows);
+    assert_eq!(count_of(&sim, "resurrected after later messages"), 0);
     assert_no_breach(&mut sim);
 }

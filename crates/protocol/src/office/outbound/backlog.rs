@@ -33,17 +33,30 @@ struct Run {
     delivered_below: u64,
 }
 
-/// The recipient's run as last seen, and for each of the sender's runs what an earlier one may have shown.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum Notes {
-    First { their_run: RunId, doubts: Vec<(RunId, u64)> },
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Notes {
+    /// The recipient's run as last seen.
+    their_run: Option<RunId>,
+    /// For each of the sender's runs, what an earlier run of the recipient may have shown.
+    doubts: Vec<(RunId, u64)>,
+    /// The sender's latest runs that had mail for this recipient.
+    recent_runs: Vec<RunId>,
 }
+
+/// A later format is a new variant.
+#[derive(Serialize, Deserialize)]
+enum Record {
+    First(Notes),
+}
+
+/// Finished runs stay in offers, so that even a recipient with a new disk closes them before a restore revives them.
+const RECENT_RUNS: usize = 8;
 
 pub(super) struct Backlog {
     to: OfficeId,
     /// Oldest first. The current run is last, once it has had a message.
     runs: Vec<Run>,
-    notes: Option<Notes>,
+    notes: Notes,
     notes_saved: bool,
     /// A run of the recipient has been adopted in this run.
     has_met: bool,
@@ -61,7 +74,7 @@ impl Backlog {
         Self {
             to,
             runs: Vec::new(),
-            notes: None,
+            notes: Notes::default(),
             notes_saved: true,
             has_met: false,
             pending_bytes: 0,
@@ -72,14 +85,15 @@ impl Backlog {
     }
 
     pub fn restore(&mut self, record: &[u8]) -> Option<()> {
-        self.notes = Some(postcard::from_bytes(record).ok()?);
+        Record::First(self.notes) = postcard::from_bytes(record).ok()?;
         Some(())
     }
 
     pub fn add(&mut self, now: Time, shared: &mut Shared, outgoing: Outgoing) {
         let Outgoing { id, order, payload_len, deadline, keyed, progress } = outgoing;
         if self.runs.last().is_none_or(|run| run.id != id.run) {
-            let Notes::First { doubts, .. } = self.notes.as_ref().unwrap_or(const { &Notes::NONE });
+            self.note_run(id.run);
+            let doubts = &self.notes.doubts;
             let doubt_below = doubts.iter().find(|(run, _)| *run == id.run).map_or(0, |(_, below)| *below);
             let (messages, wanted) = Default::default();
             let [end, from, launch_from, keyed_below, delivered_below] = [0; 5];
@@ -108,6 +122,15 @@ impl Backlog {
             _ => return,
         }
         run.wanted.insert(id.seq..run.end);
+    }
+
+    fn note_run(&mut self, run: RunId) {
+        let recent = &mut self.notes.recent_runs;
+        if !recent.contains(&run) {
+            recent.push(run);
+            recent.drain(..recent.len().saturating_sub(RECENT_RUNS));
+            self.notes_saved = false;
+        }
     }
 
     fn run(&self, id: RunId) -> Option<&Run> {
@@ -171,7 +194,7 @@ impl Backlog {
 
     /// The recipient's living run is now `their_run`, and nothing is known of what it holds.
     pub fn meet(&mut self, current: RunId, their_run: RunId) {
-        let is_same = matches!(self.notes, Some(Notes::First { their_run: noted, .. }) if noted == their_run);
+        let is_same = self.notes.their_run == Some(their_run);
         for run in &mut self.runs {
             run.from = 0;
             if !is_same && run.id != current {
@@ -182,17 +205,36 @@ impl Backlog {
             }
         }
         let doubts = self.runs.iter().filter(|run| run.doubt_below > 0).map(|run| (run.id, run.doubt_below)).collect();
-        self.notes = Some(Notes::First { their_run, doubts });
+        (self.notes.their_run, self.notes.doubts) = (Some(their_run), doubts);
         self.notes_saved &= is_same;
         (self.has_met, self.offer_outdated) = (true, true);
     }
 
-    pub fn offer(&mut self, shared: &mut Shared) -> Vec<RunOffer> {
+    fn save_notes(&mut self, shared: &mut Shared) {
         if !std::mem::replace(&mut self.notes_saved, true) {
-            let value = self.notes.as_ref().map(|notes| append(notes, Vec::new()));
+            let value = Some(append(&Record::First(self.notes.clone()), Vec::new()));
             shared.write(Write::Record { key: RecordKey { peer: self.to, run: None }, value });
         }
-        let (mut offers, mut room) = (Vec::new(), Talk::MAX_RANGES);
+    }
+
+    fn finished_runs(&self) -> Vec<RunOffer> {
+        let finished = self.notes.recent_runs.iter().filter(|run| self.run(**run).is_none());
+        let empty = |&run| RunOffer {
+            run,
+            floor: 0,
+            from: 0,
+            wanted: Seqs::default(),
+            end: 0,
+            tail: Tail::Ended,
+            doubt_below: 0,
+            delivered_below: 0,
+        };
+        finished.map(empty).take(Talk::MAX_RUNS.saturating_sub(self.runs.len())).collect()
+    }
+
+    pub fn offer(&mut self, shared: &mut Shared) -> Vec<RunOffer> {
+        self.save_notes(shared);
+        let (mut offers, mut room) = (self.finished_runs(), Talk::MAX_RANGES);
         (self.offer_outdated, self.offer_was_cut) = (false, self.runs.len() > Talk::MAX_RUNS);
         // Runs that await only collection give way to those with something to deliver.
         let delivered = self.runs.iter().take_while(|run| run.messages.range(run.from..).next().is_none()).count();
@@ -313,10 +355,6 @@ impl Backlog {
     fn drop_finished_runs(&mut self, current: RunId) {
         self.runs.retain(|run| run.id == current || !run.messages.is_empty());
     }
-}
-
-impl Notes {
-    const NONE: Self = Self::First { their_run: RunId(0), doubts: Vec::new() };
 }
 
 /// What becomes of a message that the recipient has gone past. With `doubt`, an earlier run of it may have shown it.

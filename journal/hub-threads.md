@@ -44,7 +44,7 @@ Mean ms in each step at 556 a second, from timestamps added to `c118ee7`, in the
 The p99 is the largest messages, and those behind them in the order. No one step dominates. Each must finish before the
 next begins, so a large gain would need a message to be split, sent and joined in pieces.
 
-At 2,100 a second the same steps take 45 to 65 ms, and the rest of the wait is in the outbox, before a message is given
+At 2,100 a second the same steps take 59 to 79 ms for a median message, and the rest of the wait is in the outbox, before a message is given
 memory. One peer may hold a third of the memory for sending, so the rate is that window over the time to a receipt.
 
 ## What else was tried

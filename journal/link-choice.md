@@ -41,4 +41,4 @@ Ranking by measured delay was rejected unbuilt: a sender could no longer work ou
 ## Delay is measured by site
 
 A link is pinged about every 10 minutes, and its first ping queues behind 239 handshakes. One link's figure is therefore
-poor. The lower quartile over a site's links is good at once, and fits a link report in a few bytes.
+poor. The shortest trip over a site's links is better, and fits a link report in a few bytes.

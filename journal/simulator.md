@@ -82,8 +82,9 @@ is still held only by a unit test in `contact.rs`.
 
 The first run of 100,000 seeds found one breach, seed 56640. The second, at 193e588, found none.
 
-Two of the next 12,000, at f2c7d31, ran out of time to settle, and are not fixed. The limit was left as it is.
+Two of the next 12,000, at f2c7d31, ran out of time to settle, and the limit was left as it is.
 
 - 109910 runs at 383 of its link's 400 kbit/s, with 18 MB of shares for each message. It seems simply to have drawn more than 40 minutes' worth.
 - 107938 runs at 150 of 400 kbit/s. A measured rate rises only when an ask is answered promptly, and a sender in the middle of a
-  first wave does not ask. Asking every 10 s while a measured rate is in force should cure it, and has not been tried.
+  first wave did not ask. It now asks while a measured rate is in force, and the seed passes. Doubling the rate at each prompt answer,
+  instead of adding a quarter, was tried with it and stalled the 256 kbit/s test.

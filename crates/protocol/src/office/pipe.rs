@@ -26,7 +26,7 @@ impl Pipe {
 
     /// The queue has gone, so there may be room for more.
     pub fn speed_up(&mut self) {
-        self.measured_kbit_s = self.measured_kbit_s.and_then(|rate| rate.checked_mul(2));
+        self.measured_kbit_s = self.measured_kbit_s.and_then(|rate| rate.checked_add(rate / 4));
     }
 
     pub fn is_full(&self, now: Time) -> bool {

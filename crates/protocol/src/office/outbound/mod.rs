@@ -338,7 +338,9 @@ impl Outbound {
         let urgent = has_work && (self.backlog.offer_outdated || !self.accounted || needs_grant || needs_report);
         let receipt_due = self.flights.values().filter_map(|flight| flight.wave()?.awaiting).map(|(due, _)| due).next();
         let longest = if has_work { LONGEST_CHECK_WITH_WORK } else { LONGEST_CHECK };
-        let check = self.polled_at.max(self.progress_at) + backoff(FIRST_CHECK, self.polls_since_progress, longest);
+        // Only a prompt answer lifts a measured rate, so progress does not put off asking while one is in force.
+        let progress_at = if self.downlink.measured_kbit_s.is_some() { Time::ZERO } else { self.progress_at };
+        let check = self.polled_at.max(progress_at) + backoff(FIRST_CHECK, self.polls_since_progress, longest);
         // However the peer answers, polls that get nowhere grow rare.
         let pause =
             self.polls_since_progress.checked_sub(2).map(|polls| backoff(Time::from_millis(50), polls, longest));

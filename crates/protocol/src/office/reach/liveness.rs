@@ -5,7 +5,7 @@ use crate::links::{Links, jitter};
 use crate::wire::Frame;
 use crate::{LinkId, Time};
 use splitmesh_flow::Slot;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One ping, to the next operator in turn. It also compares rosters.
 const PING_INTERVAL: Time = Time::from_secs(3);
@@ -17,6 +17,8 @@ const CUT_OFF: Time = Time::from_secs(5);
 /// A link heard from this recently needs no probe.
 const RECENT: Time = Time::from_millis(200);
 const SWEEP_INTERVAL: Time = Time::from_secs(2);
+const SURVEYS_END: Time = Time::from_secs(120);
+const MOST_SURVEYED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -29,6 +31,7 @@ pub(super) struct Watch {
     heard_at: Time,
     next_witness: Time,
     next_sweep: Time,
+    next_survey: Time,
 }
 
 impl Reach {
@@ -87,11 +90,26 @@ impl Reach {
         if now >= self.watch.next_round {
             self.watch.next_round = now + jitter(&mut self.rng, PING_INTERVAL);
             self.ping_next_operator(now, links);
+            self.survey(now, links);
         }
         for slot in std::mem::take(&mut self.watch.awaited) {
             self.judge_ping(now, links, slot);
         }
         self.watch.next = self.watch.next.min(self.watch.next_round);
+    }
+
+    /// A link's first ping queues behind other handshakes. So each site is timed again, ever more rarely.
+    fn survey(&mut self, now: Time, links: &mut Links) {
+        let Some(online_for) = self.online_since.map(|since| now - since).filter(|time| *time < SURVEYS_END) else {
+            return;
+        };
+        if self.settled && now >= self.watch.next_survey {
+            self.watch.next_survey = now + online_for / 2;
+            let mut ends = self.ends.clone();
+            self.rng.shuffle(&mut ends);
+            let one_a_site: BTreeMap<u16, Slot> = ends.iter().map(|end| (end.site, end.slot)).collect();
+            one_a_site.into_values().take(MOST_SURVEYED).for_each(|slot| self.ping(now, links, slot));
+        }
     }
 
     /// Takes the link that has been quiet longest, which also keeps them all open through address translators.

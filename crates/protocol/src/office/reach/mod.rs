@@ -274,11 +274,11 @@ impl Reach {
 
     fn refresh(&mut self, now: Time) {
         self.outdated = false;
-        let mut timed: Vec<(End, Time)> = (self.ties.iter())
+        let timed: Vec<(End, Time)> = (self.ties.iter())
             .filter(|(_, tie)| matches!(tie.state, State::Live(_)))
             .filter_map(|(slot, tie)| Some((self.fleet.end(*slot)?, tie.round_trip?)))
             .collect();
-        let delays = site_delays(&mut timed);
+        let delays = site_delays(&timed);
         self.ends = timed.iter().map(|(end, _)| End { delay_ms: delays[&end.site], ..*end }).collect();
         self.ends.sort_unstable_by_key(|end| end.slot);
 
@@ -318,9 +318,12 @@ impl Reach {
     }
 }
 
-/// Half the round trip to each site. The lower quartile discounts queues without trusting any one relay.
-fn site_delays(timed: &mut [(End, Time)]) -> BTreeMap<u16, u16> {
-    timed.sort_unstable_by_key(|(end, round_trip)| (end.site, *round_trip));
-    let sites = timed.chunk_by(|a, b| a.0.site == b.0.site);
-    sites.map(|site| (site[0].0.site, (site[site.len() / 4].1.as_millis() / 2).min(10_000) as u16)).collect()
+/// Half the shortest round trip to each site, since queues only ever add to it.
+fn site_delays(timed: &[(End, Time)]) -> BTreeMap<u16, u16> {
+    let mut delays = BTreeMap::new();
+    for (end, round_trip) in timed {
+        let delay = (round_trip.as_millis() / 2).min(10_000) as u16;
+        delays.entry(end.site).and_modify(|least: &mut u16| *least = delay.min(*least)).or_insert(delay);
+    }
+    delays
 }

@@ -59,6 +59,22 @@ fn as_relays_leave_plans_narrow_then_messages_wait_and_new_relays_free_them() {
 }
 
 #[test]
+fn a_large_message_waits_for_links_that_come_back_and_takes_a_wasteful_plan_if_none_do() {
+    for come_back in [true, false] {
+        let mut sim = network(2);
+        introduce(&mut sim);
+        let relays = || (0..33).map(|relay| Target::Node(Node::Relay(relay)));
+        act(&mut sim, relays().map(Action::Kill));
+        sim.run_for(seconds(5));
+        let row = sim.send(SENDER, RECIPIENT, 1_000_000);
+        sim.run_for(seconds(1));
+        act(&mut sim, relays().filter(|_| come_back).map(Action::Start));
+        assert_all_delivered(&mut sim, minutes(2));
+        assert_eq!(width_of(&sim, row).unwrap() > 39, come_back);
+    }
+}
+
+#[test]
 fn a_half_sent_message_outlives_every_relay_and_the_sleeper_finds_the_network_again() {
     let mut sim = network(2);
     introduce(&mut sim);

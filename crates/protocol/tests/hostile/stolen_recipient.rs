@@ -3,8 +3,8 @@
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK, assert_friend_is_served, field_office};
 use splitmesh_flow::Slot;
-use splitmesh_protocol::OfficeConfig;
 use splitmesh_protocol::wire::{Account, LinkReport, Talk};
+use splitmesh_protocol::{OfficeConfig, Time};
 
 /// Claims the first `slots` of each operator.
 fn report_links(world: &mut World, slots: u16, downlink_kbit_s: Option<u32>) {
@@ -69,7 +69,8 @@ fn a_recipient_that_alternates_its_links_has_one_swollen_message_at_a_time() {
         for (slots, len) in [(10, 0), (3, 500_000)] {
             report_links(&mut world, slots, None);
             world.send(VICTIM, STOLEN, len);
-            world.run_for(TICK);
+            // A wasteful plan is first held back for as long as it would take to send.
+            world.run_for(if slots == 3 { Time::from_secs(2) } else { TICK });
         }
     }
     let used = world.victim.office.status(world.now).memory_bytes;

@@ -20,6 +20,9 @@ const KEY_AHEAD: Time = Time::from_millis(50);
 const PATIENCE: u32 = 4;
 /// Orders the queue of an uplink whose rate is not known.
 const NOMINAL_KBIT_S: u32 = 100_000;
+/// Shares' bytes for each hundred of payload, with about 45 links.
+const WASTEFUL_PERCENT: usize = 600;
+const LONGEST_WAIT_FOR_LINKS: Time = Time::from_secs(30);
 const RANDOMNESS_RETRY: Time = Time::from_secs(1);
 
 /// The place in the uplink's queue of `bytes` that are ready now.
@@ -58,7 +61,8 @@ impl Outbound {
             let Some(mut memory) = shared.sending.request(self.to, estimate) else { return };
             let plan = (!message.keyed).then(|| self.plan(now, shared, view, message.payload_len));
             self.no_plan = matches!(plan, Some(None)).then(|| view.versions(shared));
-            if self.no_plan.is_some() {
+            let awaits_links = matches!(&plan, Some(Some(plan)) if self.awaits_links(now, shared, plan, message));
+            if self.no_plan.is_some() || awaits_links {
                 shared.sending.release(memory);
                 break;
             }
@@ -90,6 +94,21 @@ impl Outbound {
             }
         }
         shared.sending.withdraw(self.to);
+    }
+
+    /// A ledger is final, and links that are few are usually on their way back. So a wasteful plan first asks for the
+    /// recipient's links afresh, and waits for as long as it would take to send.
+    fn awaits_links(&mut self, now: Time, shared: &Shared, plan: &Plan, message: Message) -> bool {
+        let (bytes, percent) = expansion(&plan.shape, message.payload_len);
+        let could_be_wider = usize::from(plan.shape.n) < shared.reach.fleet().ends().len();
+        if percent < WASTEFUL_PERCENT || !could_be_wider {
+            self.starved_since = None;
+            return false;
+        }
+        self.backlog.offer_outdated |= self.starved_since.is_none();
+        let sending_time = time_to_send(bytes, self.kbit_s(shared).unwrap_or(NOMINAL_KBIT_S));
+        self.replan_at = *self.starved_since.get_or_insert(now) + sending_time.min(LONGEST_WAIT_FOR_LINKS);
+        now < self.replan_at
     }
 
     pub(super) fn plan(&self, now: Time, shared: &mut Shared, view: &View, payload_len: u32) -> Option<Plan> {

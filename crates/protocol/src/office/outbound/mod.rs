@@ -39,6 +39,9 @@ pub(super) struct Outbound {
     flights: BTreeMap<u64, Flight>,
     last_key_write: u64,
     launch_after: Time,
+    /// Since when every plan has been wasteful, and when the next message stops waiting for a better one.
+    starved_since: Option<Time>,
+    replan_at: Time,
     /// The versions of the links and roster with which planning failed.
     no_plan: Option<[u64; 3]>,
     /// Shares' bytes for each hundred of payload, in the last plan.
@@ -78,6 +81,8 @@ impl Outbound {
             flights: BTreeMap::new(),
             last_key_write: 0,
             launch_after: Time::ZERO,
+            starved_since: None,
+            replan_at: Time::ZERO,
             no_plan: None,
             expansion_percent: 150,
             accounted: false,
@@ -260,7 +265,7 @@ impl Outbound {
             charged += flight.charge;
             flight.granted |= charged <= self.grant && !matches!(flight.stage, Stage::Loading(_));
         }
-        if now < self.launch_after { self.launch_after } else { Time::MAX }
+        [self.launch_after, self.replan_at].into_iter().filter(|at| now < *at).min().unwrap_or(Time::MAX)
     }
 
     /// The first flight with shares to send, and how many bytes it may have out.

@@ -164,7 +164,8 @@ impl Office {
             self.shared.links.drop_queued();
         }
         self.review_keys();
-        self.on_links_changed();
+        self.stirred.extend(self.peers.iter().filter(|(_, peer)| peer.outbound.has_work()).map(|(id, _)| *id));
+        self.can_plan.take();
     }
 
     fn review_keys(&mut self) {
@@ -181,8 +182,9 @@ impl Office {
         }
     }
 
+    /// A hub's links come and go all the time under load, so only the peers that wait for a plan are stepped.
     fn on_links_changed(&mut self) {
-        self.stirred.extend(self.peers.iter().filter(|(_, peer)| peer.outbound.has_work()).map(|(id, _)| *id));
+        self.stirred.extend(self.peers.iter().filter(|(_, peer)| peer.outbound.awaits_plan()).map(|(id, _)| *id));
         self.can_plan.take();
     }
 

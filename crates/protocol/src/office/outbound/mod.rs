@@ -127,6 +127,10 @@ impl Outbound {
         self.backlog.has_work()
     }
 
+    pub fn awaits_plan(&self) -> bool {
+        self.no_plan.is_some() || self.starved_since.is_some()
+    }
+
     pub fn last_write(&self) -> u64 {
         self.backlog.last_release
     }

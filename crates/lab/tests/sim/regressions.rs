@@ -12,7 +12,7 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
     let evicted_for_ever = [56, 76, 103, 121];
     let evicted_for_a_dead_sharing = [56640];
     let sent_after_a_merger = [817, 1477, 2391, 3043];
-    let collapsed_a_thin_link = [980, 1618, 21514];
+    let collapsed_a_thin_link = [980, 1618, 21514, 107938];
     let withdrawn_before_the_sync = [5828, 11105, 21115];
     let trapped_by_an_old_roster = [5733, 6110, 12812];
     explore_clean(

@@ -23,6 +23,7 @@ const LANE_REUSES: u8 = 16;
 const TRIES: u32 = 4;
 const LONGEST_LAG: Time = Time::from_secs(60);
 const SLOWEST_KBIT_S: u32 = 32;
+const MOST_SLOWDOWN: u32 = 8;
 const ANSWER_GRACE: Time = Time::from_millis(150);
 /// Covers a satellite link, until the peer has said how far away it is.
 const UNKNOWN_DISTANCE: Time = Time::from_millis(700);
@@ -200,8 +201,10 @@ impl Peer {
             {
                 (asking.retry_at, asking.tries) = (asking.retry_at.max(now + HEARTBEAT * 2), 1);
                 if now >= asking.since + HEARTBEAT * 2 && account.arriving_kbit_s > 0 {
-                    self.outbound.downlink.measured_kbit_s =
-                        Some((account.arriving_kbit_s / 8 * 7).max(SLOWEST_KBIT_S));
+                    // Lost links look like a queue too, so two declared rates are believed to within a factor.
+                    let declared = shared.uplink.kbit_s.min(self.outbound.downlink.kbit_s).unwrap_or(0);
+                    let slowest = SLOWEST_KBIT_S.max(declared / MOST_SLOWDOWN);
+                    self.outbound.downlink.measured_kbit_s = Some((account.arriving_kbit_s / 8 * 7).max(slowest));
                 }
             }
             self.outbound.on_account(now, shared, &self.view, account, talk.stamp.count);

@@ -27,12 +27,20 @@ class Message:
         return self.attempts[0].start
 
     @property
+    def run(self) -> str:
+        """The id without its number: the two offices, and the sender's run."""
+        return self.id.rpartition("-")[0]
+
+    @property
     def final(self) -> Report | None:
         return next((report for report in self.reports if report.final), None)
 
     @property
     def was_read(self) -> bool:
         return any(read.status == 200 for read in self.reads)
+
+    def shown_by(self, time: float) -> bool:
+        return any(listing.end < time for listing, _ in self.shown)
 
     def collect_began_by(self, time: float) -> bool:
         return any(collect.start < time for collect in self.collects)
@@ -102,7 +110,9 @@ class Facts:
     def recipient_forgot(self, message: Message, had_it_by: float = inf, now: float = inf) -> bool:
         return self.forgot(message.part.to, message.first_tried, had_it_by, now)
 
+    def starts(self, office: str, earliest: float, latest: float) -> list[float]:
+        faults = self.history.faults
+        return [f.end for f in faults if f.node == office and f.kind == "restart" and earliest <= f.end <= latest]
+
     def restarted(self, office: str, earliest: float, latest: float) -> bool:
-        return any(
-            f.node == office and f.kind == "restart" and earliest <= f.end <= latest for f in self.history.faults
-        )
+        return bool(self.starts(office, earliest, latest))

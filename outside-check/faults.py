@@ -1,17 +1,19 @@
 """Seeded faults. Each one is over, and its nodes are started again, before the next of its line begins."""
 
+import json
 import shutil
 import signal
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
-from threading import Event
+from threading import Event, Thread
 from time import monotonic, sleep
 
 from clients import call
 from history import Fault, History
 from processes import START_S, Node
 
+STARVE_S = 3
 MOST_UNSAFE = 35  # Spread over 12 operators, that leaves 32 outside the largest: one too few.
 
 
@@ -60,6 +62,10 @@ class Faults:
 
 
 class RelayFaults(Faults):
+    def __init__(self, nodes: list[Node], history: History, seed: int, offices: list[Node]) -> None:
+        super().__init__(nodes, history, seed)
+        self.offices = offices
+
     def run(self, stop: Event) -> None:
         deck: list[Callable[[], None]] = [self.starve]
         for victims in (self.some, self.operator):
@@ -84,9 +90,24 @@ class RelayFaults(Faults):
         victims = self.random.sample(self.nodes, len(self.nodes) - MOST_UNSAFE)
         self.take_down(victims)
         start = monotonic()
-        sleep(3)
+        # A paused office answers late, and must not lengthen the fault.
+        watchers = [Thread(target=self.watch, args=(office, start)) for office in self.offices]
+        for watcher in watchers:
+            watcher.start()
+        sleep(STARVE_S)
         self.note("starved", "relays", start)
         self.bring_up(victims, 0)
+        for watcher in watchers:
+            watcher.join()
+
+    def watch(self, office: Node, start: float) -> None:
+        """Notes when the office first says that it cannot send."""
+        while monotonic() < start + STARVE_S:
+            stamp, answer = call(office, "GET", "/v1/status")
+            if stamp[3] == 200 and not json.loads(answer)["can_send"]:
+                self.note("cannot_send", office.name, start)
+                return
+            sleep(0.002)
 
 
 class OfficeFaults(Faults):

@@ -44,7 +44,8 @@ def play(network: Network, history: History, shelf: Path, seed: int, seconds: fl
         for office in network.offices
         for number in range(WRITERS_PER_OFFICE)
     ]
-    offices, relays = OfficeFaults(network.offices, history, seed, shelf), RelayFaults(network.relays, history, seed)
+    offices = OfficeFaults(network.offices, history, seed, shelf)
+    relays = RelayFaults(network.relays, history, seed, network.offices)
     calm, done = Event(), Event()
     with ThreadPoolExecutor(len(writers) + len(names) + 2) as pool:
         try:

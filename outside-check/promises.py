@@ -6,7 +6,7 @@ from itertools import pairwise
 from math import inf
 
 from facts import Facts, Message
-from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, History, Report
+from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, Fault, History, Report
 
 Breaches = Iterator[str]
 ARRIVED = ("delivered", "collected")
@@ -21,6 +21,8 @@ MAY_FOLLOW = {
     "unknown": {"unknown"},
 }
 ADMITTED = "admitted in docs/promises.md: "
+REMEMBERED_STARTS = 8
+NOTICE_S = 1  # A running office must know of closed links by then.
 
 
 def is_breach(finding: str) -> bool:
@@ -30,8 +32,19 @@ def is_breach(finding: str) -> bool:
 
 def needless_mark(facts: Facts, message: Message, mark: str, time: float) -> Breaches:
     if not facts.restarted(message.part.to, 0, time):
-        admitted = facts.restarted(message.sender, message.first_tried, time)
+        starts = facts.starts(message.sender, message.first_tried, time)
+        admitted = not all(remembers_contact(facts, message.sender, message.part.to, start) for start in starts)
         yield f"{ADMITTED * admitted}{message} is marked {mark}, though its recipient never restarted"
+
+
+def remembers_contact(facts: Facts, sender: str, recipient: str, start: float) -> bool:
+    """The disk that the sender started from had seen a delivery, so it has a note of the recipient's run."""
+    return any(
+        report.state in ARRIVED and report.end < start and not facts.forgot(sender, report.start, report.end, start)
+        for message in facts.messages
+        if (message.sender, message.part.to) == (sender, recipient)
+        for report in message.reports
+    )
 
 
 def nothing_lost(facts: Facts) -> Breaches:
@@ -105,35 +118,62 @@ def order(facts: Facts) -> Breaches:
         for span in [None] if unsure else [None, disk]:
             if entry.id in facts.by_id:
                 streams[entry.sender, listing.office, span].setdefault(entry.id, listing.end)
-    for (_, _, span), stream in streams.items():
+    for stream in streams.values():
         ahead: Message | None = None
         for message_id, shown in stream.items():
             message = facts.by_id[message_id]
-            if ahead and sent_before(message, ahead) and not (span is None and revived(facts, message)):
-                admitted = span is not None and neither_can_tell(facts, message, ahead, shown)
+            if ahead and sent_before(message, ahead):
+                admitted = neither_can_tell(facts, message, ahead, stream[ahead.id], shown)
                 yield f"{ADMITTED * admitted}{message} was sent before {ahead}, and shown after it"
             elif ahead is None or message.first_tried >= ahead.first_tried:
                 ahead = message
 
 
-def neither_can_tell(facts: Facts, late: Message, ahead: Message, shown: float) -> bool:
-    """The recipient forgot the late message, and the sender forgot the later run that overtook it."""
-    other_run = late.id.rpartition("-")[0] != ahead.id.rpartition("-")[0]
-    return other_run and facts.recipient_forgot(late, late.shown[0][0].end, shown) and facts.sender_forgot(ahead, shown)
+def neither_can_tell(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
+    """A restore of the sender brought `late` back, and the recipient's disk cannot put it in its place."""
+    # A live backup also holds what came just after its `start`, so only the showing proves that it held `late`.
+    restores = [
+        fault
+        for fault in facts.rollbacks
+        if fault.node == late.sender and 0 < fault.start <= overtaken and ahead.first_tried <= fault.end <= shown
+    ]
+    if was_given_up(late, overtaken) and facts.forgot(ahead.part.to, ahead.shown[0][0].start, overtaken, shown):
+        told = min((report.end for report in late.reports if report.state in ("overdue", "failed")), default=inf)
+        if any(restore.start < told for restore in restores):
+            return True
+    ends = [restore.end for restore in restores if restore.start <= ahead.accepted_by]
+    unheard_of = late.run != ahead.run and facts.recipient_forgot(late, late.shown[0][0].end, overtaken)
+    return bool(ends) and unheard_of and sender_dropped_run(facts, late, min(overtaken, max(ends)))
 
 
-def revived(facts: Facts, message: Message) -> bool:
-    """It may have been given up, and then both offices forgot that."""
-    shown = message.shown[0][0].end
-    given_up = message.part.deadline_s is not None or message.cancel_began_by(shown)
-    both = all(facts.forgot(office, message.first_tried, inf, shown) for office in (message.sender, message.part.to))
-    return given_up and both
+def was_given_up(message: Message, time: float) -> bool:
+    return not message.shown_by(time) and (message.part.deadline_s is not None or message.cancel_began_by(time))
+
+
+def sender_dropped_run(facts: Facts, message: Message, time: float) -> bool:
+    """The message failed before any contact, was lost in a wipe, or was accepted too many starts ago."""
+    contact = any(other.run == message.run and other.shown_by(time) for other in facts.messages)
+    if was_given_up(message, time) and not contact:
+        return True
+    held = min(message.accepted_by, message.shown[0][0].end)  # An earlier try may have gone to an earlier disk.
+    wiped = facts.forgot(message.sender, held, 0, time)
+    # A start that a rollback has undone takes up no place in the sender's memory.
+    starts = facts.starts(message.sender, held, time)
+    return wiped or sum(not facts.forgot(message.sender, start, start, time) for start in starts) >= REMEMBERED_STARTS
+
+
+def must_know_by(facts: Facts, office: str, starved: Fault) -> float:
+    """A plan is judged on what its sender knows: from when it says that it cannot send, or has had time to notice."""
+    own = [fault for fault in facts.history.faults if fault.node == office and starved.start <= fault.end]
+    awake = max((f.end for f in own if f.kind == "pause" and f.start < starved.start + NOTICE_S), default=starved.start)
+    return min([awake + NOTICE_S, *(fault.end for fault in own if fault.kind == "cannot_send")])
 
 
 def never_weaker(facts: Facts) -> Breaches:
     for fault in (fault for fault in facts.history.faults if fault.kind == "starved"):
+        known = {office: must_know_by(facts, office, fault) for office in {send.office for send in facts.sends}}
         for message in facts.messages:
-            inside = message.shown and fault.start < message.first_tried and message.shown[0][0].end < fault.end
+            inside = known[message.sender] < message.first_tried and message.shown_by(fault.end)
             if inside and message.sender != message.part.to:
                 yield f"{message} crossed while no safe plan existed"
 

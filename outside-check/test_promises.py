@@ -95,6 +95,40 @@ def repeat_an_old_run_late(history: History) -> None:
     history.listings += [listing(13, "newer-v"), listing(15, "newer-v", "x")]
 
 
+def restart_a(times: int) -> Doctor:
+    return lambda h: h.faults.extend(Fault("restart", "a", 11, 11 + number / 100) for number in range(times))
+
+
+def show_w_after_a_later_run(history: History) -> None:
+    """Both offices have gone back, and `w` is the only message of its run."""
+    history.sends[2].ids = ["id-lone-w"]
+    history.cancels[0].id = "id-lone-w"
+    history.faults += [Fault("rollback", "b", 0, 10), Fault("rollback", "a", 3.5, 14)]
+    history.sends.append(Send(12, 12.1, "a", 202, [part("newer-v")], None, ["id-newer-v"]))
+    history.listings += [listing(13, "newer-v"), listing(15, "newer-v", "w")]
+    history.listings[-1].entries[1].id = "id-lone-w"
+
+
+def deliver_from_the_run_of_w(history: History) -> None:
+    history.sends.append(Send(2.5, 2.6, "a", 202, [part("lone-u")], None, ["id-lone-u"]))
+    history.listings.append(listing(8, "lone-u"))
+
+
+def show_w_after_v(history: History) -> None:
+    history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, ["id-v"]))
+    history.faults.append(Fault("rollback", "a", 3.5, 14))
+    history.listings += [listing(13, "v"), listing(15, "w")]
+
+
+def mark_x_late(history: History) -> None:
+    history.listings[1].entries[0].redelivered = True
+    history.faults.append(Fault("restart", "a", 6.5, 6.5))
+
+
+STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
+RESTORE_A = fault("rollback", "a", 4, 14)
+REVIVE_X = both(repeat_an_old_run_late, RESTORE_A)
+
 DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", forget_y),
     ("nothing_lost", lambda h: h.reads.pop()),
@@ -110,6 +144,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "yxz"])),
     ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "xzy"])),
     ("order", both(fault("rollback", "b", 0, 10), lambda h: h.listings.append(listing(11, "y", "x")))),
+    ("order", REVIVE_X),
     ("never_weaker", fault("starved", "relays", 0.5, 7)),
     ("failed_excludes_delivered", lambda h: h.listings[0].entries.append(entry("w"))),
     ("failed_excludes_delivered", both(show_w_late, lambda h: setattr(h.reports[4], "maybe_delivered", True))),
@@ -150,7 +185,25 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("failures_have_causes", fail_x_in_doubt, fault("restart", "b", 10, 10), fault("restart", "c", 10, 10)),
     ("failures_have_causes", fail_x_in_doubt, fault("restart", "a", 10, 10), fault("restart", "a", 0.5, 0.5)),
     ("redelivered", mark_x, fault("restart", "a", 4, 4), fault("restart", "a", 0.5, 0.5)),
-    ("order", repeat_an_old_run_late, fault("rollback", "a", 4, 14), fault("restart", "a", 14, 14)),
+    ("never_weaker", fault("starved", "relays", 0.5, 7), fault("pause", "a", 0, 1.5), fault("pause", "b", 0, 1.5)),
+    ("never_weaker", STARVE_JUST_BEFORE_Y, fault("cannot_send", "b", 1.9, 1.95), fault("cannot_send", "a", 1.9, 1.95)),
+    ("redelivered", mark_x_late, fault("rollback", "a", 4, 6.4), fault("rollback", "a", 5.5, 6.4)),
+    ("order", both(repeat_an_old_run_late, restart_a(8)), RESTORE_A, fault("restart", "a", 14, 14)),
+    ("order", both(repeat_an_old_run_late, restart_a(8)), RESTORE_A, fault("rollback", "a", 0, 14)),
+    ("order", REVIVE_X, restart_a(8), restart_a(7)),
+    ("order", both(REVIVE_X, restart_a(8)), fault("pause", "a", 4, 11.5), fault("rollback", "a", 4, 11.5)),
+    ("order", REVIVE_X, fault("rollback", "a", 0, 11), fault("rollback", "a", 4, 11)),
+    ("order", REVIVE_X, fault("rollback", "a", 0, 11), fault("rollback", "a", 0, 1.05)),
+    ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 13.5, 14)),
+    ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 0, 10)),
+    (
+        "order",
+        both(show_w_after_v, fault("rollback", "b", 3.5, 14)),
+        lambda h: h.reports.append(report(4, "w", "overdue", "cancelled")),
+        lambda h: h.reports.append(report(3.2, "w", "overdue", "cancelled")),
+    ),
+    ("order", show_w_after_a_later_run, fault("pause", "a", 4, 5), deliver_from_the_run_of_w),
+    ("order", show_w_after_a_later_run, fault("pause", "a", 4, 5), lambda h: h.cancels.clear()),
 ]
 
 

@@ -1,0 +1,102 @@
+# Runs on many machines
+
+One machine cannot lose power, drop packets or carry ten times the load. These runs used virtual machines (AMD EPYC,
+4 GiB a core, Linux 6.1), whose speeds vary by up to a factor of 2. Traffic went through user-space tunnels, one thread
+a machine, which took a large part of the CPU and topped out near 47,000 packets a second inward. The command is in
+[the manual](../docs/many-machines.md). Memory, disk and each thread's CPU were sampled from `/proc` and the nodes'
+folders, every 10 s or every minute.
+
+No checked run broke a promise. They found four faults of speed or memory that smaller runs and the simulator had not.
+
+## Every run
+
+Workloads are `mission.py --seed SEED` with 600 relays. "Machines" is relay hosts + office hosts, with cores each.
+Waits are in ms. A seed is used again only to compare or to reproduce.
+
+| # | commit | seed, options | machines | fault | read | p50 | p99 | longest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1624992 | 7101, 600 offices, 60 s | 5 + 7 of 4 | MTU 1,500 | all 6,827 | 182 | 1,683 | 6,495 |
+| 2 | 1624992 | 7102, the same | the same | and 2% loss | all 6,566 | 199 | 1,685 | 5,040 |
+| 3 | 4e71dfc | 7200, 45 s | 28 + 40 of 2 (hq 4) | | all 25,384 | 194 | 1,562 | 10,824 |
+| 4 | 0244d7e | 7201, 3,600 s | the same | | all 2,001,250 | 185 | 1,539 | 20,639 |
+| 5 | 4e71dfc | 7301, 300 offices, load 2, 150 s | 6 + 6 of 2 | 6 power cuts | all 16,707 | 7,381 | 87,535 | 128,685 |
+| 6 | 0244d7e | 7302, 300 offices, load 2, 180 s | the same | none: the partitions came too late | all 19,929 | 162 | 1,448 | 13,512 |
+| 7 | 0244d7e | 7304, the same | the same | 5 partitions | all 20,020 | 404 | 27,849 | 56,867 |
+| 8 | 193e588 | 7303, one pair, 120 relays, 1,000 messages | 2 + 2 of 2 | all lose power, early: after 843 `accepted` | all 1,000 | 632 | 7,325 | 7,333 |
+| 9 | f99f7ad | 7306, the same | the same | both offices lose power after the 1,000th, with 652 unread | all 1,000 | 7,316 | 7,777 | 7,788 |
+| 10 | b372ec8 | 7305, 300 offices, load 2, 60 s | 6 + 6 of 2 | every office loses power | all 6,751 | 413 | 25,840 | 35,767 |
+| 11 | 10, talking early | the same | the same | the same | 6,749 of 6,751 | 1,531 | 36,253 | |
+| 12 | 0244d7e | 7401, load 10, links 10, 60 s | 97 + 69 of 4 (hq 8) | | 256,586 of 333,180 | 215 | | |
+| 13 | 0244d7e | 7402, load 3, links 10, 60 s | 38 + 28 of 4 (hq 8) | | all 99,873 | 158 | 1,010 | 2,556 |
+| 14 | f99f7ad | 7403, load 10, links 10, 60 s, only hq's rows | 34 + 28 of 3 (hq 8) | | 56,547 of 92,345 | 48,016 | | |
+| 15 | f99f7ad | 7404, load 5, links 10, 40 s, only hq's rows | the same | | all 31,133 | 4,499 | 22,671 | 37,989 |
+| 16 | 457ef56 | 7405, load 10, links 10, 60 s | 96 of 3 + 62 of 4 (hq 8) | | 248,857 of 333,333 | 261 | | |
+| 17 | 457ef56 | the same, to profile; not checked | the same | | | | | |
+| 18 | 6420408 | the same | the same | | 269,040 of 333,333 | 253 | | |
+| 19 | 457ef56 | 7407, load 3, links 10, 60 s | 32 + 25 of 4 | | 78,485 of 99,514 | 237 | | |
+| 20 | 457ef56 | the same | as in 16 | | all 99,514 | 180 | 1,018 | 4,061 |
+| 21 | 0244d7e | 7501, 75 s | 40 + 60 of 4 | 4 relay hosts destroyed from 32 to 45 s | all 41,476 | 198 | 2,158 | 16,452 |
+| 22 | 457ef56 | 7502, 90 s | 40 + 60 of 3 or 4 | 4 relay hosts cut off at 40 s | all 50,323 | 204 | 2,140 | 10,442 |
+| 23 | 457ef56 | 7307, 300 offices, load 2, 180 s | 6 + 6 of 2 | 5 partitions | 19,938 of 20,084 | 663 | 56,438 | |
+| 24 | 457ef56 | the same, drained 100 s and not 60 | the same | the same | all 20,084 | 787 | 66,359 | 128,443 |
+| 25 | 264325c | as 23 | the same | the same | all 20,084 | 737 | 30,488 | 63,309 |
+| 26 | 264325c | 7308, 300 offices, load 2, 150 s | 8 + 8 of 2 | 6 power cuts | all 16,740 | 11,379 | 108,887 | 141,101 |
+
+A blank wait is infinite: some messages were still waiting when the run ended. Run 18 was built from 457ef56 with the
+change that is 6420408, and a compiler may have shared headquarters' machine for its first seconds. In runs 25 and 26
+some links were not yet up at time 0.
+
+## Headquarters under overload
+
+At 10 times the load, every message that did not touch headquarters was read, with a p99 of 1,077 to 1,333 ms.
+Headquarters is offered 1,130 messages a second, and sends 400.
+
+| run | what headquarters took in | what the numbers showed |
+| --- | --- | --- |
+| 12 | 3,711 of 67,769 | 200,037 evictions for 3,157 deliveries. It evicted the largest partial messages, whose next shares began new ones. The simulator showed it too, with 1,000 offices writing to a downlink of 200 Mbit/s. |
+| 14 | about 200 a second, then up to 650 | With new messages turned away instead (2db2f46), 311 evictions by 37 s. We took this for the cure, wrongly: the run had only headquarters' traffic. |
+| 16, 17 | 15 to 25 a second | With all traffic its tunnel saturated, and live links wavered between 560 and 599. The profile was of stepping peers, with only 13% in the kernel: each change of links stepped every peer with mail. |
+| 18 | 19 a second, rising to 175 | With only the peers that wait for a plan stepped (6420408), the links recovered by 45 s. |
+
+The target is missed. What stands in the way:
+
+- **One link thread.** It was 26% busy at mission load, 48% and 70% at 3 times on two different machines, and 88% at 5
+  times, where a backlog grew. In run 18's profile the C library, mostly `malloc` and copying, had 33%, and the kernel
+  24%. Ten times needs the links spread over threads.
+- **The tunnel.** Ten times is about 120,000 frames a second inward. These machines could not have shown a success
+  unless several frames shared each packet.
+- **Grants when crowded.** In run 14, once the load had ended, the thread was 42% busy and still took in only 350 a
+  second, with over 30,000 waiting. We did not find out why.
+
+Run 19 shows that the cliff is not far off on a poor machine: headquarters shared 4 cores, 85% busy, with 119 offices,
+and collapsed at 3 times. It was not repeated after 6420408.
+
+## A message that grew 41 times
+
+In run 7 a field office reached 127 MB, against a limit of 64. After a one-way partition, senders to headquarters keyed
+with `z` = 34 and `k` = 1 for 20 s, evidently on a report of the few links that had come back first. One 1.4 MB
+message became 57 MB of shares, and a ledger is final. Since 457ef56 a sender with such a plan asks for a fresh report,
+and waits for as long as the plan would take to send. Field offices then peaked at 49.9 and 48.5 MB (runs 23 and 24).
+
+## Repairs that crawled
+
+In run 23 one pair had not moved for 160 s, though the network had been whole for the last 65. In run 24 we watched two
+such senders: their repairs went at 130 to 240 kbit/s, a quarter faster every 10 s. The trickle of shares during a
+partition had passed for a thin link. Since 264325c a measured rate is never under an eighth of the two declared ones.
+On the same workload the longest wait then fell from 128 s or more to 63 s, and p99 from 56 and 66 s to 30 s (run 25).
+Offices that declare no rates can still crawl, and no test holds this fix.
+
+## Talking before all links are up: dropped
+
+After a power cut, waits were 20 s or more. An office is silent until every link has had its try, so we let it talk
+after 3 s if 120 were up. p99 went from 25.8 to 36.3 s (runs 10 and 11). With 50 offices on 2 cores, the handshakes
+were probably the limit, and early traffic only competed with them. The change was not kept.
+
+## Seen, and left
+
+- Offices open 255 to 430 links, not 240, after dials time out in a crowded start or a partition.
+- A jammer that forges a refusal makes an office log that its key has been revoked.
+- After 60 relays are lost for good, p99 is still above its old level 50 s later.
+- Repeated power cuts leave some messages waiting for over 2 minutes (runs 5 and 26). In run 5 the worst were to
+  headquarters. We did not find the cause.
+- The hour ran before the changes above.

@@ -102,3 +102,6 @@ last draft of `order`, and the others' records were judged again by it. All ran 
 | 4111 | 21,349 | 2 | 23 | 0 |
 
 No run showed a repeat out of order.
+
+Two more ran on the binary of 385dcf3, with the new `never_weaker`, and found no breach. Seed 4112 had 20,740 messages, with 7 first shown
+late and 1 mark admitted, and seed 4113 had 21,419, with none. In all 14 starvations every office said `can_send: false`.

@@ -41,3 +41,10 @@ overloaded machine, and show that the promises held on it. Two things were the s
 - Headquarters was offered 110 messages a second and read under 25 a second for the first 30 s. From 72 s to 93 s,
   with the traffic over, it read 16 to 95 a second, although its reader had managed 399 earlier.
 - Headquarters peaked at 478 MB on a budget of 256 MB.
+
+## On a quiet machine
+
+The 54.7 s above was the machine. Run by turns with a later commit and nothing else, the baseline's p99 was 1.49 to 1.51 times the floor
+(`docs/performance.md`). So the work since has barely moved the headline. The choices that set it were made before the first line ran, and
+each was then measured against its rival: [first-contact.md](first-contact.md), [link-choice.md](link-choice.md), [uplink.md](uplink.md) and
+[width.md](width.md). What the later work bought is behaviour under overload and faults: [grants.md](grants.md), [simulator.md](simulator.md).

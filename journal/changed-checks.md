@@ -7,7 +7,7 @@ second reading. This is that reading, at 457ef56.
 | --- | --- | --- |
 | Outside check: marks after a sender's restart | Yes | It was not. Tightened. |
 | Outside check: repeats after a later run | **No.** It had found a bug, fixed in 02c6f06. | It was not. Tightened. |
-| Outside check: `never_weaker` | Yes, by milliseconds | Replaced here. |
+| Outside check: `never_weaker` | Yes, by milliseconds | Replaced here, and read again apart from this: it still fails a sender that keys after saying that it cannot. |
 | Witness: marks in a first run | Yes | No: any restart of the sender excuses them. |
 | Witness: mail for a revoked office | Yes | Yes |
 | Witness: reordering after a restore | Yes | No: it would not notice the loss of 02c6f06. |

@@ -62,7 +62,15 @@ Simulated, with `variants.py headquarters --seed 1 --offices 1000 --relays 240 -
 
 It is not free. The 200 KB roll call above went from 4.65 s to 5.56 s at p99, because some messages that would have squeezed in now wait for a grant.
 
+That ended the evictions on real machines (311, from 200,037), but not the collapse. The second cause was in stepping: under overload
+pongs come late, links flip, and each flip stepped all 3,000 peers, which made the turn longer and the pongs later. Only peers that wait for
+a plan are stepped now. [many-machines.md](many-machines.md) has those runs.
+
 ## What stands in the way
+
+At 556 messages a second from all offices, headquarters' link thread is at 100% on the lab's machine. The profile is flat: 41% kernel, 25%
+`malloc` and copies, and 7% in cache misses on the partial messages. Letting one peer have half a pool instead of a third was tried for the
+one-pair target, and was a tie (p99 1,140 and 1,059 ms against 1,015 and 1,828), because both link threads were already full.
 
 The 1 MB roll call is bound by memory. A sender on 5 Mbit/s holds 1.3 MB of headquarters' memory for two seconds, so 128 MB of grants
 take in about 400 Mbit/s of the link's 1,000. A larger `memory_mb` helps in proportion. Spooling shares to disk would remove the bound,

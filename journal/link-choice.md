@@ -42,3 +42,7 @@ Ranking by measured delay was rejected unbuilt: a sender could no longer work ou
 
 A link is pinged about every 10 minutes, and its first ping queues behind 239 handshakes. One link's figure is therefore
 poor. The shortest trip over a site's links is better, and fits a link report in a few bytes.
+
+The first version took the lower quartile of those first pings, and trusted it. On real processes p50 was 205 ms where the simulator,
+which has no CPU to queue for, gave 183 on the same workload. Now each site is pinged again for two minutes after a start, and the
+shortest trip counts. Across that change and others, p50 on `mission.py --seed 9201 --seconds 30` went from 203, 186 and 204 ms to 185, 185 and 184.

@@ -48,6 +48,9 @@ A check written from the documents alone found a second way there, in 6 of its 1
 the sender's run 2, and the sender is restored into run 1. Run 1's messages, long since read, were shown again after run 2's. That one
 can be decided, because run 2 did know of run 1. Offers now name the finished ones among the last 8 runs, and the recipient closes them.
 
+The first statement of the remainder was also too narrow: it needs no wipe if the message failed before any contact, or is 8 starts old.
+[The promises](../docs/promises.md#what-remains) list the cases.
+
 ## Deadlines
 
 Wall-clock deadlines expire a whole outbox when a clock jumps. They count the office's running time instead. The price is

@@ -31,8 +31,12 @@ recipient, and order forbids those to overtake. A patience of 4 gets all of the 
 The network, the sender and the recipient are in the tag's key rather than the header. Cutting the 8-byte run id would save another
 0.007, but needs state that a recipient lacks at first contact. TLS and TCP/IP cost 76 bytes a frame, four times the header.
 
-## Not built: finding the rate
+## Finding the rate
 
 The rate is a setting. Measuring it needs acknowledgements from relays, a frame for a frame, and frames are the CPU
-bottleneck. Without the setting nothing is wrong, only slower for small messages behind large ones: grants still bound what
-is in flight, and repair waits for the recipient's word that shares have stopped coming.
+bottleneck. The guess was that without the setting an office would only be slower, since grants bound what is in flight. That was
+wrong: on a thin link it queued more than a minute of shares, its links were closed as stuck, and it began again. So a sender whose asks
+queue for seconds now slows to the rate that its recipient reports (`0e3a505`).
+
+That estimate then misfired twice. It stayed low after a shared queue had gone ([grants.md](grants.md)), and it took a partition for a
+queue ([many-machines.md](many-machines.md)). It is now dropped when the recipient is crowded, and never goes below an eighth of the declared rates.

@@ -7,6 +7,7 @@ mod tamper;
 mod tests;
 
 use crate::tap::{KnowsMembers, Observation, label};
+use crate::workload::Jam;
 use memory::Memory;
 use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Relay, Time};
@@ -26,6 +27,19 @@ pub struct Jamming {
     pub replay: bool,
     pub forge: bool,
     pub misroute: bool,
+}
+
+impl Jamming {
+    pub fn with(self, jam: Jam) -> Self {
+        match jam {
+            Jam::Drop { fraction } => Self { drop: fraction, ..self },
+            Jam::Alter { fraction } => Self { alter: fraction, ..self },
+            Jam::Hold { ms } => Self { hold: Duration::from_millis(ms), ..self },
+            Jam::Replay => Self { replay: true, ..self },
+            Jam::Forge => Self { forge: true, ..self },
+            Jam::Misroute => Self { misroute: true, ..self },
+        }
+    }
 }
 
 /// A frame on its way out. Links come and go while a frame is held or remembered, so it names the member.

@@ -6,11 +6,10 @@ use super::{Clock, LEAD, Run, scratch};
 use crate::deployment::Deployment;
 use crate::jammer::Jamming;
 use crate::node::Rig;
-use crate::workload::{Action, Jam, Node, Target};
+use crate::workload::{Action, Node, Target};
 use anyhow::{Context, Result};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 pub struct Network<'a> {
     run: &'a Run<'a>,
@@ -62,7 +61,7 @@ impl<'a> Network<'a> {
     fn apply(&mut self, action: Action) -> Result<()> {
         let relay_of = |relay| Target::Node(Node::Relay(relay));
         match action {
-            Action::Jam { relay, jam } => self.switch(relay_of(relay), |rig| rig.set_jamming(with(rig.jamming(), jam))),
+            Action::Jam { relay, jam } => self.switch(relay_of(relay), |rig| rig.set_jamming(rig.jamming().with(jam))),
             Action::Honest { relay } => self.switch(relay_of(relay), |rig| rig.set_jamming(Jamming::default())),
             Action::Cut(target) => self.switch(target, |rig| rig.set_cut(true)),
             Action::Heal(target) => self.switch(target, |rig| rig.set_cut(false)),
@@ -138,17 +137,6 @@ impl<'a> Network<'a> {
             }
         }
         self.shift(Target::Node(office), &[Life::Stopped], Life::Running)
-    }
-}
-
-fn with(jamming: Jamming, jam: Jam) -> Jamming {
-    match jam {
-        Jam::Drop { fraction } => Jamming { drop: fraction, ..jamming },
-        Jam::Alter { fraction } => Jamming { alter: fraction, ..jamming },
-        Jam::Hold { ms } => Jamming { hold: Duration::from_millis(ms), ..jamming },
-        Jam::Replay => Jamming { replay: true, ..jamming },
-        Jam::Forge => Jamming { forge: true, ..jamming },
-        Jam::Misroute => Jamming { misroute: true, ..jamming },
     }
 }
 

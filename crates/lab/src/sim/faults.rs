@@ -10,18 +10,17 @@ use super::station::Parcel;
 use super::surroundings::{Sieve, Surroundings, Weather};
 use super::world::{Sim, address};
 use crate::jammer::Jamming;
-use crate::workload::{Action, Fault, Jam, Node, Relay, Target};
+use crate::workload::{Action, Fault, Node, Relay, Target};
 use anyhow::Result;
 use splitmesh_flow::OperatorId;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{Identity, OfficeId, Update};
-use std::time::Duration;
 
 impl Sim {
     pub fn act(&mut self, action: Action) -> Result<()> {
         self.note(action);
         match action {
-            Action::Jam { relay, jam } => self.at_post(relay, |post| post.jam(with_jam(post.jamming, jam))),
+            Action::Jam { relay, jam } => self.at_post(relay, |post| post.jam(post.jamming.with(jam))),
             Action::Honest { relay } => self.at_post(relay, |post| post.jam(Jamming::default())),
             Action::Leave { relay } => self.set_present(relay, false),
             Action::Join { relay } => self.join(relay)?,
@@ -236,16 +235,5 @@ impl Sim {
     pub fn declare_calm(&mut self) {
         self.witness.trace(format_args!("calm"));
         self.witness.calm_since = Some(self.now);
-    }
-}
-
-fn with_jam(jamming: Jamming, jam: Jam) -> Jamming {
-    match jam {
-        Jam::Drop { fraction } => Jamming { drop: fraction, ..jamming },
-        Jam::Alter { fraction } => Jamming { alter: fraction, ..jamming },
-        Jam::Hold { ms } => Jamming { hold: Duration::from_millis(ms), ..jamming },
-        Jam::Replay => Jamming { replay: true, ..jamming },
-        Jam::Forge => Jamming { forge: true, ..jamming },
-        Jam::Misroute => Jamming { misroute: true, ..jamming },
     }
 }

@@ -4,6 +4,7 @@ use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::wire::{Frame, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, Time, Warning};
 use rustc_hash::FxHashMap;
+use splitmesh_flow::Slot;
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Signer, Update, Versions};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -73,6 +74,8 @@ pub(crate) struct Links {
     next_sync: Time,
     rations: BTreeMap<Ration, Time>,
     next_warning: BTreeMap<&'static str, Time>,
+    /// The relays that have refused this node, and not answered a ping since.
+    refusers: BTreeSet<Slot>,
     pub actions: VecDeque<LinkAction>,
     pub notices: VecDeque<Notice>,
     pub events: VecDeque<LinkEvent>,
@@ -94,6 +97,7 @@ impl Links {
             next_sync: Time::ZERO,
             rations: BTreeMap::new(),
             next_warning: BTreeMap::new(),
+            refusers: BTreeSet::new(),
             actions: VecDeque::new(),
             notices: VecDeque::new(),
             events: VecDeque::new(),
@@ -281,17 +285,28 @@ impl Links {
             (Some(_), Frame::Ping) => self.send_pong(link),
             (Some(member), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, member, &versions, mutual),
             (Some(member), frame) => {
-                match frame {
-                    Frame::Pong { roster_digest } if roster_digest != self.roster.digest() => {
-                        self.sync(now, link, member)
-                    }
-                    Frame::Refused(refusal) => self.warn_sparingly(now, Warning::Refused(refusal)),
-                    _ => {}
+                if matches!(frame, Frame::Pong { roster_digest } if roster_digest != self.roster.digest()) {
+                    self.sync(now, link, member);
                 }
+                self.weigh_refusal(now, member, &frame);
                 return Some((member, frame));
             }
         }
         None
+    }
+
+    /// A refusal is unsigned, so it is believed only from more relays than there are jammers, or if the roster agrees.
+    fn weigh_refusal(&mut self, now: Time, member: Member, frame: &Frame) {
+        match (member, frame) {
+            (Member::Relay(slot), Frame::Pong { .. }) => _ = self.refusers.remove(&slot),
+            (Member::Relay(slot), Frame::Refused(refusal)) => {
+                self.refusers.insert(slot);
+                if self.refusers.len() > usize::from(self.roster.rules().policy.jammers) || !self.is_member() {
+                    self.warn_sparingly(now, Warning::Refused(*refusal));
+                }
+            }
+            _ => {}
+        }
     }
 
     fn is_due(&self, now: Time, ration: Ration) -> bool {

@@ -7,6 +7,7 @@ mod hostile;
 mod limits;
 mod links;
 mod planted;
+mod recovery;
 mod regressions;
 mod relays;
 mod rollbacks;

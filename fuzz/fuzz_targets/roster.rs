@@ -34,6 +34,16 @@ fn import(updates: &[Update]) {
     assert!(roster.updates_since(&Versions::default()).iter().all(|update| SIGNED.contains(update)));
 }
 
+/// A node's own file, with one update edited and the checksums made good. It may load, and must then be usable.
+fn load_with(at: usize, update: &Update) {
+    let mut updates = SIGNED.clone();
+    updates[at] = update.clone();
+    let Ok(mut roster) = file::decode_own(&file::encode_updates(&updates)) else { return };
+    assert!(roster.relays().all(|(slot, relay)| roster.relay(slot) == Some(relay)));
+    SIGNED.iter().for_each(|update| _ = roster.apply(update));
+    file::decode_own(&file::export(&roster)).unwrap();
+}
+
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(versions) = postcard::from_bytes::<Versions>(bytes) {
         assert!(SMALL_NETWORK.roster.updates_since(&versions).iter().all(|update| SIGNED.contains(update)));
@@ -43,6 +53,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for candidate in [bytes, &edited(postcard::to_stdvec(&SIGNED[at]).unwrap(), edits)] {
         if let Ok(update) = postcard::from_bytes::<Update>(candidate) {
             offer(&update);
+            load_with(at, &update);
             import(&[&SIGNED[..at.min(1)], &[update]].concat());
         }
     }

@@ -22,14 +22,13 @@ impl Roster {
     /// Builds a roster from updates that came from elsewhere, checking each. The first charter must come first.
     pub fn verified(updates: &[Update]) -> Result<Self, Error> {
         let first = first_charter(updates)?;
-        first.charter.validate(None)?;
-        first.verify(&first.charter.roots)?;
         let mut roster = Self::trusted(&updates[..1])?;
+        first.verify(&first.charter.roots)?;
         roster.apply_all(updates)?;
         Ok(roster)
     }
 
-    /// Builds a roster from updates that this machine has checked or signed before.
+    /// Builds a roster from updates that this machine has checked or signed before, so no signature is checked.
     pub(crate) fn trusted(updates: &[Update]) -> Result<Self, Error> {
         let mut roster = Self {
             network: NetworkId(first_charter(updates)?.charter.fingerprint()),
@@ -41,7 +40,10 @@ impl Roster {
             contested: BTreeSet::new(),
             digest: 0,
         };
-        updates.iter().for_each(|update| roster.admit(update));
+        for update in updates {
+            roster.check_fit(update)?;
+            roster.admit(update);
+        }
         let mut keys: Vec<_> = roster.relays().map(|(_, relay)| relay.key).collect();
         keys.sort_unstable();
         roster.settle(keys.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]));
@@ -136,10 +138,7 @@ impl Roster {
         signed.body.validate()?;
         self.offices.judge(&signed.body, Signer::Delegate, || {
             signed.verify(self.network, self.charter().delegate.key, Signer::Delegate)?;
-            signed.body.items.iter().try_for_each(|(id, office)| {
-                require!(*id < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
-                office.validate()
-            })
+            validate_offices(signed)
         })
     }
 
@@ -160,6 +159,31 @@ impl Roster {
         claim.card.validate()?;
         signed.verify(self.network, office.key, signer)?;
         Ok(Applied::New)
+    }
+
+    /// What the lists and their readers rely on, since anyone who edits a file can also mend its checksums.
+    fn check_fit(&self, update: &Update) -> Result<(), Error> {
+        const MISPLACED: Error = Error::Damaged("an entry has no place under its charter");
+        match &update.kind {
+            Kind::Charter(proposal) if proposal.charter.version as usize == self.charters.len() + 1 => {
+                proposal.charter.validate(self.charters.last().map(|previous| &previous.charter))
+            }
+            Kind::Charter(_) => Ok(()),
+            Kind::Relays(signed) => {
+                signed.body.validate()?;
+                let (id, (place, relay)) = (OperatorId(signed.body.list), &signed.body.items[0]);
+                let operator = self.charter().operator(id).ok_or(MISPLACED)?;
+                let index = u16::try_from(*place).ok().filter(|index| *index < operator.slots).ok_or(MISPLACED)?;
+                let is_astray = relay.as_ref().is_some_and(|relay| relay.slot != Slot { operator: id, index });
+                if is_astray || signed.body.epoch > operator.signer.epoch {
+                    return Err(MISPLACED);
+                }
+                relay.iter().try_for_each(|relay| relay.entry.validate())
+            }
+            Kind::Offices(signed) if signed.body.epoch > self.charter().delegate.epoch => Err(MISPLACED),
+            Kind::Offices(signed) => signed.body.validate().and_then(|()| validate_offices(signed)),
+            Kind::Card(signed) => signed.body.card.validate(),
+        }
     }
 
     /// Takes in an update with no checks. [`Self::settle`] must follow.
@@ -210,6 +234,13 @@ impl Roster {
         let state = (self.network, self.charters.len(), relays, self.offices.summary(), self.cards.sum());
         self.digest = short_hash(blake3::hash(&encode(&state)).into());
     }
+}
+
+fn validate_offices(signed: &SignedDelta<OfficeEntry>) -> Result<(), Error> {
+    signed.body.items.iter().try_for_each(|(id, office)| {
+        require!(*id < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
+        office.validate()
+    })
 }
 
 fn first_charter(updates: &[Update]) -> Result<&Proposal, Error> {

@@ -21,7 +21,12 @@ const GROWTH_ALLOWED: u64 = 64 << 10;
 
 /// Reads a file that this machine wrote. No signature is checked again: for others' files, see [`import`].
 pub fn load(path: &Path) -> Result<Roster, Error> {
-    at(path, || Roster::trusted(&decode_updates(&read(path)?)?))
+    at(path, || decode_own(&read(path)?))
+}
+
+/// The same, from the file's bytes.
+pub fn decode_own(bytes: &[u8]) -> Result<Roster, Error> {
+    Roster::trusted(&decode_updates(bytes)?)
 }
 
 /// Reads a whole roster that came from elsewhere, checking every signature.

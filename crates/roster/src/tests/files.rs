@@ -82,3 +82,35 @@ fn a_file_from_elsewhere_has_its_signatures_checked() {
     file::append(&path, &Proposal::new(net.roster.charter().next()).into_update()).unwrap();
     assert!(file::import(&path).unwrap_err().to_string().contains("root signatures"));
 }
+
+#[test]
+fn an_edit_with_good_checksums_gives_an_error_or_a_usable_roster() {
+    let mut net = network();
+    let mut updates = net.roster.updates_since(&Versions::default());
+    updates.push(net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap());
+    let mut refused = 0;
+    for (at, update) in updates.iter().enumerate() {
+        let bytes = identity::encode(update);
+        for (place, byte) in (0..bytes.len().min(80)).flat_map(|place| [0, 2, 127].map(|byte| (place, byte))) {
+            let Ok(edited) = postcard::from_bytes(&[&bytes[..place], &[byte], &bytes[place + 1..]].concat()) else {
+                continue;
+            };
+            let file = file::encode_updates(&[&updates[..at], &[edited], &updates[at + 1..]].concat());
+            match file::decode_own(&file) {
+                Ok(roster) => assert!(roster.relays().all(|(slot, relay)| roster.relay(slot) == Some(relay))),
+                Err(_) => refused += 1,
+            }
+        }
+    }
+    assert!(refused > 100, "{refused}");
+}
+
+#[test]
+fn entries_from_an_epoch_that_has_not_begun_are_refused() {
+    let mut net = network();
+    let mut updates = net.roster.updates_since(&Versions::default());
+    let charter = net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap();
+    let reissued = net.roster.reissue(&identity(9), &net.roster).unwrap();
+    updates.extend(reissued.iter().cloned().chain([charter]));
+    assert!(matches!(file::decode_own(&file::encode_updates(&updates)), Err(Error::Damaged(_))));
+}

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_lab::node::{Place, Rig, Role, Spec};
 use splitmesh_lab::shaper::Shaper;
 use splitmesh_node::folder::Folder;
-use splitmesh_node::net::{Clock, Event, Links, SocketId, Tcp, Transport, Waker};
+use splitmesh_node::net::{Carrier, Clock, Event, Links, SocketId, Tcp, Transport, Waker};
 use splitmesh_node::relay;
 use splitmesh_node::settings::RelaySettings;
 use splitmesh_protocol::wire::Frame;
@@ -270,6 +270,10 @@ struct Batched<T> {
 }
 
 impl<T: Transport> Transport for Batched<T> {
+    fn sibling(&self) -> Result<Self> {
+        Ok(Self { inner: self.inner.sibling()?, every: self.every, last: None })
+    }
+
     fn waker(&self) -> Waker {
         self.inner.waker()
     }

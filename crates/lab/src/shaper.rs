@@ -77,6 +77,8 @@ pub struct Shaper {
 
     downlink: Pipe,
     arrivals: BinaryHeap<Reverse<Arrival>>,
+    /// Arrivals that have their place on the downlink, with the time when they are through it.
+    crossing: VecDeque<Arrival>,
     /// Bytes taken from the sockets that the node has not read.
     held: usize,
     pull_queue: VecDeque<SocketId>,
@@ -97,6 +99,7 @@ impl Shaper {
             uplink_queue: VecDeque::new(),
             downlink: Pipe::new(spec.shaping.then_some(spec.down_bit_s)),
             arrivals: BinaryHeap::new(),
+            crossing: VecDeque::new(),
             held: 0,
             pull_queue: VecDeque::new(),
             pulled: vec![0; receive::PULL_SIZE].into(),
@@ -144,6 +147,11 @@ impl Shaper {
 }
 
 impl Transport for Shaper {
+    fn sibling(&self) -> anyhow::Result<Self> {
+        let sibling = Self::new(Tcp::new(None)?, self.spec.clone(), self.panel.clone())?;
+        Ok(Self { uplink: self.uplink.clone(), downlink: self.downlink.clone(), ..sibling })
+    }
+
     fn waker(&self) -> Waker {
         self.sockets.waker()
     }

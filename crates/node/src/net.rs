@@ -1,4 +1,4 @@
-//! Links: TLS over TCP on one thread, driving a protocol [`Machine`](splitmesh_protocol::Machine).
+//! Links: TLS over TCP, driving a protocol [`Machine`](splitmesh_protocol::Machine).
 //!
 //! ```text
 //! while !links.is_stopped() {
@@ -10,6 +10,7 @@
 
 mod clock;
 mod gathering;
+mod handover;
 mod link;
 mod links;
 mod notices;
@@ -17,12 +18,14 @@ mod probe;
 mod resolver;
 mod session;
 mod tcp;
+mod threads;
 mod tls;
 mod transport;
 
 pub use clock::Clock;
-pub use links::{LinkStats, Links};
+pub use links::{Carrier, LinkStats, Links};
 pub use notices::Notices;
 pub use probe::{ProbeError, probe};
 pub use tcp::Tcp;
+pub use threads::LinkThreads;
 pub use transport::{Event, SocketId, Transport, Waker};

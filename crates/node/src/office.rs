@@ -16,11 +16,11 @@ pub(crate) use handle::{Handle, Stopping};
 
 use crate::api;
 use crate::folder::Folder;
-use crate::net::{Links, Notices, Tcp, Transport};
+use crate::net::{LinkThreads, Links, Notices, Tcp, Transport};
 use crate::settings::OfficeSettings;
 use crate::store::{Error, Limits, Store};
 use anyhow::{Result, anyhow, bail};
-use committer::Committer;
+use committer::{Committer, Request};
 use driver::{Driver, Mailbox};
 use news::News;
 use splitmesh_protocol::{Office, OfficeConfig, RunId, Stored};
@@ -33,6 +33,9 @@ use workers::Workers;
 
 /// Saves about 4% of all nodes' CPU, for under a millisecond of wait.
 const BURST_PERIOD: Duration = Duration::from_micros(500);
+
+/// One alone would only add a hand-over to every frame.
+const FEWEST_LINK_THREADS: u16 = 2;
 
 /// Runs the office in `dir` until SIGINT or SIGTERM.
 pub fn run(dir: &Path) -> Result<()> {
@@ -52,13 +55,12 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
 
     let (store, stored) = open_store(&folder.data_path(), &roster, id, run, &settings)?;
     let (outbox, inbox) = (stored.outbox.len(), stored.inbox.len());
-    let mut links = Links::new(&identity, transport, store.clock())?;
-    links.gather_bursts(BURST_PERIOD);
-    let office = Office::new(&identity, roster.clone(), config(&settings), run, stored, links.now())?;
+    let clock = store.clock();
+    let office = Office::new(&identity, roster.clone(), config(&settings), run, stored, clock.now())?;
 
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();
-    let (to_driver, events) = Mailbox::new(links.waker());
+    let (to_driver, events) = Mailbox::new(transport.waker());
     let handle = Handle::new(id, run, &store, news.clone(), to_committer.clone(), to_driver.clone())?;
     let name = handle.office_name(id);
     let server = api::Server::start(handle, &settings, &token)?;
@@ -66,8 +68,19 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let workers = Workers::start(settings.threads, &to_driver)?;
     tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
 
+    let stop_committer = to_committer.clone();
     let driver = Driver::new(office, Notices::new(folder.roster_path()), to_committer, workers, news);
-    let driven = driver.run(&mut links, &events);
+    let driven = if settings.threads < FEWEST_LINK_THREADS {
+        Links::new(&identity, transport, clock).and_then(|mut links| {
+            links.gather_bursts(BURST_PERIOD);
+            driver.run(&mut links, &events)
+        })
+    } else {
+        LinkThreads::start(&identity, transport, clock, settings.threads, BURST_PERIOD)
+            .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
+    };
+    // A committer that has gone already reports why.
+    let _ = stop_committer.send(vec![Request::Stop]);
     let committed = committer.join().map_err(|_| anyhow!("the store's thread panicked"))?;
     server.stop();
     committed.map_err(|error| explain(error, &folder.data_path())).and(driven)

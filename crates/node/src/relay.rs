@@ -3,7 +3,7 @@
 mod exporter;
 
 use crate::folder::Folder;
-use crate::net::{Clock, Links, Notices, Tcp, Transport};
+use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};
 use crate::settings::RelaySettings;
 use anyhow::{Result, anyhow};
 use exporter::Exporter;

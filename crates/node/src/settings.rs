@@ -46,7 +46,7 @@ pub struct OfficeSettings {
     pub downlink_kbit_s: Option<u32>,
     /// The budget for messages in flight.
     pub memory_mb: u32,
-    /// Extra threads that split and join messages.
+    /// Extra threads that split and join messages. From 2 up, as many again carry the links.
     pub threads: u16,
     pub outbox_mb: u64,
     pub outbox_messages: u64,

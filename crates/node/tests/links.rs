@@ -1,6 +1,6 @@
 //! The link loop over real sockets and TLS, with a machine that only records.
 
-use splitmesh_node::net::{Clock, Links, ProbeError, Tcp, probe};
+use splitmesh_node::net::{Carrier, Clock, LinkThreads, Links, ProbeError, Tcp, probe};
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Time};
 use splitmesh_roster::{Identity, PublicKey};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -219,4 +219,77 @@ fn another_thread_can_stop_a_sleeping_loop() {
     std::thread::spawn(move || waker.stop());
     node.links.exchange(&mut node.machine, Time::MAX).unwrap();
     assert!(node.links.is_stopped());
+}
+
+/// An office on three threads of links, with one link to each server.
+struct Hub {
+    links: LinkThreads<Tcp>,
+    machine: Recorder,
+}
+
+impl Hub {
+    fn linked_to(servers: &mut [Node]) -> Self {
+        let (identity, clock) = (Identity::from_seed([9; 32]), Clock::starting_at(Time::ZERO));
+        let links = LinkThreads::start(&identity, Tcp::new(None).unwrap(), clock, 3, Duration::ZERO).unwrap();
+        let mut hub = Self { links, machine: Recorder::default() };
+        let dial =
+            |(link, server): (u64, &Node)| LinkAction::Dial { link: LinkId(link), address: server.address.to_string() };
+        hub.machine.actions.extend((0..).zip(&*servers).map(dial));
+        hub.run_until(servers, |hub, servers| {
+            hub.keys.len() == servers.len() && servers.iter().all(|server| !server.machine.keys.is_empty())
+        });
+        hub
+    }
+
+    fn run_until(&mut self, servers: &mut [Node], done: impl Fn(&Recorder, &[Node]) -> bool) {
+        let started = Instant::now();
+        while !done(&self.machine, servers) {
+            assert!(started.elapsed() < PATIENCE, "it never happened");
+            self.links.exchange(&mut self.machine, self.links.now()).unwrap();
+            servers.iter_mut().for_each(Node::turn);
+        }
+    }
+}
+
+#[test]
+fn links_on_several_threads_keep_their_own_frames_in_order() {
+    let mut servers = [1, 2, 3, 4, 5].map(Node::new);
+    let mut hub = Hub::linked_to(&mut servers);
+    let frames_for = |link: u8| (0..=255).map(move |n| [link, n].repeat(usize::from(n % 16)));
+    for (link, server) in (0..).zip(&mut servers) {
+        assert_eq!(hub.machine.keys[&LinkId(link.into())], server.key);
+        hub.machine.actions.extend(frames_for(link).map(|frame| LinkAction::Send { link: LinkId(link.into()), frame }));
+        server.machine.actions.extend(frames_for(link).map(|frame| LinkAction::Send { link: FIRST_IN, frame }));
+    }
+    hub.run_until(&mut servers, |hub, servers| {
+        hub.frames.len() == 5 * 256 && servers.iter().all(|server| server.machine.frames.len() == 256)
+    });
+    for (link, server) in (0..).zip(&servers) {
+        let received = hub.machine.frames.iter().filter(|(by, _)| by.0 == u64::from(link));
+        assert!(received.map(|(_, frame)| frame.clone()).eq(frames_for(link)));
+        assert!(server.machine.frames.iter().map(|(_, frame)| frame.clone()).eq(frames_for(link)));
+    }
+
+    servers[3].machine.actions.push_back(LinkAction::Close { link: FIRST_IN });
+    hub.run_until(&mut servers, |hub, _| hub.closed.contains(&LinkId(3)));
+    hub.links.stop().unwrap();
+    run_until(servers[..3].as_mut_array::<3>().unwrap().each_mut(), |all| all.iter().all(|it| !it.closed.is_empty()));
+}
+
+#[test]
+fn a_machine_that_is_behind_pushes_back_loses_nothing_and_can_be_stopped() {
+    const FLOOD: usize = 1000;
+    let mut servers = [Node::new(1)];
+    let mut hub = Hub::linked_to(&mut servers);
+    let flood = |server: &mut Node| {
+        server.machine.actions.extend((0..FLOOD).map(|_| LinkAction::Send { link: FIRST_IN, frame: vec![7; 60_000] }));
+        (0..300).for_each(|_| server.turn());
+    };
+    flood(&mut servers[0]);
+    hub.links.exchange(&mut hub.machine, Time::ZERO).unwrap();
+    assert!(hub.machine.frames.len() < 30, "{} frames were read ahead", hub.machine.frames.len());
+    hub.run_until(&mut servers, |hub, _| hub.frames.len() == FLOOD);
+
+    flood(&mut servers[0]);
+    hub.links.stop().unwrap();
 }

@@ -1,5 +1,8 @@
 //! One direction of a node's access link, which all its connections share.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 const SEGMENT: usize = 1448;
@@ -10,19 +13,25 @@ pub fn wire_bytes(len: usize) -> u64 {
     (len + len.div_ceil(SEGMENT) * TCP_IP_HEADERS) as u64
 }
 
+/// A clone is the same pipe, for another thread.
+#[derive(Clone)]
 pub struct Pipe {
     /// `None` takes no time at all.
     bit_s: Option<u64>,
-    free_at: Duration,
+    free_at_ns: Arc<AtomicU64>,
 }
 
 impl Pipe {
     pub fn new(bit_s: Option<u64>) -> Self {
-        Self { bit_s, free_at: Duration::ZERO }
+        Self { bit_s, free_at_ns: Arc::default() }
+    }
+
+    pub fn sharers(&self) -> usize {
+        Arc::strong_count(&self.free_at_ns)
     }
 
     pub fn free_at(&self) -> Duration {
-        self.free_at
+        Duration::from_nanos(self.free_at_ns.load(Relaxed))
     }
 
     pub fn time_for(&self, len: usize) -> Duration {
@@ -31,12 +40,16 @@ impl Pipe {
 
     /// When the last of `len` bytes that are offered `at` that time would be through.
     pub fn would_finish(&self, at: Duration, len: usize) -> Duration {
-        self.free_at.max(at) + self.time_for(len)
+        self.free_at().max(at) + self.time_for(len)
     }
 
-    pub fn carry(&mut self, at: Duration, len: usize) -> Duration {
-        self.free_at = self.would_finish(at, len);
-        self.free_at
+    pub fn carry(&self, at: Duration, len: usize) -> Duration {
+        if self.bit_s.is_none() {
+            return at;
+        }
+        let time_ns = self.time_for(len).as_nanos() as u64;
+        let finish_ns = |free_at_ns: u64| free_at_ns.max(at.as_nanos() as u64) + time_ns;
+        Duration::from_nanos(finish_ns(self.free_at_ns.update(Relaxed, Relaxed, finish_ns)))
     }
 }
 
@@ -51,8 +64,10 @@ mod tests {
 
     #[test]
     fn writes_queue_up_and_idle_time_is_not_saved() {
-        let mut pipe = Pipe::new(Some(12_000_000));
+        let pipe = Pipe::new(Some(12_000_000));
         let ms = Duration::from_millis;
         assert_eq!([0, 0, 10].map(|at| pipe.carry(ms(at), 1448)), [ms(1), ms(2), ms(11)]);
+        assert_eq!(pipe.clone().carry(ms(10), 1448), ms(12));
+        assert_eq!(pipe.free_at(), ms(12));
     }
 }

@@ -111,7 +111,7 @@ impl Shaper {
 
     fn held_limit(&self) -> usize {
         let bytes = (self.spec.down_bit_s / 8000 * HELD_MS).clamp(*HELD_BYTES.start(), *HELD_BYTES.end());
-        if self.spec.shaping { bytes as usize } else { HELD_WITHOUT_SHAPING }
+        if self.spec.shaping { bytes as usize / self.downlink.sharers() } else { HELD_WITHOUT_SHAPING }
     }
 
     fn schedule_all(&mut self, id: SocketId, mut stream: &[u8]) -> io::Result<()> {
@@ -182,10 +182,12 @@ impl Shaper {
     }
 
     fn forget_arrivals(&mut self, id: SocketId) {
-        self.arrivals.retain(|Reverse(arrival)| {
+        let mut keep = |arrival: &Arrival| {
             self.held -= if arrival.id == id { arrival.bytes.len() } else { 0 };
             arrival.id != id
-        });
+        };
+        self.arrivals.retain(|Reverse(arrival)| keep(arrival));
+        self.crossing.retain(keep);
     }
 
     fn schedule(&mut self, id: SocketId, at: Duration, bytes: Vec<u8>) {
@@ -200,6 +202,7 @@ impl Shaper {
 
     /// What was on its way during a cut was lost, and has to cross the path again.
     pub(super) fn send_arrivals_again(&mut self, now: Duration) {
+        self.arrivals.extend(self.crossing.drain(..).map(Reverse));
         for Reverse(mut arrival) in mem::take(&mut self.arrivals) {
             let Some(connection) = self.connections.get(arrival.id.0).filter(|it| it.serial == arrival.serial) else {
                 self.held -= arrival.bytes.len();
@@ -213,14 +216,21 @@ impl Shaper {
     }
 
     pub(super) fn next_delivery(&self) -> Option<Duration> {
-        self.arrivals.peek().map(|Reverse(next)| self.downlink.would_finish(next.at, next.bytes.len()))
+        // With other threads on the downlink, an arrival must take its place there as soon as it comes.
+        let is_alone = self.downlink.sharers() == 1;
+        let due =
+            |next: &Arrival| if is_alone { self.downlink.would_finish(next.at, next.bytes.len()) } else { next.at };
+        let arriving = self.arrivals.peek().map(|Reverse(next)| due(next));
+        arriving.into_iter().chain(self.crossing.front().map(|next| next.at)).min()
     }
 
     pub(super) fn deliver_due(&mut self, now: Duration, events: &mut Vec<Event>) {
-        while self.next_delivery().is_some_and(|due| due <= now)
-            && let Some(Reverse(Arrival { at, id, serial, bytes, .. })) = self.arrivals.pop()
+        while self.arrivals.peek().is_some_and(|Reverse(next)| next.at <= now)
+            && let Some(Reverse(arrival)) = self.arrivals.pop()
         {
-            self.downlink.carry(at, bytes.len());
+            self.crossing.push_back(Arrival { at: self.downlink.carry(arrival.at, arrival.bytes.len()), ..arrival });
+        }
+        while let Some(Arrival { id, serial, bytes, .. }) = self.crossing.pop_front_if(|next| next.at <= now) {
             self.panel.count_down(wire_bytes(bytes.len()));
             let Some(connection) = self.connections.get_mut(id.0).filter(|it| it.serial == serial) else {
                 self.held -= bytes.len();

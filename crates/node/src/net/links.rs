@@ -19,6 +19,19 @@ use std::time::Duration;
 const READ_PER_TURN: usize = 256 << 10;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
+/// Carries a machine's links: on its own thread, or on [several others](super::LinkThreads).
+pub trait Carrier {
+    fn now(&self) -> Time;
+
+    fn waker(&self) -> Waker;
+
+    fn is_stopped(&self) -> bool;
+
+    /// One turn: carries out the machine's link actions, sleeps until `due`, input or a wake, and feeds it
+    /// the input. Advance the machine before each call.
+    fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()>;
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkStats {
     pub sockets: usize,
@@ -49,6 +62,45 @@ pub struct Links<T> {
     stats: LinkStats,
 }
 
+impl<T: Transport> Carrier for Links<T> {
+    fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.waker.is_stopped()
+    }
+
+    fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
+        while let Some(action) = machine.poll_link() {
+            self.carry_out(action, machine);
+        }
+        while let Some(socket) = self.write_queue.pop_front() {
+            self.write(socket, machine);
+        }
+
+        let busy = mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty();
+        let sleep = if busy { Duration::ZERO } else { self.pause_for_burst(due).min(LONGEST_SLEEP) };
+        let mut events = mem::take(&mut self.events);
+        self.transport.wait(sleep, &mut events).context("cannot wait for the network")?;
+
+        let now = self.now();
+        for event in events.drain(..) {
+            self.on_event(event, machine, now);
+        }
+        self.events = events;
+        self.gathering.on_turn(now, self.read_queue.len());
+        self.read_in_turns(machine, now);
+        self.dial_resolved(machine);
+        self.machine_has_news = false;
+        Ok(())
+    }
+}
+
 impl<T: Transport> Links<T> {
     pub fn new(identity: &Identity, transport: T, clock: Clock) -> Result<Self> {
         let waker = transport.waker();
@@ -76,47 +128,8 @@ impl<T: Transport> Links<T> {
         self.gathering = Gathering::every(period);
     }
 
-    pub fn now(&self) -> Time {
-        self.clock.now()
-    }
-
-    pub fn waker(&self) -> Waker {
-        self.waker.clone()
-    }
-
-    pub fn is_stopped(&self) -> bool {
-        self.waker.is_stopped()
-    }
-
     pub fn stats(&self) -> LinkStats {
         LinkStats { sockets: self.sockets.len(), ..self.stats }
-    }
-
-    /// One turn: carries out the machine's link actions, sleeps until `due`, input or a wake, and feeds it
-    /// the input. Advance the machine before each call.
-    pub fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
-        while let Some(action) = machine.poll_link() {
-            self.carry_out(action, machine);
-        }
-        while let Some(socket) = self.write_queue.pop_front() {
-            self.write(socket, machine);
-        }
-
-        let busy = mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty();
-        let sleep = if busy { Duration::ZERO } else { self.pause_for_burst(due).min(LONGEST_SLEEP) };
-        let mut events = mem::take(&mut self.events);
-        self.transport.wait(sleep, &mut events).context("cannot wait for the network")?;
-
-        let now = self.now();
-        for event in events.drain(..) {
-            self.on_event(event, machine, now);
-        }
-        self.events = events;
-        self.gathering.on_turn(now, self.read_queue.len());
-        self.read_in_turns(machine, now);
-        self.dial_resolved(machine);
-        self.machine_has_news = false;
-        Ok(())
     }
 
     /// Returns the time that is then left until `due`.

@@ -118,6 +118,10 @@ impl Tcp {
 }
 
 impl Transport for Tcp {
+    fn sibling(&self) -> Result<Self> {
+        Self::new(None)
+    }
+
     fn waker(&self) -> Waker {
         self.waker.clone()
     }

@@ -23,7 +23,10 @@ pub enum Event {
 }
 
 /// Non-blocking sockets. The product has only [`Tcp`](super::Tcp); the lab wraps that to shape it.
-pub trait Transport {
+pub trait Transport: Sized + Send + 'static {
+    /// More sockets on the same access link, for another thread. It does not listen.
+    fn sibling(&self) -> anyhow::Result<Self>;
+
     fn waker(&self) -> Waker;
 
     /// Sleeps for up to `timeout`, and appends what happened. It may return early with nothing.

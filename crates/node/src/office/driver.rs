@@ -1,9 +1,9 @@
-//! The link thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
+//! The machine's thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
 
 use super::committer::{FlushReply, Request};
 use super::news::News;
 use super::workers::Workers;
-use crate::net::{Links, Notices, Transport, Waker};
+use crate::net::{Carrier, Notices, Waker};
 use anyhow::Result;
 use splitmesh_protocol::{Content, Corrupt, Done, Keying, Machine, MessageId, Office, Outgoing, Task, Time};
 use splitmesh_sharing::OsEntropy;
@@ -67,20 +67,18 @@ impl Driver {
         Self { office, notices, committer, workers, news, flushes: Vec::new() }
     }
 
-    /// Runs until the links are stopped, and then stops the committer.
-    pub fn run(mut self, links: &mut Links<impl Transport>, events: &mpsc::Receiver<Event>) -> Result<()> {
-        let mut outcome = Ok(());
-        while outcome.is_ok() && !links.is_stopped() {
+    /// Runs until the links are stopped.
+    pub fn run(mut self, links: &mut impl Carrier, events: &mpsc::Receiver<Event>) -> Result<()> {
+        while !links.is_stopped() {
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));
             let due = self.office.advance(now);
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
             self.publish_roster();
-            outcome = links.exchange(&mut self.office, if has_news { now } else { due });
+            links.exchange(&mut self.office, if has_news { now } else { due })?;
         }
-        self.send(vec![Request::Stop]);
-        outcome
+        Ok(())
     }
 
     fn on_event(&mut self, event: Event, now: Time) {

@@ -8,7 +8,7 @@ pub use client::{Client, multipart};
 
 use serde_json::Value;
 use splitmesh_node::folder::Folder;
-use splitmesh_node::net::{Clock, Links, Tcp, Transport, Waker};
+use splitmesh_node::net::{Carrier, Clock, Links, Tcp, Transport, Waker};
 use splitmesh_node::settings::OfficeSettings;
 use splitmesh_protocol::{Machine, Relay, Time};
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};

@@ -1,0 +1,113 @@
+//! A hub's links, dealt over several threads, so that system calls and TLS leave the machine its own.
+
+use super::clock::Clock;
+use super::handover::{Deputy, Handover, Inputs};
+use super::links::{Carrier, Links};
+use super::transport::{Transport, Waker};
+use anyhow::{Context, Result, anyhow};
+use splitmesh_protocol::{LinkAction, Machine, Time};
+use splitmesh_roster::Identity;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+struct LinkThread {
+    handover: Arc<Handover>,
+    /// Polled from the machine, and not yet handed over.
+    actions: Vec<LinkAction>,
+    thread: JoinHandle<Result<()>>,
+}
+
+/// Only dials: nobody connects to an office.
+pub struct LinkThreads<T> {
+    /// Has no sockets. It is what the machine's thread sleeps on.
+    transport: T,
+    waker: Waker,
+    clock: Clock,
+    threads: Vec<LinkThread>,
+    inputs: Inputs,
+}
+
+impl<T: Transport> LinkThreads<T> {
+    /// See [`Links::gather_bursts`] for `burst_period`.
+    pub fn start(identity: &Identity, transport: T, clock: Clock, count: u16, burst_period: Duration) -> Result<Self> {
+        let waker = transport.waker();
+        let mut this = Self { transport, waker, clock, threads: Vec::new(), inputs: Inputs::default() };
+        for _ in 0..count {
+            let mut links = Links::new(identity, this.transport.sibling()?, clock)?;
+            links.gather_bursts(burst_period);
+            let handover = Arc::new(Handover::new(this.waker.clone(), links.waker()));
+            let (shared, node) = (handover.clone(), this.waker.clone());
+            let carry = move || carry(links, &shared).inspect_err(|_| node.stop());
+            let thread = thread::Builder::new().name("links".into()).spawn(carry)?;
+            this.threads.push(LinkThread { handover, actions: Vec::new(), thread });
+        }
+        Ok(this)
+    }
+
+    /// Closes every link, and says why a thread failed if one did.
+    pub fn stop(mut self) -> Result<()> {
+        self.threads.iter().for_each(|each| each.handover.stop());
+        let join = |each: LinkThread| each.thread.join().map_err(|_| anyhow!("a thread of links panicked"))?;
+        self.threads.drain(..).try_for_each(join)
+    }
+
+    fn hand_out(&mut self, machine: &mut impl Machine) {
+        while let Some(action) = machine.poll_link() {
+            let (LinkAction::Dial { link, .. } | LinkAction::Send { link, .. } | LinkAction::Close { link }) = &action;
+            let place = link.0 as usize % self.threads.len();
+            self.threads[place].actions.push(action);
+        }
+        self.threads.iter_mut().for_each(|each| each.handover.give_actions(&mut each.actions));
+    }
+
+    fn sleep_and_feed(&mut self, machine: &mut impl Machine, sleep: Duration) -> Result<()> {
+        self.transport.wait(sleep.min(LONGEST_SLEEP), &mut Vec::new()).context("cannot wait for the links")?;
+        for each in &self.threads {
+            each.handover.take_inputs(&mut self.inputs);
+            self.inputs.feed(machine, self.clock.now());
+        }
+        Ok(())
+    }
+}
+
+impl<T: Transport> Carrier for LinkThreads<T> {
+    fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.waker.is_stopped()
+    }
+
+    fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
+        self.hand_out(machine);
+        self.sleep_and_feed(machine, due.saturating_sub(self.now()))?;
+        // Advancing would only make more frames. Input still flows, since a thread may be waiting to hand it over.
+        while !self.is_stopped() && self.threads.iter().any(|each| each.handover.is_behind()) {
+            self.sleep_and_feed(machine, LONGEST_SLEEP)?;
+        }
+        Ok(())
+    }
+}
+
+impl<T> Drop for LinkThreads<T> {
+    fn drop(&mut self) {
+        self.threads.iter().for_each(|each| each.handover.stop());
+    }
+}
+
+fn carry(mut links: Links<impl Transport>, handover: &Handover) -> Result<()> {
+    let mut deputy = Deputy::default();
+    while !links.is_stopped() {
+        handover.trade(&mut deputy);
+        links.exchange(&mut deputy, Time::MAX)?;
+    }
+    Ok(())
+}

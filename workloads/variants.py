@@ -37,6 +37,14 @@ class Draft:
         """Changes nothing, and makes a run last to the end."""
         return (self.end_ms, "heal", self.offices[0].name, "")
 
+    def untouched_relays(self) -> list[Row]:
+        return [relay for relay in self.relays if all(relay[0] != fault[2] for fault in self.faults)]
+
+    def interrupt(self, actions: tuple[str, str], names: list[str], at_s: int, for_s: int) -> None:
+        """Does the first action to each of `names`, and undoes it with the second."""
+        for at, action in zip([at_s, at_s + for_s], actions, strict=True):
+            self.faults += [(at * 1000, action, name, "") for name in names]
+
     def size(self) -> int:
         return min(max(round(self.rng.lognormvariate(math.log(32_768), 1.5)), 4_096), 2_097_152)
 
@@ -51,13 +59,34 @@ def plain(draft: Draft) -> None:
 
 def mass_loss(draft: Draft) -> None:
     """A twelfth of the relays (50 of 600) leave at once, and are replaced 20 s later."""
-    untouched = [relay for relay in draft.relays if all(relay[0] != fault[2] for fault in draft.faults)]
     at = draft.end_ms * 2 // 5
-    for name, operator, region, rate in draft.rng.sample(untouched, len(draft.relays) // 12):
+    for name, operator, region, rate in draft.rng.sample(draft.untouched_relays(), len(draft.relays) // 12):
         draft.faults += [
             (at, "leave", name, ""),
             (at + REJOIN_MS, "join", f"{name}-next", f"{operator} {region} {rate}"),
         ]
+
+
+def silent_tenth(draft: Draft) -> None:
+    """A tenth of the relays, over all operators, fall silent a third of the way in, for good."""
+    for name, *_ in draft.rng.sample(draft.untouched_relays(), len(draft.relays) // 10):
+        draft.faults.append((draft.end_ms // 3, "cut", name, ""))
+
+
+def power_cuts(draft: Draft) -> None:
+    """Six kills for 4 s in 100 s: some offices, some relays, all offices, some again, all relays, everything."""
+    offices, relays = [office.name for office in draft.offices], [relay[0] for relay in draft.untouched_relays()]
+    struck = [offices[::8], relays[::8], offices, offices[1::8], relays, offices + relays]
+    for at_s, names in zip([10, 28, 46, 56, 78, 100], struck, strict=True):
+        draft.interrupt(("kill", "start"), names, at_s, 4)
+
+
+def partitions(draft: Draft) -> None:
+    """Five cuts of 10 to 15 s in 130 s: two operators, half of all nodes, some offices, some relays, all relays."""
+    offices, relays = [office.name for office in draft.offices], [relay[0] for relay in draft.untouched_relays()]
+    struck = [["op-00", "op-01"], offices[1::2] + relays[::2], offices[::6], relays[::3], relays]
+    for at_s, for_s, names in zip([10, 38, 64, 88, 114], [15, 12, 10, 12, 15], struck, strict=True):
+        draft.interrupt(("cut", "heal"), names, at_s, for_s)
 
 
 def retries(draft: Draft) -> None:
@@ -135,7 +164,7 @@ def thin_links(draft: Draft) -> None:
 VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
-        *(plain, mass_loss, retries, headquarters, stragglers, roll_call),
+        *(plain, mass_loss, silent_tenth, power_cuts, partitions, retries, headquarters, stragglers, roll_call),
         *(bulletin, bursts, one_pair, idle, fixed_size, thin_links),
     )
 }

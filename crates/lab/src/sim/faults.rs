@@ -24,7 +24,10 @@ impl Sim {
             Action::Honest { relay } => self.at_post(relay, |post| post.jam(Jamming::default())),
             Action::Leave { relay } => self.set_present(relay, false),
             Action::Join { relay } => self.join(relay)?,
-            Action::Kill(target) => self.each(target, |host, world| host.stop(world, false)),
+            Action::Kill(target) => {
+                let power_cut = self.kills_cut_power;
+                self.each(target, |host, world| host.stop(world, power_cut));
+            }
             Action::Start(target) => self.each(target, Host::start),
             Action::Pause(target) => self.each(target, |host, _| host.paused = host.role.machine().is_some()),
             Action::Resume(target) => self.each(target, |host, world| {

@@ -40,6 +40,9 @@ pub struct SimArgs {
     /// Threads to use, which change nothing in the result
     #[arg(long, default_value = "8")]
     pub jobs: NonZeroUsize,
+    /// Make each `kill` a power cut: the node's peers hear nothing until they write to it
+    #[arg(long)]
+    pub power_cuts: bool,
     /// Print each fault, durable write, warning and frame between offices
     #[arg(long)]
     pub trace: bool,
@@ -62,6 +65,7 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
         &workload,
         Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false, parallel: true },
     )?;
+    sim.kills_cut_power = args.power_cuts;
     sim.bring_up();
     say(&sim, "the network is up");
     sim.play(&workload, Duration::from_secs(args.drain_s.into()))?;

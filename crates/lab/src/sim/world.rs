@@ -57,6 +57,7 @@ pub struct Sim {
     pub(super) witness: Witness,
     pub(super) random: fastrand::Rng,
     pub(super) now: Nanos,
+    pub(super) kills_cut_power: bool,
     pub(super) bytes_at_origin: BTreeMap<usize, BTreeMap<String, u64>>,
 }
 
@@ -79,6 +80,7 @@ impl Sim {
             witness: Witness::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
             now: 0,
+            kills_cut_power: false,
             bytes_at_origin: BTreeMap::new(),
             workload,
             options,

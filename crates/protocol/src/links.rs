@@ -1,12 +1,17 @@
-//! What offices and relays both do with a link: find out who is on it, queue for it, and trade roster updates on it.
+//! What offices and relays both do with a link: find out who is on it, and queue for it.
+
+mod spacing;
+mod updates;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::wire::{Frame, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, Time, Warning};
 use rustc_hash::FxHashMap;
+use spacing::{Meter, Spacer};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Signer, Update, Versions};
+use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use updates::Ration;
 
 /// To connect and prove a key that is in the roster.
 const ADMISSION_TIME: Time = Time::from_secs(20);
@@ -16,14 +21,8 @@ const MAX_UNADMITTED: usize = 4096;
 const MAX_BLOCKED_TIME: Time = Time::from_secs(60);
 const MAX_LINK_QUEUE: usize = 8 << 20;
 const MAX_ALL_QUEUES: usize = 24 << 20;
-const SYNC_INTERVAL: Time = Time::from_secs(1);
-/// Long enough that jammers who all claim a different roster leave most turns to honest relays.
-const SYNC_INTERVAL_WITH_ONE: Time = Time::from_secs(20);
-/// A member that asks for updates waits as if they had gone at this rate, so that asking cannot fill an uplink.
-const SYNC_BYTES_PER_SECOND: u64 = 512;
-/// Limits the roster traffic that a stolen office can cause: by itself, and through other relays.
-const CARD_INTERVAL: Time = Time::from_secs(600);
-const RELAYED_CARD_INTERVAL: Time = Time::from_secs(10);
+/// Each change costs a frame on every link.
+const SPACING_STEP_MS: u128 = 5;
 const WARNING_INTERVAL: Time = Time::from_secs(10);
 
 pub(crate) enum LinkEvent {
@@ -42,18 +41,10 @@ struct Link {
     owed_pong: bool,
 }
 
-/// What may happen only so often. It is kept by member, since a new link costs nothing.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Ration {
-    AskOf(Member),
-    AnswerTo(Member),
-    CardBorneBy(OfficeId),
-    CardSignedBy(OfficeId),
-}
-
 #[derive(Default)]
 pub(crate) struct LinkCounters {
     pub sent_frames: u64,
+    pub received_frames: u64,
     pub upkeep_bytes: u64,
     pub malformed: u64,
     pub overflowed: u64,
@@ -71,6 +62,10 @@ pub(crate) struct Links {
     deadlines: BTreeSet<(Time, LinkId)>,
     queues: BTreeMap<LinkId, FairQueue>,
     queued_bytes: usize,
+    spacer: Spacer,
+    meter: Meter,
+    /// What this office has asked of its relays.
+    spacing_ms: u8,
     next_sync: Time,
     rations: BTreeMap<Ration, Time>,
     next_warning: BTreeMap<&'static str, Time>,
@@ -94,6 +89,9 @@ impl Links {
             deadlines: BTreeSet::new(),
             queues: BTreeMap::new(),
             queued_bytes: 0,
+            spacer: Spacer::default(),
+            meter: Meter::default(),
+            spacing_ms: 0,
             next_sync: Time::ZERO,
             rations: BTreeMap::new(),
             next_warning: BTreeMap::new(),
@@ -176,6 +174,9 @@ impl Links {
                     self.send_pong(link);
                 }
                 set_deadline(&mut self.unadmitted, &mut self.deadlines, link, None);
+                if self.spacing_ms > 0 {
+                    self.agree_spacing(link);
+                }
                 self.events.push_back(LinkEvent::Up(link, member));
             }
             (was, is) if was != is || self.roster.was_revoked(&key) && is.is_none() => {
@@ -195,6 +196,7 @@ impl Links {
 
     pub fn close(&mut self, link: LinkId) {
         if self.table.contains_key(&link) {
+            self.spacer.set(link, Time::ZERO, &mut self.actions);
             self.actions.push_back(LinkAction::Close { link });
             self.on_closed(link);
         }
@@ -205,6 +207,7 @@ impl Links {
         set_deadline(&mut self.unadmitted, &mut self.deadlines, link, None);
         set_deadline(&mut self.blocked, &mut self.deadlines, link, None);
         self.queued_bytes -= self.queues.remove(&link).map_or(0, |queue| queue.bytes());
+        self.spacer.forget(link);
         self.events.push_back(LinkEvent::Down(link, state.member));
     }
 
@@ -240,6 +243,7 @@ impl Links {
 
     pub fn drop_queued(&mut self) {
         self.queues.clear();
+        self.spacer.drop_bodies();
         self.queued_bytes = 0;
     }
 
@@ -254,7 +258,26 @@ impl Links {
 
     fn emit(&mut self, link: LinkId, frame: Vec<u8>) {
         self.counters.sent_frames += 1;
-        self.actions.push_back(LinkAction::Send { link, frame });
+        self.spacer.send(link, frame, &mut self.actions);
+    }
+
+    /// For an office: while it is busy, both ends of each link space their writes, by no more than `affordable`.
+    pub fn space_while_busy(&mut self, now: Time, affordable: impl FnOnce() -> Time) {
+        let frames = self.counters.sent_frames + self.counters.received_frames;
+        let Some(spacing) = self.meter.review(now, frames, self.table.len(), affordable) else { return };
+        let millis = (spacing.min(spacing::LONGEST_SPACING).as_millis() / SPACING_STEP_MS * SPACING_STEP_MS) as u8;
+        // Links come and go, so one step down is no reason to change.
+        if millis > self.spacing_ms || millis <= self.spacing_ms / 2 && millis != self.spacing_ms {
+            self.spacing_ms = millis;
+            let admitted = self.table.iter().filter(|(_, state)| state.member.is_some());
+            let admitted: BTreeSet<LinkId> = admitted.map(|(link, _)| *link).collect();
+            admitted.into_iter().for_each(|link| self.agree_spacing(link));
+        }
+    }
+
+    fn agree_spacing(&mut self, link: LinkId) {
+        self.send_upkeep(link, &Frame::Space { millis: self.spacing_ms });
+        self.spacer.set(link, Time::from_millis(self.spacing_ms.into()), &mut self.actions);
     }
 
     pub fn send_upkeep(&mut self, link: LinkId, frame: &Frame) {
@@ -274,6 +297,7 @@ impl Links {
     /// Deals with upkeep, and returns a member's frame if the owner has anything to do with it.
     pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, bytes: &'a [u8]) -> Option<(Member, Frame<'a>)> {
         let state = self.table.get_mut(&link)?;
+        self.counters.received_frames += 1;
         let Ok(frame) = Frame::parse(bytes) else {
             self.counters.malformed += 1;
             return None;
@@ -283,6 +307,9 @@ impl Links {
             (None, Frame::Ping) => state.owed_pong = true,
             (None, _) => {}
             (Some(_), Frame::Ping) => self.send_pong(link),
+            (Some(Member::Office(_)), Frame::Space { millis }) => {
+                self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
+            }
             (Some(member), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, member, &versions, mutual),
             (Some(member), frame) => {
                 if matches!(frame, Frame::Pong { roster_digest } if roster_digest != self.roster.digest()) {
@@ -309,84 +336,6 @@ impl Links {
         }
     }
 
-    fn is_due(&self, now: Time, ration: Ration) -> bool {
-        self.rations.get(&ration).is_none_or(|next| now >= *next)
-    }
-
-    /// One at a time, so that an office with 240 links fetches each update once.
-    fn sync(&mut self, now: Time, link: LinkId, member: Member) {
-        if now >= self.next_sync && self.is_due(now, Ration::AskOf(member)) {
-            self.rations.insert(Ration::AskOf(member), now + SYNC_INTERVAL_WITH_ONE);
-            self.next_sync = now + SYNC_INTERVAL;
-            self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: true });
-        }
-    }
-
-    fn answer_sync(&mut self, now: Time, link: LinkId, member: Member, versions: &Versions, mutual: bool) {
-        if !self.is_due(now, Ration::AnswerTo(member)) {
-            return;
-        }
-        // Relays have each other to learn the rest from.
-        let is_relay = matches!(self.roster.member(&self.own_key), Some(Member::Relay(_)));
-        let (most, before) = (if is_relay { u64::MAX } else { MAX_FRAME as u64 }, self.counters.upkeep_bytes);
-        for update in self.roster.updates_since(versions) {
-            if self.counters.upkeep_bytes - before < most {
-                self.send_upkeep(link, &Frame::Update(Box::new(update)));
-            }
-        }
-        if mutual {
-            self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: false });
-        }
-        let pause = Time::from_secs((self.counters.upkeep_bytes - before) / SYNC_BYTES_PER_SECOND);
-        self.rations.insert(Ration::AnswerTo(member), now + pause.max(SYNC_INTERVAL));
-    }
-
-    fn on_update(&mut self, now: Time, link: LinkId, update: &Update) {
-        let member = self.table.get(&link).and_then(|state| state.member);
-        let ration = match (update.signer(), member) {
-            // A card enrols nobody.
-            (Signer::Office(_), None) => return,
-            (Signer::Office(_), Some(Member::Office(bearer))) => Some((Ration::CardBorneBy(bearer), CARD_INTERVAL)),
-            (Signer::Office(signer), Some(_)) => Some((Ration::CardSignedBy(signer), RELAYED_CARD_INTERVAL)),
-            _ => None,
-        };
-        if ration.is_some_and(|(ration, _)| !self.is_due(now, ration)) {
-            return;
-        }
-        match (self.apply(update, Some(link)), member) {
-            (Ok(Applied::New), _) => self.rations.extend(ration.map(|(ration, pause)| (ration, now + pause))),
-            (Ok(Applied::Known), _) => {}
-            (Err(error), Some(member)) if error.is_gap() => self.sync(now, link, member),
-            (Err(error), _) => {
-                self.warn_sparingly(now, Warning::RosterRefused(error.to_string()));
-                // The update that enrols a stranger may follow one that this roster has moved past.
-                if member.is_none() && !error.is_outdated() {
-                    self.refuse(link, Refusal::Unknown);
-                }
-            }
-        }
-    }
-
-    pub fn apply(&mut self, update: &Update, from: Option<LinkId>) -> Result<Applied, splitmesh_roster::Error> {
-        let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
-        let applied = self.roster.apply(update)?;
-        if matches!(applied, Applied::New) {
-            self.notices.push_back(Notice::RosterUpdated(update.clone()));
-            for key in self.roster.contested_keys().filter(|key| !contested.contains(key)) {
-                let slots: Vec<String> = self.roster.slots_of(key).map(|slot| slot.to_string()).collect();
-                let cause = format!("one key is listed in slots {}, so it holds none", slots.join(" and "));
-                self.notices.push_back(Notice::Warning(Warning::RosterRefused(cause)));
-            }
-            if !update.is_card() {
-                let mut all: Vec<LinkId> = self.table.keys().copied().collect();
-                all.sort_unstable();
-                all.into_iter().for_each(|link| self.judge(link));
-            }
-            self.events.push_back(LinkEvent::RosterChanged(Box::new(update.clone()), from));
-        }
-        Ok(applied)
-    }
-
     /// Closes what has timed out and feeds queued frames to the driver. Returns when to be called again.
     pub fn advance(&mut self, now: Time) -> Time {
         while let Some(&(_, link)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
@@ -397,7 +346,9 @@ impl Links {
         for link in writable {
             more_queued |= self.feed(link);
         }
-        if more_queued { now } else { self.deadlines.first().map_or(Time::MAX, |(deadline, _)| *deadline) }
+        self.spacer.release_due(now, &mut self.actions);
+        let deadline = self.deadlines.first().map_or(Time::MAX, |(deadline, _)| *deadline);
+        if more_queued { now } else { deadline.min(self.spacer.due()) }
     }
 
     /// Hands over only a helping, so that the driver can push back while the order is still ours to choose.

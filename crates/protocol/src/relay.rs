@@ -280,8 +280,9 @@ impl Machine for Relay {
             self.upkeep(now);
         }
         let links_due = self.links.advance(now);
+        let unfinished = !self.links.events.is_empty();
         self.handle_link_events(now);
-        links_due.min(self.next_upkeep)
+        if unfinished { now } else { links_due.min(self.next_upkeep) }
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {

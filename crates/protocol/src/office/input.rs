@@ -174,6 +174,7 @@ impl Machine for Office {
         let deadline = self.expire_deadlines(now);
         self.step_peers(now);
         let uplink_due = self.fill_uplink(now);
+        self.shared.links.space_while_busy(now, || self.shared.reach.report().farthest() / 2);
         let links_due = self.shared.links.advance(now);
         let unfinished = !self.shared.links.events.is_empty();
         self.handle_link_events(now);

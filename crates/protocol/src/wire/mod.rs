@@ -47,6 +47,10 @@ pub enum Frame<'a> {
     },
     Update(Box<Update>),
     Refused(Refusal),
+    /// Office to relay: leave this long between writes to me.
+    Space {
+        millis: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -161,6 +161,11 @@ impl Talk {
 impl LinkReport {
     pub const MAX_SITES: usize = 64;
 
+    /// The delay to the farthest site.
+    pub fn farthest(&self) -> crate::Time {
+        crate::Time::from_millis(self.site_delays.iter().map(|(_, delay)| u64::from(*delay)).max().unwrap_or(0))
+    }
+
     /// `slots` must be in order.
     pub fn listing(slots: impl Iterator<Item = Slot>) -> Vec<(OperatorId, Bits)> {
         let mut listing: Vec<(OperatorId, Bits)> = Vec::new();

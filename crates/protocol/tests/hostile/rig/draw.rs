@@ -138,7 +138,7 @@ impl<'a> Draw<'a> {
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
     pub fn frame(&mut self, body: &[u8], updates: &[Update]) -> Vec<u8> {
-        let frame = match self.below(12) {
+        let frame = match self.below(13) {
             0..3 => Frame::Forward { to: self.office(), via: self.maybe(Self::slot), body },
             3 | 4 => Frame::Pass { from: self.office(), to: self.office(), body },
             5 => Frame::Deliver { from: self.office(), via: self.maybe(Self::slot), body },
@@ -147,6 +147,7 @@ impl<'a> Draw<'a> {
             8 => Frame::Sync { versions: Versions::default(), mutual: self.any() },
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),
+            11 => Frame::Space { millis: self.number() as u8 },
             _ => return self.bytes().to_vec(),
         };
         frame.encode()

@@ -66,6 +66,26 @@ impl Pipe {
     }
 }
 
+/// A machine that takes a fixed time over each frame, in or out. What arrives meanwhile waits in its sockets.
+#[derive(Default)]
+pub struct Processor {
+    pub per_frame: Nanos,
+    free_at: Nanos,
+}
+
+impl Processor {
+    /// When it is done with `frames` more that are ready at `now`.
+    pub fn work(&mut self, now: Nanos, frames: usize) -> Nanos {
+        self.free_at = self.free_at.max(now) + self.per_frame * frames as Nanos;
+        self.free_at
+    }
+
+    /// Writing puts off what has yet to be read.
+    pub fn note_write(&mut self) {
+        self.free_at += self.per_frame;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -43,6 +43,9 @@ pub struct SimArgs {
     /// Make each `kill` a power cut: the node's peers hear nothing until they write to it
     #[arg(long)]
     pub power_cuts: bool,
+    /// Microseconds that the first office takes over each frame, in or out, to model a hub that cannot keep up
+    #[arg(long, default_value_t = 0)]
+    pub first_office_frame_us: u64,
     /// Print each fault, durable write, warning and frame between offices
     #[arg(long)]
     pub trace: bool,
@@ -68,6 +71,7 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
     sim.kills_cut_power = args.power_cuts;
     sim.bring_up();
     say(&sim, "the network is up");
+    sim.slow_down(0, Duration::from_micros(args.first_office_frame_us));
     sim.play(&workload, Duration::from_secs(args.drain_s.into()))?;
     say(&sim, "the workload is played");
 

@@ -2,7 +2,7 @@
 
 use super::agenda::{MILLISECOND, Nanos, nanos};
 use super::local::{Event, Local};
-use super::pipe::{Packet, Pipe, TLS_RECORD_PAYLOAD};
+use super::pipe::{Packet, Pipe, Processor, TLS_RECORD_PAYLOAD, frames};
 use super::surroundings::{HostIndex, Surroundings};
 use rustc_hash::FxHashMap;
 use splitmesh_protocol::LinkId;
@@ -54,6 +54,7 @@ pub struct Station {
     host: HostIndex,
     pub up: Pipe,
     pub down: Pipe,
+    pub processor: Processor,
     pub listening: bool,
     dialled: u32,
     ends: FxHashMap<Connection, End>,
@@ -70,8 +71,8 @@ pub struct Station {
 
 impl Station {
     pub fn new(host: HostIndex, up: Pipe, down: Pipe) -> Self {
-        let (ends, links, written, turns, stalled, waiting, outbox) = Default::default();
-        Self { host, up, down, listening: false, dialled: 0, ends, links, written, turns, stalled, waiting, outbox }
+        let (processor, listening, dialled, ends, links, written, turns, stalled, waiting, outbox) = Default::default();
+        Self { host, up, down, processor, listening, dialled, ends, links, written, turns, stalled, waiting, outbox }
     }
 
     /// Oldest first.
@@ -141,6 +142,7 @@ impl Station {
     pub fn write(&mut self, link: LinkId, frame: &[u8]) {
         let Some((on, end)) = self.links.get(&link).and_then(|on| Some((*on, self.ends.get_mut(on)?))) else { return };
         self.up.frames += 1;
+        self.processor.note_write();
         let length = u16::try_from(frame.len()).expect("machines keep their frames within MAX_FRAME").to_be_bytes();
         let size = length.len() + frame.len();
         match end.unsent.back_mut().filter(|record| record.len() + size <= TLS_RECORD_PAYLOAD) {
@@ -216,7 +218,8 @@ impl Station {
             }
             (Some(_), packet) => {
                 let through = self.down.carry(local.now(), &packet);
-                local.agenda.at(through, Event::Land(Parcel { on, packet }));
+                let count = if let Packet::Data(data) = &packet { frames(data).count() } else { 0 };
+                local.agenda.at(self.processor.work(through, count), Event::Land(Parcel { on, packet }));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Bringing the network up, and what its users can do and see.
 
-use super::agenda::{MILLISECOND, Nanos};
+use super::agenda::{MILLISECOND, Nanos, nanos};
 use super::desk::{Answer, OfficeEvent, Request};
 use super::local::Event;
 use super::pipe::Pipe;
@@ -20,6 +20,11 @@ impl Sim {
     /// Takes effect at the office's next start.
     pub fn configure(&mut self, office: usize, change: impl FnOnce(&mut OfficeConfig)) {
         self.at_desk(office, |desk, _| change(&mut desk.config));
+    }
+
+    /// From now on the office takes this long over each frame, in or out.
+    pub fn slow_down(&mut self, office: usize, per_frame: Duration) {
+        self.at_host(Node::Office(office), |host, _| host.station.processor.per_frame = nanos(per_frame));
     }
 
     /// Starts the relays and then the offices, not all in one instant.

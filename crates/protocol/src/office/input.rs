@@ -111,7 +111,8 @@ impl Office {
 
     fn on_body(&mut self, now: Time, from: OfficeId, back: Lane, bytes: &[u8]) {
         self.shared.counters.received_frames += 1;
-        let body = Body::parse(bytes).ok().filter(|_| self.roster().office(from).is_some());
+        let is_enrolled = self.peers.contains_key(&from) || self.roster().office(from).is_some();
+        let body = Body::parse(bytes).ok().filter(|_| is_enrolled);
         let Some(body) = body else { return self.count_bad_frame(back.first) };
         let (peer, shared) = self.peer(from);
         if matches!(&body, Body::Share(header, _) if !peer.inbound.wants(header)) {

@@ -1,6 +1,7 @@
 //! Splitting and joining, handed out so that a busy office can do them on other threads.
 
 use super::driver::Content;
+use super::inbound::Gathered;
 use crate::MessageId;
 use splitmesh_sharing::{Entropy, Error, Key, Shape, Shares, join, split};
 
@@ -25,7 +26,7 @@ pub(super) struct Ticket {
 pub(super) enum Input {
     /// Without a key, one is drawn.
     Split(Content, Option<Key>),
-    Join(Vec<(u16, Vec<u8>)>),
+    Join(Gathered),
 }
 
 pub(super) enum Output {
@@ -47,8 +48,8 @@ impl Job {
                     Ok((key, shares))
                 }))
             }
-            Input::Join(shares) => {
-                let shares: Vec<(u16, &[u8])> = shares.iter().map(|(index, bytes)| (*index, &bytes[..])).collect();
+            Input::Join(gathered) => {
+                let shares: Vec<(u16, &[u8])> = gathered.shares().collect();
                 Output::Join(join(&self.shape, &shares).map(|(envelope, body)| Content { envelope, body: body.into() }))
             }
         };

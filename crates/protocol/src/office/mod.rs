@@ -27,11 +27,12 @@ use inbound::Buffers;
 use peer::{Keys, Peer};
 use pipe::Pipe;
 use reach::Reach;
+use rustc_hash::FxHashMap;
 use shared::{ALLOWANCE, Shared};
 use splitmesh_flow::{Planner, Request, Rules};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 /// Bytes sent in one turn, after which the driver gets to write them and to read.
 const TURN_BYTES: usize = 4 << 20;
@@ -44,13 +45,14 @@ const EVICTION_PAUSE: Time = Time::from_millis(100);
 pub struct Office {
     identity: Identity,
     shared: Shared,
-    peers: BTreeMap<OfficeId, Box<Peer>>,
+    peers: FxHashMap<OfficeId, Box<Peer>>,
     /// Peers with something new to act on.
     stirred: BTreeSet<OfficeId>,
     timers: BTreeSet<(Time, OfficeId)>,
     /// Peers with shares to send, most urgent first.
     uplink_queue: BTreeSet<(Time, OfficeId)>,
     awaiting_disk: BTreeSet<OfficeId>,
+    awaiting_plan: BTreeSet<OfficeId>,
     /// What the ledgers in flight were checked against.
     rules: Rules,
     /// Worked out when a client asks, and forgotten when the links change.
@@ -100,11 +102,12 @@ impl Office {
         let mut office = Self {
             identity: identity.clone(),
             shared,
-            peers: BTreeMap::new(),
+            peers: FxHashMap::default(),
             stirred: BTreeSet::new(),
             timers: BTreeSet::new(),
             uplink_queue: BTreeSet::new(),
             awaiting_disk: BTreeSet::new(),
+            awaiting_plan: BTreeSet::new(),
             rules,
             can_plan: OnceCell::new(),
             now,
@@ -184,7 +187,7 @@ impl Office {
 
     /// A hub's links come and go all the time under load, so only the peers that wait for a plan are stepped.
     fn on_links_changed(&mut self) {
-        self.stirred.extend(self.peers.iter().filter(|(_, peer)| peer.outbound.awaits_plan()).map(|(id, _)| *id));
+        self.stirred.append(&mut self.awaiting_plan);
         self.can_plan.take();
     }
 
@@ -244,14 +247,14 @@ impl Office {
         if urgency.is_some() && peer.outbound.downlink.is_full(now) {
             (urgency, wake_at) = (None, wake_at.min(peer.outbound.downlink.refill_at()));
         }
-        self.timers.remove(&(std::mem::replace(&mut peer.wake_at, wake_at), id));
-        self.timers.extend((wake_at < Time::MAX).then_some((wake_at, id)));
-        if let Some(old) = std::mem::replace(&mut peer.queued_as, urgency) {
-            self.uplink_queue.remove(&(old, id));
-        }
-        self.uplink_queue.extend(urgency.map(|urgency| (urgency, id)));
+        let timer = (wake_at < Time::MAX).then_some(wake_at);
+        requeue(&mut self.timers, id, &mut peer.wake_at, timer);
+        requeue(&mut self.uplink_queue, id, &mut peer.queued_as, urgency);
         if peer.awaits_disk(&self.shared) {
             self.awaiting_disk.insert(id);
+        }
+        if peer.outbound.awaits_plan() {
+            self.awaiting_plan.insert(id);
         }
     }
 
@@ -302,6 +305,16 @@ impl Office {
         let (ends, rules) = (self.shared.reach.ends(), self.roster().rules());
         let request = Request { rules, sender: ends, recipient: ends, payload_len: 4096, kbit_s: None, seed: 0 };
         Planner::default().plan(&request).err().map(|no_plan| no_plan.to_string())
+    }
+}
+
+/// Moves a peer's entry from `place` to `new`.
+fn requeue(queue: &mut BTreeSet<(Time, OfficeId)>, id: OfficeId, place: &mut Option<Time>, new: Option<Time>) {
+    if *place != new {
+        if let Some(old) = std::mem::replace(place, new) {
+            queue.remove(&(old, id));
+        }
+        queue.extend(new.map(|new| (new, id)));
     }
 }
 

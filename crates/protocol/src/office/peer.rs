@@ -87,7 +87,7 @@ pub(super) struct Peer {
     talks: Pipe,
     challenges: Pipe,
     /// Its entries in the office's timers and uplink queue.
-    pub wake_at: Time,
+    pub wake_at: Option<Time>,
     pub queued_as: Option<Time>,
 }
 
@@ -115,7 +115,7 @@ impl Peer {
             withheld: None,
             talks: part(UPLINK_PER_TALKS),
             challenges: part(UPLINK_PER_CHALLENGES),
-            wake_at: Time::MAX,
+            wake_at: None,
             queued_as: None,
         }
     }

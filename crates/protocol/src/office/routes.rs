@@ -23,8 +23,14 @@ impl Routes<'_> {
 
     /// By slot.
     pub fn their_ends(&self) -> Vec<End> {
-        let linked = self.reach.fleet().ends().iter().filter(|end| self.theirs.has(end.slot));
-        linked.map(|end| End { delay_ms: self.their_delay(end.site), ..*end }).collect()
+        let (fleet, mut ends) = (self.reach.fleet().ends(), Vec::with_capacity(self.reach.fleet().ends().len()));
+        for (operator, linked) in &self.theirs.slots {
+            let start = fleet.partition_point(|end| end.slot.operator < *operator);
+            let slots = fleet[start..].iter().take_while(|end| end.slot.operator == *operator);
+            ends.extend(slots.filter(|end| linked.contains(end.slot.index)));
+        }
+        ends.iter_mut().for_each(|end: &mut End| end.delay_ms = self.their_delay(end.site));
+        ends
     }
 
     /// One way, leaving out the hop between two relays.
@@ -46,38 +52,44 @@ impl Routes<'_> {
         if lanes.len() >= count {
             return;
         }
-        let mut targets: Vec<(u32, End)> = Vec::new();
-        for end in self.their_ends() {
-            let own = find_end(self.reach.ends(), end.slot)
-                .map(|own| own.delay_ms)
-                .or(self.reach.report().delay_to(end.site));
-            let detour = if self.reach.live_link(end.slot).is_some() { 0 } else { 2 * NEARLY_AS_FAST_MS };
-            let doubt = if self.reach.is_known_dead(end.slot) || !self.reach.has_operator(end.slot.operator) {
-                10_000
-            } else {
-                0
-            };
-            let delay = u32::from(own.unwrap_or(FAR_MS)) + u32::from(end.delay_ms) + detour + doubt;
-            targets.push((if searching { rng.u32(..1000) } else { delay + rng.u32(..NEARLY_AS_FAST_MS) }, end));
+        let mut targets = self.talk_targets(searching, rng);
+        let mut used: Vec<Slot> = lanes.iter().flat_map(|lane| lane.slots()).collect();
+        while lanes.len() < count
+            && let Some(target) = take_best(&mut targets, &used)
+        {
+            if let Some(lane) = self.talk_lane(target, &used, rng) {
+                used.extend(lane.slots());
+                lanes.push(lane);
+            }
         }
+    }
+
+    /// The relays that could hand a talk to the peer, each with its cost.
+    fn talk_targets(&self, searching: bool, rng: &mut fastrand::Rng) -> Vec<(u32, End)> {
+        // Both lists are by slot, so one pass finds the links that the two offices share.
+        let mut own = self.reach.ends().iter().peekable();
+        let with_cost = |end: End| {
+            if searching {
+                return (rng.u32(..1000), end);
+            }
+            while own.next_if(|own| own.slot < end.slot).is_some() {}
+            let shared = own.next_if(|own| own.slot == end.slot);
+            let to_relay = shared.map_or_else(|| self.detour_ms(end), |own| own.delay_ms.into());
+            (to_relay + u32::from(end.delay_ms) + rng.u32(..NEARLY_AS_FAST_MS), end)
+        };
+        let mut targets: Vec<(u32, End)> = self.their_ends().into_iter().map(with_cost).collect();
         if searching || targets.is_empty() {
             let unlisted = self.reach.ends().iter().filter(|end| !self.theirs.has(end.slot));
             targets.extend(unlisted.map(|end| (rng.u32(..4000), *end)));
         }
-        targets.sort_unstable_by_key(|(cost, end)| (*cost, end.slot));
-        for new_operators_only in [true, false] {
-            for (_, target) in &targets {
-                let used = || lanes.iter().flat_map(|lane| lane.slots());
-                if lanes.len() >= count {
-                    return;
-                }
-                if !used()
-                    .any(|slot| slot == target.slot || new_operators_only && slot.operator == target.slot.operator)
-                {
-                    lanes.extend(self.talk_lane(*target, &used().collect::<Vec<_>>(), rng));
-                }
-            }
-        }
+        targets
+    }
+
+    /// To a relay that this office has no link to.
+    fn detour_ms(&self, end: End) -> u32 {
+        let is_doubtful = self.reach.is_known_dead(end.slot) || !self.reach.has_operator(end.slot.operator);
+        let delay = self.reach.report().delay_to(end.site).unwrap_or(FAR_MS);
+        u32::from(delay) + 2 * NEARLY_AS_FAST_MS + if is_doubtful { 10_000 } else { 0 }
     }
 
     fn talk_lane(&self, target: End, used: &[Slot], rng: &mut fastrand::Rng) -> Option<Lane> {
@@ -127,4 +139,16 @@ impl Routes<'_> {
         let pick = holders.first().copied();
         (pick.filter(|_| !own), pick.filter(|_| !theirs))
     }
+}
+
+/// The cheapest target that is not `used`, and if possible whose operator is not either.
+fn take_best(targets: &mut Vec<(u32, End)>, used: &[Slot]) -> Option<End> {
+    let mut best = None;
+    for (at, (cost, end)) in targets.iter().enumerate() {
+        let rank = (used.iter().any(|slot| slot.operator == end.slot.operator), *cost);
+        if best.is_none_or(|(best, _)| rank < best) && !used.contains(&end.slot) {
+            best = Some((rank, at));
+        }
+    }
+    Some(targets.swap_remove(best?.1).1)
 }

@@ -29,7 +29,7 @@ pub(super) fn charge(shape: &Shape) -> usize {
     partial_overhead(shape) + shares * (share_len + SHARE_OVERHEAD)
 }
 
-pub(super) const SHARE_OVERHEAD: usize = 24;
+const SHARE_OVERHEAD: usize = 24;
 
 pub(super) fn partial_overhead(shape: &Shape) -> usize {
     512 + usize::from(shape.n) * size_of::<Vec<u8>>()

@@ -1,11 +1,13 @@
 //! The recipient's side of a conversation: gathers shares, grants room, and releases messages in order.
 
 mod buffers;
+mod gathered;
 mod grant;
 mod partial;
 mod places;
 
 pub(super) use buffers::Buffers;
+pub(super) use gathered::Gathered;
 
 use super::driver::{Content, Write};
 use super::job::{Input, Ticket};
@@ -130,10 +132,8 @@ impl Inbound {
         }
         let partial = self.partials.entry(key).or_insert_with(|| Partial::new(now, header.shape));
         let before = if is_first { 0 } else { partial.bytes() };
-        if let Some(shares) = partial.add(now, header, data) {
-            let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
-            partial.stage = Stage::Joining { ticket: shared.start_job(id, header.shape, Input::Join(shares)) };
-        }
+        let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
+        partial.add(now, header, data, |gathered| shared.start_job(id, header.shape, Input::Join(gathered)));
         self.buffered += partial.bytes() - before;
         if !is_first {
             // One long pause is a loss, and must not pass for the link's pace.

@@ -169,18 +169,17 @@ impl Roster {
                 proposal.charter.validate(self.charters.last().map(|previous| &previous.charter))
             }
             Kind::Charter(_) => Ok(()),
+            kind if self.last_charter_for(kind) == 0 => Err(MISPLACED),
             Kind::Relays(signed) => {
                 signed.body.validate()?;
                 let (id, (place, relay)) = (OperatorId(signed.body.list), &signed.body.items[0]);
                 let operator = self.charter().operator(id).ok_or(MISPLACED)?;
                 let index = u16::try_from(*place).ok().filter(|index| *index < operator.slots).ok_or(MISPLACED)?;
-                let is_astray = relay.as_ref().is_some_and(|relay| relay.slot != Slot { operator: id, index });
-                if is_astray || signed.body.epoch > operator.signer.epoch {
+                if relay.as_ref().is_some_and(|relay| relay.slot != Slot { operator: id, index }) {
                     return Err(MISPLACED);
                 }
                 relay.iter().try_for_each(|relay| relay.entry.validate())
             }
-            Kind::Offices(signed) if signed.body.epoch > self.charter().delegate.epoch => Err(MISPLACED),
             Kind::Offices(signed) => signed.body.validate().and_then(|()| validate_offices(signed)),
             Kind::Card(signed) => signed.body.card.validate(),
         }

@@ -41,7 +41,7 @@ impl Roster {
     }
 
     /// The last charter under which an update is taken. What a retired key signed must go before its retirement.
-    fn last_charter_for(&self, kind: &Kind) -> u32 {
+    pub(crate) fn last_charter_for(&self, kind: &Kind) -> u32 {
         let holds = |charter: &Charter| match kind {
             Kind::Charter(proposal) => charter.version == proposal.charter.version,
             Kind::Offices(delta) => charter.delegate.epoch == delta.body.epoch,

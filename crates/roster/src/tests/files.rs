@@ -97,7 +97,10 @@ fn an_edit_with_good_checksums_gives_an_error_or_a_usable_roster() {
             };
             let file = file::encode_updates(&[&updates[..at], &[edited], &updates[at + 1..]].concat());
             match file::decode_own(&file) {
-                Ok(roster) => assert!(roster.relays().all(|(slot, relay)| roster.relay(slot) == Some(relay))),
+                Ok(roster) => {
+                    assert!(roster.relays().all(|(slot, relay)| roster.relay(slot) == Some(relay)));
+                    file::decode_own(&file::export(&roster)).unwrap();
+                }
                 Err(_) => refused += 1,
             }
         }

@@ -165,6 +165,10 @@ impl Sim {
         self.world.weather = weather;
     }
 
+    pub fn let_tcp_back_off(&mut self, backs_off: bool) {
+        self.world.tcp_backs_off = backs_off;
+    }
+
     pub fn set_sieve(&mut self, sieve: Option<Sieve>) {
         self.world.sieve = sieve;
     }

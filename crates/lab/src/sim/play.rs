@@ -46,6 +46,9 @@ pub struct SimArgs {
     /// Microseconds that the first office takes over each frame, in or out, to model a hub that cannot keep up
     #[arg(long, default_value_t = 0)]
     pub first_office_frame_us: u64,
+    /// After a cut, make TCP resend only when its doubling pause is up, and not at once
+    #[arg(long)]
+    pub tcp_backoff: bool,
     /// Print each fault, durable write, warning and frame between offices
     #[arg(long)]
     pub trace: bool,
@@ -69,6 +72,7 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
         Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false, parallel: true },
     )?;
     sim.kills_cut_power = args.power_cuts;
+    sim.let_tcp_back_off(args.tcp_backoff);
     sim.bring_up();
     say(&sim, "the network is up");
     sim.slow_down(0, Duration::from_micros(args.first_office_frame_us));

@@ -61,8 +61,8 @@ pub struct Station {
     links: FxHashMap<LinkId, Connection>,
     written: Vec<Connection>,
     turns: VecDeque<Connection>,
-    /// Packets that met a cut on their way here. TCP keeps resending them until it heals.
-    stalled: BTreeMap<Connection, Vec<Packet>>,
+    /// Packets that met a cut on their way here. TCP keeps resending them until it heals. With when the first did.
+    stalled: BTreeMap<Connection, (Nanos, Vec<Packet>)>,
     /// Connections whose records wait for a cut to heal.
     waiting: BTreeSet<Connection>,
     /// With when and where each arrives.
@@ -108,8 +108,9 @@ impl Station {
     }
 
     pub fn resume_after_cuts(&mut self, local: &mut Local, world: &Surroundings) {
-        for &on in self.stalled.keys().filter(|on| !world.is_cut(on.peer(), self.host)) {
-            local.agenda.after(world.delay(on.peer(), self.host), Event::Resend(on));
+        for (&on, (since, _)) in self.stalled.iter().filter(|(on, _)| !world.is_cut(on.peer(), self.host)) {
+            let pause = world.until_resend((on.peer(), self.host), *since, local.now());
+            local.agenda.after(pause + world.delay(on.peer(), self.host), Event::Resend(on));
         }
         for on in std::mem::take(&mut self.waiting) {
             self.send_records(local, world, on, false);
@@ -117,7 +118,7 @@ impl Station {
     }
 
     pub fn resend(&mut self, local: &mut Local, world: &Surroundings, on: Connection) {
-        for packet in self.stalled.remove(&on).unwrap_or_default() {
+        for packet in self.stalled.remove(&on).unwrap_or_default().1 {
             self.arrive(local, world, Parcel { on, packet });
         }
     }
@@ -203,7 +204,7 @@ impl Station {
     /// What the kernel does with a packet, even for a process that is paused.
     pub fn arrive(&mut self, local: &mut Local, world: &Surroundings, Parcel { on, packet }: Parcel) {
         if world.is_cut(on.peer(), self.host) || self.stalled.contains_key(&on) {
-            return self.stall(on, packet);
+            return self.stall(local.now(), on, packet);
         }
         match (self.ends.get_mut(&on), packet) {
             (None, Packet::Syn) if self.listening => {
@@ -224,8 +225,8 @@ impl Station {
         }
     }
 
-    fn stall(&mut self, on: Connection, packet: Packet) {
-        let stalled = self.stalled.entry(on).or_default();
+    fn stall(&mut self, now: Nanos, on: Connection, packet: Packet) {
+        let (_, stalled) = self.stalled.entry(on).or_insert((now, Vec::new()));
         match (&stalled[..], packet) {
             // A dial that is given up is not tried again.
             ([Packet::Syn], Packet::Close) => _ = self.stalled.remove(&on),
@@ -267,8 +268,8 @@ impl Station {
     ) -> Option<Vec<u8>> {
         let end =
             self.ends.get_mut(&on).filter(|end| !end.awaits_turn && end.unsent_bytes > 0 && end.in_flight < WINDOW)?;
-        if world.is_cut(self.host, on.peer()) {
-            self.waiting.insert(on);
+        // Where TCP backs off, the first record goes, to be lost and to time the resending.
+        if world.is_cut(self.host, on.peer()) && !(self.waiting.insert(on) && world.tcp_backs_off) {
             return None;
         }
         let has_room = self.turns.is_empty() && self.up.free_at < local.now() + UPLINK_BUFFER;

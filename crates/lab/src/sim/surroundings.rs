@@ -1,6 +1,6 @@
 //! What lies between the hosts. It changes only while they stand still, so they can all read it at once.
 
-use super::agenda::{MICROSECOND, Nanos};
+use super::agenda::{MICROSECOND, MILLISECOND, Nanos};
 use crate::workload::Node;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
@@ -13,6 +13,9 @@ pub type HostIndex = usize;
 
 /// Even on one machine.
 const SHORTEST_DELAY: Nanos = 50 * MICROSECOND;
+/// Linux's bounds on the time that TCP waits, beyond a round trip, before it resends.
+const SHORTEST_RESEND: Nanos = 200 * MILLISECOND;
+const LONGEST_RESEND: Nanos = 120_000 * MILLISECOND;
 
 /// What may happen to office-to-office frames at any hop, as if every relay were a little unreliable.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -48,6 +51,8 @@ pub struct Surroundings {
     pub region_delays: Vec<Vec<Nanos>>,
     pub addresses: FxHashMap<String, Vec<HostIndex>>,
     pub weather: Weather,
+    /// What met a cut is resent at ever longer pauses, as real TCP does, and not as soon as the cut heals.
+    pub tcp_backs_off: bool,
     pub sieve: Option<Sieve>,
 }
 
@@ -60,6 +65,15 @@ impl Surroundings {
     /// Nothing that one host does can reach another sooner.
     pub fn shortest_delay(&self) -> Nanos {
         self.region_delays.iter().flatten().copied().min().unwrap_or(0).max(SHORTEST_DELAY)
+    }
+
+    /// How long from `now` until a packet that has been lost since `lost_at` is next sent.
+    pub fn until_resend(&self, (from, to): (HostIndex, HostIndex), lost_at: Nanos, now: Nanos) -> Nanos {
+        let (mut at, mut pause) = (lost_at, 2 * self.delay(from, to) + SHORTEST_RESEND);
+        while self.tcp_backs_off && at < now {
+            (at, pause) = (at + pause, (2 * pause).min(LONGEST_RESEND));
+        }
+        at.saturating_sub(now)
     }
 
     pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {

@@ -57,6 +57,11 @@ impl Ledger {
         &self.lanes
     }
 
+    /// The slots that each operator on its lanes had at keying, by rising id.
+    pub fn slot_counts(&self) -> &[(OperatorId, u16)] {
+        &self.slot_counts
+    }
+
     /// Panics unless `index < n()`. For an index from a peer, use [`Ledger::lanes`].
     pub fn lane(&self, index: u16) -> Lane {
         self.lanes[usize::from(index)]

@@ -150,8 +150,14 @@ fn open(layout: &str, dir: &Path, plan: &(Keying, Exposure)) -> Result<Box<dyn L
         "files" => SMALLEST_FILE,
         "reused" => {
             let (any, retention) = (1 << 40, Duration::ZERO);
-            let limits =
-                Limits { messages: any, bytes: any, messages_per_recipient: any, bytes_per_recipient: any, retention };
+            let limits = Limits {
+                messages: any,
+                bytes: any,
+                messages_per_recipient: any,
+                bytes_per_recipient: any,
+                retention,
+                history_bytes: any,
+            };
             let store = Store::open(dir, (NetworkId([0; 32]), OfficeId(0)), RunId(1), limits)?.0;
             return Ok(Box::new(Reused { store, plan: plan.clone(), ids: Vec::new(), last_erased: Instant::now() }));
         }

@@ -135,5 +135,6 @@ fn limits(settings: &OfficeSettings) -> Limits {
         messages_per_recipient: settings.outbox_messages_per_recipient.unwrap_or(settings.outbox_messages.div_ceil(4)),
         bytes_per_recipient: settings.outbox_mb_per_recipient.map_or(quarter, bytes),
         retention: Duration::from_secs(u64::from(settings.ledger_retention_days) * 24 * 3600),
+        history_bytes: bytes(settings.history_mb),
     }
 }

@@ -55,6 +55,8 @@ pub struct OfficeSettings {
     pub outbox_messages_per_recipient: Option<u64>,
     /// How long a ledger outlives its message.
     pub ledger_retention_days: u32,
+    /// Past this size of `store.db`, the oldest ledgers are forgotten early.
+    pub history_mb: u64,
 }
 
 impl Default for OfficeSettings {
@@ -71,6 +73,7 @@ impl Default for OfficeSettings {
             outbox_mb_per_recipient: None,
             outbox_messages_per_recipient: None,
             ledger_retention_days: 90,
+            history_mb: 65_536,
         }
     }
 }
@@ -87,6 +90,7 @@ impl Settings for OfficeSettings {
         ensure!(self.outbox_mb_per_recipient != Some(0), "`outbox_mb_per_recipient` must be at least 1");
         ensure!(self.outbox_messages_per_recipient != Some(0), "`outbox_messages_per_recipient` must be at least 1");
         ensure!(self.ledger_retention_days >= 1, "`ledger_retention_days` must be at least 1");
+        ensure!(self.history_mb >= 1, "`history_mb` must be at least 1");
         Ok(())
     }
 }

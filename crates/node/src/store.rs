@@ -15,21 +15,25 @@ mod commit;
 mod database;
 mod disk;
 mod error;
+mod history;
+mod keys;
 mod prune;
 mod reader;
 mod recover;
 mod rows;
+mod upgrade;
 mod witness;
 
 #[cfg(test)]
 mod tests;
 
-pub use accept::{Admission, Draft, Limits, Refusal, RetryKey};
+pub use accept::{Admission, Draft, Limits, Refusal};
 pub use backup::{Backups, restore, verify_backup};
 pub use commit::Commit;
 pub use disk::Disk;
 pub use error::{Error, Result};
-pub use reader::{Filter, Reader};
+pub use keys::RetryKey;
+pub use reader::{Filter, HistoryUse, Reader};
 pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
 
 use crate::net::Clock;
@@ -53,6 +57,7 @@ pub struct Store {
     witness: Witness,
     totals: Totals,
     recipients: HashMap<OfficeId, Backlog>,
+    packing: prune::Packing,
 }
 
 /// What one recipient has in the outbox.
@@ -73,7 +78,7 @@ impl Store {
     }
 
     pub fn reader(&self) -> Result<Reader> {
-        Reader::open(&self.dir)
+        Reader::open(&self.dir, self.limits.history_bytes)
     }
 
     pub fn backups(&self) -> Backups {

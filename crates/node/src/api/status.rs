@@ -27,6 +27,13 @@ pub struct StoreStatus {
     pub inbox_messages: u64,
     pub inbox_bytes: u64,
     pub commits: u64,
+    /// An office of version 0.1 reports no history.
+    #[serde(default)]
+    pub history_bytes: u64,
+    #[serde(default)]
+    pub history_limit_bytes: u64,
+    #[serde(default)]
+    pub history_forgotten_early: u64,
     pub disk_free_bytes: u64,
     pub disk_full: bool,
     /// Why keys, receipts or deliveries are not being stored.
@@ -70,7 +77,7 @@ async fn gather(api: &Api) -> Result<Status> {
 
 fn store_status(api: &Api) -> Result<StoreStatus> {
     let reader = api.office.reader();
-    let (totals, disk) = (reader.totals()?, reader.disk()?);
+    let (totals, disk, history) = (reader.totals()?, reader.disk()?, reader.history_use()?);
     let write_error = api.office.news.stall.borrow().clone();
     Ok(StoreStatus {
         outbox_messages: totals.outbox_messages,
@@ -78,6 +85,9 @@ fn store_status(api: &Api) -> Result<StoreStatus> {
         inbox_messages: totals.inbox_messages,
         inbox_bytes: totals.inbox_bytes,
         commits: totals.commits,
+        history_bytes: history.bytes,
+        history_limit_bytes: history.limit_bytes,
+        history_forgotten_early: history.forgotten_early,
         disk_free_bytes: disk.free,
         disk_full: !disk.can_accept(0) || write_error.is_some(),
         write_error,
@@ -138,6 +148,9 @@ fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {
         .gauge("splitmesh_outbox_bytes", "Their bodies.", store.outbox_bytes)
         .gauge("splitmesh_inbox_messages", "Delivered messages that are not collected.", store.inbox_messages)
         .gauge("splitmesh_inbox_bytes", "Their bodies.", store.inbox_bytes)
+        .gauge("splitmesh_history_bytes", "Space in use in the database.", store.history_bytes)
+        .gauge("splitmesh_history_limit_bytes", "The limit on that space.", store.history_limit_bytes)
+        .counter("splitmesh_history_forgotten_early_total", "Ledgers that it cut short.", store.history_forgotten_early)
         .gauge("splitmesh_disk_free_bytes", "Free space on the store's disk.", store.disk_free_bytes)
         .gauge("splitmesh_disk_full", "1 while new messages are refused for lack of disk.", u8::from(store.disk_full))
         .counter("splitmesh_commits_total", "Commits in the life of the store.", store.commits);

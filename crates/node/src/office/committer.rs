@@ -21,6 +21,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const ERASE_ROUND: Duration = Duration::from_millis(250);
 /// The most running time that a crash can add to a deadline.
 const UPKEEP_WITH_OUTBOX: Duration = Duration::from_secs(60);
+/// Between steps of packing and forgetting, so that they leave most of the thread to messages.
+const UPKEEP_PAUSE: Duration = Duration::from_millis(8);
 const UPKEEP_IDLE: Duration = Duration::from_secs(3600);
 
 type Reply<T> = oneshot::Sender<std::result::Result<T, Refusal>>;
@@ -328,7 +330,7 @@ impl Committer {
     fn upkeep_at(&self) -> Instant {
         self.last_upkeep
             + match self.store.totals().outbox_messages {
-                _ if self.has_more_to_prune => LINGER,
+                _ if self.has_more_to_prune || self.store.has_spans_to_pack() => UPKEEP_PAUSE,
                 0 => UPKEEP_IDLE,
                 _ => UPKEEP_WITH_OUTBOX,
             }

@@ -1,9 +1,9 @@
 //! Taking new messages into the outbox: idempotency keys, limits and numbering.
 
 use super::commit::space;
-use super::rows::{self, RetryRow, SentRow, seal};
+use super::keys::{self, RetryKey};
+use super::rows::SentRow;
 use super::{Backlog, Commit, Error, Result};
-use rusqlite::params;
 use splitmesh_protocol::{Content, MessageId, Outgoing, Progress};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::payload_len;
@@ -18,6 +18,8 @@ pub struct Limits {
     pub bytes_per_recipient: u64,
     /// How long a settled message and its ledger are kept, in running time.
     pub retention: Duration,
+    /// Past this size of the database, they are kept for less.
+    pub history_bytes: u64,
 }
 
 /// A message that a client has handed over.
@@ -26,29 +28,6 @@ pub struct Draft {
     pub content: Content,
     pub deadline: Duration,
     pub retry: Option<RetryKey>,
-}
-
-/// An idempotency key and the bytes that came with it, both hashed.
-#[derive(Clone, Copy)]
-pub struct RetryKey {
-    key: [u8; 16],
-    fingerprint: [u8; 16],
-}
-
-impl RetryKey {
-    pub fn new(key: &[u8], body: &[u8]) -> Self {
-        let key = blake3::hash(key);
-        Self { key: shorten(key), fingerprint: shorten(blake3::keyed_hash(key.as_bytes(), body)) }
-    }
-
-    /// For a key that stands for a whole batch, and so must not fit a longer or shorter one.
-    pub fn among(self, parts: usize) -> Self {
-        Self { fingerprint: shorten(blake3::hash(&[&self.fingerprint[..], &parts.to_be_bytes()].concat())), ..self }
-    }
-}
-
-fn shorten(hash: blake3::Hash) -> [u8; 16] {
-    std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
 pub enum Admission {
@@ -102,7 +81,7 @@ impl Commit<'_> {
                 continue;
             };
             let this_use = (draft.to, retry.fingerprint);
-            let stored = self.first_use(retry)?.map(|row| (row.id.to, row.fingerprint));
+            let stored = keys::first_use(&self.store.db, retry.key)?.map(|(id, fingerprint)| (id.to, fingerprint));
             match stored.or(in_batch.insert(retry.key, this_use)) {
                 None => new.push(draft),
                 Some(first_use) if first_use == this_use => {}
@@ -110,11 +89,6 @@ impl Commit<'_> {
             }
         }
         Ok(Ok(new))
-    }
-
-    fn first_use(&self, retry: RetryKey) -> Result<Option<RetryRow>> {
-        let query = ("SELECT row FROM retries WHERE key = ?", [retry.key]);
-        rows::find(&self.store.db, query, "an idempotency key", |row: &RetryRow| row.key == retry.key)
     }
 
     fn refusal(&mut self, new: &[&Draft], stall: Option<&str>) -> Result<Option<Refusal>> {
@@ -143,8 +117,10 @@ impl Commit<'_> {
     }
 
     fn admit(&mut self, draft: &Draft) -> Result<Admission> {
-        if let Some(first_use) = draft.retry.map(|retry| self.first_use(retry)).transpose()?.flatten() {
-            return Ok(Admission::Repeat(first_use.id));
+        if let Some(retry) = draft.retry
+            && let Some((id, _)) = keys::first_use(&self.store.db, retry.key)?
+        {
+            return Ok(Admission::Repeat(id));
         }
         let bytes = draft.content.body.len();
         let backlog = self.backlog(draft.to);
@@ -170,9 +146,8 @@ impl Commit<'_> {
             key: None,
         };
         self.insert_sent("INSERT INTO outbox VALUES (?, ?, ?, ?, ?)", &row)?;
-        if let Some(RetryKey { key, fingerprint }) = draft.retry {
-            let retry = seal(&RetryRow { key, id, fingerprint });
-            self.execute("INSERT INTO retries VALUES (?, ?, ?)", params![row.order, key, retry])?;
+        if let Some(retry) = draft.retry {
+            keys::insert(&self.store.db, row.order, retry.key, &retry.row(row.order))?;
         }
         Ok(Admission::New(row.outgoing()))
     }

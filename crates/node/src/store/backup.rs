@@ -2,7 +2,7 @@
 //! Taking one needs no free disk and holds up no commit.
 
 use super::bodies::{self, BodyFile, Pins};
-use super::database::{self, NewDatabase, TABLES};
+use super::database::{self, NewDatabase};
 use super::recover::Live;
 use super::rows::{self, encode};
 use super::{Error, Result};
@@ -60,9 +60,9 @@ impl Backups {
         let extents = Live::read(&db, &rows::totals(&db)?)?.extents;
         out.write_all(MAGIC)?;
         out.write_all(&database::FORMAT.to_be_bytes())?;
-        let mut stream = EntryWriter { out, digest: blake3::Hasher::new() };
-        for table in 0..TABLES.len() {
-            stream.table(&db, table)?;
+        let mut stream = EntryWriter { out, digest: new_digest(database::FORMAT) };
+        for (table, name) in database::tables(database::FORMAT).iter().enumerate() {
+            stream.table(&db, table, name)?;
         }
         drop(db);
 
@@ -89,8 +89,8 @@ struct EntryWriter<W> {
 }
 
 impl<W: Write> EntryWriter<W> {
-    fn table(&mut self, db: &Connection, table: usize) -> Result<()> {
-        let mut statement = db.prepare(&format!("SELECT * FROM {}", TABLES[table]))?;
+    fn table(&mut self, db: &Connection, table: usize, name: &str) -> Result<()> {
+        let mut statement = db.prepare(&format!("SELECT * FROM {name}"))?;
         let width = statement.column_count();
         let mut rows = statement.query([])?;
         while let Some(row) = rows.next()? {
@@ -113,7 +113,9 @@ impl<W: Write> EntryWriter<W> {
 
 /// Checks that a backup is whole and unaltered.
 pub fn verify_backup(backup: impl Read) -> Result<()> {
-    read_entries(backup, |_| Ok(()))
+    let mut backup = BufReader::new(backup);
+    let format = read_format(&mut backup)?;
+    read_entries(backup, format, |_| Ok(()))
 }
 
 /// Makes a store in `dir`, which must be empty or absent. If the backup is damaged, it leaves `dir` empty.
@@ -129,18 +131,22 @@ pub fn restore(backup: impl Read, dir: &Path) -> Result<()> {
 }
 
 fn fill(backup: impl Read, dir: &Path) -> Result<()> {
-    let new = NewDatabase::begin(dir)?;
+    let mut backup = BufReader::new(backup);
+    // An older format is restored as it is, and upgraded when the office starts.
+    let format = read_format(&mut backup)?;
+    let new = NewDatabase::begin(dir, format)?;
     let bodies = BodyFile::open(dir)?.0;
-    read_entries(backup, |entry| match entry {
-        Entry::Row { table, columns } => insert(&new.db, table, &columns),
+    read_entries(backup, format, |entry| match entry {
+        Entry::Row { table, columns } => {
+            insert(&new.db, database::tables(format).get(table).ok_or_else(damaged_backup)?, &columns)
+        }
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, offset)?),
         Entry::End(_) => Ok(bodies.sync_all()?),
     })?;
     new.finish()
 }
 
-fn insert(db: &Connection, table: usize, columns: &[Column]) -> Result<()> {
-    let table = TABLES.get(table).ok_or_else(damaged_backup)?;
+fn insert(db: &Connection, table: &str, columns: &[Column]) -> Result<()> {
     let sql = format!("INSERT INTO {table} VALUES ({})", vec!["?"; columns.len()].join(", "));
     let values = columns.iter().map(|column| match *column {
         Column::Integer(value) => Value::Integer(value),
@@ -152,24 +158,33 @@ fn insert(db: &Connection, table: usize, columns: &[Column]) -> Result<()> {
     }
 }
 
-fn read_entries(backup: impl Read, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
-    let mut backup = BufReader::new(backup);
-    let mut read = |bytes: &mut [u8]| match backup.read_exact(bytes) {
+fn read(backup: &mut impl Read, bytes: &mut [u8]) -> Result<()> {
+    match backup.read_exact(bytes) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(damaged_backup()),
         read => Ok(read?),
-    };
-    let (mut magic, mut number) = ([0; MAGIC.len()], [0; 4]);
-    read(&mut magic)?;
+    }
+}
+
+fn read_number(backup: &mut impl Read) -> Result<u32> {
+    let mut number = [0; 4];
+    read(backup, &mut number).map(|()| u32::from_be_bytes(number))
+}
+
+fn read_format(backup: &mut impl Read) -> Result<u32> {
+    let mut magic = [0; MAGIC.len()];
+    read(backup, &mut magic)?;
     if magic != *MAGIC {
         return Err(Error::Backup("this is not a splitmesh backup".into()));
     }
-    read(&mut number)?;
-    database::check_format(u32::from_be_bytes(number))?;
-    let (mut digest, mut bytes) = (blake3::Hasher::new(), Vec::new());
+    let format = read_number(backup)?;
+    database::check_format(format).map(|()| format)
+}
+
+fn read_entries(mut backup: impl Read, format: u32, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+    let (mut digest, mut bytes) = (new_digest(format), Vec::new());
     loop {
-        read(&mut number)?;
-        bytes.resize((u32::from_be_bytes(number) as usize).min(MAX_ENTRY), 0);
-        read(&mut bytes)?;
+        bytes.resize((read_number(&mut backup)? as usize).min(MAX_ENTRY), 0);
+        read(&mut backup, &mut bytes)?;
         match postcard::from_bytes(&bytes).map_err(|_| damaged_backup())? {
             end @ Entry::End(expected) if digest.finalize() == expected => return visit(end),
             Entry::End(_) => return Err(damaged_backup()),
@@ -181,4 +196,13 @@ fn read_entries(backup: impl Read, mut visit: impl FnMut(Entry) -> Result<()>) -
 
 fn damaged_backup() -> Error {
     Error::Backup("the backup is cut short or altered: use another copy".into())
+}
+
+/// Since format 2 it covers the format's number too, so that no format passes for another.
+fn new_digest(format: u32) -> blake3::Hasher {
+    let mut digest = blake3::Hasher::new();
+    if format > 1 {
+        digest.update(&format.to_be_bytes());
+    }
+    digest
 }

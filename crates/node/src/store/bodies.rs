@@ -27,7 +27,7 @@ const ERASE_STEP: u64 = 1 << 20;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
 
 /// `len` bytes, and their checksum after them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
     pub offset: u64,
     pub len: u32,
@@ -48,13 +48,18 @@ impl Extent {
 }
 
 /// A body, and straight after it the envelope, if that says anything.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredContent {
     pub body: Extent,
     envelope_len: u16,
 }
 
 impl StoredContent {
+    /// Only the length of the body is still known.
+    pub fn erased(len: u32) -> Self {
+        Self { body: Extent { offset: 0, len }, envelope_len: 0 }
+    }
+
     fn envelope(self) -> Option<Extent> {
         (self.envelope_len > 0).then(|| Extent { offset: self.body.end(), len: self.envelope_len.into() })
     }

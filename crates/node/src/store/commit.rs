@@ -1,6 +1,7 @@
 //! Any number of changes that become durable together, or not at all.
 
 use super::bodies::Extent;
+use super::history::{self, SPAN};
 use super::rows::{self, InboxRow, LedgerRow, RecordColumn, SentRow, Stage, Totals, encode, id_column, seal};
 use super::{Backlog, Error, Result, Store};
 use rusqlite::{Params, params};
@@ -105,8 +106,13 @@ impl Commit<'_> {
 
     /// `None` if the message has settled, after which nothing about it changes.
     fn outbox_row(&self, id: MessageId) -> Result<Option<SentRow>> {
-        let row = rows::sent(&self.store.db, id)?.ok_or_else(|| Error::damaged(format!("message {id} is missing")))?;
-        Ok(Some(row).filter(|row| !row.progress.is_settled()))
+        let db = &self.store.db;
+        match rows::in_outbox(db, id)? {
+            None if rows::unpacked(db, id)?.is_none() && history::by_id(db, id)?.is_none() => {
+                Err(Error::damaged(format!("message {id} is missing")))
+            }
+            row => Ok(row),
+        }
     }
 
     fn key(&mut self, id: MessageId, keying: &Keying, exposure: &Exposure) -> Result<()> {
@@ -129,6 +135,9 @@ impl Commit<'_> {
         }
         self.execute("DELETE FROM outbox WHERE ord = ?", [row.order])?;
         self.insert_sent("INSERT INTO settled VALUES (?, ?, ?, ?, ?)", &row)?;
+        if self.is_complete(row.order / SPAN)? {
+            self.store.packing.add_complete(row.order / SPAN);
+        }
         self.freed.extend(row.extents());
         let bytes = u64::from(row.bytes());
         self.totals.outbox_messages -= 1;

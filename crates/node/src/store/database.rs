@@ -11,9 +11,28 @@ use std::path::{Path, PathBuf};
 
 pub const FILE: &str = "store.db";
 pub const LOG_FILE: &str = "store.db-wal";
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
-pub const TABLES: [&str; 7] = ["totals", "outbox", "settled", "ledgers", "retries", "inbox", "records"];
+/// A backup names a table by its place here.
+pub fn tables(format: u32) -> &'static [&'static str] {
+    match format {
+        1 => &["totals", "outbox", "settled", "ledgers", "retries", "inbox", "records"],
+        _ => &[
+            "totals",
+            "outbox",
+            "settled",
+            "ledgers",
+            "keys",
+            "inbox",
+            "records",
+            "history",
+            "history_index",
+            "runs",
+            "expiries",
+            "forgotten_early",
+        ],
+    }
+}
 
 /// `row` is the truth, under a checksum. The other columns only find it.
 const SCHEMA: &str = "
@@ -23,11 +42,26 @@ const SCHEMA: &str = "
     CREATE INDEX settled_by_recipient ON settled (recipient);
     CREATE INDEX settled_by_stage ON settled (stage);
     CREATE TABLE ledgers (ord INTEGER PRIMARY KEY, row BLOB);
-    CREATE TABLE retries (ord INTEGER PRIMARY KEY, key BLOB NOT NULL UNIQUE, row BLOB);
     CREATE TABLE inbox (position INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, row BLOB);
     CREATE TABLE records (key BLOB PRIMARY KEY, row BLOB) WITHOUT ROWID;
     CREATE VIEW sent AS SELECT * FROM outbox UNION ALL SELECT * FROM settled;
 ";
+
+const ONLY_FORMAT_1: &str = "CREATE TABLE retries (ord INTEGER PRIMARY KEY, key BLOB NOT NULL UNIQUE, row BLOB)";
+
+pub const SINCE_FORMAT_2: &str = "
+    CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);
+    CREATE INDEX keys_by_prefix ON keys (prefix);
+    CREATE TABLE history (span INTEGER PRIMARY KEY, uncollected INTEGER, row BLOB);
+    CREATE INDEX history_uncollected ON history (span) WHERE uncollected;
+    CREATE TABLE history_index (recipient INTEGER, ord INTEGER, seq INTEGER, PRIMARY KEY (recipient, ord)) WITHOUT ROWID;
+    CREATE TABLE runs (run INTEGER PRIMARY KEY, first INTEGER, last INTEGER);
+    CREATE TABLE expiries (what INTEGER, hour INTEGER, span INTEGER, PRIMARY KEY (what, hour, span)) WITHOUT ROWID;
+    CREATE TABLE forgotten_early (only INTEGER PRIMARY KEY, messages INTEGER);
+";
+
+/// Room for the pages that each commit touches. The kernel caches the rest, and gives that memory back when it is short.
+const CACHE_KIB: i32 = 384;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
 const CHECKPOINT_PAGES: u32 = 256;
@@ -44,24 +78,35 @@ pub fn connect(dir: &Path) -> Result<Connection> {
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // Otherwise a statement with a bound LIMIT is compiled afresh for each use.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
-    check_format(db.pragma_query_value(None, "user_version", |row| row.get(0))?)?;
+    check_format(format(&db)?)?;
+    db.pragma_update(None, "cache_size", -CACHE_KIB)?;
     db.pragma_update(None, "synchronous", "FULL")?;
     db.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_PAGES)?;
     db.pragma_update(None, "journal_size_limit", 8 << 20)?;
-    db.set_prepared_statement_cache_capacity(48);
+    db.set_prepared_statement_cache_capacity(64);
     Ok(db)
+}
+
+pub fn format(db: &Connection) -> Result<u32> {
+    Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
+}
+
+/// Leaves out the pages that wait to be reused.
+pub fn bytes_in_use(db: &Connection) -> Result<u64> {
+    let pragma = |name| db.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
+    Ok(pragma("page_count")?.saturating_sub(pragma("freelist_count")?) * pragma("page_size")?)
 }
 
 pub fn check_format(found: u32) -> Result<()> {
     match found {
         0 => Err(Error::damaged(format!("{FILE} has no format number"))),
-        FORMAT => Ok(()),
+        1..=FORMAT => Ok(()),
         _ => Err(Error::Newer { found, known: FORMAT }),
     }
 }
 
 pub fn create(dir: &Path, totals: &Totals) -> Result<()> {
-    let new = NewDatabase::begin(dir)?;
+    let new = NewDatabase::begin(dir, FORMAT)?;
     new.db.execute("INSERT INTO totals VALUES (?)", [seal(totals)])?;
     new.finish()
 }
@@ -75,14 +120,15 @@ pub struct NewDatabase {
 impl NewDatabase {
     pub const FILE: &str = "store.db.new";
 
-    pub fn begin(dir: &Path) -> Result<Self> {
+    pub fn begin(dir: &Path, format: u32) -> Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let path = dir.join(Self::FILE);
         open_private(&path)?.set_len(0)?;
         let db = Connection::open(path)?;
         db.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
         db.execute_batch(SCHEMA)?;
-        db.pragma_update(None, "user_version", FORMAT)?;
+        db.execute_batch(if format == 1 { ONLY_FORMAT_1 } else { SINCE_FORMAT_2 })?;
+        db.pragma_update(None, "user_version", format)?;
         Ok(Self { db, dir: dir.to_owned() })
     }
 

@@ -37,3 +37,10 @@ impl From<rusqlite::Error> for Error {
         }
     }
 }
+
+pub(super) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Damaged(_)) => Ok(None),
+        read => read.map(Some),
+    }
+}

@@ -1,55 +1,139 @@
-//! Forgetting settled messages, so that the disk levels off.
+//! Packing settled messages and later forgetting them, so that the disk levels off.
 
-use super::rows::{self, SentRow};
-use super::{Commit, Error, Result, Store};
+use super::error::unless_damaged;
+use super::history::{self, SPAN};
+use super::{Commit, Result, Store, database};
+use rusqlite::OptionalExtension;
 use splitmesh_protocol::Time;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+const HOUR: Duration = Duration::from_secs(3600);
 const RETRY_WINDOW: Duration = Duration::from_secs(24 * 3600);
-/// Rows a commit, so that no client waits long behind it.
-const STEP: usize = 500;
+/// Spans that one step of a sweep looks at, so that no client waits long behind it.
+const SWEEP_STEP: usize = 16;
+/// Spans beyond these are left to the next sweep.
+const MOST_COMPLETE_SPANS: usize = 10_000;
+/// Running time that is not worth a commit of its own.
+const TIME_UNSTORED: Duration = Duration::from_secs(1);
+
+/// A row of `expiries` says that messages of a span settled in the hour up to `hour`, and what of them goes next.
+#[derive(Clone, Copy)]
+enum Expiring {
+    Keys,
+    Messages,
+}
+
+/// What is to be packed. None of it need survive a restart, since each start sweeps.
+#[derive(Default)]
+pub struct Packing {
+    /// Spans whose last message has settled.
+    complete: BTreeSet<u64>,
+    /// An hourly sweep finds the others. This is the order that it has reached.
+    sweep: Option<u64>,
+    next_sweep: Time,
+    next_warning: Time,
+}
+
+impl Packing {
+    pub fn add_complete(&mut self, span: u64) {
+        if self.complete.len() < MOST_COMPLETE_SPANS {
+            self.complete.insert(span);
+        }
+    }
+}
 
 impl Store {
-    /// Stores the running time, forgets some of what is past keeping at `now`, and says if there may be more.
+    pub fn has_spans_to_pack(&self) -> bool {
+        !self.packing.complete.is_empty()
+    }
+
+    /// Stores the running time, packs or forgets one span by `now`, and says if there may be more to do.
     pub fn prune(&mut self, now: Time) -> Result<bool> {
         let mut commit = self.begin()?;
-        let has_more = commit.prune(now)?;
-        commit.keep_time();
+        let has_more = commit.pack_next(now)? || commit.expire_keys(now)? || commit.expire_messages(now)?;
+        if commit.now >= commit.totals.running_time + TIME_UNSTORED {
+            commit.keep_time();
+        }
         commit.finish()?;
         Ok(has_more)
     }
 }
 
 impl Commit<'_> {
-    fn prune(&mut self, now: Time) -> Result<bool> {
-        let keys = self.expired("SELECT ord FROM retries JOIN settled USING (ord) ORDER BY ord", now, RETRY_WINDOW)?;
-        for order in &keys {
-            self.execute("DELETE FROM retries WHERE ord = ?", [order])?;
+    fn pack_next(&mut self, now: Time) -> Result<bool> {
+        let packing = &mut self.store.packing;
+        if let Some(span) = packing.complete.pop_first() {
+            return self.pack_if_due(span, now).map(|_| true);
         }
-        let retention = self.store.limits.retention.max(RETRY_WINDOW);
-        let messages = self.expired("SELECT ord FROM settled ORDER BY ord", now, retention)?;
-        for order in &messages {
-            for table in ["retries", "ledgers", "settled"] {
-                self.execute(&format!("DELETE FROM {table} WHERE ord = ?"), [order])?;
+        if packing.sweep.is_none() && packing.next_sweep <= now {
+            (packing.sweep, packing.next_sweep) = (Some(0), now + HOUR);
+        }
+        for _ in 0..SWEEP_STEP {
+            let Some(span) = self.next_to_sweep()? else { return Ok(false) };
+            if self.pack_if_due(span, now)? {
+                break;
             }
         }
-        Ok(!(keys.is_empty() && messages.is_empty()))
+        Ok(true)
     }
 
-    /// Those among the oldest that settled more than `kept_for` ago.
-    fn expired(&self, oldest_first: &str, now: Time, kept_for: Duration) -> Result<Vec<u64>> {
-        let Some(cutoff) = now.checked_sub(kept_for) else { return Ok(Vec::new()) };
-        let db = &self.store.db;
-        let mut expired = Vec::new();
-        for order in db.prepare_cached(oldest_first)?.query_map([], |row| row.get::<_, u64>(0))?.take(STEP) {
-            let order = order?;
-            match rows::all::<SentRow>(db, ("SELECT row FROM settled WHERE ord = ?", [order]), "a sent message") {
-                Ok(rows) if rows.iter().all(|row| row.changed < cutoff) => expired.push(order),
-                // A damaged row stays for someone to see, and holds up no others.
-                Ok(_) | Err(Error::Damaged(_)) => {}
-                Err(error) => return Err(error),
-            }
+    fn next_to_sweep(&mut self) -> Result<Option<u64>> {
+        let Some(from) = self.store.packing.sweep.take() else { return Ok(None) };
+        let mut next = self.store.db.prepare_cached("SELECT min(ord) FROM settled WHERE ord >= ?")?;
+        let span = next.query_row([from], |row| row.get::<_, Option<u64>>(0))?.map(|order| order / SPAN);
+        self.store.packing.sweep = span.map(|span| history::orders(span).end() + 1);
+        Ok(span)
+    }
+
+    pub(super) fn schedule_expiry(&mut self, span: u64, settled_at: impl Iterator<Item = Time>) -> Result<()> {
+        let hours: BTreeSet<_> = settled_at.map(|at| at.as_secs().div_ceil(HOUR.as_secs()) as u32).collect();
+        hours.into_iter().try_for_each(|hour| self.add_expiry(Expiring::Keys, hour, span))
+    }
+
+    fn add_expiry(&mut self, what: Expiring, hour: u32, span: u64) -> Result<()> {
+        self.execute("INSERT OR IGNORE INTO expiries VALUES (?, ?, ?)", (what as u8, hour, span)).map(drop)
+    }
+
+    /// Takes the earliest expiry, if its hour ended at least `kept_for` ago.
+    fn take_expiry(&mut self, what: Expiring, now: Time, kept_for: Duration) -> Result<Option<(u32, u64)>> {
+        let sql = "SELECT hour, span FROM expiries WHERE what = ? ORDER BY hour, span LIMIT 1";
+        let earliest = self.store.db.prepare_cached(sql)?.query_row([what as u8], |row| row.try_into()).optional()?;
+        let Some((hour, span)) = earliest.filter(|&(hour, _): &(u32, u64)| HOUR * hour + kept_for <= now) else {
+            return Ok(None);
+        };
+        self.execute("DELETE FROM expiries WHERE what = ? AND hour = ? AND span = ?", (what as u8, hour, span))?;
+        Ok(Some((hour, span)))
+    }
+
+    fn expire_keys(&mut self, now: Time) -> Result<bool> {
+        let Some((hour, span)) = self.take_expiry(Expiring::Keys, now, RETRY_WINDOW)? else { return Ok(false) };
+        let rows = unless_damaged(history::rows(&self.store.db, span))?.unwrap_or_default();
+        for row in rows.iter().filter(|row| row.changed <= HOUR * hour) {
+            self.execute("DELETE FROM keys WHERE ord = ?", [row.order])?;
         }
-        Ok(expired)
+        self.add_expiry(Expiring::Messages, hour, span)?;
+        Ok(true)
+    }
+
+    /// Past the limit on size, the oldest go early. Those whose keys still count have no such expiry yet.
+    fn expire_messages(&mut self, now: Time) -> Result<bool> {
+        let limits = self.store.limits;
+        if let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, limits.retention)? {
+            return self.forget(span, HOUR * hour).map(|_| true);
+        }
+        if database::bytes_in_use(&self.store.db)? <= limits.history_bytes {
+            return Ok(false);
+        }
+        let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, Duration::ZERO)? else { return Ok(false) };
+        let messages = self.forget(span, HOUR * hour)?;
+        let sql = "INSERT INTO forgotten_early VALUES (0, ?1) ON CONFLICT DO UPDATE SET messages = messages + ?1";
+        self.execute(sql, [messages])?;
+        if self.store.packing.next_warning <= now {
+            self.store.packing.next_warning = now + RETRY_WINDOW;
+            let kept_hours = (now - HOUR * hour).as_secs() / HOUR.as_secs();
+            tracing::warn!(kept_hours, "the store has reached `history_mb`, so the oldest ledgers are forgotten early");
+        }
+        Ok(true)
     }
 }

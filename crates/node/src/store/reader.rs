@@ -2,17 +2,30 @@
 
 use super::bodies::BodyFile;
 use super::disk::Disk;
+use super::history::{self, SPAN, Settled};
 use super::rows::{self, InboxRow, LedgerRow, SentRow, Stage, Totals};
 use super::{Error, Result, database};
 use rusqlite::{Connection, params};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
+use std::cell::RefCell;
 use std::path::Path;
 
 pub struct Reader {
     db: Connection,
     bodies: BodyFile,
+    history_limit: u64,
+    /// An audit reads ledgers in order, and a block is unpacked whole.
+    last_unpacked: RefCell<Vec<Settled>>,
+}
+
+/// How the database stands against its limit.
+pub struct HistoryUse {
+    pub bytes: u64,
+    pub limit_bytes: u64,
+    /// Messages that the limit has cut short, in the life of the store.
+    pub forgotten_early: u64,
 }
 
 /// Which sent messages to list.
@@ -26,8 +39,9 @@ pub struct Filter {
 }
 
 impl Reader {
-    pub(super) fn open(dir: &Path) -> Result<Self> {
-        Ok(Self { db: database::connect(dir)?, bodies: BodyFile::open(dir)? })
+    pub(super) fn open(dir: &Path, history_limit: u64) -> Result<Self> {
+        let (db, bodies) = (database::connect(dir)?, BodyFile::open(dir)?);
+        Ok(Self { db, bodies, history_limit, last_unpacked: RefCell::default() })
     }
 
     pub fn totals(&self) -> Result<Totals> {
@@ -38,11 +52,37 @@ impl Reader {
         Ok(self.bodies.disk(self.totals()?.space)?)
     }
 
+    pub fn history_use(&self) -> Result<HistoryUse> {
+        let sql = "SELECT coalesce(sum(messages), 0) FROM forgotten_early";
+        let forgotten_early = self.db.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
+        Ok(HistoryUse { bytes: database::bytes_in_use(&self.db)?, limit_bytes: self.history_limit, forgotten_early })
+    }
+
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {
-        rows::sent(&self.db, id)
+        if let Some(row) = rows::unpacked(&self.db, id)? {
+            return Ok(Some(row));
+        }
+        let _snapshot = self.db.unchecked_transaction()?;
+        history::by_id(&self.db, id)
     }
 
     pub fn list_sent(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        let mut rows = self.list_unpacked(filter, limit)?;
+        // A full page of those already ends the search.
+        let end = rows.last().filter(|_| rows.len() == limit).map(|row| row.order);
+        let highest = i64::MAX as u64;
+        let within = match (filter.after.map(|after| after.min(highest)), filter.newest_first) {
+            (after, false) => after.map_or(0, |after| after + 1)..=end.unwrap_or(highest),
+            (after, true) => end.unwrap_or(0)..=after.map_or(highest, |after| after.saturating_sub(1)),
+        };
+        rows.extend(history::list(&self.db, filter, within, limit)?);
+        rows.sort_by_key(|row| if filter.newest_first { !row.order } else { row.order });
+        rows.truncate(limit);
+        Ok(rows)
+    }
+
+    fn list_unpacked(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
         let (beyond, direction, start) = if filter.newest_first { ("<", "DESC", i64::MAX) } else { (">", "ASC", 0) };
         let stage = if filter.stage.is_some() { "AND stage = ?2" } else { "" };
         let to = if filter.to.is_some() { "AND recipient = ?3" } else { "" };
@@ -59,7 +99,14 @@ impl Reader {
     }
 
     pub fn ledger(&self, of: &SentRow) -> Result<Option<LedgerRow>> {
-        rows::ledger(&self.db, of)
+        if let Some(ledger) = rows::ledger(&self.db, of)? {
+            return Ok(Some(ledger));
+        }
+        let mut unpacked = self.last_unpacked.borrow_mut();
+        if unpacked.iter().all(|message| message.row.id != of.id) {
+            *unpacked = history::messages(&self.db, of.order / SPAN)?;
+        }
+        Ok(unpacked.iter().find(|message| message.row.id == of.id).and_then(|message| message.ledger.clone()))
     }
 
     pub fn list_inbox(&self, after: u64, limit: usize) -> Result<Vec<InboxRow>> {

@@ -2,6 +2,7 @@
 
 use super::bodies::{self, Bodies, Extent};
 use super::rows::{self, InboxRow, RecordColumn, SentRow, Totals, encode, id_column, unseal};
+use super::upgrade::upgrade;
 use super::witness::{self, Witness};
 use super::{Backlog, Error, Limits, Result, Store, database};
 use crate::net::Clock;
@@ -15,7 +16,7 @@ use std::fs::File;
 use std::path::Path;
 
 impl Store {
-    /// Opens the store in `dir`, or creates one. An existing store opens on a full disk.
+    /// Opens the store in `dir`, or creates one. An existing store opens on a full disk, unless it needs upgrading.
     pub fn open(dir: &Path, owner: (NetworkId, OfficeId), run: RunId, limits: Limits) -> Result<(Self, Stored)> {
         ensure_database(dir, owner)?;
         let db = database::connect(dir)?;
@@ -25,13 +26,17 @@ impl Store {
         }
         let witness = Witness::open(dir, totals.commits)?;
         let Live { stored, extents, recipients } = Live::read(&db, &totals)?;
+        upgrade(&db)?;
         let bodies = Bodies::open(dir, extents)?;
         // The last run may have died between writing a commit and syncing it, and this one is about to act on it.
         File::open(dir.join(database::LOG_FILE))?.sync_all()?;
         File::open(dir)?.sync_all()?;
         let clock = Clock::starting_at(totals.running_time);
-        let dir = dir.to_owned();
-        Ok((Self { dir, office: owner.1, run, limits, clock, db, bodies, witness, totals, recipients }, stored))
+        let (dir, packing) = (dir.to_owned(), Default::default());
+        Ok((
+            Self { dir, office: owner.1, run, limits, clock, db, bodies, witness, totals, recipients, packing },
+            stored,
+        ))
     }
 }
 

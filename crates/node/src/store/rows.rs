@@ -47,8 +47,8 @@ impl Totals {
     }
 }
 
-/// A message that this office accepted, in `outbox` and later in `settled`.
-#[derive(Clone, Serialize, Deserialize)]
+/// A message that this office accepted, in `outbox`, later in `settled`, and at last in a block of `history`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SentRow {
     pub id: MessageId,
     pub order: u64,
@@ -100,20 +100,12 @@ impl From<Progress> for Stage {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LedgerRow {
     pub id: MessageId,
     pub sharing: RunId,
     pub shape: Shape,
     pub ledger: Ledger,
-}
-
-/// What an idempotency key was first used for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct RetryRow {
-    pub key: [u8; 16],
-    pub id: MessageId,
-    pub fingerprint: [u8; 16],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -214,7 +206,7 @@ pub fn in_outbox(db: &Connection, id: MessageId) -> Result<Option<SentRow>> {
     find(db, ("SELECT row FROM outbox WHERE id = ?", [id_column(id)]), "an outbox entry", |row: &SentRow| row.id == id)
 }
 
-pub fn sent(db: &Connection, id: MessageId) -> Result<Option<SentRow>> {
+pub fn unpacked(db: &Connection, id: MessageId) -> Result<Option<SentRow>> {
     find(db, ("SELECT row FROM sent WHERE id = ?", [id_column(id)]), "a sent message", |row: &SentRow| row.id == id)
 }
 

@@ -1,6 +1,8 @@
 mod backup;
 mod damage;
+mod history;
 mod keeping;
+mod upgrade;
 
 use super::*;
 use splitmesh_flow::{End, Planner, Request};
@@ -16,6 +18,7 @@ use tempfile::TempDir;
 
 const ME: OfficeId = OfficeId(1);
 const PEER: OfficeId = OfficeId(2);
+const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const LIMITS: Limits = Limits {
     messages: 1000,
@@ -23,6 +26,7 @@ const LIMITS: Limits = Limits {
     messages_per_recipient: 1000,
     bytes_per_recipient: 1 << 30,
     retention: Duration::from_secs(3 * 24 * 3600),
+    history_bytes: 1 << 30,
 };
 
 fn open(dir: &Path, run: u64) -> Result<(Store, Stored)> {
@@ -60,17 +64,38 @@ fn accept(store: &mut Store, drafts: &[Draft]) -> std::result::Result<Vec<Admiss
 }
 
 fn accept_new(store: &mut Store, numbers: impl IntoIterator<Item = u64>) -> Vec<Outgoing> {
+    accept_all(store, numbers.into_iter().map(draft).collect())
+}
+
+fn accept_all(store: &mut Store, drafts: Vec<Draft>) -> Vec<Outgoing> {
     let new = |admission| match admission {
         Admission::New(outgoing) => outgoing,
         Admission::Repeat(id) => panic!("{id} was taken for a repeat"),
     };
-    accept(store, &numbers.into_iter().map(draft).collect::<Vec<_>>()).unwrap().into_iter().map(new).collect()
+    accept(store, &drafts).unwrap().into_iter().map(new).collect()
 }
 
 fn apply(store: &mut Store, writes: impl IntoIterator<Item = Write>) {
     let mut commit = store.begin().unwrap();
     writes.into_iter().for_each(|write| commit.apply(&write).unwrap());
     commit.finish().unwrap();
+}
+
+fn settle(id: MessageId) -> Write {
+    Write::Progress { id, progress: Progress::Collected }
+}
+
+/// Moves the clock on, and does all the upkeep that is then due.
+fn pass(store: &mut Store, time: Duration) {
+    store.clock = Clock::starting_at(store.clock.now() + time);
+    while store.prune(store.clock.now()).unwrap() {}
+}
+
+/// All that can be read of the sent messages.
+fn everything(store: &Store) -> Vec<super::history::Settled> {
+    let reader = store.reader().unwrap();
+    let rows = reader.list_sent(Filter::default(), 1 << 20).unwrap();
+    rows.into_iter().map(|row| super::history::Settled::new(row.clone(), reader.ledger(&row).unwrap())).collect()
 }
 
 fn key_bytes(id: MessageId) -> Vec<u8> {

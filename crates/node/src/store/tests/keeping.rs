@@ -10,10 +10,6 @@ fn ids(verdict: std::result::Result<Vec<Admission>, Refusal>) -> Vec<(bool, Mess
     verdict.unwrap().into_iter().map(id).collect()
 }
 
-fn settle(id: MessageId) -> Write {
-    Write::Progress { id, progress: Progress::Collected }
-}
-
 #[test]
 fn a_restart_finds_everything_in_order_and_the_clock_running_on() {
     let (dir, mut store, sent) = filled(30);
@@ -53,10 +49,10 @@ fn an_idempotency_key_outlives_a_restart_and_a_day_after_settling() {
     let other_bytes = Draft { retry: Some(RetryKey::new(&0u64.to_be_bytes(), b"other")), ..draft(0) };
     assert_eq!(accept(&mut store, &[draft(7), other_bytes]).err(), Some(Refusal::KeyConflict(1)));
     assert_eq!(accept(&mut store, &[Draft { to: OfficeId(3), ..draft(0) }]).err(), Some(Refusal::KeyConflict(0)));
-    store.prune(DAY - Duration::from_secs(1)).unwrap();
+    while store.prune(DAY - Duration::from_secs(1)).unwrap() {}
     assert_eq!(ids(accept(&mut store, &[draft(0)])), [(false, first[0].1)]);
 
-    store.prune(2 * DAY).unwrap();
+    while store.prune(DAY + HOUR).unwrap() {}
     let later = ids(accept(&mut store, &[draft(0), draft(1), draft(7)]));
     assert_eq!(later.iter().map(|(is_new, _)| *is_new).collect::<Vec<_>>(), [true, false, true]);
 }
@@ -118,23 +114,6 @@ fn a_read_that_races_with_collecting_gets_nothing_rather_than_other_bytes() {
     collect(&mut store, &[incoming(0)]);
     apply(&mut store, [deliver(9)]);
     assert_eq!(reader.body(&row).unwrap(), None);
-}
-
-#[test]
-fn the_disk_levels_off_once_ledgers_are_past_keeping() {
-    let (dir, mut store) = fresh();
-    let mut sizes = Vec::new();
-    for round in 0..6 {
-        let sent = accept_new(&mut store, round * 600..(round + 1) * 600);
-        apply(&mut store, sent.iter().flat_map(|outgoing| [key(outgoing.id), settle(outgoing.id)]));
-        while store.prune(2 * DAY).unwrap() {}
-        assert!(store.reader().unwrap().sent(sent[0].id).unwrap().is_some());
-        while store.prune(4 * DAY).unwrap() {}
-        assert!(store.reader().unwrap().sent(sent[599].id).unwrap().is_none());
-        let pages: u64 = store.db.pragma_query_value(None, "page_count", |row| row.get(0)).unwrap();
-        sizes.push(pages * 4096 + dir.path().join(bodies::FILE).metadata().unwrap().len());
-    }
-    assert!(sizes[5] <= sizes[0] + sizes[0] / 50, "{sizes:?}");
 }
 
 #[test]

@@ -1,0 +1,233 @@
+//! Packing changes nothing that can be read, and forgetting keeps the files level.
+
+use super::*;
+use crate::store::history::{Block, SPAN, Settled};
+use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
+use splitmesh_protocol::Reason;
+
+const FAILED: Progress = Progress::Failed { reason: Reason::Deadline, maybe_delivered: true };
+
+fn lot(label: &str, n: u64) -> u64 {
+    u64::from_le_bytes(noise(&format!("{label} {n}"), 8).try_into().unwrap())
+}
+
+/// A plan of its own for each message, between offices that share only some of 600 relays.
+fn varied_key(outgoing: &Outgoing) -> Write {
+    static FOUNDED: LazyLock<Founded> =
+        LazyLock::new(|| Founded::new(&Blueprint::uniform(12, 600, 0), Keys::Seeded(1)).unwrap());
+    let (id, rules, seed) = (outgoing.id, FOUNDED.roster.rules(), outgoing.order);
+    let ends = |office: OfficeId| -> Vec<End> {
+        let relays = FOUNDED.roster.relays().zip(noise(&format!("links {office:?}"), 600));
+        let linked = relays.filter(|&(_, lot)| lot < 100);
+        linked.map(|((slot, _), lot)| End { slot, mbit_s: 100, site: 0, delay_ms: u16::from(lot % 4) }).collect()
+    };
+    let payload_len = 4096 << (seed % 4);
+    let request = Request { rules, sender: &ends(ME), recipient: &ends(id.to), payload_len, kbit_s: None, seed };
+    let ledger = Planner::default().plan(&request).unwrap();
+    let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len).unwrap();
+    let (exposure, sharing) = (ledger.exposure(rules), RunId(lot("sharing", seed)));
+    Write::Key { id, keying: Keying { sharing, shape, ledger, key: Key::from_bytes(vec![1]) }, exposure }
+}
+
+fn send(store: &mut Store, count: u64, recipients: u64) -> Vec<Outgoing> {
+    let to = |n| OfficeId(2 + (lot("to", n) % recipients) as u32);
+    let first = store.totals().accepted;
+    accept_all(store, (first..first + count).map(|n| Draft { to: to(n), ..draft(n) }).collect())
+}
+
+/// Sends, keys and settles.
+fn carry(store: &mut Store, count: u64) -> Vec<MessageId> {
+    let ids: Vec<_> = send(store, count, 20).iter().map(|outgoing| outgoing.id).collect();
+    apply(store, ids.iter().flat_map(|&id| [key(id), settle(id)]));
+    ids
+}
+
+fn count(store: &Store, table: &str) -> u64 {
+    store.db.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0)).unwrap()
+}
+
+fn is_known(store: &Store, id: MessageId) -> bool {
+    store.reader().unwrap().sent(id).unwrap().is_some()
+}
+
+/// Every filter, in pages, and every id, against the whole listing.
+fn assert_all_is_found(store: &Store, all: &[Settled]) {
+    let reader = store.reader().unwrap();
+    for message in all {
+        assert_eq!(reader.sent(message.row.id).unwrap().map(|row| row.order), Some(message.row.order));
+        assert!(reader.sent(MessageId { seq: message.row.id.seq + 10_000, ..message.row.id }).unwrap().is_none());
+    }
+    let stages = [None, Some(Stage::Pending), Some(Stage::Delivered), Some(Stage::Collected), Some(Stage::Failed)];
+    for (stage, to) in stages.into_iter().flat_map(|stage| [None, Some(PEER), Some(ME)].map(|to| (stage, to))) {
+        let rows = all.iter().map(|message| &message.row);
+        let rows =
+            rows.filter(|row| stage.is_none_or(|s| s == row.progress.into()) && to.is_none_or(|to| to == row.id.to));
+        let mut expected: Vec<_> = rows.map(|row| row.order).collect();
+        for newest_first in [false, true] {
+            let mut listed: Vec<u64> = Vec::new();
+            for _ in 0..=expected.len() / 50 {
+                let filter = Filter { stage, to, after: listed.last().copied(), newest_first };
+                listed.extend(reader.list_sent(filter, 50).unwrap().iter().map(|row| row.order));
+            }
+            assert_eq!(listed, expected, "{stage:?} {to:?} {newest_first}");
+            expected.reverse();
+        }
+    }
+}
+
+#[test]
+fn packing_changes_no_state_exposure_ledger_listing_or_key() {
+    let (dir, mut store) = fresh();
+    let mut waiting = Vec::new();
+    for round in 0..9 {
+        if round % 3 == 2 {
+            drop(store);
+            store = open(dir.path(), lot("run", round)).unwrap().0;
+        }
+        let sent = send(&mut store, 90, 7);
+        apply(&mut store, sent.iter().filter(|outgoing| outgoing.order % 17 != 0).map(varied_key));
+        waiting.extend(sent);
+        let ends = [Progress::Collected, Progress::Collected, Progress::Collected, Progress::DeliveredButLost, FAILED];
+        let settling = waiting.extract_if(.., |outgoing| lot("settles", outgoing.order * 9 + round) % 4 != 0);
+        let settling =
+            settling.map(|Outgoing { id, order, .. }| Write::Progress { id, progress: ends[order as usize % 5] });
+        apply(&mut store, settling.collect::<Vec<_>>());
+
+        let before = everything(&store);
+        pass(&mut store, 2 * HOUR);
+        assert_eq!(everything(&store), before);
+        assert_eq!(before.len() as u64, 90 * (round + 1));
+        assert_all_is_found(&store, &before);
+    }
+    assert!(count(&store, "history") >= 6 && count(&store, "settled") > 0 && count(&store, "outbox") > 0);
+    for Settled { row, .. } in everything(&store) {
+        let again = Draft { to: row.id.to, ..draft(row.order - 1) };
+        assert!(matches!(accept(&mut store, &[again]).unwrap()[..], [Admission::Repeat(id)] if id == row.id));
+    }
+}
+
+#[test]
+fn a_block_keeps_odd_ledgers_and_extreme_numbers_exactly() {
+    let (_dir, mut store) = fresh();
+    carry(&mut store, 12);
+    let mut messages = everything(&store);
+    let slot = |operator, index| Slot { operator: OperatorId(operator), index };
+    let lane = |first, second| Lane { first, second };
+    let odd_lanes = [
+        vec![],
+        vec![lane(slot(900, 1), Some(slot(65_535, 0))), lane(slot(900, 0), Some(slot(900, 2)))],
+        vec![lane(slot(900, 1), None), lane(slot(900, 1), None)],
+        vec![lane(slot(900, 3), None)],
+        vec![lane(slot(1, 0), None)],
+    ];
+    for (message, lanes) in messages.iter_mut().zip(odd_lanes) {
+        let (stored, ledger) = (message.ledger.as_mut().unwrap(), Ledger::propose(u16::MAX, 0, 7, lanes, |_| 3));
+        stored.shape = Shape { codec: 9, n: ledger.n(), z: u16::MAX, k: 0, share_len: u32::MAX };
+        message.row.exposure = Some(ledger.exposure(&Default::default()));
+        stored.ledger = ledger;
+    }
+    messages[6].ledger = None;
+    messages[7].row.exposure.as_mut().unwrap().by_operator[0].1 += 1;
+    messages[8].row.accepted_at = u64::MAX;
+    messages[9].row.id = MessageId { to: OfficeId(u32::MAX), seq: 1 << 63, ..messages[9].row.id };
+    messages[9].ledger.as_mut().unwrap().id = messages[9].row.id;
+    assert_eq!(Block::pack(0, &messages).unpack().unwrap(), messages);
+}
+
+#[test]
+fn a_write_that_comes_again_after_packing_changes_nothing() {
+    let (_dir, mut store) = fresh();
+    let sent = carry(&mut store, SPAN);
+    assert!(store.has_spans_to_pack());
+    pass(&mut store, Duration::ZERO);
+    assert_eq!(count(&store, "history"), 1);
+    let before = everything(&store);
+    apply(&mut store, [Write::Progress { id: sent[5], progress: FAILED }]);
+    assert_eq!(everything(&store), before);
+}
+
+#[test]
+fn a_late_settler_and_its_neighbours_each_get_their_own_time() {
+    let (_dir, mut store) = fresh();
+    let late = accept_new(&mut store, [0])[0].id;
+    let early = carry(&mut store, SPAN)[0];
+    pass(&mut store, 2 * DAY);
+    apply(&mut store, [settle(late)]);
+    pass(&mut store, DAY - HOUR);
+    assert!(is_known(&store, early) && count(&store, "keys") == 1 && count(&store, "settled") == 0);
+    pass(&mut store, 3 * HOUR);
+    assert!(!is_known(&store, early) && is_known(&store, late) && count(&store, "keys") == 0);
+    pass(&mut store, 2 * DAY);
+    assert!(["history", "history_index", "runs", "expiries"].iter().all(|table| count(&store, table) == 0));
+}
+
+/// 500 messages every six hours. Gives the size of all files at the end of each day.
+fn run_for(days: usize, dir: &Path, store: &mut Store) -> Vec<u64> {
+    let mut day = || {
+        for _ in 0..4 {
+            carry(store, 500);
+            pass(store, 6 * HOUR);
+        }
+        erase_all(store);
+        store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+        [database::FILE, bodies::FILE].map(|file| dir.join(file).metadata().unwrap().len())
+    };
+    let sizes: Vec<_> = (0..days).map(|_| day()).collect();
+    assert!(sizes[days - 1][1] <= sizes[0][1] + sizes[0][1] / 50, "the bodies grew: {sizes:?}");
+    sizes.into_iter().map(|[database, _]| database).collect()
+}
+
+#[test]
+fn the_files_stop_growing_once_retention_is_reached() {
+    let (dir, mut store) = fresh();
+    let sizes = run_for(12, dir.path(), &mut store);
+    assert!(sizes[3] > sizes[0] + sizes[0] / 4 && sizes[11] <= sizes[4] + sizes[4] / 50, "{sizes:?}");
+    assert_eq!(everything(&store).len(), 12 * 500, "exactly three days are kept");
+    assert_eq!(store.reader().unwrap().history_use().unwrap().forgotten_early, 0);
+}
+
+#[test]
+fn the_limit_on_size_shortens_retention_says_so_and_spares_the_last_day() {
+    let (dir, mut store) = fresh();
+    store.limits = Limits { retention: 90 * DAY, history_bytes: 1 << 20, ..LIMITS };
+    let sizes = run_for(12, dir.path(), &mut store);
+    assert!(sizes[11] <= sizes[6] + sizes[6] / 50, "{sizes:?}");
+    let (used, kept) = (store.reader().unwrap().history_use().unwrap(), everything(&store));
+    assert!((900 << 10..=1 << 20).contains(&used.bytes), "{}", used.bytes);
+    assert_eq!(used.forgotten_early + kept.len() as u64, 12 * 2000);
+    assert_eq!(kept[0].row.order, used.forgotten_early + 1, "the oldest go first");
+
+    store.limits.history_bytes = 1;
+    pass(&mut store, HOUR / 2);
+    assert!(everything(&store).len() == 2000 && count(&store, "keys") == 2000);
+}
+
+#[test]
+fn a_settled_message_takes_little_more_than_its_lanes() {
+    let (_dir, mut store) = fresh();
+    let sent = send(&mut store, SPAN, 3000);
+    apply(&mut store, sent.iter().flat_map(|outgoing| [varied_key(outgoing), settle(outgoing.id)]));
+    let messages = everything(&store);
+    let lanes = messages.iter().flat_map(|message| message.ledger.as_ref().unwrap().ledger.lanes());
+    let slots = lanes.flat_map(|lane| lane.slots()).count();
+    let bytes = rows::seal(&Block::pack(0, &messages)).len();
+    assert!(bytes < slots + 25 * messages.len(), "{bytes} bytes for {slots} slots");
+}
+
+#[test]
+fn a_damaged_block_or_key_is_reported_holds_up_no_others_and_expires() {
+    let (_dir, mut store) = fresh();
+    let sent = carry(&mut store, 2 * SPAN);
+    pass(&mut store, Duration::ZERO);
+    let spoil = "UPDATE history SET row = CAST(row || x'00' AS BLOB) WHERE span = 0;
+                 UPDATE keys SET row = (SELECT row FROM keys WHERE ord = 201) WHERE ord = 200";
+    store.db.execute_batch(spoil).unwrap();
+    assert!(matches!(store.reader().unwrap().sent(sent[3]), Err(Error::Damaged(_))));
+    assert!(is_known(&store, sent[200]));
+    for n in [3, 199] {
+        let again = Draft { to: sent[n].to, ..draft(n as u64) };
+        assert!(matches!(store.begin().unwrap().accept(&[again], None), Err(Error::Damaged(_))));
+    }
+    pass(&mut store, 4 * DAY);
+    assert!(count(&store, "history") == 0 && count(&store, "keys") == 0 && !is_known(&store, sent[3]));
+}

@@ -11,4 +11,5 @@ mod recovery;
 mod regressions;
 mod relays;
 mod rollbacks;
+mod spacing;
 mod support;

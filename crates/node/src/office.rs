@@ -10,6 +10,7 @@ mod committer;
 mod driver;
 mod handle;
 mod news;
+mod uptime;
 mod workers;
 
 pub(crate) use handle::{Handle, Stopping};
@@ -56,7 +57,8 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (store, stored) = open_store(&folder.data_path(), &roster, id, run, &settings)?;
     let (outbox, inbox) = (stored.outbox.len(), stored.inbox.len());
     let clock = store.clock();
-    let office = Office::new(&identity, roster.clone(), config(&settings), run, stored, clock.now())?;
+    let office =
+        Office::new(&identity, roster.clone(), config(&settings), run, uptime::read(run), stored, clock.now())?;
 
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();

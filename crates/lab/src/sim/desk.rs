@@ -119,10 +119,10 @@ impl Desk {
 
     pub fn start(&mut self, local: &mut Local, identity: &Identity, roster: Roster) -> Result<(), StartError> {
         let (id, disk, run) = (self.id, &self.disk, RunId(local.random.u64(..)));
-        let office = Office::new(identity, roster, self.config.clone(), run, disk.stored(), disk.running_time)?;
+        let uptime = local.uptime();
+        let office = Office::new(identity, roster, self.config.clone(), run, uptime, disk.stored(), disk.running_time)?;
         local.clock_at_start = disk.running_time;
-        let known = disk.sent.keys().copied().collect();
-        local.report(move |witness| witness.started(id, &known));
+        local.report(witness::report_of_start(id, disk, run, uptime.boot));
         local.trace(|| format!("Office({}) starts run {:016x}", id.0, run.0));
         let cursors = clients::Cursors::new(disk);
         self.process =

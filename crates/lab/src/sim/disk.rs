@@ -42,8 +42,6 @@ pub struct Disk {
 pub struct History {
     delivered: BTreeSet<MessageId>,
     last_delivered: BTreeMap<OfficeId, MessageId>,
-    /// Senders' runs that it had a record of, and the last delivery from that sender before then.
-    heard_of: BTreeMap<(OfficeId, RunId), Option<MessageId>>,
 }
 
 /// What a disk's history says about a message that is being delivered to it.
@@ -52,15 +50,11 @@ pub struct Known {
     pub delivered: bool,
     /// From the same sender.
     pub last_delivered: Option<MessageId>,
-    /// The same, when it first had a record of this message's run, or now if it has none.
-    pub last_before_its_run: Option<MessageId>,
 }
 
 impl History {
     pub fn about(&self, id: MessageId) -> Known {
-        let last_delivered = self.last_delivered.get(&id.from).copied();
-        let last_before_its_run = self.heard_of.get(&(id.from, id.run)).copied().unwrap_or(last_delivered);
-        Known { delivered: self.delivered.contains(&id), last_delivered, last_before_its_run }
+        Known { delivered: self.delivered.contains(&id), last_delivered: self.last_delivered.get(&id.from).copied() }
     }
 }
 
@@ -113,10 +107,10 @@ impl Disk {
                     (sent.content, sent.keying) = (None, None);
                 }
             }
-            Write::Record { key, value: Some(value) } => self.record(key, value),
+            Write::Record { key, value: Some(value) } => drop(self.records.insert(key, value)),
             Write::Record { key, value: None } => drop(self.records.remove(&key)),
             Write::Deliver { id, content, redelivered, key, value } => {
-                self.record(key, value);
+                self.records.insert(key, value);
                 self.history.delivered.insert(id);
                 self.history.last_delivered.insert(id.from, id);
                 self.received += 1;
@@ -124,13 +118,5 @@ impl Disk {
                 self.inbox.insert(self.received, Letter { id, content, redelivered, stored_by: run });
             }
         }
-    }
-
-    fn record(&mut self, key: RecordKey, value: Vec<u8>) {
-        if let Some(run) = key.run {
-            let last = self.history.last_delivered.get(&key.peer).copied();
-            self.history.heard_of.entry((key.peer, run)).or_insert(last);
-        }
-        self.records.insert(key, value);
     }
 }

@@ -106,7 +106,7 @@ fn panicked(seed: u64) -> Findings {
 pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
     let (fleet, mut sim) = fleet::draw(seed, trace, &mut random)?;
-    let mut storm = Storm::draw(fleet, random, seed.is_multiple_of(6));
+    let mut storm = Storm::draw(fleet, random, seed);
     storm.rage(&mut sim)?;
     let members = storm.calm(&mut sim)?;
     if sim.witness.breaches.is_empty() && settles(&mut sim, &members) {

@@ -198,8 +198,8 @@ impl Sim {
     pub fn succeed(&mut self, office: usize, keep_data: bool) -> Result<()> {
         let target = Target::Node(Node::Office(office));
         self.witness.trace(format_args!("Office({office}) gets a new key"));
-        self.witness.revoked(office);
         self.act(Action::Kill(target))?;
+        self.witness.succeeded(office);
         let (identity, _) = self.deployment.network.succeed(OfficeId(office as u32))?;
         self.install(Node::Office(office), identity);
         self.act(if keep_data { Action::Start(target) } else { Action::Wipe { office } })

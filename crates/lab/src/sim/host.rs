@@ -146,6 +146,9 @@ impl Host {
             Role::Relay(post) => post.stop(&mut self.local),
         }
         self.station.shut_down(&mut self.local, world, !power_cut);
+        if power_cut {
+            self.local.reboot();
+        }
         (self.paused, self.alarm, self.wake_at, self.spins) = (false, Nanos::MAX, Nanos::MAX, 0);
         self.backlog.clear();
     }

@@ -1,10 +1,11 @@
 //! One host's own time, luck and events, and its line to the witness.
 
-use super::agenda::{Agenda, Nanos};
+use super::agenda::{Agenda, MILLISECOND, Nanos};
 use super::desk::OfficeEvent;
 use super::station::{Connection, Parcel};
 use super::witness::Witness;
 use splitmesh_protocol::Time;
+use splitmesh_protocol::wire::Uptime;
 use std::time::Duration;
 
 pub enum Event {
@@ -46,14 +47,16 @@ pub struct Local {
     pub starts: u32,
     pub started_at: Nanos,
     pub clock_at_start: Time,
+    boots: u64,
+    booted_at: Nanos,
     pub reports: Vec<(Nanos, Report)>,
     pub tracing: bool,
 }
 
 impl Local {
     pub fn new(random: fastrand::Rng, tracing: bool) -> Self {
-        let (agenda, reports) = Default::default();
-        Self { agenda, random, fuse: None, starts: 0, started_at: 0, clock_at_start: Time::ZERO, reports, tracing }
+        let (agenda, starts, started_at, clock_at_start, boots, booted_at, reports) = Default::default();
+        Self { agenda, random, fuse: None, starts, started_at, clock_at_start, boots, booted_at, reports, tracing }
     }
 
     pub fn now(&self) -> Nanos {
@@ -67,6 +70,14 @@ impl Local {
 
     pub fn clock(&self) -> Time {
         self.clock_at(self.now())
+    }
+
+    pub fn reboot(&mut self) {
+        (self.boots, self.booted_at) = (self.boots + 1, self.now());
+    }
+
+    pub fn uptime(&self) -> Uptime {
+        Uptime { boot: self.boots, ms: (self.now() - self.booted_at) / MILLISECOND }
     }
 
     /// Called before each step that the world could see.

@@ -1,9 +1,11 @@
 //! Sees every client, disk and tap, and holds each step against the promises as it happens.
 
 mod delivery;
+mod disks;
 mod outcome;
 mod secrecy;
 
+pub use disks::report_of_start;
 pub use secrecy::report_of_frame;
 
 use super::agenda::{MILLISECOND, Nanos};
@@ -16,8 +18,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Rules;
 use splitmesh_protocol::{MessageId, RunId, Time, Write};
-use splitmesh_roster::{OfficeId, Roster};
-use std::collections::{BTreeMap, BTreeSet};
+use splitmesh_roster::Roster;
+use std::collections::BTreeMap;
 
 /// One fault can breach a promise with every frame.
 const MAX_BREACHES: usize = 50;
@@ -35,8 +37,12 @@ struct Story {
     keyed_at: Option<Nanos>,
     /// A rollback has taken it from its sender's disk, though another may have brought it back.
     forgotten: bool,
-    /// Reported failed, and how many rollbacks its sender had had by then.
-    failed_in_life: Option<u32>,
+    /// Reported failed, and every disk of its sender since then has said so.
+    failed: bool,
+    /// Its sender's present disk says that it was delivered.
+    known_delivered: bool,
+    /// Its sender started from a disk that held it, and had seen no delivery to its recipient.
+    restarted_before_contact: bool,
     /// Its sender has stopped offering it.
     let_go: bool,
     /// It was forgotten or let go, and then a restore brought it back.
@@ -52,7 +58,10 @@ struct Story {
 struct OfficeStory {
     starts: u32,
     rollbacks: u32,
+    /// Until it has a successor.
     revoked: bool,
+    /// A sender may hear of a revocation after the succession.
+    ever_revoked: bool,
     stolen: bool,
 }
 
@@ -78,6 +87,7 @@ pub struct Witness {
     pub rules_tightened: bool,
     stories: FxHashMap<MessageId, Story>,
     offices: Vec<OfficeStory>,
+    runs: FxHashMap<RunId, disks::RunStory>,
     /// The latest in send order that each pair has ever delivered.
     furthest: FxHashMap<(u32, u32), MessageId>,
     sharings: FxHashMap<(MessageId, RunId), secrecy::Sharing>,
@@ -133,30 +143,16 @@ impl Witness {
     }
 
     pub fn revoked(&mut self, office: usize) {
-        self.offices[office].revoked = true;
+        (self.offices[office].revoked, self.offices[office].ever_revoked) = (true, true);
+    }
+
+    pub fn succeeded(&mut self, office: usize) {
+        self.offices[office].revoked = false;
     }
 
     /// What a thief sends in this office's name is no longer its own doing.
     pub fn stolen(&mut self, office: usize) {
         self.offices[office].stolen = true;
-    }
-
-    pub fn rolled_back(&mut self, office: usize, to: &Disk) {
-        self.offices[office].rollbacks += 1;
-        for (id, story) in self.stories.iter_mut().filter(|(id, _)| id.from.0 as usize == office) {
-            story.forgotten |= !to.sent.contains_key(id);
-            story.resurrected |=
-                (story.forgotten || story.let_go) && to.progress(*id).is_some_and(|was| !was.is_settled());
-        }
-    }
-
-    /// `known` is every message that its disk has sent or holds.
-    pub fn started(&mut self, office: OfficeId, known: &BTreeSet<MessageId>) {
-        self.offices[office.0 as usize].starts += 1;
-        let owed = self.stories.iter().filter(|(id, story)| id.from == office && story.accepted && !story.forgotten);
-        if let Some(id) = owed.map(|(id, _)| *id).filter(|id| !known.contains(id)).min() {
-            self.breach(Promise::ExactlyOnce, format_args!("{id} was accepted, and a crash lost it"));
-        }
     }
 
     fn sender(&self, id: MessageId) -> &OfficeStory {

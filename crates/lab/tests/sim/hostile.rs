@@ -120,7 +120,7 @@ impl Thief {
             RunOffer { run, floor: 0, from: 0, wanted, end, tail: Tail::Open, doubt_below: end, delivered_below: end }
         };
         let runs = runs.map(RunId).chain([self.talk.stamp.run]).map(claim).collect();
-        let offer = Offer { runs, least_grant: u64::MAX, full_grant: u64::MAX, please_link: Vec::new() };
+        let offer = Offer { runs, least_grant: u64::MAX, full_grant: u64::MAX, ..Offer::default() };
         self.talk.stamp = Stamp { count: self.talk.stamp.count + 1, ..self.talk.stamp };
         self.say(sim, &Body::Talk(Box::new(Talk { offer: Some(offer), ask: 1, ..*self.talk.clone() })));
     }

@@ -5,6 +5,7 @@ mod crashes;
 mod explored;
 mod hostile;
 mod limits;
+mod lineage;
 mod links;
 mod planted;
 mod recovery;

@@ -7,6 +7,7 @@ pub(crate) mod driver;
 mod inbound;
 mod input;
 pub(crate) mod job;
+mod lineage;
 mod outbound;
 mod peer;
 mod pipe;
@@ -19,11 +20,12 @@ mod view;
 pub use reach::links_per_operator;
 
 use crate::links::Links;
-use crate::wire::tag_key;
+use crate::wire::{Uptime, tag_key};
 use crate::{RunId, StartError, Time};
 use budget::Budget;
 use driver::{OfficeConfig, Reason, RecordKey, Stored};
 use inbound::Buffers;
+use lineage::Lineage;
 use peer::{Keys, Peer};
 use pipe::Pipe;
 use reach::Reach;
@@ -68,13 +70,15 @@ impl Office {
         roster: Roster,
         config: OfficeConfig,
         run: RunId,
-        stored: Stored,
+        uptime: Uptime,
+        mut stored: Stored,
         now: Time,
     ) -> Result<Self, StartError> {
         // A revoked office still starts, so that it can say so.
         let Some((id, _)) = roster.offices().find(|(_, office)| office.key == identity.public()) else {
             return Err(StartError::NotEnrolled("an office"));
         };
+        let lineage = Lineage::take_from(&mut stored, run, uptime).ok_or(StartError::BadRecord(id))?;
         let mut rng = fastrand::Rng::with_seed(run.0);
         let percent = |part: usize| config.memory_bytes / 100 * part;
         let downlink_bytes = config.downlink_kbit_s.map_or(usize::MAX, |rate| rate as usize * 125 * GRANT_SECONDS);
@@ -82,6 +86,7 @@ impl Office {
         let shared = Shared {
             id,
             run,
+            lineage,
             reach: Reach::new(id, &roster, &config, rng.u64(..)),
             links: Links::new(identity.public(), roster),
             planner: Planner::default(),
@@ -114,6 +119,7 @@ impl Office {
             next_card_check: now,
             card_published_at: now,
         };
+        office.shared.write(office.shared.lineage.record());
         office.restore(now, stored)?;
         Ok(office)
     }

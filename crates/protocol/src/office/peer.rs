@@ -192,7 +192,7 @@ impl Peer {
         }
         self.update_view(now, shared);
         if let Some(offer) = talk.offer {
-            self.inbound.on_offer(now, shared, offer, talk.stamp.count);
+            self.inbound.on_offer(now, shared, offer, talk.stamp);
         }
         if let Some(account) = talk.account {
             // Shares are still arriving, so the ask is behind them in a queue, and asking again would only add to it.

@@ -4,6 +4,7 @@ use super::budget::Budget;
 use super::driver::{OfficeConfig, Task, Write};
 use super::inbound::Buffers;
 use super::job::{Input, Job, Ticket};
+use super::lineage::Lineage;
 use super::pipe::Pipe;
 use super::reach::Reach;
 use super::status::OfficeCounters;
@@ -38,6 +39,7 @@ pub(super) fn partial_overhead(shape: &Shape) -> usize {
 pub(super) struct Shared {
     pub id: OfficeId,
     pub run: RunId,
+    pub lineage: Lineage,
     pub config: OfficeConfig,
     pub links: Links,
     pub reach: Reach,

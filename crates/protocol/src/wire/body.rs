@@ -1,6 +1,6 @@
 //! What offices say to each other: a header, for a share its bytes, and a tag over both.
 
-use super::{Frame, Malformed, Talk, append};
+use super::{Frame, LatestRun, Malformed, Talk, append};
 use crate::RunId;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Clearance;
@@ -29,8 +29,27 @@ pub struct ShareHeader {
 /// A later version of either body is a new variant.
 #[derive(Serialize, Deserialize)]
 enum Header {
-    Share { run: RunId, seq: u64, keyed_later: Option<RunId>, shape: Shape, index: u16, part: u16 },
+    Share {
+        run: RunId,
+        seq: u64,
+        keyed_later: Option<RunId>,
+        shape: Shape,
+        index: u16,
+        part: u16,
+    },
     Talk(Box<Talk>),
+    /// Sent only in answer to an offer with an uptime, so never to version 0.1.0.
+    TalkNamingRun(Box<Talk>, LatestRun),
+}
+
+impl Header {
+    fn of_talk(mut talk: Box<Talk>) -> Self {
+        talk.offer.iter_mut().for_each(|offer| offer.pack_uptime());
+        match talk.account.as_ref().and_then(|account| account.unlisted) {
+            Some(latest) => Self::TalkNamingRun(talk, latest),
+            None => Self::Talk(talk),
+        }
+    }
 }
 
 /// A parsed body. Nothing in it may be believed until [`Body::is_tagged_by`] says so.
@@ -44,8 +63,8 @@ impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let (tagged, _) = bytes.split_last_chunk::<TAG_LEN>().ok_or(Malformed)?;
         match postcard::take_from_bytes(tagged).map_err(|_| Malformed)? {
-            (Header::Talk(talk), []) if talk.is_within_limits() => Ok(Self::Talk(talk)),
-            (Header::Talk(_), _) => Err(Malformed),
+            (Header::Talk(talk), rest) => Self::unpack_talk(talk, None, rest),
+            (Header::TalkNamingRun(talk, latest), rest) => Self::unpack_talk(talk, Some(latest), rest),
             (Header::Share { run, seq, keyed_later, shape, index, part }, data) => {
                 let header = ShareHeader { run, seq, sharing: keyed_later.unwrap_or(run), shape, index, part };
                 let sound = shape.validate().is_ok() && index < shape.n && seq < u64::MAX;
@@ -58,6 +77,15 @@ impl<'a> Body<'a> {
         }
     }
 
+    fn unpack_talk(mut talk: Box<Talk>, unlisted: Option<LatestRun>, rest: &[u8]) -> Result<Self, Malformed> {
+        if !rest.is_empty() || !talk.is_within_limits() {
+            return Err(Malformed);
+        }
+        talk.offer.iter_mut().for_each(|offer| offer.unpack_uptime());
+        talk.account.iter_mut().for_each(|account| account.unlisted = unlisted);
+        Ok(Self::Talk(talk))
+    }
+
     pub fn is_tagged_by(bytes: &[u8], key: &TagKey) -> bool {
         bytes.split_last_chunk().is_some_and(|(tagged, tag)| key.verify(tagged, tag))
     }
@@ -66,7 +94,7 @@ impl<'a> Body<'a> {
     pub fn seal(&self, key: &TagKey) -> Vec<u8> {
         match self {
             Self::Share(header, data) => seal(Vec::new(), &header.compact(), data, key),
-            Self::Talk(talk) => seal(Vec::new(), &Header::Talk(talk.clone()), &[], key),
+            Self::Talk(talk) => seal(Vec::new(), &Header::of_talk(talk.clone()), &[], key),
         }
     }
 }

@@ -3,10 +3,12 @@
 mod body;
 mod sets;
 mod talk;
+mod uptime;
 
 pub use body::{Body, PART_LEN, ShareHeader, tag_key};
 pub use sets::{Bits, Seqs};
 pub use talk::{Account, LinkReport, Offer, PartialAccount, RunAccount, RunOffer, Stamp, Tail, Talk};
+pub use uptime::{LatestRun, Uptime};
 
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;

@@ -1,6 +1,6 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
 
-use super::{Bits, Seqs};
+use super::{Bits, LatestRun, Seqs, Uptime};
 use crate::RunId;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Slot};
@@ -46,6 +46,9 @@ pub struct Offer {
     pub full_grant: u64,
     /// Slots that hold missing shares.
     pub please_link: Vec<Slot>,
+    /// Of the sender's living run. It travels as one more run, and version 0.1.0 gives none.
+    #[serde(skip)]
+    pub uptime: Option<Uptime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +95,9 @@ pub struct Account {
     pub idle_ms: u32,
     /// That pace, while a message is arriving. Otherwise zero.
     pub arriving_kbit_s: u32,
+    /// The offer did not say where this run belongs, and must. It travels in a kind of talk of its own.
+    #[serde(skip)]
+    pub unlisted: Option<LatestRun>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +123,14 @@ pub struct PartialAccount {
     pub idle_ms: u32,
 }
 
+impl RunOffer {
+    /// Says only where the run belongs in the order.
+    pub fn finished(run: RunId) -> Self {
+        let [floor, from, end, doubt_below, delivered_below] = [0; 5];
+        Self { run, floor, from, wanted: Seqs::default(), end, tail: Tail::Ended, doubt_below, delivered_below }
+    }
+}
+
 impl Account {
     /// Shares that stopped arriving less than this long ago may only be queued.
     pub const STALL_MS: u32 = 50;
@@ -131,6 +145,9 @@ impl PartialAccount {
 impl Talk {
     pub const MAX_LANES: u8 = 8;
     pub const MAX_RUNS: usize = 200;
+    /// So many of a sender's last runs stay in its offers when they are finished, so that even a recipient with a new
+    /// disk closes them before a restore revives them.
+    pub const RECENT_RUNS: usize = 8;
     /// For each kind of range, over all runs.
     pub const MAX_RANGES: usize = 512;
     pub const MAX_PARTIALS: usize = 32;

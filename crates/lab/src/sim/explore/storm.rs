@@ -1,6 +1,7 @@
 //! Draws traffic and faults. Each seed uses only some kinds of fault, so that none drowns out the others.
 
 use super::fleet::Fleet;
+use crate::sim::disk::Disk;
 use crate::sim::{Ailments, Fuse, Reader, Sim, Weather};
 use crate::workload::{Action, Jam, Node, Target};
 use anyhow::Result;
@@ -48,6 +49,19 @@ const ROLLBACK_BLOWS: [(Blow, usize); 8] = [
     (Storm::echo_old_frames, 2),
 ];
 
+/// Others go back to any of several copies, often while the other office is away, so that a disk's history forks.
+const FORK_BLOWS: [(Blow, usize); 9] = [
+    (Storm::shelve, 5),
+    (Storm::restore_any, 5),
+    (Storm::wipe, 2),
+    (Storm::restart, 2),
+    (Storm::kill, 2),
+    (Storm::send_away, 3),
+    (Storm::cancel_any, 2),
+    (Storm::change_reader, 1),
+    (Storm::change_weather, 1),
+];
+
 /// How to end a fault that lasts.
 enum Cure {
     Act(Action),
@@ -70,16 +84,22 @@ pub struct Storm {
     steady: bool,
     revoked: BTreeSet<usize>,
     updates: Vec<Update>,
+    /// Copies of disks, with their offices.
+    shelf: Vec<(usize, Disk)>,
 }
 
 impl Storm {
-    pub fn draw(fleet: Fleet, mut random: Rng, only_rollbacks: bool) -> Self {
+    pub fn draw(fleet: Fleet, mut random: Rng, seed: u64) -> Self {
         let density = [0.15, 0.3, 0.6][random.usize(..3)];
         let chosen = BLOWS.into_iter().filter(|_| random.f64() < density).collect();
-        let chosen = if only_rollbacks { ROLLBACK_BLOWS.to_vec() } else { chosen };
+        let (chosen, steady) = match seed % 12 {
+            0 => (ROLLBACK_BLOWS.to_vec(), true),
+            6 => (FORK_BLOWS.to_vec(), true),
+            _ => (chosen, false),
+        };
         let blows = chosen.into_iter().flat_map(|(blow, weight)| std::iter::repeat_n(blow, weight)).collect();
-        let (patient, (cures, revoked, updates)) = (random.u8(..4) == 0, Default::default());
-        Self { fleet, random, blows, cures, focus: (0, 1), patient, steady: only_rollbacks, revoked, updates }
+        let (patient, (cures, revoked, updates, shelf)) = (random.u8(..4) == 0, Default::default());
+        Self { fleet, random, blows, cures, focus: (0, 1), patient, steady, revoked, updates, shelf }
     }
 
     pub fn rage(&mut self, sim: &mut Sim) -> Result<()> {
@@ -334,6 +354,23 @@ impl Storm {
                 Action::Snapshot { office }
             })
         })
+    }
+
+    fn shelve(&mut self, sim: &mut Sim) -> Result<()> {
+        let offices = self.offices();
+        self.shelf.extend(offices.into_iter().map(|office| (office, sim.desk(office).disk.clone())));
+        Ok(())
+    }
+
+    fn restore_any(&mut self, sim: &mut Sim) -> Result<()> {
+        let Some((office, copy)) = self.random.choice(&self.shelf).cloned() else { return Ok(()) };
+        sim.at_desk(office, |desk, _| desk.snapshot = Some(copy));
+        sim.act(Action::Restore { office })
+    }
+
+    fn send_away(&mut self, sim: &mut Sim) -> Result<()> {
+        let recipient = Target::Node(Node::Office(self.focus.1));
+        self.lasting(sim, Action::Kill(recipient), Action::Start(recipient))
     }
 
     fn wipe(&mut self, sim: &mut Sim) -> Result<()> {

@@ -15,14 +15,16 @@ impl Witness {
             return;
         };
         let first_time = !story.delivered;
-        // A sender that went back has forgotten that it reported a failure, and a revoked office answers to nobody.
-        if story.failed_in_life == Some(self.sender(id).rollbacks) && !self.recipient(id).revoked {
+        // A revoked office answers to nobody.
+        if story.failed && !self.recipient(id).revoked {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
         }
         if known.delivered {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was delivered twice to one disk"));
         }
-        self.check_order_on_disk(id, known);
+        if let Some(later) = known.last_delivered.filter(|&last| self.is_before(id, last)) {
+            self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
+        }
         if first_time {
             self.check_first_order(id);
         } else {
@@ -36,25 +38,19 @@ impl Witness {
         serial(id) < serial(other)
     }
 
-    fn check_order_on_disk(&mut self, id: MessageId, known: Known) {
-        let Some(later) = known.last_delivered.filter(|&last| self.is_before(id, last)) else { return };
-        // The one remainder: neither disk knew of this run when a later message went through.
-        let unheard_of = known.last_before_its_run.is_some_and(|last| self.is_before(id, last));
-        if self.stories[&id].resurrected && unheard_of {
-            self.mark("resurrected after later messages");
-        } else {
-            self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
-        }
-    }
-
-    /// Order must also hold across the recipient's disks, wherever either office could still know it.
+    /// Order must also hold across the recipient's disks, unless the sender's has gone back to before the later message too.
     fn check_first_order(&mut self, id: MessageId) {
         let furthest = *self.furthest.entry((id.from.0, id.to.0)).or_insert(id);
         if !self.is_before(id, furthest) {
             self.furthest.insert((id.from.0, id.to.0), id);
             return;
         }
-        if !self.stories[&id].resurrected {
+        let sender_knows = self.stories.iter().any(|(&later, story)| {
+            story.known_delivered && (later.from, later.to) == (id.from, id.to) && self.is_before(id, later)
+        });
+        if self.stories[&id].resurrected && !sender_knows {
+            self.mark("first shown after later ones that both disks forgot");
+        } else {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
         }
     }
@@ -70,11 +66,10 @@ impl Witness {
         if seen_before && !marked {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was shown again, and not marked `redelivered`"));
         }
-        // Any start may be from an old or empty disk, so only two first runs can be sure.
-        if marked && self.recipient(id).starts == 1 && self.sender(id).starts == 1 {
+        if marked && !self.may_be_in_doubt(id) {
             self.breach(
                 Promise::ExactlyOnce,
-                format_args!("{id} is marked `redelivered`, and neither office has restarted"),
+                format_args!("{id} is marked `redelivered`, and its sender knows that nobody has seen it"),
             );
         }
         if seen_before {

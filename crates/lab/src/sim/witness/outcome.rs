@@ -1,6 +1,7 @@
 //! What a sender reports must be true (R10), and no message may fail without a cause.
 
 use super::Witness;
+use super::disks::tells_of_delivery;
 use crate::check::Promise;
 use crate::sim::agenda::{Nanos, SECOND};
 use splitmesh_protocol::{MessageId, Progress, Reason, Time};
@@ -8,6 +9,7 @@ use splitmesh_protocol::{MessageId, Progress, Reason, Time};
 const STRANDED_AFTER: Nanos = 600 * SECOND;
 /// Once faults have stopped every ledger can finish, and by this time its sender must have found that out.
 const RECOVERY: Nanos = 120 * SECOND;
+const UNSENDABLE: [Reason; 4] = [Reason::Corrupt, Reason::PolicyTightened, Reason::Stranded, Reason::Superseded];
 
 impl Witness {
     pub(super) fn progressed(&mut self, clock: Time, id: MessageId, before: Option<Progress>, progress: Progress) {
@@ -18,13 +20,15 @@ impl Witness {
         if let Some(fault) = self.fault_in(clock, id, before, progress) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} went from {before:?} to {progress:?}, {fault}"));
         }
-        let life = self.sender(id).rollbacks;
-        self.stories.entry(id).and_modify(|story| match progress {
-            Progress::Failed { .. } => (story.failed_in_life, story.let_go) = (Some(life), true),
-            Progress::Overdue(_) | Progress::Collected | Progress::DeliveredButLost => story.let_go = true,
-            _ => {}
+        self.stories.entry(id).and_modify(|story| {
+            story.failed = matches!(progress, Progress::Failed { .. });
+            story.known_delivered = tells_of_delivery(progress);
+            story.let_go |= !matches!(progress, Progress::Pending | Progress::Delivered);
         });
+        let is_resurrected = self.stories.get(&id).is_some_and(|story| story.resurrected);
         self.mark(match progress {
+            Progress::Failed { reason: Reason::Superseded, .. } if is_resurrected => "superseded",
+            Progress::Failed { reason: Reason::Superseded, .. } => "superseded for want of proof",
             Progress::Pending | Progress::Delivered => return,
             Progress::Overdue(_) => "overdue",
             Progress::Collected => "collected",
@@ -35,14 +39,14 @@ impl Witness {
     }
 
     fn fault_in(&self, clock: Time, id: MessageId, before: Progress, progress: Progress) -> Option<&'static str> {
-        let (story, sender, recipient) = (self.stories.get(&id)?, self.sender(id), self.recipient(id));
-        let may_have_lost_track = recipient.starts > 1 || recipient.revoked || sender.starts > 1;
+        let (story, recipient) = (self.stories.get(&id)?, self.recipient(id));
+        let may_have_lost_track = self.may_be_in_doubt(id) || recipient.revoked;
+        let cannot_be_resent = || UNSENDABLE.into_iter().any(|reason| self.has_cause(clock, id, reason));
         match progress {
             Progress::Delivered | Progress::DeliveredButLost if !story.delivered => Some("and was never delivered"),
             Progress::Collected if !story.collected => Some("and was never collected"),
-            Progress::DeliveredButLost if recipient.rollbacks == 0 && !recipient.revoked => {
-                Some("though its recipient lost nothing")
-            }
+            Progress::DeliveredButLost if recipient.rollbacks == 0 => Some("though its recipient lost nothing"),
+            Progress::DeliveredButLost if !cannot_be_resent() => Some("though it could be sent again"),
             Progress::Failed { .. } | Progress::Overdue(_) if before == Progress::Delivered => Some("after delivery"),
             Progress::Failed { maybe_delivered: false, .. } if story.delivered => Some("and had been delivered"),
             Progress::Failed { maybe_delivered: true, .. } if !may_have_lost_track => Some("though its fate is known"),
@@ -60,9 +64,9 @@ impl Witness {
             Reason::Deadline => clock >= story.deadline,
             Reason::Cancelled => story.cancelled,
             Reason::Corrupt => story.damaged,
-            Reason::RecipientRevoked => self.recipient(id).revoked,
+            Reason::RecipientRevoked => self.recipient(id).ever_revoked,
             Reason::PolicyTightened => self.rules_tightened,
-            Reason::Superseded => story.resurrected,
+            Reason::Superseded => story.resurrected || self.has_no_proof_of_order(id),
             Reason::Stranded => {
                 story.keyed_at.is_some_and(|keyed| self.now >= keyed + STRANDED_AFTER)
                     && self.calm_since.is_none_or(|calm| self.now < calm + RECOVERY)

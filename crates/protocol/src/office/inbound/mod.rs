@@ -12,7 +12,7 @@ pub(super) use gathered::Gathered;
 use super::driver::{Content, Write};
 use super::job::{Input, Ticket};
 use super::shared::{ALLOWANCE, MAX_CHARGE, Shared, charge};
-use crate::wire::{Account, Offer, PartialAccount, ShareHeader, Talk};
+use crate::wire::{Account, Offer, PartialAccount, ShareHeader, Stamp, Talk};
 use crate::{MessageId, RunId, Time, Warning};
 use grant::Grant;
 use partial::{Partial, PartialKey, Stage};
@@ -189,7 +189,7 @@ impl Inbound {
         }
     }
 
-    pub fn on_offer(&mut self, now: Time, shared: &mut Shared, mut offer: Offer, count: u64) {
+    pub fn on_offer(&mut self, now: Time, shared: &mut Shared, mut offer: Offer, Stamp { run, count }: Stamp) {
         match &self.offer {
             Some((_, newest)) if *newest >= count => return,
             None if offer.runs.iter().any(|run| run.delivered_below > self.places.next(run.run)) => {
@@ -197,6 +197,7 @@ impl Inbound {
             }
             _ => {}
         }
+        self.places.on_offer(&offer, run);
         shared.reach.request(now, self.peer, std::mem::take(&mut offer.please_link));
         let least = offer.least_grant.max(self.evicted_charge as u64).min(MAX_CHARGE as u64) as usize;
         self.grant.ask(&mut shared.grants, least, usize::try_from(offer.full_grant).unwrap_or(usize::MAX));
@@ -329,6 +330,7 @@ impl Inbound {
             crowded: shared.buffers.is_crowded(now),
             partials: full.then(|| self.in_order().into_iter().take(Talk::MAX_PARTIALS).map(describe).collect()),
             idle_ms: idle_ms(self.progress_at),
+            unlisted: self.places.unlisted(),
             arriving_kbit_s: if self.has_partials() {
                 (self.part_len as u128 * 8 / self.share_gap.as_millis().max(1)) as u32
             } else {

@@ -3,7 +3,7 @@
 use crate::RunId;
 use crate::office::driver::{RecordKey, Write};
 use crate::office::shared::Shared;
-use crate::wire::{RunAccount, RunOffer, Seqs, Tail, append};
+use crate::wire::{LatestRun, Offer, RunAccount, RunOffer, Seqs, Tail, Talk, Uptime, append};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,12 +23,27 @@ struct Place {
     closed: bool,
     #[serde(skip)]
     uncollected: Seqs,
+    #[serde(skip)]
+    started_by: Option<Uptime>,
 }
 
 /// A later format is a new variant.
 #[derive(Serialize, Deserialize)]
 enum Record {
     First(Place),
+    Second(Place, Option<Uptime>),
+}
+
+/// What becomes of the ended runs in an offer that have not been begun. Each may be older than the latest that has.
+#[derive(Clone, Copy, Default)]
+enum EndedRuns {
+    /// The offer lists the latest among them, or there is none.
+    #[default]
+    InOrder,
+    /// The sender is asked where the latest belongs.
+    Wait(LatestRun),
+    /// The sender's disk does not know the latest, and it cannot be asked.
+    Close,
 }
 
 pub(super) struct Places {
@@ -39,15 +54,22 @@ pub(super) struct Places {
     /// No account may be sent before this write is durable.
     pub last_write: u64,
     unsynced_records: usize,
+    /// The run that made the newest offer, and its uptime.
+    living: Option<(RunId, Option<Uptime>)>,
+    ended_runs: EndedRuns,
 }
 
 impl Places {
     pub fn new(peer: OfficeId) -> Self {
-        Self { peer, runs: BTreeMap::new(), changed: BTreeSet::new(), last_write: 0, unsynced_records: 0 }
+        let (runs, changed, living, ended_runs) = Default::default();
+        Self { peer, runs, changed, last_write: 0, unsynced_records: 0, living, ended_runs }
     }
 
     pub fn restore(&mut self, run: RunId, bytes: &[u8]) -> Option<()> {
-        let Record::First(place) = postcard::from_bytes(bytes).ok()?;
+        let place = match postcard::from_bytes(bytes).ok()? {
+            Record::First(place) => place,
+            Record::Second(place, started_by) => Place { started_by, ..place },
+        };
         self.runs.insert(run, place);
         Some(())
     }
@@ -73,23 +95,59 @@ impl Places {
         true
     }
 
+    pub fn on_offer(&mut self, offer: &Offer, living: RunId) {
+        self.living = Some((living, offer.uptime));
+        let begun = self.runs.iter().filter(|(_, place)| place.rank > 0);
+        let latest = begun.max_by_key(|(_, place)| place.rank);
+        let unlisted = latest.filter(|(run, _)| offer.runs.iter().all(|offered| offered.run != **run));
+        // Version 0.1.0 remembered only so many runs. If it may have forgotten the latest, plain restarts must not fail.
+        let may_have_forgotten =
+            |place: &Place| offer.uptime.and(place.started_by).is_none() && offer.runs.len() >= Talk::RECENT_RUNS;
+        self.ended_runs = match unlisted.filter(|(_, place)| !may_have_forgotten(place)) {
+            None => EndedRuns::InOrder,
+            Some(_) if offer.uptime.is_none() => EndedRuns::Close,
+            Some((&run, place)) => EndedRuns::Wait(LatestRun { run, started_by: place.started_by }),
+        };
+    }
+
+    /// The run that the sender must list in its next offer.
+    pub fn unlisted(&self) -> Option<LatestRun> {
+        if let EndedRuns::Wait(latest) = self.ended_runs { Some(latest) } else { None }
+    }
+
+    fn is_living(&self, offered: &RunOffer) -> bool {
+        offered.tail == Tail::Open || self.living.is_some_and(|(run, _)| run == offered.run)
+    }
+
+    /// How many of the offered runs can no longer be begun: once a run has, the order forbids any before it.
+    fn overtaken(&self, offer: &[RunOffer]) -> usize {
+        match self.ended_runs {
+            EndedRuns::Close => offer.iter().take_while(|offered| !self.is_living(offered)).count(),
+            _ => offer.iter().rposition(|offered| self.runs.contains_key(&offered.run)).unwrap_or(0),
+        }
+    }
+
     /// Passes over all that the offer does not want, and returns the message that must be delivered next.
     pub fn seek<'a>(&mut self, shared: &mut Shared, offer: &'a [RunOffer]) -> Option<(&'a RunOffer, u64)> {
         if self.last_write <= shared.writes_durable {
             self.unsynced_records = 0;
         }
-        // Once a run has begun, the order forbids any before it.
-        let begun = offer.iter().rposition(|offered| self.runs.contains_key(&offered.run)).unwrap_or(0);
-        for offered in &offer[..begun] {
+        let (overtaken, rest) = offer.split_at(self.overtaken(offer));
+        for offered in overtaken {
             if !self.runs.contains_key(&offered.run) {
                 self.make_room(shared, offered.run, offer)?;
-                self.runs.insert(offered.run, Place { closed: true, known_from: u64::MAX, ..Place::default() });
+                // A full table may have forgotten what it delivered of this run.
+                let known_from = if self.runs.len() + 1 >= RUNS_KEPT { u64::MAX } else { 0 };
+                self.runs.insert(offered.run, Place { closed: true, known_from, ..Place::default() });
                 self.save(shared, offered.run);
             }
         }
-        for offered in &offer[begun..] {
+        for offered in rest {
             if self.runs.get(&offered.run).is_some_and(|place| place.closed) {
                 continue;
+            }
+            if self.unlisted().is_some() && offered.end > 0 && !self.is_living(offered) {
+                return None;
             }
             self.make_room(shared, offered.run, offer)?;
             let next = self.next(offered.run);
@@ -137,7 +195,8 @@ impl Places {
                 self.save(shared, open);
             }
         }
-        self.runs.entry(run).or_insert(Place { rank, ..Place::default() })
+        let started_by = self.living.and_then(|(_, uptime)| uptime);
+        self.runs.entry(run).or_insert(Place { rank, started_by, ..Place::default() })
     }
 
     pub fn awaits_disk(&self) -> bool {
@@ -162,9 +221,9 @@ impl Places {
     }
 
     fn record(&self, run: RunId) -> (RecordKey, Vec<u8>) {
-        let Place { rank, next, ref passed, known_from, closed, .. } = self.runs[&run];
-        let place = Place { rank, next, passed: passed.clone(), known_from, closed, uncollected: Seqs::default() };
-        (RecordKey { peer: self.peer, run: Some(run) }, append(&Record::First(place), Vec::new()))
+        let Place { rank, next, ref passed, known_from, closed, started_by, .. } = self.runs[&run];
+        let place = Place { rank, next, passed: passed.clone(), known_from, closed, ..Place::default() };
+        (RecordKey { peer: self.peer, run: Some(run) }, append(&Record::Second(place, started_by), Vec::new()))
     }
 
     fn save(&mut self, shared: &mut Shared, run: RunId) {

@@ -2,7 +2,7 @@
 
 use crate::office::driver::{Outgoing, Progress, Reason, RecordKey, Write};
 use crate::office::shared::Shared;
-use crate::wire::{RunAccount, RunOffer, Seqs, Tail, Talk, append};
+use crate::wire::{LatestRun, RunAccount, RunOffer, Seqs, Tail, Talk, append};
 use crate::{MessageId, RunId, Time, Warning};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
@@ -49,8 +49,8 @@ enum Record {
     First(Notes),
 }
 
-/// Finished runs stay in offers, so that even a recipient with a new disk closes them before a restore revives them.
-const RECENT_RUNS: usize = 8;
+/// Leaves room in an offer for the recipient's latest run, and for the uptime.
+const RUNS_OFFERED: usize = Talk::MAX_RUNS - 2;
 
 pub(super) struct Backlog {
     to: OfficeId,
@@ -60,6 +60,10 @@ pub(super) struct Backlog {
     notes_saved: bool,
     /// A run of the recipient has been adopted in this run.
     has_met: bool,
+    /// The run that the recipient's living run has asked to have listed.
+    their_latest: Option<LatestRun>,
+    /// Each recipient may add one run to the lineage, so that a stolen one cannot crowd out the others.
+    has_named_a_run: bool,
     /// Of the messages that are pending.
     pub pending_bytes: u64,
     /// The recipient needs a new offer to get on.
@@ -77,6 +81,8 @@ impl Backlog {
             notes: Notes::default(),
             notes_saved: true,
             has_met: false,
+            their_latest: None,
+            has_named_a_run: false,
             pending_bytes: 0,
             offer_outdated: true,
             offer_was_cut: false,
@@ -93,6 +99,9 @@ impl Backlog {
         let Outgoing { id, order, payload_len, deadline, keyed, progress } = outgoing;
         if self.runs.last().is_none_or(|run| run.id != id.run) {
             self.note_run(id.run);
+            if id.run == shared.run && shared.lineage.note_mail() {
+                shared.write(shared.lineage.record());
+            }
             let doubts = &self.notes.doubts;
             let doubt_below = doubts.iter().find(|(run, _)| *run == id.run).map_or(0, |(_, below)| *below);
             let (messages, wanted) = Default::default();
@@ -128,7 +137,7 @@ impl Backlog {
         let recent = &mut self.notes.recent_runs;
         if !recent.contains(&run) {
             recent.push(run);
-            recent.drain(..recent.len().saturating_sub(RECENT_RUNS));
+            recent.drain(..recent.len().saturating_sub(Talk::RECENT_RUNS));
             self.notes_saved = false;
         }
     }
@@ -207,7 +216,18 @@ impl Backlog {
         let doubts = self.runs.iter().filter(|run| run.doubt_below > 0).map(|run| (run.id, run.doubt_below)).collect();
         (self.notes.their_run, self.notes.doubts) = (Some(their_run), doubts);
         self.notes_saved &= is_same;
-        (self.has_met, self.offer_outdated) = (true, true);
+        (self.has_met, self.offer_outdated, self.their_latest) = (true, true, None);
+    }
+
+    /// The recipient must be told where `latest` belongs among the offered runs. Returns whether that is news.
+    pub fn list(&mut self, shared: &mut Shared, latest: LatestRun) -> bool {
+        if !self.has_named_a_run && shared.lineage.hear_of(latest.run) {
+            self.has_named_a_run = true;
+            shared.write(shared.lineage.record());
+        }
+        let is_news = self.their_latest.replace(latest) != Some(latest);
+        self.offer_outdated |= is_news;
+        is_news
     }
 
     fn save_notes(&mut self, shared: &mut Shared) {
@@ -217,35 +237,37 @@ impl Backlog {
         }
     }
 
-    fn finished_runs(&self) -> Vec<RunOffer> {
-        let finished = self.notes.recent_runs.iter().filter(|run| self.run(**run).is_none());
-        let empty = |&run| RunOffer {
-            run,
-            floor: 0,
-            from: 0,
-            wanted: Seqs::default(),
-            end: 0,
-            tail: Tail::Ended,
-            doubt_below: 0,
-            delivered_below: 0,
-        };
-        finished.map(empty).take(Talk::MAX_RUNS.saturating_sub(self.runs.len())).collect()
-    }
-
+    /// Lists the recent runs that are finished, and the recipient's latest, each in its place. One that this disk has
+    /// not been through goes after all runs that are not surely later, and so the recipient closes those.
     pub fn offer(&mut self, shared: &mut Shared) -> Vec<RunOffer> {
         self.save_notes(shared);
-        let (mut offers, mut room) = (self.finished_runs(), Talk::MAX_RANGES);
-        (self.offer_outdated, self.offer_was_cut) = (false, self.runs.len() > Talk::MAX_RUNS);
+        let mut offers = self.unfinished_runs(shared.run);
+        let finished = self.notes.recent_runs.iter().filter(|run| self.run(**run).is_none());
+        offers.extend(finished.copied().map(RunOffer::finished).take(RUNS_OFFERED - offers.len()));
+        let latest = self.their_latest.filter(|latest| offers.iter().all(|offered| offered.run != latest.run));
+        offers.extend(latest.map(|latest| RunOffer::finished(latest.run)));
+        let foreign = latest.filter(|latest| !self.notes.recent_runs.contains(&latest.run));
+        offers.sort_by_cached_key(|offered| match (shared.lineage.position(offered.run), foreign) {
+            (Some(at), _) => 2 * at + 1,
+            (None, Some(foreign)) if foreign.run == offered.run => 2 * shared.lineage.first_after(foreign),
+            (None, _) => 0,
+        });
+        offers
+    }
+
+    fn unfinished_runs(&mut self, current: RunId) -> Vec<RunOffer> {
+        let (mut offers, mut room) = (Vec::new(), Talk::MAX_RANGES);
+        (self.offer_outdated, self.offer_was_cut) = (false, self.runs.len() > RUNS_OFFERED);
         // Runs that await only collection give way to those with something to deliver.
         let delivered = self.runs.iter().take_while(|run| run.messages.range(run.from..).next().is_none()).count();
-        let left_out = delivered.min(self.runs.len().saturating_sub(Talk::MAX_RUNS));
-        for run in self.runs.iter().skip(left_out).take(Talk::MAX_RUNS) {
+        let left_out = delivered.min(self.runs.len().saturating_sub(RUNS_OFFERED));
+        for run in self.runs.iter().skip(left_out).take(RUNS_OFFERED) {
             let floor = run.messages.keys().next().copied().unwrap_or(run.end);
             let from = run.from.max(floor);
             let (wanted, cut) = run.wanted.excerpt(from, &mut room);
             let tail = match cut {
                 Some(_) => Tail::Cut,
-                None if run.id == shared.run => Tail::Open,
+                None if run.id == current => Tail::Open,
                 None => Tail::Ended,
             };
             let Run { id, doubt_below, delivered_below, end, .. } = *run;

@@ -242,6 +242,7 @@ impl Outbound {
         for run in &account.runs {
             is_news |= self.backlog.on_account(now, shared, run);
         }
+        is_news |= account.unlisted.is_some_and(|latest| self.backlog.list(shared, latest));
         if is_news {
             self.note_progress(now);
             self.land(shared, Some(now));
@@ -377,6 +378,7 @@ impl Outbound {
             least_grant: least as u64,
             full_grant: full,
             please_link: std::mem::take(&mut self.please_link),
+            uptime: Some(shared.lineage.uptime),
         }
     }
 }

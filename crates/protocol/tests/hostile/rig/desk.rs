@@ -1,6 +1,7 @@
 //! An office with a store in memory.
 
 use splitmesh_flow::Slot;
+use splitmesh_protocol::wire::Uptime;
 use splitmesh_protocol::{Content, Keying, LinkId, MessageId, Office, OfficeConfig, Outgoing, Progress};
 use splitmesh_protocol::{RunId, Stored, Task, Time, Write};
 use splitmesh_roster::OfficeId;
@@ -46,8 +47,9 @@ pub struct Desk {
 impl Desk {
     pub fn new(network: &Founded, index: usize, config: OfficeConfig) -> Self {
         let (run, roster) = (RunId(1000 + index as u64), network.roster.clone());
+        let (identity, uptime) = (&network.offices[index], Uptime { boot: 77, ms: 1 });
         Self {
-            office: Office::new(&network.offices[index], roster, config, run, Stored::default(), Time::ZERO).unwrap(),
+            office: Office::new(identity, roster, config, run, uptime, Stored::default(), Time::ZERO).unwrap(),
             links: BTreeMap::new(),
             due: Time::ZERO,
             outbox: BTreeMap::new(),

@@ -3,7 +3,7 @@
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::wire::{Account, Bits, LinkReport, Offer, PartialAccount, RunAccount, RunOffer, Seqs};
-use splitmesh_protocol::wire::{Frame, Refusal, ShareHeader, Tail};
+use splitmesh_protocol::wire::{Frame, LatestRun, Refusal, ShareHeader, Tail, Uptime};
 use splitmesh_protocol::{RunId, Time};
 use splitmesh_roster::{OfficeId, Update, Versions};
 use splitmesh_sharing::Shape;
@@ -94,7 +94,13 @@ impl<'a> Draw<'a> {
             doubt_below: draw.number(),
             delivered_below: draw.number(),
         });
-        Offer { runs, least_grant: self.number(), full_grant: self.number(), please_link: self.some(Self::slot) }
+        let (least_grant, full_grant, please_link) = (self.number(), self.number(), self.some(Self::slot));
+        Offer { runs, least_grant, full_grant, please_link, uptime: self.maybe(Self::uptime) }
+    }
+
+    /// One of the boots is the victim's own.
+    fn uptime(&mut self) -> Uptime {
+        Uptime { boot: self.pick(&[77, 78]), ms: self.number() }
     }
 
     pub fn account(&mut self) -> Account {
@@ -122,6 +128,7 @@ impl<'a> Draw<'a> {
             partials,
             idle_ms: self.number() as u32,
             arriving_kbit_s: self.number() as u32,
+            unlisted: self.maybe(|draw| LatestRun { run: draw.run(), started_by: draw.maybe(Self::uptime) }),
         }
     }
 

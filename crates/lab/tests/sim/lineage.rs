@@ -1,0 +1,136 @@
+//! Two runs of a sender whose disks know nothing of each other: which came first must be proved, or the mail fails.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::wire::Talk;
+use splitmesh_protocol::{Progress, Reason};
+
+const THIRD: usize = 2;
+
+fn reboot(sim: &mut Sim) {
+    sim.cut_power(Node::Office(SENDER));
+    act(sim, [Action::Start(office(SENDER))]);
+}
+
+/// Leaves the recipient down.
+fn accept_while_recipient_is_away(sim: &mut Sim) -> usize {
+    act(sim, [Action::Kill(office(RECIPIENT))]);
+    let row = sim.send(SENDER, RECIPIENT, 2_000);
+    sim.run_for(seconds(5));
+    row
+}
+
+/// Brings the recipient back, and sends one more.
+fn resume(sim: &mut Sim) -> usize {
+    act(sim, [Action::Start(office(RECIPIENT))]);
+    introduce(sim)
+}
+
+fn is_superseded(sim: &Sim, row: usize) -> bool {
+    matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Superseded, .. }))
+}
+
+#[test]
+fn mail_that_a_restore_revives_after_a_wipe_fails_and_does_not_follow_later_mail() {
+    for reboots in [false, true] {
+        let mut sim = network(2);
+        let revived = accept_while_recipient_is_away(&mut sim);
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        if reboots {
+            reboot(&mut sim);
+        }
+        act(&mut sim, [Action::Wipe { office: SENDER }]);
+        let later = resume(&mut sim);
+        act(&mut sim, [Action::Restore { office: SENDER }]);
+        let last = introduce(&mut sim);
+        assert!(is_superseded(&sim, revived));
+        assert_eq!(rows_read(&sim), [later, last]);
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn a_revived_run_does_not_follow_later_mail_however_many_starts_ago_it_was() {
+    let mut sim = network(2);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Away);
+    let revived = sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(5));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    for _ in 0..=Talk::RECENT_RUNS {
+        restart(&mut sim, SENDER);
+        introduce(&mut sim);
+    }
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    introduce(&mut sim);
+    assert_eq!(sim.progress(revived), Some(Progress::DeliveredButLost));
+    assert!(rows_read(&sim).is_sorted());
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn mail_accepted_after_a_wipe_outlives_a_reboot_if_the_wipe_needed_none() {
+    let mut sim = network(2);
+    let first = introduce(&mut sim);
+    act(&mut sim, [Action::Wipe { office: SENDER }]);
+    sim.run_for(seconds(1));
+    reboot(&mut sim);
+    let waiting = accept_while_recipient_is_away(&mut sim);
+    reboot(&mut sim);
+    let last = resume(&mut sim);
+    assert_eq!(rows_read(&sim), [first, waiting, last]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn on_a_new_machine_it_takes_the_word_of_any_office_that_knew_the_old_run() {
+    for meets_another in [true, false] {
+        let mut sim = network(3);
+        sim.send(SENDER, THIRD, 10);
+        introduce(&mut sim);
+        reboot(&mut sim);
+        act(&mut sim, [Action::Wipe { office: SENDER }]);
+        if meets_another {
+            sim.send(SENDER, THIRD, 10);
+        }
+        let waiting = accept_while_recipient_is_away(&mut sim);
+        restart(&mut sim, SENDER);
+        let last = resume(&mut sim);
+        assert_eq!((rows_read(&sim).contains(&waiting), is_superseded(&sim, waiting)), (meets_another, !meets_another));
+        assert_eq!(rows_read(&sim).last(), Some(&last));
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn reboots_alone_fail_nothing_however_many_the_recipient_sleeps_through() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    for _ in 0..2 * Talk::RECENT_RUNS {
+        reboot(&mut sim);
+        accept_while_recipient_is_away(&mut sim);
+    }
+    resume(&mut sim);
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn a_recipient_restored_from_many_boots_ago_gets_back_what_was_not_collected() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    for _ in 0..2 * Talk::RECENT_RUNS {
+        reboot(&mut sim);
+        introduce(&mut sim);
+    }
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Away);
+    sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(5));
+    reboot(&mut sim);
+    act(&mut sim, [Action::Restore { office: RECIPIENT }]);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert_all_delivered(&mut sim, minutes(1));
+}

@@ -42,6 +42,10 @@ impl Pool {
     fn has_room(&self, weight: usize) -> bool {
         self.used == 0 || self.used + weight <= self.limit
     }
+
+    fn can_take(&self, peer: OfficeId, weight: usize) -> bool {
+        self.has_room(weight) && !self.is_past_share(peer, weight)
+    }
 }
 
 /// Small, large and oversize requests have a pool each, so that none waits behind a bigger kind.
@@ -53,6 +57,8 @@ pub(super) struct Budget {
     bytes: usize,
 }
 
+const SMALL_POOL: usize = 0;
+const LARGE_POOL: usize = 1;
 const OVERSIZE_POOL: usize = 2;
 
 /// Oversize requests are counted, not measured.
@@ -72,33 +78,27 @@ impl Budget {
 
     /// The most that one peer gets for a run of messages.
     pub fn peer_limit(&self) -> usize {
-        self.pools[1].peer_limit()
+        self.pools[LARGE_POOL].peer_limit()
+    }
+
+    pub fn has_line(&self) -> bool {
+        !self.places.is_empty()
     }
 
     pub fn is_wanted(&self, hold: &Hold) -> bool {
-        !self.pools[hold.pool].line.is_empty()
+        !self.pools[hold.pool].line.is_empty() || hold.pool == LARGE_POOL && !self.pools[SMALL_POOL].line.is_empty()
     }
 
     fn pool_for(&self, bytes: usize) -> usize {
-        usize::from(bytes > SMALL) + usize::from(bytes > SMALL.max(self.pools[1].limit / 2))
+        usize::from(bytes > SMALL) + usize::from(bytes > SMALL.max(self.pools[LARGE_POOL].limit / 2))
     }
 
     /// If refused, the peer is either in line for [`Self::call_next`], or must first give back some of what it holds.
     pub fn request(&mut self, peer: OfficeId, bytes: usize) -> Option<Hold> {
-        let mut index = self.pool_for(bytes);
-        // A stream of small messages goes on in its part of the large pool, or it could not fill a long, fast path.
-        let [small, large, _] = &self.pools;
-        let is_queued = self.places.contains_key(&peer);
-        let overflows = !is_queued
-            && !small.has_room(bytes)
-            && large.line.is_empty()
-            && large.has_room(bytes)
-            && !large.is_past_share(peer, bytes);
-        if index == 0 && (small.is_past_share(peer, bytes) || overflows) {
-            index = 1;
-        }
-        let weight = weight(index, bytes);
-        if self.places.get(&peer).is_some_and(|(pool, _)| *pool == index) {
+        let is_called = self.called.take_if(|called| *called == peer).is_some();
+        let index = self.pool_to_ask(peer, bytes, is_called);
+        let (weight, place) = (weight(index, bytes), self.places.get(&peer).copied());
+        if place.is_some_and(|(pool, _)| pool == index) {
             return None;
         }
         self.withdraw(peer);
@@ -106,16 +106,28 @@ impl Budget {
         if pool.is_past_share(peer, weight) {
             return None;
         }
-        let called = self.called.take_if(|called| *called == peer).is_some();
-        if !((called || pool.line.is_empty()) && pool.has_room(weight)) {
+        if !((is_called || pool.line.is_empty()) && pool.has_room(weight)) {
             self.tickets += 1;
-            pool.line.insert(self.tickets, (peer, weight));
-            self.places.insert(peer, (index, self.tickets));
+            // One whose need has grown while it waited keeps its turn.
+            let ticket = place.map_or(self.tickets, |(_, ticket)| ticket);
+            pool.line.insert(ticket, (peer, weight));
+            self.places.insert(peer, (index, ticket));
             return None;
         }
         let hold = Hold { peer, pool: index, bytes };
         self.charge(&hold);
         Some(hold)
+    }
+
+    /// Small requests spill into the large pool, or a stream of them could not fill a long, fast path.
+    fn pool_to_ask(&self, peer: OfficeId, bytes: usize, is_called: bool) -> usize {
+        let [small, large, _] = &self.pools;
+        let is_next = is_called || !self.places.contains_key(&peer) && large.line.is_empty();
+        let overflows = is_next && !small.has_room(bytes) && large.can_take(peer, bytes);
+        match self.pool_for(bytes) {
+            SMALL_POOL if overflows || small.is_past_share(peer, bytes) => LARGE_POOL,
+            index => index,
+        }
     }
 
     pub fn withdraw(&mut self, peer: OfficeId) {
@@ -126,9 +138,15 @@ impl Budget {
 
     /// Takes the first peer that now fits out of its line. Its next request goes ahead of the rest.
     pub fn call_next(&mut self) -> Option<OfficeId> {
+        let [small, large, _] = &self.pools;
         let first_that_fits =
             |pool: &Pool| pool.line.values().next().filter(|(_, weight)| pool.has_room(*weight)).copied();
-        self.called = self.pools.iter().find_map(first_that_fits).map(|(peer, _)| peer);
+        // A small request waits for the large pool too, in its turn, or a crowd of them would have only their own.
+        let spills = small.line.first_key_value().filter(|(ticket, (peer, bytes))| {
+            large.line.keys().next().is_none_or(|first| *ticket < first) && large.can_take(*peer, *bytes)
+        });
+        let next = spills.map(|(_, request)| *request).or_else(|| self.pools.iter().find_map(first_that_fits));
+        self.called = next.map(|(peer, _)| peer);
         self.withdraw(self.called?);
         self.called
     }

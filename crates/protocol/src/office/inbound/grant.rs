@@ -8,6 +8,8 @@ use splitmesh_roster::OfficeId;
 const IDLE_LIMIT: Time = Time::from_secs(60);
 /// The same while others wait. It covers the queue that other grants can make on the downlink.
 const CONTENDED_IDLE_LIMIT: Time = Time::from_secs(8);
+/// The same once all that it was asked for has come. It is kept that long for a stream that goes on.
+const SPENT_IDLE_LIMIT: Time = Time::from_secs(1);
 
 pub(super) struct Grant {
     peer: OfficeId,
@@ -56,13 +58,14 @@ impl Grant {
     }
 
     /// Ends it if no share was expected later than `expected_by`. Returns when to look again.
-    pub fn lapse(&mut self, now: Time, budget: &mut Budget, expected_by: Time) -> Time {
+    pub fn lapse(&mut self, now: Time, budget: &mut Budget, expected_by: Time, is_spent: bool) -> Time {
         let idle = now.saturating_sub(expected_by.max(self.granted_at));
-        if self.hold.is_some() && idle >= if self.is_contended(budget) { CONTENDED_IDLE_LIMIT } else { IDLE_LIMIT } {
+        let soonest = if is_spent { SPENT_IDLE_LIMIT } else { CONTENDED_IDLE_LIMIT };
+        if self.hold.is_some() && idle >= if is_spent || self.is_contended(budget) { soonest } else { IDLE_LIMIT } {
             self.end(budget);
         }
-        let pause = CONTENDED_IDLE_LIMIT.checked_sub(idle).filter(|pause| !pause.is_zero());
-        if self.hold.is_some() { now + pause.unwrap_or(CONTENDED_IDLE_LIMIT) } else { Time::MAX }
+        let pause = soonest.checked_sub(idle).filter(|pause| !pause.is_zero());
+        if self.hold.is_some() { now + pause.unwrap_or(soonest) } else { Time::MAX }
     }
 
     /// A message has been delivered. While others wait a grant is used up, and otherwise it is a window that slides.

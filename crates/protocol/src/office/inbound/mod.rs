@@ -214,12 +214,17 @@ impl Inbound {
 
     /// Returns when it next has something to do unprompted.
     pub fn step(&mut self, now: Time, shared: &mut Shared) -> Time {
+        let mut is_spent = false;
         if let Some((offer, count)) = self.offer.take() {
-            self.release(shared, &offer);
+            is_spent = self.release(shared, &offer) && !self.has_partials();
             self.offer = Some((offer, count));
             if !self.places.changed.is_empty() {
                 self.receipt_by(now + RECEIPT_DELAY);
             }
+        }
+        // An ask can come after the shares that it was for. Its grant would lie unused while others wait.
+        if is_spent && shared.grants.has_line() {
+            self.grant.end(&mut shared.grants);
         }
         if now >= self.active_at + PARTIAL_IDLE_LIMIT {
             self.retain(|_| false);
@@ -232,14 +237,16 @@ impl Inbound {
                 shared.buffers.note_crowding(now);
             }
         }
-        let grant_due = self.grant.lapse(now, &mut shared.grants, self.progress_at + self.share_gap * 3);
+        let grant_due = self.grant.lapse(now, &mut shared.grants, self.progress_at + self.share_gap * 3, is_spent);
         self.book(shared);
         if self.has_partials() { grant_due.min(self.active_at + PARTIAL_IDLE_LIMIT) } else { grant_due }
     }
 
-    fn release(&mut self, shared: &mut Shared, offer: &Offer) {
-        let first_write = self.places.last_write;
+    /// Returns whether all that the offer lists has been delivered.
+    fn release(&mut self, shared: &mut Shared, offer: &Offer) -> bool {
+        let (first_write, mut is_all_delivered) = (self.places.last_write, false);
         while let Some((offered, seq)) = self.places.seek(shared, &offer.runs) {
+            is_all_delivered = seq >= offered.end;
             let mut candidates = PartialKey::all_of(offered.run, seq);
             if is_planted(Bug::ReleaseOutOfOrder) {
                 candidates = *candidates.start()..=*PartialKey::all_of(offered.run, u64::MAX).end();
@@ -267,6 +274,7 @@ impl Inbound {
                 self.partials.keys().filter(|key| self.places.is_past(key.run, key.seq)).copied().collect();
             past.into_iter().for_each(|key| drop(self.remove(key)));
         }
+        is_all_delivered
     }
 
     fn remove(&mut self, key: PartialKey) -> Option<Partial> {

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Builder;
 use hyper::{Method, Request, StatusCode};
@@ -48,14 +49,15 @@ impl Api {
         Ok((response.status(), response.into_body().collect().await?.to_bytes()))
     }
 
-    pub async fn get(&self, path: &str) -> Result<Bytes> {
-        let (status, body) = self.send(self.request(Method::GET, path), Bytes::new()).await?;
-        ensure!(status.is_success(), "{path} gave {status}");
-        Ok(body)
+    /// The body of a successful GET, as it arrives.
+    pub async fn open(&self, path: &str) -> Result<Incoming> {
+        let response = self.client.request(self.request(Method::GET, path).body(Full::default())?).await?;
+        ensure!(response.status().is_success(), "{path} gave {}", response.status());
+        Ok(response.into_body())
     }
 
     pub async fn json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        Ok(serde_json::from_slice(&self.get(path).await?)?)
+        Ok(serde_json::from_slice(&self.open(path).await?.collect().await?.to_bytes())?)
     }
 }
 

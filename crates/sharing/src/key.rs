@@ -1,6 +1,6 @@
 //! The random key pieces, on which all secrecy rests.
 
-use crate::{Error, Shape};
+use crate::{Crew, Error, Shape};
 use std::fmt;
 
 /// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.
@@ -15,6 +15,14 @@ pub struct OsEntropy;
 impl Entropy for OsEntropy {
     fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
         getrandom::fill(bytes).map_err(|error| Error::Entropy(error.to_string()))
+    }
+}
+
+/// The operating system's generator is the slowest part of a split, and each thread can draw from it at full speed.
+impl Entropy for Crew<'_> {
+    fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
+        let part_len = bytes.len().div_ceil(self.parts(bytes.len() * 2)).max(1);
+        self.map(bytes.chunks_mut(part_len).collect(), |part| OsEntropy.fill(part)).into_iter().collect()
     }
 }
 

@@ -17,6 +17,7 @@
 //! ```
 
 mod codec;
+mod crew;
 mod error;
 mod key;
 mod payload;
@@ -24,6 +25,7 @@ mod ramp;
 mod shape;
 mod tag;
 
+pub use crew::Crew;
 pub use error::Error;
 pub use key::{Entropy, Key, OsEntropy};
 pub use payload::{Envelope, MAX_BODY, payload_len};

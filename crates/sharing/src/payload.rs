@@ -7,7 +7,7 @@
 //! The digest is BLAKE3 of the two lengths, the envelope and the body. The envelope is a list of fields,
 //! `kind: u8 | length: u8 | value`, and a reader skips the kinds that it does not know.
 
-use crate::Error;
+use crate::{Crew, Error, Shape};
 use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
 
@@ -76,32 +76,40 @@ pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {
     (HEADER_LEN + envelope_len).saturating_add(body_len).max(MIN_PAYLOAD)
 }
 
-/// Appends a payload to `out`, all but its padding, if it fits in `capacity` bytes.
-pub(crate) fn pack(envelope: &Envelope, body: &[u8], capacity: usize, out: &mut Vec<u8>) -> Result<(), Error> {
+/// A payload, in which most of the body is not copied.
+pub(crate) struct Packed<'a> {
+    /// Whole pieces, unless the body ends in them.
+    head: Vec<u8>,
+    rest: &'a [u8],
+}
+
+impl Packed<'_> {
+    /// Endless. The padding is left out, so the last pieces are short or empty.
+    pub fn pieces(&self, len: usize) -> impl Iterator<Item = &[u8]> {
+        self.head.chunks(len).chain(self.rest.chunks(len)).chain(std::iter::repeat(&[][..]))
+    }
+}
+
+pub(crate) fn pack<'a>(crew: Crew, shape: &Shape, envelope: &Envelope, body: &'a [u8]) -> Result<Packed<'a>, Error> {
     if body.len() > MAX_BODY {
         return Err(Error::BodyTooLarge(body.len()));
     }
     let fields = envelope.encode()?;
-    let len = payload_len(envelope, body.len());
+    let (len, capacity) = (payload_len(envelope, body.len()), shape.capacity());
     if len > capacity {
         return Err(Error::PayloadDoesNotFit { len, capacity });
     }
-    let start = out.len();
-    out.extend([0; DIGEST_LEN]);
-    out.extend((body.len() as u32).to_le_bytes());
-    out.extend((fields.len() as u16).to_le_bytes());
-    out.extend(fields);
-    out.extend(body);
-    let (digest, digested) = out[start..].split_at_mut(DIGEST_LEN);
-    digest.copy_from_slice(blake3::hash(digested).as_bytes());
-    Ok(())
+    let described = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), &fields].concat();
+    let body_start = DIGEST_LEN + described.len();
+    let (first, rest) = body.split_at(body.len().min(body_start.next_multiple_of(shape.piece_len()) - body_start));
+    Ok(Packed { head: [crew.hash(&described, body).as_bytes(), &described[..], first].concat(), rest })
 }
 
 /// Checks a rebuilt payload, and turns its buffer into the body.
-pub(crate) fn unpack(mut payload: Vec<u8>) -> Result<(Envelope, Vec<u8>), Error> {
+pub(crate) fn unpack(crew: Crew, mut payload: Vec<u8>) -> Result<(Envelope, Vec<u8>), Error> {
     // Lengths that point outside the payload can only be the noise of a wrong decoding.
     let (body_start, body_end) = body_bounds(&payload).ok_or(Error::DigestMismatch)?;
-    let intact = blake3::hash(&payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];
+    let intact = crew.hash(&[], &payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];
     if !intact && !is_planted(Bug::SkipTagsAndDigest) {
         return Err(Error::DigestMismatch);
     }

@@ -1,7 +1,7 @@
 //! Splitting a message into shares, and joining shares into the message.
 
 use crate::codec::Share;
-use crate::{Envelope, Error, Key, Shape, payload};
+use crate::{Crew, Envelope, Error, Key, Shape, payload};
 use std::fmt;
 
 /// All `n` shares of one sharing.
@@ -27,24 +27,32 @@ impl fmt::Debug for Shares {
 
 /// Makes every share. The same arguments give the same bytes on every machine and in every version.
 pub fn split(shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
-    let codec = shape.checked_codec()?;
-    let key = key.as_bytes();
-    if key.len() != shape.key_len() {
-        return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
-    }
-    let total_len = usize::from(shape.n) * shape.piece_len();
-    let mut bytes = Vec::with_capacity(total_len);
-    bytes.extend(key);
-    payload::pack(envelope, body, shape.capacity(), &mut bytes)?;
-    bytes.resize(total_len, 0);
-    codec.encode(shape, &mut bytes);
-    Ok(Shares { bytes, share_len: shape.piece_len() })
+    Crew::Alone.split(shape, key, envelope, body)
 }
 
 /// Rebuilds a message from at least `z + k` shares, given with their indices in any order, and checks its digest.
 pub fn join(shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>), Error> {
-    let codec = shape.checked_codec()?;
-    payload::unpack(codec.decode(shape, &choose(shape, shares)?))
+    Crew::Alone.join(shape, shares)
+}
+
+impl Crew<'_> {
+    /// [`split`], on these threads.
+    pub fn split(self, shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
+        let codec = shape.checked_codec()?;
+        let (key, share_len) = (key.as_bytes(), shape.piece_len());
+        if key.len() != shape.key_len() {
+            return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
+        }
+        let payload = payload::pack(self, shape, envelope, body)?;
+        let pieces: Vec<_> = key.chunks(share_len).chain(payload.pieces(share_len)).take(shape.needed()).collect();
+        Ok(Shares { bytes: codec.encode(self, shape, &pieces), share_len })
+    }
+
+    /// [`join`], on these threads.
+    pub fn join(self, shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>), Error> {
+        let codec = shape.checked_codec()?;
+        payload::unpack(self, codec.decode(self, shape, &choose(shape, shares)?))
+    }
 }
 
 /// Checks all the shares, and keeps the `z + k` with the lowest indices, in order.

@@ -1,26 +1,27 @@
-//! A hub's extra threads, which split and join messages.
+//! A hub's extra threads, which split and join messages. Those that are idle help with a large one.
 
 use super::driver::{Event, Mailbox};
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use splitmesh_protocol::Job;
-use splitmesh_sharing::OsEntropy;
-use std::{io, thread};
+use splitmesh_sharing::Crew;
+use std::sync::Arc;
 
-/// The threads end when this is dropped.
-pub struct Workers(crossbeam_channel::Sender<Job>);
+/// The threads end when this is dropped and their jobs are done.
+pub struct Workers {
+    pool: Arc<ThreadPool>,
+    driver: Mailbox,
+}
 
 impl Workers {
-    pub fn start(threads: u16, driver: &Mailbox) -> io::Result<Option<Self>> {
-        let (jobs, queue) = crossbeam_channel::unbounded::<Job>();
-        for _ in 0..threads {
-            let (queue, driver) = (queue.clone(), driver.clone());
-            let work = move || queue.iter().for_each(|job| driver.post([Event::Done(job.run(&mut OsEntropy))]));
-            thread::Builder::new().name("worker".into()).spawn(work)?;
-        }
-        Ok((threads > 0).then_some(Self(jobs)))
+    pub fn start(threads: u16, driver: &Mailbox) -> Result<Option<Self>, ThreadPoolBuildError> {
+        let pool = || ThreadPoolBuilder::new().num_threads(threads.into()).thread_name(|_| "worker".into()).build();
+        (threads > 0).then(|| Ok(Self { pool: Arc::new(pool()?), driver: driver.clone() })).transpose()
     }
 
     /// The queue is bounded by the protocol, which charges each job to its memory budget.
     pub fn submit(&self, job: Job) {
-        self.0.send(job).expect("the workers run until the queue is dropped");
+        let (pool, driver) = (self.pool.clone(), self.driver.clone());
+        self.pool
+            .spawn_fifo(move || driver.post([Event::Done(job.run_with(Crew::Pool(&pool), &mut Crew::Pool(&pool)))]));
     }
 }

@@ -3,7 +3,7 @@
 use super::driver::Content;
 use super::inbound::Gathered;
 use crate::MessageId;
-use splitmesh_sharing::{Entropy, Error, Key, Shape, Shares, join, split};
+use splitmesh_sharing::{Crew, Entropy, Error, Key, Shape, Shares};
 
 pub struct Job {
     pub(super) ticket: Ticket,
@@ -41,16 +41,22 @@ impl Job {
     }
 
     pub fn run(self, entropy: &mut dyn Entropy) -> Done {
+        self.run_with(Crew::Alone, entropy)
+    }
+
+    pub fn run_with(self, crew: Crew, entropy: &mut dyn Entropy) -> Done {
         let output = match self.input {
             Input::Split(content, key) => {
                 Output::Split(key.map_or_else(|| Key::draw(&self.shape, entropy), Ok).and_then(|key| {
-                    let shares = split(&self.shape, &key, &content.envelope, &content.body)?;
+                    let shares = crew.split(&self.shape, &key, &content.envelope, &content.body)?;
                     Ok((key, shares))
                 }))
             }
             Input::Join(gathered) => {
                 let shares: Vec<(u16, &[u8])> = gathered.shares().collect();
-                Output::Join(join(&self.shape, &shares).map(|(envelope, body)| Content { envelope, body: body.into() }))
+                Output::Join(
+                    crew.join(&self.shape, &shares).map(|(envelope, body)| Content { envelope, body: body.into() }),
+                )
             }
         };
         Done { ticket: self.ticket, output }

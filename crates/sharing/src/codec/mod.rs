@@ -1,13 +1,14 @@
 //! The codes beneath the sharing. A codec's share bytes are stored and sent, so they never change:
 //! a better code gets a new id.
 
+mod band;
 mod fft;
 mod gf256;
 mod narrow;
 mod strip;
 mod wide;
 
-use crate::{Error, MAX_SHARES, Shape};
+use crate::{Crew, Error, MAX_SHARES, Shape};
 use fearless_simd::Level;
 
 /// A share's index, and its bytes.
@@ -45,19 +46,19 @@ impl Codec {
         }
     }
 
-    /// Overwrites `n` pieces with the shares. The first `z` hold the key, and the next `k` the payload.
-    pub fn encode(self, shape: &Shape, pieces: &mut [u8]) {
-        match self {
-            Codec::Wide => wide::encode(shape, pieces),
-            Codec::Narrow => narrow::encode(Level::new(), shape, pieces),
-        }
+    /// Turns `z` pieces of key and then `k` of payload into `n` shares. A piece that is short ends in zeros.
+    pub fn encode(self, crew: Crew, shape: &Shape, pieces: &[&[u8]]) -> Vec<u8> {
+        band::fill(crew, shape, shape.n, |shares| match self {
+            Codec::Wide => wide::encode(shape, pieces, shares),
+            Codec::Narrow => narrow::encode(Level::new(), pieces, shares),
+        })
     }
 
     /// Turns exactly `z + k` shares of the right length, with rising indices below `n`, into the payload.
-    pub fn decode(self, shape: &Shape, shares: &[Share]) -> Vec<u8> {
-        match self {
-            Codec::Wide => wide::decode(shape, shares),
-            Codec::Narrow => narrow::decode(Level::new(), shape, shares),
-        }
+    pub fn decode(self, crew: Crew, shape: &Shape, shares: &[Share]) -> Vec<u8> {
+        band::fill(crew, shape, shape.k, |payload| match self {
+            Codec::Wide => wide::decode(shape, shares, payload),
+            Codec::Narrow => narrow::decode(Level::new(), shape, shares, payload),
+        })
     }
 }

@@ -4,54 +4,55 @@
 //! [`fft`], and the payload pieces its next `k`. Share `i` is its value at `POINT[i]`. The key's part is a
 //! uniform polynomial of degree below `z`, so its values at any `z` points are uniform, and mask the payload's.
 
+use super::band::Band;
 use super::gf256::{EXP, POINT_LOG, UNITS};
 use super::strip::{self, Factor, Row};
 use super::{Share, fft};
 use crate::Shape;
 use fearless_simd::{Level, dispatch, prelude::*};
 
-pub fn encode(level: Level, shape: &Shape, pieces: &mut [u8]) {
-    dispatch!(level, simd => encode_strips(simd, shape, pieces));
+pub fn encode(level: Level, pieces: &[&[u8]], shares: Band) {
+    dispatch!(level, simd => encode_strips(simd, pieces, shares));
 }
 
-pub fn decode(level: Level, shape: &Shape, shares: &[Share]) -> Vec<u8> {
+pub fn decode(level: Level, shape: &Shape, shares: &[Share], payload: Band) {
     let gaps = Gaps::among(shares);
-    dispatch!(level, simd => decode_strips(simd, shape, shares, &gaps))
+    dispatch!(level, simd => decode_strips(simd, shape, shares, &gaps, payload));
 }
 
 #[inline(always)]
-fn encode_strips<S: Simd>(simd: S, shape: &Shape, pieces: &mut [u8]) {
-    let (n, len) = (usize::from(shape.n), shape.piece_len());
+fn encode_strips<S: Simd>(simd: S, pieces: &[&[u8]], mut shares: Band) {
+    let n = shares.pieces.len();
     let mut rows = vec![strip::zero(simd); n.next_power_of_two()];
-    for column in (0..len).step_by(strip::row_len::<S>()) {
-        for (row, piece) in rows.iter_mut().zip(pieces.chunks(len).take(shape.needed())) {
-            strip::load(simd, &piece[column..], row);
+    for column in shares.columns.clone().step_by(strip::row_len::<S>()) {
+        for (row, piece) in rows.iter_mut().zip(pieces) {
+            strip::load(simd, piece.get(column..).unwrap_or_default(), row);
         }
-        rows[shape.needed()..].fill(strip::zero(simd));
+        rows[pieces.len()..].fill(strip::zero(simd));
         fft::evaluate(simd, &mut rows, n);
-        for (row, share) in rows.iter().zip(pieces.chunks_mut(len)) {
-            strip::store::<S>(row, &mut share[column..]);
-        }
+        store_strip::<S>(&rows, column, &mut shares);
     }
 }
 
 #[inline(always)]
-fn decode_strips<S: Simd>(simd: S, shape: &Shape, shares: &[Share], gaps: &Gaps) -> Vec<u8> {
-    let len = shape.piece_len();
-    let mut payload = vec![0; shape.capacity()];
+fn decode_strips<S: Simd>(simd: S, shape: &Shape, shares: &[Share], gaps: &Gaps, mut payload: Band) {
     let mut rows = vec![strip::zero(simd); gaps.weights.len()];
-    for column in (0..len).step_by(strip::row_len::<S>()) {
+    for column in payload.columns.clone().step_by(strip::row_len::<S>()) {
         gaps.fill(simd, shares, column, &mut rows);
         let rows = &mut rows[..gaps.wanted];
         for &(index, bytes) in shares.iter().take_while(|share| usize::from(share.0) < gaps.wanted) {
             strip::load(simd, &bytes[column..], &mut rows[usize::from(index)]);
         }
         fft::interpolate(simd, rows, gaps.wanted);
-        for (row, piece) in rows[shape.z.into()..].iter().zip(payload.chunks_mut(len)) {
-            strip::store::<S>(row, &mut piece[column..]);
-        }
+        store_strip::<S>(&rows[shape.z.into()..], column, &mut payload);
     }
-    payload
+}
+
+#[inline(always)]
+fn store_strip<S: Simd>(rows: &[Row<S>], column: usize, band: &mut Band) {
+    for (row, piece) in rows.iter().zip(&mut band.pieces) {
+        strip::store::<S>(row, &mut piece[column - band.columns.start..]);
+    }
 }
 
 /// Finds the polynomial `f`'s values at the points for which there is no share.
@@ -133,25 +134,24 @@ fn walsh_hadamard(values: &mut [i64]) {
 #[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
     use super::*;
+    use crate::Crew;
+    use crate::codec::band;
 
     #[test]
     fn every_instruction_set_of_this_processor_gives_the_same_bytes() {
         let best = Level::new();
         let lesser = [best.as_avx2().map(Level::Avx2), best.as_sse4_2().map(Level::Sse4_2), Some(Level::baseline())];
         let shape = Shape::new(240, 46, 168, 100_000).unwrap();
-        let mut pieces = vec![0; usize::from(shape.n) * shape.piece_len()];
-        blake3::Hasher::new().finalize_xof().fill(&mut pieces);
-        let payload = &pieces[shape.key_len()..][..shape.capacity()];
-        let encoded = |level| {
-            let mut shares = pieces.clone();
-            encode(level, &shape, &mut shares);
-            shares
-        };
+        let mut bytes = vec![0; shape.needed() * shape.piece_len()];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        let (pieces, payload) = (Vec::from_iter(bytes.chunks(shape.piece_len())), &bytes[shape.key_len()..]);
+        let encoded = |level| band::fill(Crew::Alone, &shape, shape.n, |shares| encode(level, &pieces, shares));
         let shares = encoded(best);
         let arrived: Vec<_> = (0..).zip(shares.chunks(shape.piece_len())).skip(26).collect();
         for level in lesser.into_iter().flatten() {
             assert!(encoded(level) == shares, "{level:?}");
-            assert!(decode(level, &shape, &arrived) == payload, "{level:?}");
+            let decoded = band::fill(Crew::Alone, &shape, shape.k, |payload| decode(level, &shape, &arrived, payload));
+            assert!(decoded == payload, "{level:?}");
         }
     }
 }

@@ -23,6 +23,12 @@ pub fn zero<S: Simd>(simd: S) -> Row<S> {
 /// Reads a row from the start of `bytes`, with zeros past their end.
 #[inline(always)]
 pub fn load<S: Simd>(simd: S, bytes: &[u8], row: &mut Row<S>) {
+    if let Some(whole) = bytes.get(..row_len::<S>()) {
+        for (at, vector) in row.iter_mut().enumerate() {
+            *vector = S::u8s::from_slice(simd, &whole[at * S::u8s::LEN..][..S::u8s::LEN]);
+        }
+        return;
+    }
     for (at, vector) in row.iter_mut().enumerate() {
         let rest = bytes.get(at * S::u8s::LEN..).unwrap_or_default();
         if let Some(whole) = rest.get(..S::u8s::LEN) {
@@ -37,6 +43,12 @@ pub fn load<S: Simd>(simd: S, bytes: &[u8], row: &mut Row<S>) {
 /// Writes as much of a row as fits at the start of `bytes`.
 #[inline(always)]
 pub fn store<S: Simd>(row: &Row<S>, bytes: &mut [u8]) {
+    if let Some(whole) = bytes.get_mut(..row_len::<S>()) {
+        for (at, vector) in row.iter().enumerate() {
+            vector.store_slice(&mut whole[at * S::u8s::LEN..][..S::u8s::LEN]);
+        }
+        return;
+    }
     for (vector, chunk) in row.iter().zip(bytes.chunks_mut(S::u8s::LEN)) {
         if chunk.len() == S::u8s::LEN {
             vector.store_slice(chunk);

@@ -5,8 +5,10 @@
 //! determine the key, so for each payload every value of those shares comes from exactly one key.
 
 use super::Share;
+use super::band::Band;
 use crate::Shape;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use std::borrow::Cow;
 use std::ops::Range;
 
 /// The library refuses only counts, lengths and indices, and the callers have checked all of those.
@@ -15,25 +17,33 @@ const CHECKED: &str = "the shape and the shares were checked";
 /// The library's working memory for one strip of columns, whatever shape a peer claims.
 const WORK_BYTES: usize = 4 << 20;
 
-pub fn encode(shape: &Shape, pieces: &mut [u8]) {
-    let len = shape.piece_len();
+pub fn encode(shape: &Shape, pieces: &[&[u8]], mut shares: Band) {
     let mut encoder = ReedSolomonEncoder::new(shape.needed(), recovery_count(shape), 2).expect(CHECKED);
-    for columns in strips(shape) {
+    for (columns, in_band) in strips(shape, shares.columns) {
         encoder.reset(shape.needed(), recovery_count(shape), columns.len()).expect(CHECKED);
-        for piece in pieces.chunks(len).take(shape.needed()) {
-            encoder.add_original_shard(&piece[columns.clone()]).expect(CHECKED);
+        for piece in pieces {
+            encoder.add_original_shard(padded(piece, columns.clone())).expect(CHECKED);
         }
         let encoded = encoder.encode().expect(CHECKED);
-        for (share, recovery) in pieces[shape.key_len()..].chunks_mut(len).zip(encoded.recovery_iter()) {
-            share[columns.clone()].copy_from_slice(recovery);
+        let key = pieces[..shape.z.into()].iter().map(|piece| &piece[columns.clone()]);
+        for (share, bytes) in shares.pieces.iter_mut().zip(key.chain(encoded.recovery_iter())) {
+            share[in_band.clone()].copy_from_slice(bytes);
         }
     }
 }
 
-pub fn decode(shape: &Shape, shares: &[Share]) -> Vec<u8> {
-    let mut payload = vec![0; shape.capacity()];
+fn padded(piece: &[u8], columns: Range<usize>) -> Cow<'_, [u8]> {
+    let with_zeros = || {
+        let mut bytes = piece.get(columns.start..).unwrap_or_default().to_vec();
+        bytes.resize(columns.len(), 0);
+        Cow::Owned(bytes)
+    };
+    piece.get(columns.clone()).map_or_else(with_zeros, Cow::Borrowed)
+}
+
+pub fn decode(shape: &Shape, shares: &[Share], mut payload: Band) {
     let mut decoder = ReedSolomonDecoder::new(shape.needed(), recovery_count(shape), 2).expect(CHECKED);
-    for columns in strips(shape) {
+    for (columns, in_band) in strips(shape, payload.columns) {
         decoder.reset(shape.needed(), recovery_count(shape), columns.len()).expect(CHECKED);
         for &(index, bytes) in shares {
             match index.checked_sub(shape.z) {
@@ -43,18 +53,20 @@ pub fn decode(shape: &Shape, shares: &[Share]) -> Vec<u8> {
             .expect(CHECKED);
         }
         let decoded = decoder.decode().expect(CHECKED);
-        for (original, piece) in (shape.z.into()..).zip(payload.chunks_mut(shape.piece_len())) {
-            piece[columns.clone()].copy_from_slice(decoded.restored_original(original).expect(CHECKED));
+        for (original, piece) in (shape.z.into()..).zip(&mut payload.pieces) {
+            piece[in_band.clone()].copy_from_slice(decoded.restored_original(original).expect(CHECKED));
         }
     }
-    payload
 }
 
-/// The library codes each 64-byte block apart from the others, so strips of whole blocks change no share.
-fn strips(shape: &Shape) -> impl Iterator<Item = Range<usize>> {
-    let work_rows = 2 * usize::from(shape.n).next_power_of_two();
-    let (width, len) = (WORK_BYTES / work_rows, shape.piece_len());
-    (0..len).step_by(width).map(move |start| start..len.min(start + width))
+/// Each strip's columns, counted from the start of a piece and from the start of the band. The library codes each
+/// 64-byte block apart from the others, so strips of whole blocks change no share.
+fn strips(shape: &Shape, band: Range<usize>) -> impl Iterator<Item = (Range<usize>, Range<usize>)> {
+    let width = WORK_BYTES / (2 * usize::from(shape.n).next_power_of_two());
+    (0..band.len()).step_by(width).map(move |start| {
+        let end = band.len().min(start + width);
+        (band.start + start..band.start + end, start..end)
+    })
 }
 
 fn recovery_count(shape: &Shape) -> usize {

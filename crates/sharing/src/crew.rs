@@ -1,0 +1,42 @@
+//! The threads that share the work on one message. The bytes that come out never depend on them.
+
+use rayon::ThreadPool;
+use rayon::prelude::*;
+
+/// Less work than this is over before another thread has woken.
+const LEAST_FOR_A_THREAD: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Crew<'a> {
+    /// The calling thread does it all.
+    Alone,
+    Pool(&'a ThreadPool),
+}
+
+impl Crew<'_> {
+    /// Into how many parts to cut work on this many bytes.
+    pub(crate) fn parts(self, bytes: usize) -> usize {
+        match self {
+            Crew::Alone => 1,
+            Crew::Pool(pool) => (bytes / LEAST_FOR_A_THREAD).clamp(1, pool.current_num_threads()),
+        }
+    }
+
+    pub(crate) fn map<T: Send, R: Send>(self, parts: Vec<T>, work: impl Fn(T) -> R + Send + Sync) -> Vec<R> {
+        match self {
+            Crew::Pool(pool) if parts.len() > 1 => pool.install(|| parts.into_par_iter().map(work).collect()),
+            _ => parts.into_iter().map(work).collect(),
+        }
+    }
+
+    /// BLAKE3 of `head` and then `rest`.
+    pub(crate) fn hash(self, head: &[u8], rest: &[u8]) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(head);
+        match self {
+            Crew::Pool(pool) if self.parts(rest.len() / 2) > 1 => pool.install(|| hasher.update_rayon(rest)),
+            _ => hasher.update(rest),
+        };
+        hasher.finalize()
+    }
+}

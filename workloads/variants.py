@@ -112,6 +112,11 @@ def headquarters(draft: Draft) -> None:
     draft.traffic = [(at, draft.rng.choice(others), hq, draft.size()) for at in draft.arrivals(rate)]
 
 
+def hub_part(draft: Draft) -> None:
+    """Only the mission's messages from and to headquarters. With fewer --offices, raise --load to match."""
+    draft.traffic = [row for row in draft.traffic if draft.offices[0].name in row[1:3]]
+
+
 def stragglers(draft: Draft) -> None:
     """As `headquarters`, with six jammers that hold shares for 10 minutes. Compare it with --no-faults."""
     headquarters(draft)
@@ -165,7 +170,7 @@ VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
         *(plain, mass_loss, silent_tenth, power_cuts, partitions, retries, headquarters, stragglers, roll_call),
-        *(bulletin, bursts, one_pair, idle, fixed_size, thin_links),
+        *(hub_part, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
     )
 }
 
@@ -182,13 +187,16 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--relays", type=int, default=600, help="default: %(default)s")
     parser.add_argument("--seconds", type=float, default=300, help="default: %(default)s")
     parser.add_argument("--load", type=float, default=1, help="multiple of the mission's rate for each office")
+    parser.add_argument("--links", type=int, default=1, help="multiple of every link's rate")
     parser.add_argument("--churn", type=float, default=0.05, help="fraction of relays that leave each hour")
     parser.add_argument("--bytes", type=int, default=32_768, help="default: %(default)s")
     parser.add_argument("--rate", type=float, default=556, help="default: %(default)s")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")
     args = parser.parse_args()
-    if min(args.seconds, args.load, args.rate) <= 0 or min(args.bytes, args.churn) < 0 or args.relays < 12:
-        parser.error("--seconds, --load and --rate must be above 0, --bytes and --churn 0 or more, --relays 12 or more")
+    if min(args.seconds, args.load, args.rate, args.links) <= 0:
+        parser.error("--seconds, --load, --rate and --links must be above 0")
+    if min(args.bytes, args.churn) < 0 or args.relays < 12:
+        parser.error("--bytes and --churn must be 0 or more, and --relays 12 or more")
     return args
 
 
@@ -203,13 +211,14 @@ def main() -> None:
     if args.no_faults:
         draft.faults = [draft.last_action()]
 
+    relays = [(name, operator, region, rate * args.links) for name, operator, region, rate in draft.relays]
     args.out.mkdir(parents=True, exist_ok=True)
     mission.write(args.out / "regions.csv", "a,b,delay_ms", mission.make_regions())
-    mission.write(args.out / "relays.csv", "name,operator,region,mbit_s", draft.relays)
+    mission.write(args.out / "relays.csv", "name,operator,region,mbit_s", relays)
     mission.write(
         args.out / "offices.csv",
         "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators",
-        [(o.name, o.region, o.up, o.down, o.delay, "") for o in draft.offices],
+        [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices],
     )
     mission.write(args.out / "traffic.csv", "at_ms,from,to,bytes", sorted(draft.traffic, key=lambda row: row[0]))
     mission.write(args.out / "faults.csv", "at_ms,action,target,arg", sorted(draft.faults, key=lambda row: row[0]))

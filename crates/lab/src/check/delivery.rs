@@ -63,7 +63,14 @@ impl<'a> Rows<'a> {
 }
 
 pub fn check(rows: &Rows, received: &[Received], history: &History, verdict: &mut Verdict) {
-    let mut reads = Reads { rows, history, verdict, repeats: FxHashMap::default(), latest: FxHashMap::default() };
+    let mut reads = Reads {
+        rows,
+        history,
+        verdict,
+        repeats: FxHashMap::default(),
+        latest: FxHashMap::default(),
+        previous: FxHashMap::default(),
+    };
     received.iter().for_each(|read| reads.check_read(read));
     (0..rows.sent.len()).for_each(|row| reads.check_outcome(row));
 }
@@ -75,6 +82,8 @@ struct Reads<'a> {
     repeats: FxHashMap<usize, usize>,
     /// The highest row that each pair has read.
     latest: FxHashMap<(usize, usize), usize>,
+    /// The row that each pair read last, and when.
+    previous: FxHashMap<(usize, usize), (usize, f64)>,
 }
 
 impl Reads<'_> {
@@ -90,8 +99,10 @@ impl Reads<'_> {
         if !self.rows.is_between(row, read) {
             return self.breach(Promise::SameBytes, row, &format!("was read at {} as from {}", read.office, read.from));
         }
+        let message = self.rows.message(row);
+        let previous = self.previous.insert((message.from, message.to), (row, read.at_ms));
         match self.verdict.read_ms[row] {
-            Some(first_ms) => self.check_repeat(row, first_ms, read.at_ms),
+            Some(first_ms) => self.check_repeat(row, first_ms, read.at_ms, previous),
             None => {
                 self.verdict.read_ms[row] = Some(read.at_ms);
                 self.check_order(row);
@@ -119,17 +130,23 @@ impl Reads<'_> {
         row
     }
 
-    fn check_repeat(&mut self, row: usize, first_ms: f64, again_ms: f64) {
+    fn check_repeat(&mut self, row: usize, first_ms: f64, again_ms: f64, previous: Option<(usize, f64)>) {
         let message = self.rows.message(row);
         let accepted_ms = self.rows.sent[row].accepted_ms.unwrap_or(again_ms);
-        let allowed = self.history.disks_lost_between(message.to, first_ms, again_ms)
-            + self.history.disks_lost_between(message.from, message.at_ms, accepted_ms);
+        let other_ids = self.history.disks_lost_between(message.from, message.at_ms, accepted_ms);
+        let allowed = self.history.disks_lost_between(message.to, first_ms, again_ms) + other_ids;
         let repeats = self.repeats.entry(row).or_default();
         *repeats += 1;
-        if *repeats <= allowed {
-            self.verdict.excused.repeated += 1;
-        } else {
-            self.breach(Promise::ExactlyOnce, row, &format!("was read at {first_ms:.0} ms and at {again_ms:.0} ms"));
+        if *repeats > allowed {
+            let what = format!("was read at {first_ms:.0} ms and at {again_ms:.0} ms");
+            return self.breach(Promise::ExactlyOnce, row, &what);
+        }
+        self.verdict.excused.repeated += 1;
+        // One disk of the recipient keeps send order, for repeats too. Under another id a row is a new message.
+        if let Some((later, later_ms)) = previous.filter(|(later, _)| *later > row && other_ids == 0)
+            && self.history.disks_lost_between(message.to, later_ms, again_ms) == 0
+        {
+            self.breach(Promise::Order, row, &format!("was read again after row {later}, from the same disk"));
         }
     }
 

@@ -198,6 +198,19 @@ fn overtaking_breaks_promise_4() {
 }
 
 #[test]
+fn repeats_from_one_disk_must_keep_send_order_too() {
+    let repeat = |rows: [usize; 2]| {
+        move |case: &mut Case| {
+            case.read_again(rows[0], 30_000.0);
+            case.read_again(rows[1], 50_000.0);
+        }
+    };
+    expect(&[], "20000,wipe,b,\n", repeat([1, 2]));
+    expect(&[Promise::Order], "20000,wipe,b,\n", repeat([2, 1]));
+    expect(&[], "20000,wipe,b,\n40000,wipe,b,\n", repeat([2, 1]));
+}
+
+#[test]
 fn a_plan_that_six_jammers_could_stop_breaks_promise_5() {
     let broken = [Promise::NeverWeaker];
     expect(&broken, "", |case| case.observe_only(&Sharing { k: 35, ..sharing(0, "first") }, 72));

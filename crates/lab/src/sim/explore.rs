@@ -2,11 +2,13 @@
 //! everything settle.
 
 mod fleet;
+mod load;
 mod storm;
 
 use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context, Result, ensure};
+use load::Load;
 use splitmesh_protocol::{Activity, Outgoing, Progress, Reason};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
@@ -123,12 +125,20 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     })
 }
 
+/// Only a link that cannot carry its load in [`SETTLING_TIME`] earns more, and then only for that link's messages.
 fn settles(sim: &mut Sim, members: &[usize]) -> bool {
-    if sim.run_until(SETTLING_TIME, |sim| first_unsettled(sim, members).is_none()) {
-        return true;
+    let (start, load) = (sim.now(), Load::of(sim, members));
+    sim.run_until(SETTLING_TIME, |sim| first_unsettled(sim, members, |_| false).is_none());
+    while first_unsettled(sim, members, |_| false).is_some() {
+        let waited = sim.now() - start;
+        if let Some(what) = first_unsettled(sim, members, |sent| waited < load.time_allowed(sim, sent.id)) {
+            sim.witness.breach(Promise::ExactlyOnce, what);
+            return false;
+        }
+        sim.witness.mark("second of waiting for an overloaded link");
+        sim.run_for(Duration::from_secs(1));
     }
-    first_unsettled(sim, members).into_iter().for_each(|what| sim.witness.breach(Promise::ExactlyOnce, what));
-    false
+    true
 }
 
 /// Every update, wherever it was handed over, reaches every node.
@@ -150,7 +160,7 @@ fn rosters_agree(sim: &mut Sim) -> bool {
 }
 
 /// Mail for a revoked office may wait for its successor, as long as it says so.
-fn first_unsettled(sim: &Sim, members: &[usize]) -> Option<String> {
+fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) -> bool) -> Option<String> {
     members.iter().find_map(|&office| {
         if !sim.desk(office).requests.is_empty() {
             return Some(format!("a client of office {office} never got an answer"));
@@ -161,7 +171,8 @@ fn first_unsettled(sim: &Sim, members: &[usize]) -> Option<String> {
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));
             !members.contains(&(sent.id.to.0 as usize)) && (says_why || sent.progress == Progress::Delivered)
         };
-        let stuck = sim.unsettled(office).filter(|sent| !may_wait(sent)).min_by_key(|sent| sent.order)?;
+        let stuck =
+            sim.unsettled(office).filter(|sent| !may_wait(sent) && !has_time(sent)).min_by_key(|sent| sent.order)?;
         Some(format!(
             "{} never settled: it is {:?}, {:?}, keyed: {}",
             stuck.id,

@@ -18,8 +18,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Rules;
 use splitmesh_protocol::{MessageId, RunId, Time, Write};
-use splitmesh_roster::Roster;
-use std::collections::BTreeMap;
+use splitmesh_roster::{OfficeId, Roster};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One fault can breach a promise with every frame.
 const MAX_BREACHES: usize = 50;
@@ -35,12 +35,12 @@ struct Story {
     cancelled: bool,
     damaged: bool,
     keyed_at: Option<Nanos>,
+    /// The shares of its latest first wave.
+    wave_bytes: u64,
     /// A rollback has taken it from its sender's disk, though another may have brought it back.
     forgotten: bool,
     /// Reported failed, and every disk of its sender since then has said so.
     failed: bool,
-    /// Its sender's present disk says that it was delivered.
-    known_delivered: bool,
     /// Its sender started from a disk that held it, and had seen no delivery to its recipient.
     restarted_before_contact: bool,
     /// Its sender has stopped offering it.
@@ -88,6 +88,8 @@ pub struct Witness {
     stories: FxHashMap<MessageId, Story>,
     offices: Vec<OfficeStory>,
     runs: FxHashMap<RunId, disks::RunStory>,
+    /// What the senders' present disks hold as pending: sender, recipient and serial.
+    pending: BTreeSet<(OfficeId, OfficeId, usize)>,
     /// The latest in send order that each pair has ever delivered.
     furthest: FxHashMap<(u32, u32), MessageId>,
     sharings: FxHashMap<(MessageId, RunId), secrecy::Sharing>,
@@ -127,6 +129,7 @@ impl Witness {
 
     pub fn submitted(&mut self, id: MessageId, row: usize, deadline: Time) {
         let story = Story { row, serial: self.stories.len(), deadline, ..Story::default() };
+        self.pending.insert((id.from, id.to, story.serial));
         self.stories.insert(id, story);
     }
 
@@ -155,6 +158,11 @@ impl Witness {
         self.offices[office].stolen = true;
     }
 
+    /// Zero until it is keyed.
+    pub fn wave_bytes(&self, id: MessageId) -> u64 {
+        self.stories.get(&id).map_or(0, |story| story.wave_bytes)
+    }
+
     fn sender(&self, id: MessageId) -> &OfficeStory {
         &self.offices[id.from.0 as usize]
     }
@@ -175,6 +183,7 @@ pub fn report_of_write(disk: &Disk, clock: Time, roster: &Roster, write: &Write)
                     .is_some_and(|sent| !sent.outgoing.keyed && !sent.outgoing.progress.is_settled()),
                 sharing: keying.sharing,
                 needed: keying.shape.needed(),
+                share_len: keying.shape.share_len,
                 ledger: keying.ledger.clone(),
                 claimed: exposure.worst_coalition,
             };

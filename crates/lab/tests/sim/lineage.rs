@@ -3,7 +3,7 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
 use splitmesh_lab::workload::{Action, Node};
-use splitmesh_protocol::wire::Talk;
+use splitmesh_protocol::wire::{Body, Frame, Talk};
 use splitmesh_protocol::{Progress, Reason};
 
 const THIRD: usize = 2;
@@ -133,4 +133,60 @@ fn a_recipient_restored_from_many_boots_ago_gets_back_what_was_not_collected() {
     act(&mut sim, [Action::Restore { office: RECIPIENT }]);
     sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn a_plain_restart_marks_nothing_if_the_sender_had_heard_from_the_recipient() {
+    let mut sim = network(2);
+    sim.send(RECIPIENT, SENDER, 10);
+    assert!(sim.settle(minutes(1)));
+    // The write of its notes must not wait for an offer, which a cut-off office may never make.
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    sim.run_for(minutes(5));
+    sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(1));
+    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    assert_all_delivered(&mut sim, minutes(2));
+    assert_eq!(count_of(&sim, "marked, though shown for the first time"), 0);
+}
+
+#[test]
+fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_maybe_delivered() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Cut(office(RECIPIENT))]);
+    let revived = sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Wipe { office: SENDER }]);
+    act(&mut sim, [Action::Heal(office(RECIPIENT))]);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(sim.progress(revived), Some(Progress::Failed { reason: Reason::Superseded, maybe_delivered: false }));
+    assert_no_breach(&mut sim);
+}
+
+/// If it did, and the recipient then lost its disk, it would send the earlier message after one that it knew had arrived.
+#[test]
+fn a_sender_takes_no_receipt_for_a_later_run_before_it_knows_the_fate_of_an_earlier_one() {
+    let mut sim = network(2);
+    let revived = accept_while_recipient_is_away(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Wipe { office: SENDER }]);
+    resume(&mut sim);
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    let revived_run = sim.id(revived).unwrap().run;
+    sim.set_sieve(Some(Box::new(move |_, frame| {
+        let Frame::Deliver { body, .. } = frame else { return true };
+        let Ok(Body::Talk(talk)) = Body::parse(body) else { return true };
+        !talk.account.iter().flat_map(|account| &account.runs).any(|run| run.run == revived_run && run.closed)
+    })));
+    let last = sim.send(SENDER, RECIPIENT, 10);
+    assert!(sim.run_until(minutes(1), |sim| rows_read(sim).contains(&last)));
+    sim.run_for(seconds(1));
+    assert_eq!([revived, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
+    sim.set_sieve(None);
+    assert!(sim.settle(minutes(2)) && is_superseded(&sim, revived));
+    assert_no_breach(&mut sim);
 }

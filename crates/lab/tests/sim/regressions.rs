@@ -29,6 +29,11 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
 }
 
 #[test]
+fn a_seed_with_more_traffic_than_its_link_carries_in_the_settling_time_keeps_the_link_busy() {
+    explore_clean([109910]);
+}
+
+#[test]
 fn a_message_too_small_to_ask_for_a_grant_is_not_evicted_for_ever() {
     let mut sim = Sim::new(&uniform_workload(12, 72, 2), Options::new(1)).unwrap();
     sim.configure(RECIPIENT, |config| config.memory_bytes = 256 << 10);

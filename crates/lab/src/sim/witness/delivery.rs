@@ -38,17 +38,15 @@ impl Witness {
         serial(id) < serial(other)
     }
 
-    /// Order must also hold across the recipient's disks, unless the sender's has gone back to before the later message too.
+    /// Order must also hold across the recipient's disks, unless the sender's has gone back too.
+    /// That its disk then knows of no later delivery follows from `check_known_order`.
     fn check_first_order(&mut self, id: MessageId) {
         let furthest = *self.furthest.entry((id.from.0, id.to.0)).or_insert(id);
         if !self.is_before(id, furthest) {
             self.furthest.insert((id.from.0, id.to.0), id);
             return;
         }
-        let sender_knows = self.stories.iter().any(|(&later, story)| {
-            story.known_delivered && (later.from, later.to) == (id.from, id.to) && self.is_before(id, later)
-        });
-        if self.stories[&id].resurrected && !sender_knows {
+        if self.stories[&id].resurrected {
             self.mark("first shown after later ones that both disks forgot");
         } else {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
@@ -74,6 +72,8 @@ impl Witness {
         }
         if seen_before {
             self.mark("shown again, and marked");
+        } else if marked {
+            self.mark("marked, though shown for the first time");
         }
         self.stories.entry(id).and_modify(|story| (story.shown, story.being_collected) = (true, true));
         if !repeat {

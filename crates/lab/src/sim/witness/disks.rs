@@ -33,7 +33,6 @@ impl Witness {
             story.forgotten |= was.is_none();
             story.resurrected |= (story.forgotten || story.let_go) && was.is_some_and(|was| !was.is_settled());
             story.failed &= matches!(was, Some(Progress::Failed { .. }));
-            story.known_delivered = was.is_some_and(tells_of_delivery);
         }
     }
 
@@ -41,6 +40,9 @@ impl Witness {
         let starts = &mut self.offices[office.0 as usize].starts;
         *starts += 1;
         self.runs.insert(run, RunStory { number: *starts, boot, ancestors: sent.keys().map(|id| id.run).collect() });
+        self.pending.retain(|(from, ..)| *from != office);
+        let pending = sent.iter().filter(|(_, progress)| **progress == Progress::Pending);
+        self.pending.extend(pending.map(|(id, _)| (id.from, id.to, self.stories[id].serial)));
 
         let met: BTreeSet<OfficeId> =
             sent.iter().filter(|(_, progress)| tells_of_delivery(**progress)).map(|(id, _)| id.to).collect();

@@ -20,9 +20,9 @@ impl Witness {
         if let Some(fault) = self.fault_in(clock, id, before, progress) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} went from {before:?} to {progress:?}, {fault}"));
         }
+        self.check_known_order(id, progress);
         self.stories.entry(id).and_modify(|story| {
             story.failed = matches!(progress, Progress::Failed { .. });
-            story.known_delivered = tells_of_delivery(progress);
             story.let_go |= !matches!(progress, Progress::Pending | Progress::Delivered);
         });
         let is_resurrected = self.stories.get(&id).is_some_and(|story| story.resurrected);
@@ -36,6 +36,15 @@ impl Witness {
             Progress::Failed { maybe_delivered: true, .. } => "failed, maybe delivered",
             Progress::Failed { reason, .. } => reason.code(),
         });
+    }
+
+    /// A sender that held an earlier message as pending would deliver it late to a recipient that lost its disk.
+    fn check_known_order(&mut self, id: MessageId, progress: Progress) {
+        let Some(place) = self.stories.get(&id).map(|story| (id.from, id.to, story.serial)) else { return };
+        self.pending.remove(&place);
+        if tells_of_delivery(progress) && self.pending.range((id.from, id.to, 0)..place).next().is_some() {
+            self.breach(Promise::Order, format_args!("{id} became {progress:?} while an earlier message was pending"));
+        }
     }
 
     fn fault_in(&self, clock: Time, id: MessageId, before: Progress, progress: Progress) -> Option<&'static str> {

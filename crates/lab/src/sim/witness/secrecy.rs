@@ -30,6 +30,7 @@ pub struct Keyed {
     pub is_first: bool,
     pub sharing: RunId,
     pub needed: usize,
+    pub share_len: u32,
     pub ledger: Ledger,
     pub claimed: u16,
 }
@@ -46,7 +47,7 @@ pub fn report_of_frame(office: &Office, frame: &[u8]) -> Option<Report> {
 
 impl Witness {
     pub(super) fn keyed(&mut self, id: MessageId, keyed: Keyed, rules: &Rules) {
-        let Keyed { is_first, sharing: keyed_by, needed, ledger, claimed } = keyed;
+        let Keyed { is_first, sharing: keyed_by, needed, share_len, ledger, claimed } = keyed;
         if !is_first {
             self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already or was settled"));
         }
@@ -57,6 +58,8 @@ impl Witness {
         if self.stories.get_mut(&id).is_some_and(|story| story.keyed_at.replace(self.now).is_some()) {
             self.mark("shared afresh after a restore");
         }
+        let wave_bytes = u64::from(ledger.first_wave()) * u64::from(share_len);
+        self.stories.entry(id).and_modify(|story| story.wave_bytes = wave_bytes);
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert((id, keyed_by), sharing);

@@ -245,3 +245,19 @@ impl Places {
         RunAccount { run: offered.run, next, passed, known_from: place.known_from, uncollected, closed }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_of_the_first_release_load_and_the_latest_must_still_be_listed() {
+        let mut places = Places::new(OfficeId(0));
+        places.restore(RunId(1), &[0, 1, 1, 0, 0, 1]).unwrap();
+        places.restore(RunId(2), &[0, 3, 3, 1, 0, 3, 0, 0]).unwrap();
+        assert_eq!((places.is_past(RunId(1), 9), places.is_past(RunId(2), 3), places.next(RunId(2))), (true, false, 3));
+        let uptime = Some(Uptime { boot: 1, ms: 1 });
+        places.on_offer(&Offer { runs: vec![RunOffer::finished(RunId(1))], uptime, ..Offer::default() }, RunId(3));
+        assert_eq!(places.unlisted(), Some(LatestRun { run: RunId(2), started_by: None }));
+    }
+}

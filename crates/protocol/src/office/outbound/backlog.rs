@@ -33,6 +33,12 @@ struct Run {
     delivered_below: u64,
 }
 
+impl Run {
+    fn has_work(&self) -> bool {
+        self.messages.range(self.from..).next().is_some()
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Notes {
     /// The recipient's run as last seen.
@@ -102,6 +108,10 @@ impl Backlog {
             if id.run == shared.run && shared.lineage.note_mail() {
                 shared.write(shared.lineage.record());
             }
+            if self.has_met {
+                // After a restart with no note of the recipient's run, this message would be in doubt.
+                self.save_notes(shared);
+            }
             let doubts = &self.notes.doubts;
             let doubt_below = doubts.iter().find(|(run, _)| *run == id.run).map_or(0, |(_, below)| *below);
             let (messages, wanted) = Default::default();
@@ -165,7 +175,7 @@ impl Backlog {
 
     /// Something awaits more than collection.
     pub fn has_work(&self) -> bool {
-        self.runs.iter().any(|run| run.messages.range(run.from..).next().is_some())
+        self.runs.iter().any(Run::has_work)
     }
 
     pub fn undelivered(&self) -> impl Iterator<Item = Time> {
@@ -259,7 +269,7 @@ impl Backlog {
         let (mut offers, mut room) = (Vec::new(), Talk::MAX_RANGES);
         (self.offer_outdated, self.offer_was_cut) = (false, self.runs.len() > RUNS_OFFERED);
         // Runs that await only collection give way to those with something to deliver.
-        let delivered = self.runs.iter().take_while(|run| run.messages.range(run.from..).next().is_none()).count();
+        let delivered = self.runs.iter().take_while(|run| !run.has_work()).count();
         let left_out = delivered.min(self.runs.len().saturating_sub(RUNS_OFFERED));
         for run in self.runs.iter().skip(left_out).take(RUNS_OFFERED) {
             let floor = run.messages.keys().next().copied().unwrap_or(run.end);
@@ -320,7 +330,9 @@ impl Backlog {
 
     /// Returns whether it told anything new.
     pub fn on_account(&mut self, now: Time, shared: &mut Shared, account: &RunAccount) -> bool {
-        let Some(at) = self.position(account.run) else { return false };
+        // An earlier run's receipt may be lost. Its messages must never be sent again after later ones known to have arrived.
+        let is_next = |at: &usize| !self.runs[..*at].iter().any(Run::has_work);
+        let Some(at) = self.position(account.run).filter(is_next) else { return false };
         let run = &mut self.runs[at];
         if account.next < run.delivered_below && run.from == 0 && !account.closed {
             shared.links.warn_sparingly(now, Warning::RecipientRolledBack(self.to));

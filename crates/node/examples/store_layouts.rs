@@ -87,6 +87,9 @@ impl Layout for Reused {
         commit.collect(&self.ids)?;
         commit.finish()?;
         self.write(bodies, |id, _| Write::Progress { id, progress: Progress::Collected })?;
+        while self.store.has_spans_to_pack() {
+            self.store.prune(self.store.clock().now())?;
+        }
         // As many rounds of erasing as an office would have done since the last group.
         for _ in 0..(self.last_erased.elapsed().as_millis() / 250).min(2) {
             while self.store.erase()? {}

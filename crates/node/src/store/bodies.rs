@@ -3,7 +3,7 @@
 //! Space is reused lowest first, since overwriting costs a fraction of what a new file does. Which
 //! space is in use is written nowhere but in the database's rows, so a crash cannot leak any.
 
-use super::disk::Disk;
+use super::disk::{Disk, start_writing};
 use super::rows::{encode, id_column};
 use super::{Error, Result, database};
 use rangemap::RangeSet;
@@ -24,6 +24,7 @@ const BLOCK: u64 = 4096;
 const CHECKSUM_LEN: u64 = 16;
 /// Commits wait while this much is zeroed.
 const ERASE_STEP: u64 = 1 << 20;
+const WRITE_AHEAD: usize = 256 << 10;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
 
 /// `len` bytes, and their checksum after them.
@@ -136,6 +137,8 @@ pub struct Bodies {
     to_erase: RangeSet<u64>,
     freed_while_pinned: Vec<Extent>,
     pins: Pins,
+    /// Bytes written that the disk has not been asked to take.
+    unstarted: usize,
 }
 
 impl Bodies {
@@ -152,6 +155,7 @@ impl Bodies {
             to_erase: RangeSet::new(),
             freed_while_pinned: Vec::new(),
             pins: Pins::default(),
+            unstarted: 0,
         })
     }
 
@@ -168,38 +172,50 @@ impl Bodies {
     }
 
     pub fn write_key(&mut self, id: MessageId, key: &[u8]) -> io::Result<Extent> {
-        let offset = self.write(key, checksum(id, Part::Key, key).to_vec())?;
-        Ok(Extent { offset, len: key.len() as u32 })
+        self.write(id, Part::Key, key, &[])
     }
 
     pub fn write_content(&mut self, id: MessageId, content: &Content) -> io::Result<StoredContent> {
-        let mut trailer = checksum(id, Part::Body, &content.body).to_vec();
-        let envelope = if content.envelope == Envelope::default() { Vec::new() } else { encode(&content.envelope) };
+        let mut envelope = if content.envelope == Envelope::default() { Vec::new() } else { encode(&content.envelope) };
+        let envelope_len = envelope.len() as u16;
         if !envelope.is_empty() {
-            trailer.extend(&envelope);
-            trailer.extend(checksum(id, Part::Envelope, &envelope));
+            envelope.extend(checksum(id, Part::Envelope, &envelope));
         }
-        let offset = self.write(&content.body, trailer)?;
-        let body = Extent { offset, len: content.body.len() as u32 };
-        Ok(StoredContent { body, envelope_len: envelope.len() as u16 })
+        Ok(StoredContent { body: self.write(id, Part::Body, &content.body, &envelope)?, envelope_len })
     }
 
-    /// Writes whole blocks only, which spares the kernel a read and leaves nothing of the last owner.
-    fn write(&mut self, bytes: &[u8], trailer: Vec<u8>) -> io::Result<u64> {
+    /// Writes the bytes, their checksum and the trailer. It writes whole blocks only, which spares the kernel a read
+    /// and leaves nothing of the last owner.
+    fn write(&mut self, id: MessageId, part: Part, bytes: &[u8], trailer: &[u8]) -> io::Result<Extent> {
+        let blocks = self.allocate(((bytes.len() + trailer.len()) as u64 + CHECKSUM_LEN).next_multiple_of(BLOCK));
         let (whole, rest) = bytes.split_at(bytes.len() - bytes.len() % BLOCK as usize);
-        let mut last = [rest, &trailer].concat();
-        last.resize(last.len().next_multiple_of(BLOCK as usize), 0);
-        let blocks = self.allocate((whole.len() + last.len()) as u64);
-        let written = (self.check_growth(blocks.end))
-            .and_then(|()| self.file.0.write_all_at(whole, blocks.start))
-            .and_then(|()| self.file.0.write_all_at(&last, blocks.start + whole.len() as u64));
+        let written = self.check_growth(blocks.end).and_then(|()| {
+            self.write_ahead(whole, blocks.start)?;
+            // The disk works while this is computed.
+            let mut last = [rest, &checksum(id, part, bytes), trailer].concat();
+            last.resize(last.len().next_multiple_of(BLOCK as usize), 0);
+            self.file.0.write_all_at(&last, blocks.start + whole.len() as u64)
+        });
         if let Err(error) = written {
             self.reclaim(blocks);
             self.len = self.file.0.metadata()?.len();
             return Err(error);
         }
         self.len = self.len.max(blocks.end);
-        Ok(blocks.start)
+        Ok(Extent { offset: blocks.start, len: bytes.len() as u32 })
+    }
+
+    /// Sets the disk going as bytes pile up, so that the sync has only the last of them to wait for.
+    fn write_ahead(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        for (chunk, offset) in bytes.chunks(WRITE_AHEAD).zip((offset..).step_by(WRITE_AHEAD)) {
+            self.file.0.write_all_at(chunk, offset)?;
+            self.unstarted += chunk.len();
+            if self.unstarted >= WRITE_AHEAD {
+                self.unstarted = 0;
+                start_writing(&self.file.0);
+            }
+        }
+        Ok(())
     }
 
     fn check_growth(&self, to: u64) -> io::Result<()> {
@@ -216,7 +232,8 @@ impl Bodies {
         blocks
     }
 
-    pub fn sync(&self) -> io::Result<()> {
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.unstarted = 0;
         self.file.0.sync_data()
     }
 
@@ -227,7 +244,8 @@ impl Bodies {
 
     fn reclaim(&mut self, blocks: Range<u64>) {
         self.free.insert(blocks.clone());
-        self.just_freed.insert(blocks);
+        // With no round under way, a whole one passes before the next erasing. A quiet office so wakes once.
+        if self.has_bytes_to_erase() { self.just_freed.insert(blocks) } else { self.to_erase.insert(blocks) }
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {
@@ -242,10 +260,10 @@ impl Bodies {
         if !self.to_erase.is_empty() {
             return Ok(true);
         }
+        self.to_erase = std::mem::take(&mut self.just_freed);
         for extent in std::mem::take(&mut self.freed_while_pinned) {
             self.release(extent);
         }
-        self.to_erase = std::mem::take(&mut self.just_freed);
         self.shrink()?;
         Ok(false)
     }

@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 
 const LARGEST_RESERVE: u64 = 64 << 20;
 
@@ -36,6 +37,13 @@ impl Disk {
     pub(super) fn can_grow_bodies_by(self, bytes: u64) -> bool {
         self.free >= bytes + self.reserve / 2
     }
+}
+
+/// Starts writing a file's changes to the disk, and does not wait. Only a sync makes them durable, or reports a failure.
+#[allow(unsafe_code)]
+pub(super) fn start_writing(file: &File) {
+    // SAFETY: the call takes no pointer, and the descriptor is open for as long as `file` is borrowed.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 #[cfg(test)]

@@ -90,6 +90,9 @@ impl Layout for Reused {
         while self.store.has_spans_to_pack() {
             self.store.prune(self.store.clock().now())?;
         }
+        if self.store.is_checkpoint_due() {
+            self.store.checkpoint();
+        }
         // As many rounds of erasing as an office would have done since the last group.
         for _ in 0..(self.last_erased.elapsed().as_millis() / 250).min(2) {
             while self.store.erase()? {}

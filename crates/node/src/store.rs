@@ -39,12 +39,18 @@ pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
 use crate::net::Clock;
 use bodies::{Bodies, Part};
 use rusqlite::Connection;
-use splitmesh_protocol::{Content, Keying, MessageId, RunId};
+use splitmesh_protocol::{Content, Keying, MessageId, RunId, Time};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Key;
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::time::Duration;
 use witness::Witness;
+
+/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
+const COMMITS_TO_CHECKPOINT: u64 = 48;
+/// A checkpoint costs three syncs, so a busy office lets its log grow longer.
+const CHECKPOINT_GAP: Duration = Duration::from_millis(200);
 
 pub struct Store {
     dir: PathBuf,
@@ -58,6 +64,8 @@ pub struct Store {
     totals: Totals,
     recipients: HashMap<OfficeId, Backlog>,
     packing: prune::Packing,
+    /// The number and time of the last commit before the latest checkpoint.
+    checkpointed: (u64, Time),
 }
 
 /// What one recipient has in the outbox.
@@ -95,6 +103,18 @@ impl Store {
         let LedgerRow { sharing, shape, ledger, .. } =
             rows::ledger(&self.db, &row)?.ok_or_else(|| missing("ledger"))?;
         Ok((content, Some(Keying { sharing, shape, ledger, key })))
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        let (commits, at) = self.checkpointed;
+        self.totals.commits >= commits + COMMITS_TO_CHECKPOINT && self.totals.running_time >= at + CHECKPOINT_GAP
+    }
+
+    /// Copies the log into the database, so that the next commit starts it afresh.
+    pub fn checkpoint(&mut self) {
+        self.checkpointed = (self.totals.commits, self.totals.running_time);
+        // If this fails the log only grows, and a commit that then has no room reports it.
+        let _ = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {

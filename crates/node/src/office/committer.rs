@@ -108,6 +108,9 @@ impl Committer {
             if self.upkeep_at() <= Instant::now() {
                 self.upkeep();
             }
+            if self.store.is_checkpoint_due() {
+                self.store.checkpoint();
+            }
         }
         while !self.writes.is_empty() && self.stall.is_none() {
             self.commit_next()?;
@@ -213,6 +216,8 @@ impl Committer {
 
     /// Finds out what still fits. Collecting goes on during a stall, since it frees space.
     fn commit_one_by_one(&mut self, clients: Vec<ClientRequest>) -> Result<()> {
+        // The log may be what has no room to grow.
+        self.store.checkpoint();
         let mut stall = None;
         while stall.is_none() && !self.writes.is_empty() {
             match self.commit(1, &[], None) {

@@ -63,8 +63,10 @@ pub const SINCE_FORMAT_2: &str = "
 /// Room for the pages that each commit touches. The kernel caches the rest, and gives that memory back when it is short.
 const CACHE_KIB: i32 = 384;
 
-/// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
-const CHECKPOINT_PAGES: u32 = 256;
+/// A commit changes a few bytes in each page that it touches. A store of version 0.1.0 keeps its pages of 4,096.
+const PAGE_BYTES: u32 = 1024;
+/// SQLite's own checkpoint holds up the commit that sets it off, so the store makes its own well before.
+const MOST_LOG_PAGES: u32 = 4096;
 
 pub fn open_private(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
@@ -81,7 +83,7 @@ pub fn connect(dir: &Path) -> Result<Connection> {
     check_format(format(&db)?)?;
     db.pragma_update(None, "cache_size", -CACHE_KIB)?;
     db.pragma_update(None, "synchronous", "FULL")?;
-    db.pragma_update(None, "wal_autocheckpoint", CHECKPOINT_PAGES)?;
+    db.pragma_update(None, "wal_autocheckpoint", MOST_LOG_PAGES)?;
     db.pragma_update(None, "journal_size_limit", 8 << 20)?;
     db.set_prepared_statement_cache_capacity(64);
     Ok(db)
@@ -125,6 +127,7 @@ impl NewDatabase {
         let path = dir.join(Self::FILE);
         open_private(&path)?.set_len(0)?;
         let db = Connection::open(path)?;
+        db.pragma_update(None, "page_size", PAGE_BYTES)?;
         db.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
         db.execute_batch(SCHEMA)?;
         db.execute_batch(if format == 1 { ONLY_FORMAT_1 } else { SINCE_FORMAT_2 })?;

@@ -32,9 +32,23 @@ impl Store {
         File::open(dir.join(database::LOG_FILE))?.sync_all()?;
         File::open(dir)?.sync_all()?;
         let clock = Clock::starting_at(totals.running_time);
+        let checkpointed = (totals.commits, totals.running_time);
         let (dir, packing) = (dir.to_owned(), Default::default());
         Ok((
-            Self { dir, office: owner.1, run, limits, clock, db, bodies, witness, totals, recipients, packing },
+            Self {
+                dir,
+                office: owner.1,
+                run,
+                limits,
+                clock,
+                db,
+                bodies,
+                witness,
+                totals,
+                recipients,
+                packing,
+                checkpointed,
+            },
             stored,
         ))
     }

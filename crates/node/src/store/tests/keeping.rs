@@ -117,6 +117,29 @@ fn a_read_that_races_with_collecting_gets_nothing_rather_than_other_bytes() {
 }
 
 #[test]
+fn a_quiet_office_keeps_its_log_short() {
+    let (dir, mut store) = fresh();
+    for seq in 0..400 {
+        store.clock = Clock::starting_at(Duration::from_secs(seq));
+        apply(&mut store, [deliver(seq)]);
+        if store.is_checkpoint_due() {
+            store.checkpoint();
+        }
+    }
+    assert!(dir.path().join(database::LOG_FILE).metadata().unwrap().len() < 300 << 10);
+}
+
+#[test]
+fn a_body_of_many_chunks_reads_back_whole() {
+    let (_dir, mut store) = fresh();
+    for len in [(1 << 20) - 16, 1 << 20, 1_300_001] {
+        let content = Content { body: noise("large", len).into(), ..content(0) };
+        let sent = accept_all(&mut store, vec![Draft { content: content.clone(), retry: None, ..draft(0) }]);
+        assert!(store.load(sent[0].id).unwrap().0 == content);
+    }
+}
+
+#[test]
 fn sent_messages_are_listed_in_order_whether_settled_or_not() {
     let (_dir, mut store, sent) = filled(6);
     apply(&mut store, [settle(sent[1]), settle(sent[4])]);

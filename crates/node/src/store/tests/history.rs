@@ -5,6 +5,7 @@ use crate::store::history::{Block, SPAN, Settled};
 use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
 use splitmesh_protocol::Reason;
 
+const DAYS: usize = 20;
 const FAILED: Progress = Progress::Failed { reason: Reason::Deadline, maybe_delivered: true };
 
 fn lot(label: &str, n: u64) -> u64 {
@@ -177,11 +178,15 @@ fn run_for(days: usize, dir: &Path, store: &mut Store) -> Vec<u64> {
     sizes.into_iter().map(|[database, _]| database).collect()
 }
 
+/// The last ten days together must add less than a fifth of what the third day did.
+fn assert_levels_off(sizes: &[u64]) {
+    assert!((sizes[DAYS - 1] - sizes[DAYS - 11]) * 5 < sizes[2] - sizes[1], "{sizes:?}");
+}
+
 #[test]
 fn the_files_stop_growing_once_retention_is_reached() {
     let (dir, mut store) = fresh();
-    let sizes = run_for(12, dir.path(), &mut store);
-    assert!(sizes[3] > sizes[0] + sizes[0] / 4 && sizes[11] <= sizes[4] + sizes[4] / 50, "{sizes:?}");
+    assert_levels_off(&run_for(DAYS, dir.path(), &mut store));
     assert_eq!(everything(&store).len(), 12 * 500, "exactly three days are kept");
     assert_eq!(store.reader().unwrap().history_use().unwrap().forgotten_early, 0);
 }
@@ -190,11 +195,10 @@ fn the_files_stop_growing_once_retention_is_reached() {
 fn the_limit_on_size_shortens_retention_says_so_and_spares_the_last_day() {
     let (dir, mut store) = fresh();
     store.limits = Limits { retention: 90 * DAY, history_bytes: 1 << 20, ..LIMITS };
-    let sizes = run_for(12, dir.path(), &mut store);
-    assert!(sizes[11] <= sizes[6] + sizes[6] / 50, "{sizes:?}");
+    assert_levels_off(&run_for(DAYS, dir.path(), &mut store));
     let (used, kept) = (store.reader().unwrap().history_use().unwrap(), everything(&store));
     assert!((900 << 10..=1 << 20).contains(&used.bytes), "{}", used.bytes);
-    assert_eq!(used.forgotten_early + kept.len() as u64, 12 * 2000);
+    assert_eq!(used.forgotten_early + kept.len() as u64, DAYS as u64 * 2000);
     assert_eq!(kept[0].row.order, used.forgotten_early + 1, "the oldest go first");
 
     store.limits.history_bytes = 1;

@@ -13,4 +13,5 @@ mod regressions;
 mod relays;
 mod rollbacks;
 mod spacing;
+mod streams;
 mod support;

@@ -24,6 +24,8 @@ use std::collections::BTreeMap;
 
 /// Long enough for a prompt reader to collect, so that one receipt says both.
 const RECEIPT_DELAY: Time = Time::from_millis(15);
+/// A sender holds a message in memory until its receipt, so a stream is not kept waiting once this much is delivered.
+const PROMPT_RECEIPT_BYTES: usize = 512 << 10;
 /// While a long message arrives its sender is told so this often, since its own asks may be queued behind its shares.
 pub(super) const HEARTBEAT: Time = Time::from_secs(2);
 const PARTIAL_IDLE_LIMIT: Time = Time::from_secs(120);
@@ -51,6 +53,8 @@ pub(super) struct Inbound {
     /// A message was turned away, so its later shares could only begin one that cannot finish.
     turned_away: bool,
     uncollected_bytes: u64,
+    /// Delivered since the last account.
+    unreceipted_bytes: usize,
     progress_at: Time,
     /// The usual time between two shares of one message. On a thin link it is seconds.
     share_gap: Time,
@@ -74,6 +78,7 @@ impl Inbound {
             evicted_charge: 0,
             turned_away: false,
             uncollected_bytes: 0,
+            unreceipted_bytes: 0,
             progress_at: Time::ZERO,
             share_gap: Time::ZERO,
             part_len: 0,
@@ -219,7 +224,8 @@ impl Inbound {
             is_spent = self.release(shared, &offer) && !self.has_partials();
             self.offer = Some((offer, count));
             if !self.places.changed.is_empty() {
-                self.receipt_by(now + RECEIPT_DELAY);
+                let is_streaming = self.unreceipted_bytes >= PROMPT_RECEIPT_BYTES && self.has_partials();
+                self.receipt_by(if is_streaming { now } else { now + RECEIPT_DELAY });
             }
         }
         // An ask can come after the shares that it was for. Its grant would lie unused while others wait.
@@ -265,6 +271,7 @@ impl Inbound {
             self.places.last_write = shared.write(Write::Deliver { id, content, redelivered, key, value });
             shared.buffers.add_unsynced(self.places.last_write, held);
             shared.counters.messages_received += 1;
+            self.unreceipted_bytes += bytes;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
             self.evicted_charge = 0;
             self.grant.spend(&mut shared.grants, charge(&shape), !self.partials.is_empty());
@@ -320,7 +327,7 @@ impl Inbound {
 
     /// A `full` account answers an ask. Otherwise it is a receipt, with only the runs that have news.
     pub fn account(&mut self, now: Time, shared: &Shared, full: bool) -> Option<Account> {
-        self.receipt_at = None;
+        (self.receipt_at, self.unreceipted_bytes) = (None, 0);
         let changed = std::mem::take(&mut self.places.changed);
         let (offer, offer_count) = self.offer.as_ref()?;
         let mut room = [Talk::MAX_RANGES; 2];

@@ -1,0 +1,24 @@
+//! One office that sends another as much as it can.
+
+use crate::support::*;
+use splitmesh_lab::sim::uniform_workload;
+
+/// With fast links and a short path, all that limits a stream is how soon receipts free the sender's memory.
+#[test]
+fn a_stream_does_not_wait_for_delayed_receipts() {
+    let mut workload = uniform_workload(12, 120, 2);
+    workload.delays_ms = vec![vec![0.1]];
+    for office in &mut workload.offices {
+        (office.up_mbit_s, office.down_mbit_s, office.delay_ms) = (10_000.0, 10_000.0, 0.1);
+    }
+    let mut sim = up(&workload);
+    sim.configure(SENDER, |config| config.memory_bytes = 24 << 20);
+    restart(&mut sim, SENDER);
+    introduce(&mut sim);
+
+    let began = sim.now();
+    let last = *send_many(&mut sim, 200, 150_000).last().unwrap();
+    assert!(sim.run_until(seconds(10), |sim| sim.readings().len() > last));
+    assert!(sim.now() - began < ms(300), "{:?}", sim.now() - began);
+    assert_all_delivered(&mut sim, minutes(1));
+}

@@ -203,7 +203,7 @@ impl Office {
         if changes.links {
             self.on_links_changed();
         }
-        if changes.back_online || changes.lost_operator {
+        if changes.back_online || changes.lost_links {
             for (id, peer) in &mut self.peers {
                 if changes.back_online {
                     peer.greet()

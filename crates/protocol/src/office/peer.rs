@@ -187,6 +187,9 @@ impl Peer {
             self.owed = Some(owed);
         }
         if let Some(report) = talk.report {
+            if report.version > self.view.report.version {
+                shared.reach.compare(now, &mut shared.links, self.id, &report);
+            }
             self.view.take_report(report);
             self.outbound.downlink.kbit_s = self.view.report.downlink_kbit_s.map(|rate| rate.max(8));
         }

@@ -82,8 +82,8 @@ impl Shared {
 
     /// Returns what it cost on the uplink.
     pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
-        let Some(link) = self.reach.live_link(first) else { return 0 };
         let cost = cost_on_link(frame.len());
+        let Some(link) = self.reach.load_link(now, first, cost) else { return 0 };
         self.uplink.charge(now, cost);
         self.links.send(link, (link, peer), frame);
         cost

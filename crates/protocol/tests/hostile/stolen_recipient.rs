@@ -76,3 +76,16 @@ fn a_recipient_that_alternates_its_links_has_one_swollen_message_at_a_time() {
     let used = world.victim.office.status(world.now).memory_bytes;
     assert!((15 << 20..30 << 20).contains(&used), "{used} bytes are in use");
 }
+
+#[test]
+fn false_reports_of_lost_links_cost_a_few_pings_and_no_link() {
+    let mut world = field_office();
+    let upkeep = |world: &World| world.victim.office.status(world.now).counters.sent_bytes.upkeep;
+    let before = upkeep(&world);
+    crate::keep_up(&mut world, 60, &mut |world| {
+        report_links(world, 1, None);
+        assert_eq!(world.victim.office.status(world.now).links_up, 120);
+    });
+    let bytes_s = (upkeep(&world) - before) as usize / 60;
+    assert!((100..crate::UPLINK_BYTES_S / 50).contains(&bytes_s), "{bytes_s} bytes a second");
+}

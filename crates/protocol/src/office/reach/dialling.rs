@@ -1,34 +1,39 @@
-//! Opens the links that an office wants, walking past dead slots, and closes those that it no longer does.
+//! Opens the links that an office wants, walking past dead slots.
 
 use super::fleet::quota;
-use super::{Reach, State, Tie};
+use super::tie::{LONGEST_SILENCE, State, Tie, retry_pause};
+use super::{OperatorTies, Reach, jammers};
 use crate::Time;
 use crate::links::{Links, backoff};
-use crate::wire::Talk;
 use splitmesh_flow::{OperatorId, Slot};
-use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
 
-/// A dial that takes longer no longer holds up the next.
+/// A dial that takes longer has failed for now, unless those that succeed have been as slow.
 const PROMPT_DIAL: Time = Time::from_secs(3);
-const SILENCE_BEFORE_REDIAL: Time = Time::from_secs(40);
-const SPARE_LINK_LIFE: Time = Time::from_secs(120);
-/// The slots that one peer may ask for in that time.
-const MAX_REQUESTED: usize = 128;
-/// After this many failures in a row, an operator is tried one slot at a time.
-const FAILURES_OF_A_LOST_OPERATOR: u32 = 4;
+/// With this many slots lost and none live, an operator is tried one slot at a time.
+const FAILURES_OF_A_LOST_OPERATOR: usize = 4;
 /// With fewer live links, plans are poor or impossible.
 const FEW_LINKS: usize = 60;
+/// What a dial puts on the uplink before any answer to it.
+const DIAL_KBIT: u32 = 12;
+const MOST_FIRST_DIALS: u32 = 8;
+/// An office with most of its links waits this long for one more.
+const LULL: Time = Time::from_millis(500);
 const SEED_INTERVAL: Time = Time::from_secs(10);
-const IDLE_PAUSE: Time = Time::from_secs(20);
+pub(super) const IDLE_PAUSE: Time = Time::from_secs(20);
 
-/// One operator's wanted slots, sorted by what they need.
+/// Wanted slots, sorted by what they need.
 #[derive(Default)]
-struct Walk {
-    untried: Vec<Slot>,
+pub(super) struct Walk {
+    pub untried: Vec<Slot>,
     /// With when each may be tried again.
-    failed: Vec<(Time, Slot)>,
+    pub failed: Vec<(Time, Slot)>,
+    silent: Vec<Slot>,
     prompt_dials: usize,
     slow_dials: usize,
+    /// Those that are known to be dead, and when the last of them was lost.
+    lost: usize,
+    last_loss: Time,
 }
 
 impl Reach {
@@ -41,67 +46,59 @@ impl Reach {
     }
 
     pub(super) fn is_eager(&self, now: Time) -> bool {
-        now < self.eager_until && !self.ends.is_empty()
-    }
-
-    /// Asks for links beyond the standing ones, in place of those last asked for on behalf of `peer`.
-    pub fn demand(&mut self, now: Time, peer: OfficeId, mut slots: Vec<Slot>) {
-        slots.truncate(Talk::MAX_PLEASE_LINK);
-        if !slots.is_empty() {
-            self.demanded.insert(peer, (slots, now + SPARE_LINK_LIFE));
-            self.next_dialling = self.next_dialling.min(now + Time::from_millis(10));
-        }
-    }
-
-    /// The same, on the peer's own word.
-    pub fn request(&mut self, now: Time, peer: OfficeId, mut slots: Vec<Slot>) {
-        slots.retain(|slot| {
-            let (known, _) = self.requested.entry(peer).or_insert((Default::default(), now + SPARE_LINK_LIFE));
-            known.contains(slot) || known.len() < MAX_REQUESTED && known.insert(*slot)
-        });
-        self.demand(now, peer, slots);
+        let has_few = self.settled && self.ends.len() < FEW_LINKS.min(self.fleet.ends().len());
+        (has_few || now < self.eager_until) && !self.ends.is_empty()
     }
 
     /// Returns how long until it should be called again.
     pub(super) fn dial(&mut self, now: Time, links: &mut Links) -> Time {
-        if (1..FEW_LINKS.min(self.fleet.ends().len())).contains(&self.ends.len()) && self.settled {
-            self.eager_until = now + Time::from_secs(30);
-        }
+        self.dial_patience = PROMPT_DIAL.max(self.dial_times.shared(now, jammers(links)) * 2);
+        self.grants_grace = !self.is_eager(now) || self.losses.are_ending(now, jammers(links));
         let operators: Vec<OperatorId> = self.operators.keys().copied().collect();
         let quota = quota(self.standing_links, &self.usable_counts(now));
-        let (mut pause, mut busy, mut all_live) = (IDLE_PAUSE, false, true);
+        let (mut pause, mut dialling, mut missed, mut silent) = (IDLE_PAUSE, 0, 0, Vec::new());
         for operator in operators {
-            let walk = self.walk(now, operator, quota);
-            let underway = walk.prompt_dials + walk.untried.len() > 0;
-            let live = self.operators[&operator].live > 0;
-            busy |= underway && live;
-            all_live &= live;
+            let mut walk = self.walk(now, operator, quota);
+            dialling += if self.has_operator(operator) { walk.prompt_dials + walk.untried.len() } else { 0 };
+            missed += if self.operators[&operator].was_live { walk.lost } else { 0 };
+            silent.append(&mut walk.silent);
             pause = pause.min(self.dial_operator(now, links, operator, walk));
         }
+        pause = pause.min(self.review_standing(now, dialling, silent.len(), missed));
+        pause = pause.min(self.revive_silent(now, links, silent, missed));
         pause = pause.min(self.dial_demanded(now, links)).min(self.dial_seed(now, links));
-        self.close_unwanted(now, links);
+        pause.min(self.shed_spares(now, links)).max(Time::from_millis(20))
+    }
 
-        if let Some(since) = self.online_since.filter(|_| !self.settled) {
-            let waited = now - since;
-            self.settled = !busy && (all_live || waited >= Time::from_secs(2)) || waited >= Time::from_secs(30);
-            self.changes.back_online |= self.settled;
-            pause = pause.min(Time::from_millis(500));
+    /// Decides when the office is back: `dialling` and `silent` links may yet come up, and `missed` ones have failed.
+    fn review_standing(&mut self, now: Time, dialling: usize, silent: usize, missed: usize) -> Time {
+        let live = self.ends.len();
+        if self.settled {
+            // Jammers can keep an office from being quite cut off, so a return from a few links counts too.
+            self.changes.back_online |= self.was_starved && missed * 2 <= live;
+            self.was_starved = if self.was_starved { missed * 2 > live } else { missed > live * 2 };
+            return IDLE_PAUSE;
         }
-        pause.max(Time::from_millis(20))
+        let Some(waited) = self.online_since.map(|since| now - since) else { return IDLE_PAUSE };
+        let has_operators = self.lost_operators().next().is_none() || waited >= Time::from_secs(2);
+        let has_most = dialling * 4 + silent * 3 <= live && (dialling == 0 || now >= self.link_gained_at + LULL);
+        self.settled = has_operators && (dialling + silent == 0 || has_most)
+            || dialling == 0 && waited >= Time::from_secs(4)
+            || waited >= Time::from_secs(30);
+        (self.changes.back_online, self.was_starved) = (self.settled, false);
+        LULL / 2
     }
 
     fn usable_counts(&self, now: Time) -> Vec<usize> {
-        let mut usable: std::collections::BTreeMap<OperatorId, (usize, u32)> =
-            self.operators.iter().map(|(id, ties)| (*id, (ties.ranked.len(), 0))).collect();
-        for (slot, _) in self.ties.iter().filter(|(_, tie)| is_failing(now, tie)) {
-            usable
-                .entry(slot.operator)
-                .and_modify(|(left, failing)| (*left, *failing) = (left.saturating_sub(1), *failing + 1));
+        let mut failing = BTreeMap::new();
+        for (slot, _) in self.ties.iter().filter(|(_, tie)| tie.is_failing(now, self.grants_grace)) {
+            *failing.entry(slot.operator).or_default() += 1;
         }
-        let count = |(id, (left, failing)): (OperatorId, (usize, u32))| {
-            if self.operators[&id].live == 0 && failing >= FAILURES_OF_A_LOST_OPERATOR { 0 } else { left }
+        let count = |(id, ties): (_, &OperatorTies)| match failing.get(id).copied().unwrap_or(0) {
+            FAILURES_OF_A_LOST_OPERATOR.. if ties.live == 0 => 0,
+            failing => ties.ranked.len().saturating_sub(failing),
         };
-        usable.into_iter().map(count).collect()
+        self.operators.iter().map(count).collect()
     }
 
     fn walk(&mut self, now: Time, operator: OperatorId, quota: usize) -> Walk {
@@ -117,69 +114,94 @@ impl Reach {
     }
 
     /// Marks the slot as wanted, and says whether it can be counted on.
-    fn want(&mut self, now: Time, slot: Slot, walk: &mut Walk) -> bool {
+    pub(super) fn want(&mut self, now: Time, slot: Slot, walk: &mut Walk) -> bool {
+        let eager = self.is_eager(now);
         let Some(tie) = self.ties.get_mut(&slot) else {
             walk.untried.push(slot);
             return true;
         };
         tie.wanted_at = now;
-        let (state, since, failures, failing) = (tie.state, tie.since, tie.failures, is_failing(now, tie));
-        match state {
-            State::Down => walk.failed.push((since + self.retry_pause(now, failures), slot)),
-            State::Dialling(_) if now < since + PROMPT_DIAL => walk.prompt_dials += 1,
-            State::Dialling(_) => walk.slow_dials += 1,
-            State::Live(_) | State::Silent(_) => {}
+        self.outdated |= std::mem::take(&mut tie.retired);
+        match tie.state {
+            State::Down => walk.failed.push((tie.retry_at(eager), slot)),
+            State::Dialling(_) if now < tie.since + self.dial_patience => walk.prompt_dials += 1,
+            // The handshake was done, but the first pong never came.
+            State::Dialling(_) if now >= tie.since + LONGEST_SILENCE => walk.silent.push(slot),
+            State::Dialling(_) => {
+                walk.slow_dials += 1;
+                tie.lost_at.get_or_insert(now);
+            }
+            State::Silent(_) => walk.silent.push(slot),
+            State::Live(_) => {}
         }
-        !failing
+        if let Some(lost_at) = tie.lost_at {
+            (walk.lost, walk.last_loss) = (walk.lost + 1, walk.last_loss.max(lost_at));
+        }
+        !tie.is_failing(now, self.grants_grace)
     }
 
+    /// An operator's doubtful slots are tried one at a time, by a scout. When one comes back, all are tried at once.
     fn dial_operator(&mut self, now: Time, links: &mut Links, operator: OperatorId, mut walk: Walk) -> Time {
-        walk.failed.sort_unstable();
         let ties = &self.operators[&operator];
-        let failures = ties.failures + walk.slow_dials as u32;
-        let (mut room, mut not_before) = ((2 + 2 * ties.live).saturating_sub(walk.prompt_dials), now);
-        if ties.live == 0 && failures >= FAILURES_OF_A_LOST_OPERATOR && !self.is_eager(now) {
-            let longest = Time::from_secs(if self.ends.is_empty() { 8 } else { 20 });
-            not_before = ties.dialled_at + backoff(Time::from_millis(100), failures / 2, longest);
-            room = room.min(1);
-        }
+        let is_lost = ties.live == 0 && walk.lost >= FAILURES_OF_A_LOST_OPERATOR;
+        let tries_new_slots = !is_lost || !ties.was_live && self.is_eager(now);
+        // All operators' first dials together take a second of the uplink.
+        let affordable = self.uplink_kbit_s.unwrap_or(0) / DIAL_KBIT / self.operators.len() as u32;
+        let window = affordable.clamp(2, MOST_FIRST_DIALS) as usize + 2 * ties.live;
+        let mut room = window.saturating_sub(walk.prompt_dials + walk.slow_dials);
+        let (reopened_at, mut scout_at) = (ties.reopened_at, ties.scouted_at + self.scouting_pause(now, ties, &walk));
         let mut pause = if walk.prompt_dials > 0 { PROMPT_DIAL } else { IDLE_PAUSE };
-        for (retry_at, slot) in walk.untried.into_iter().map(|slot| (now, slot)).chain(walk.failed).take(room) {
-            let at = retry_at.max(not_before);
-            if at > now {
-                return pause.min(at - now);
+        walk.failed.sort_unstable();
+        for (retry_at, slot) in walk.untried.into_iter().map(|slot| (now, slot)).chain(walk.failed) {
+            let is_promising = self.ties.get(&slot).map_or(tries_new_slots, |tie| tie.is_promising(reopened_at));
+            let is_scout = !is_promising || room == 0;
+            let at = if is_scout { retry_at.max(scout_at) } else { retry_at };
+            if at > now || is_promising && room == 0 && walk.prompt_dials > 0 {
+                pause = pause.min(if at > now { at - now } else { PROMPT_DIAL });
+                continue;
             }
             self.dial_slot(now, links, slot);
-            pause = PROMPT_DIAL;
+            (room, pause) = (room.saturating_sub(1), pause.min(PROMPT_DIAL));
+            walk.prompt_dials += 1;
+            if is_scout {
+                scout_at = now + retry_pause(Time::ZERO, IDLE_PAUSE);
+                self.operators.entry(operator).and_modify(|ties| ties.scouted_at = now);
+            }
         }
         pause
     }
 
-    fn dial_demanded(&mut self, now: Time, links: &mut Links) -> Time {
-        self.demanded.retain(|_, (_, until)| now < *until);
-        self.requested.retain(|_, (_, until)| now < *until);
-        let slots: std::collections::BTreeSet<Slot> =
-            self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
-        let mut walk = Walk::default();
-        for slot in slots {
-            self.want(now, slot, &mut walk);
+    fn scouting_pause(&self, now: Time, ties: &OperatorTies, walk: &Walk) -> Time {
+        let longest = Time::from_secs(match ties.live {
+            _ if self.is_eager(now) => 2,
+            _ if self.ends.is_empty() => 8,
+            0 => 20,
+            _ => 60,
+        });
+        if ties.live > 0 {
+            retry_pause(ties.scouted_at.saturating_sub(walk.last_loss), longest)
+        } else if ties.was_live || self.ends.is_empty() {
+            retry_pause(ties.scouted_at.saturating_sub(ties.lost_at), longest)
+        } else {
+            // It is probably blocked here.
+            backoff(Time::from_millis(100), walk.lost as u32, longest)
         }
-        let due = walk.failed.iter().filter(|(at, _)| *at <= now).map(|(_, slot)| *slot);
-        for slot in walk.untried.iter().copied().chain(due) {
-            self.dial_slot(now, links, slot);
-        }
-        if walk.failed.is_empty() { IDLE_PAUSE } else { PROMPT_DIAL }
     }
 
-    fn dial_slot(&mut self, now: Time, links: &mut Links, slot: Slot) {
-        let Some(address) = links.roster().relay(slot).map(|relay| relay.address.clone()) else { return };
+    /// Dials the slot, in place of any link that it has.
+    pub(super) fn dial_slot(&mut self, now: Time, links: &mut Links, slot: Slot) {
+        let Some((holder, address)) = links.roster().relay(slot).map(|relay| (relay.key, relay.address.clone())) else {
+            return;
+        };
+        let tie = self.ties.entry(slot).or_insert_with(|| Tie::new(now, holder));
+        tie.replaces_silent = tie.link().is_some();
+        if let Some(silent) = tie.link() {
+            self.slot_on.remove(&silent);
+            links.close(silent);
+        }
         let link = links.dial(now, &address);
-        let failures = self.ties.get(&slot).map_or(0, |tie| tie.failures);
-        let state = State::Dialling(link);
-        let tie = Tie { state, since: now, wanted_at: now, heard_at: now, pinged_at: None, round_trip: None, failures };
-        self.ties.insert(slot, tie);
+        tie.enter(now, State::Dialling(link));
         self.slot_on.insert(link, slot);
-        self.operators.entry(slot.operator).and_modify(|operator| operator.dialled_at = now);
     }
 
     /// An office whose roster is so old that few relays in it answer fetches a new one from an operator's lasting address.
@@ -187,7 +209,7 @@ impl Reach {
         if now >= self.next_seed {
             self.next_seed = now + SEED_INTERVAL * if self.ends.is_empty() { 1 } else { 6 };
             self.seed_link.take().into_iter().for_each(|link| links.close(link));
-            let has_tried = self.ties.values().any(|tie| is_failing(now, tie));
+            let has_tried = self.ties.values().any(|tie| tie.lost_at.is_some());
             let seeds = links.roster().seeds().filter(|_| (self.ends.is_empty() || self.is_eager(now)) && has_tried);
             if let Some(seed) = self.rng.choice(seeds.map(str::to_owned).collect::<Vec<_>>()) {
                 self.seed_link = Some(links.dial(now, &seed));
@@ -195,27 +217,4 @@ impl Reach {
         }
         if self.ends.is_empty() { SEED_INTERVAL } else { IDLE_PAUSE }
     }
-
-    fn close_unwanted(&mut self, now: Time, links: &mut Links) {
-        let mut spare = Vec::new();
-        for (slot, tie) in &self.ties {
-            let Some(link) = tie.link() else { continue };
-            if now >= tie.wanted_at + SPARE_LINK_LIFE {
-                spare.push((*slot, link));
-            } else if tie.state != State::Live(link) && now >= tie.since + SILENCE_BEFORE_REDIAL {
-                links.close(link);
-            }
-        }
-        for (slot, link) in spare {
-            // Forgotten first, so that it is not taken for a dead relay.
-            self.ties.remove(&slot);
-            self.slot_on.remove(&link);
-            links.close(link);
-            self.outdated = true;
-        }
-    }
-}
-
-fn is_failing(now: Time, tie: &Tie) -> bool {
-    tie.failures > 0 || matches!(tie.state, State::Dialling(_)) && now >= tie.since + PROMPT_DIAL
 }

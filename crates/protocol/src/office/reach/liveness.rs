@@ -1,15 +1,20 @@
 //! Finds silent relays: by a slow round of pings when idle, and at once when a message stalls.
 
-use super::{Reach, State};
+use super::lateness::Lateness;
+use super::tie::{Ping, State};
+use super::{Reach, jammers};
 use crate::links::{Links, jitter};
 use crate::wire::Frame;
 use crate::{LinkId, Time};
 use splitmesh_flow::Slot;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// One ping, to the next operator in turn. It also compares rosters.
 const PING_INTERVAL: Time = Time::from_secs(3);
-const PING_GRACE: Time = Time::from_millis(200);
+/// More grace for a link that has delivered something since it was pinged: its pong is probably in a queue.
+const BUSY_GRACE: Time = Time::from_secs(1);
+/// Pongs that a cut has held up say nothing of the next ones, so lateness is believed only up to this.
+const MOST_LATENESS: Time = Time::from_secs(2);
 const RECHECK: Time = Time::from_millis(100);
 const WITNESS_INTERVAL: Time = Time::from_millis(400);
 /// With no word from anyone for this long, it is the office that is cut off.
@@ -25,9 +30,13 @@ pub(super) struct Watch {
     pub next: Time,
     next_round: Time,
     turn: usize,
-    awaited: BTreeSet<Slot>,
-    /// When the newest ping that has been answered was sent.
-    answered_through: Time,
+    pings: u64,
+    /// The pings of live links, by number.
+    awaited: BTreeMap<u64, Slot>,
+    /// The number of the newest ping that has been answered.
+    answered: u64,
+    /// By how much pongs have trailed those of later pings.
+    lateness: Lateness,
     heard_at: Time,
     next_witness: Time,
     next_sweep: Time,
@@ -35,41 +44,73 @@ pub(super) struct Watch {
 }
 
 impl Reach {
-    pub(super) fn ping(&mut self, now: Time, links: &mut Links, slot: Slot) {
-        let Some(tie) = self.ties.get_mut(&slot).filter(|tie| tie.pinged_at.is_none()) else { return };
-        let Some(link) = tie.link() else { return };
-        tie.pinged_at = Some(now);
+    /// Returns whether a ping was sent.
+    pub(super) fn ping(&mut self, now: Time, links: &mut Links, slot: Slot) -> bool {
+        let Some(tie) = self.ties.get_mut(&slot).filter(|tie| tie.ping.is_none()) else { return false };
+        let Some(link) = tie.link() else { return false };
+        self.watch.pings += 1;
+        tie.ping = Some(Ping { sent_at: now, number: self.watch.pings, witness_lag: None });
         links.send_upkeep(link, &Frame::Ping);
-        if let Some(round_trip) = tie.round_trip {
-            self.watch.awaited.insert(slot);
-            self.watch.next = self.watch.next.min(now + patience(round_trip));
+        if tie.is_live() {
+            self.watch.awaited.insert(self.watch.pings, slot);
+            self.watch.next = self.watch.next.min(now + tie.patience());
         }
+        true
     }
 
     pub(super) fn hear(&mut self, now: Time, link: LinkId, slot: Slot, is_pong: bool) {
         let Some(tie) = self.ties.get_mut(&slot).filter(|tie| tie.link() == Some(link)) else { return };
         (tie.heard_at, self.watch.heard_at) = (now, now);
-        if let Some(pinged_at) = tie.pinged_at.take_if(|_| is_pong) {
-            let sample = now - pinged_at;
-            // Queues only ever add, so believe a shorter trip at once and a longer one slowly.
-            let blend = |old: Time| if sample < old { sample } else { old + (sample.min(old * 2) - old) / 8 };
-            self.outdated |= tie.round_trip.is_some_and(|old| sample + Time::from_millis(10) < old);
-            tie.round_trip = Some(tie.round_trip.map_or(sample, blend));
-            self.watch.answered_through = self.watch.answered_through.max(pinged_at);
+        let answered = tie.ping.take_if(|_| is_pong);
+        if !tie.is_live() && (answered.is_some() || tie.round_trip.is_some()) {
+            self.on_live(now, slot, link);
         }
-        if tie.state != State::Live(link) && tie.round_trip.is_some() {
-            (tie.state, tie.since, tie.failures) = (State::Live(link), now, 0);
-            (self.outdated, self.refused) = (true, None);
-            self.next_dialling = self.next_dialling.min(now + Time::from_millis(5));
+        answered.into_iter().for_each(|ping| self.time_pong(now, slot, ping));
+    }
+
+    fn time_pong(&mut self, now: Time, slot: Slot, ping: Ping) {
+        let Some(tie) = self.ties.get_mut(&slot) else { return };
+        let sample = now - ping.sent_at;
+        let usual = tie.round_trip.unwrap_or(sample);
+        // Queues only ever add, so believe a shorter trip at once and a longer one slowly.
+        tie.round_trip = Some(if sample < usual { sample } else { usual + (sample.min(usual * 2) - usual) / 8 });
+        self.outdated |= sample + Time::from_millis(10) < usual;
+
+        let lag = sample.saturating_sub(usual);
+        if let Some(witness_lag) = ping.witness_lag {
+            self.watch.lateness.note(now, slot, lag.saturating_sub(witness_lag).min(MOST_LATENESS));
+        }
+        self.watch.awaited.remove(&ping.number);
+        if ping.number > self.watch.answered {
+            for (number, slot) in self.watch.awaited.range(self.watch.answered..ping.number) {
+                let earlier = self.ties.get_mut(slot).and_then(|tie| tie.ping.as_mut());
+                earlier.into_iter().filter(|ping| ping.number == *number).for_each(|ping| ping.witness_lag = Some(lag));
+            }
+            self.watch.answered = ping.number;
         }
     }
 
     /// Pings those of `slots` that have been quiet.
     pub fn probe(&mut self, now: Time, links: &mut Links, slots: impl IntoIterator<Item = Slot>) {
+        self.probe_unheard(now, links, slots, now.saturating_sub(RECENT));
+    }
+
+    /// Pings those of `slots` that have said nothing after `since`, and then one more link as their witness.
+    pub(super) fn probe_unheard(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        slots: impl IntoIterator<Item = Slot>,
+        since: Time,
+    ) {
+        let mut pinged = 0;
         for slot in slots {
-            if self.live_link(slot).is_some() && now >= self.ties[&slot].heard_at + RECENT {
-                self.ping(now, links, slot);
+            if self.ties.get(&slot).is_some_and(|tie| tie.is_live() && tie.heard_at <= since) {
+                pinged += usize::from(self.ping(now, links, slot));
             }
+        }
+        if pinged > 0 {
+            self.call_witness(now, links);
         }
     }
 
@@ -86,14 +127,16 @@ impl Reach {
     }
 
     pub(super) fn keep_watch(&mut self, now: Time, links: &mut Links) {
-        self.watch.next = Time::MAX;
+        // An office that is late for this may be as late in reading its pongs.
+        let own_lateness = now - std::mem::replace(&mut self.watch.next, Time::MAX);
         if now >= self.watch.next_round {
             self.watch.next_round = now + jitter(&mut self.rng, PING_INTERVAL);
             self.ping_next_operator(now, links);
             self.survey(now, links);
         }
-        for slot in std::mem::take(&mut self.watch.awaited) {
-            self.judge_ping(now, links, slot);
+        let allowance = self.watch.lateness.shared(now, jammers(links)).max(own_lateness) * 2;
+        for (number, slot) in std::mem::take(&mut self.watch.awaited) {
+            self.judge_ping(now, links, (number, slot), allowance);
         }
         self.watch.next = self.watch.next.min(self.watch.next_round);
     }
@@ -108,45 +151,63 @@ impl Reach {
             let mut ends = self.ends.clone();
             self.rng.shuffle(&mut ends);
             let one_a_site: BTreeMap<u16, Slot> = ends.iter().map(|end| (end.site, end.slot)).collect();
-            one_a_site.into_values().take(MOST_SURVEYED).for_each(|slot| self.ping(now, links, slot));
+            one_a_site.into_values().take(MOST_SURVEYED).for_each(|slot| _ = self.ping(now, links, slot));
+        }
+    }
+
+    fn call_witness(&mut self, now: Time, links: &mut Links) {
+        if now >= self.watch.next_witness {
+            self.watch.next_witness = now + WITNESS_INTERVAL;
+            self.ping_next_operator(now, links);
         }
     }
 
     /// Takes the link that has been quiet longest, which also keeps them all open through address translators.
     fn ping_next_operator(&mut self, now: Time, links: &mut Links) {
         let operators: Vec<_> = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator).collect();
-        self.watch.turn += 1;
-        let Some(ends) = operators.get(self.watch.turn % operators.len().max(1)) else { return };
-        let idle = ends
-            .iter()
-            .filter_map(|end| Some((self.ties.get(&end.slot).filter(|tie| tie.pinged_at.is_none())?, end.slot)));
-        if let Some((_, slot)) = idle.map(|(tie, slot)| (tie.heard_at, slot)).min() {
+        let quietest = |turn: usize| {
+            let idle = operators[turn % operators.len()].iter().filter_map(|end| {
+                let tie = self.ties.get(&end.slot).filter(|tie| tie.ping.is_none())?;
+                Some((tie.heard_at, end.slot))
+            });
+            Some((turn, idle.min()?.1))
+        };
+        if let Some((turn, slot)) = (self.watch.turn + 1..).take(operators.len()).find_map(quietest) {
+            self.watch.turn = turn;
             self.ping(now, links, slot);
         }
     }
 
-    /// A late pong may only mean a full access link. It counts against a relay once a later ping has been answered.
-    fn judge_ping(&mut self, now: Time, links: &mut Links, slot: Slot) {
-        let Some(tie) = self.ties.get_mut(&slot) else { return };
-        let (State::Live(link), Some(pinged_at), Some(round_trip)) = (tie.state, tie.pinged_at, tie.round_trip) else {
-            return;
-        };
-        let overdue_at = pinged_at.max(tie.heard_at) + patience(round_trip);
-        let cut_off = now >= self.watch.heard_at.max(pinged_at) + CUT_OFF;
-        if now >= overdue_at && (self.watch.answered_through >= pinged_at || cut_off) {
-            (tie.state, tie.since, self.outdated) = (State::Silent(link), now, true);
-            let siblings = self.ends.iter().map(|end| end.slot).filter(|other| other.operator == slot.operator);
-            return self.probe(now, links, siblings.collect::<Vec<_>>());
+    /// Gives up every link without a ping, which would only start TCP backing off.
+    fn on_cut_off(&mut self, now: Time) {
+        for tie in self.ties.values_mut() {
+            if let State::Live(link) = tie.state {
+                tie.enter(now, State::Silent(link));
+            }
         }
-        self.watch.awaited.insert(slot);
+        (self.outdated, self.next_dialling) = (true, now);
+    }
+
+    /// A late pong may only mean a full access link. It counts against a relay once a later ping has been answered.
+    fn judge_ping(&mut self, now: Time, links: &mut Links, (number, slot): (u64, Slot), allowance: Time) {
+        let Some(tie) = self.ties.get_mut(&slot) else { return };
+        let ping = tie.ping.filter(|ping| ping.number == number);
+        let (State::Live(link), Some(ping)) = (tie.state, ping) else { return };
+        let held_until = ping.sent_at + ping.witness_lag.unwrap_or_default();
+        let quiet_since =
+            if tie.heard_at > ping.sent_at { held_until.max(tie.heard_at + BUSY_GRACE) } else { held_until };
+        let overdue_at = quiet_since + tie.patience();
+        if now >= self.watch.heard_at.max(ping.sent_at) + CUT_OFF + allowance {
+            return self.on_cut_off(now);
+        }
+        if now >= overdue_at + allowance && ping.witness_lag.is_some() {
+            tie.enter(now, State::Silent(link));
+            return self.on_lost(now, slot, Some(ping.sent_at));
+        }
+        self.watch.awaited.insert(number, slot);
         self.watch.next = self.watch.next.min(overdue_at.max(now + RECHECK));
-        if now >= overdue_at && now >= self.watch.next_witness {
-            self.watch.next_witness = now + WITNESS_INTERVAL;
-            self.ping_next_operator(now, links);
+        if now >= overdue_at && ping.witness_lag.is_none() {
+            self.call_witness(now, links);
         }
     }
-}
-
-fn patience(round_trip: Time) -> Time {
-    round_trip * 3 / 2 + PING_GRACE
 }

@@ -2,58 +2,35 @@
 
 mod dialling;
 mod fleet;
+mod lateness;
 mod liveness;
+mod losses;
+mod revival;
+mod spares;
+mod tie;
 
 pub use fleet::quota as links_per_operator;
 pub(super) use fleet::{Fleet, find_end, site_number};
 
 use super::status::OperatorStatus;
-use crate::links::{Links, backoff, jitter};
+use crate::links::{Links, jitter};
 use crate::wire::{Frame, LinkReport, Refusal};
 use crate::{LinkId, Time, Warning};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{End, OperatorId, Slot};
 use splitmesh_roster::{Member, OfficeId, Roster};
 use std::collections::{BTreeMap, BTreeSet};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
-    /// Until the relay's first pong shows that it has let us in.
-    Dialling(LinkId),
-    Live(LinkId),
-    /// A ping has gone unanswered. Any frame revives it.
-    Silent(LinkId),
-    Down,
-}
-
-struct Tie {
-    state: State,
-    since: Time,
-    /// When it was last one of the links that the office wants.
-    wanted_at: Time,
-    heard_at: Time,
-    pinged_at: Option<Time>,
-    round_trip: Option<Time>,
-    failures: u32,
-}
-
-impl Tie {
-    fn link(&self) -> Option<LinkId> {
-        match self.state {
-            State::Dialling(link) | State::Live(link) | State::Silent(link) => Some(link),
-            State::Down => None,
-        }
-    }
-}
+use tie::{State, Tie};
 
 #[derive(Default)]
 struct OperatorTies {
     ranked: Vec<u16>,
     live: usize,
-    /// Since it last had a live link.
-    failures: u32,
-    dialled_at: Time,
+    was_live: bool,
     lost_at: Time,
+    /// When a doubtful slot was last dialled, and when a lost one last came back.
+    scouted_at: Time,
+    reopened_at: Time,
     bad_frames: u64,
 }
 
@@ -61,7 +38,8 @@ struct OperatorTies {
 #[derive(Default)]
 pub(super) struct Changes {
     pub links: bool,
-    pub lost_operator: bool,
+    /// Enough that peers should be told.
+    pub lost_links: bool,
     /// After a start, or after being cut off.
     pub back_online: bool,
 }
@@ -70,6 +48,7 @@ pub(super) struct Reach {
     office: OfficeId,
     site: u16,
     standing_links: Option<u16>,
+    uplink_kbit_s: Option<u32>,
     fleet: Fleet,
     operators: BTreeMap<OperatorId, OperatorTies>,
     ties: FxHashMap<Slot, Tie>,
@@ -81,10 +60,19 @@ pub(super) struct Reach {
     seed_link: Option<LinkId>,
     next_seed: Time,
     next_dialling: Time,
+    dial_times: lateness::Lateness,
+    dial_patience: Time,
+    link_gained_at: Time,
+    has_new_roster: bool,
+    /// Whether a slot that was live keeps its place for a while when it fails.
+    grants_grace: bool,
+    was_starved: bool,
+    revival: revival::Revival,
     eager_until: Time,
     online_since: Option<Time>,
     settled: bool,
     watch: liveness::Watch,
+    losses: losses::Losses,
     /// The live links, by slot.
     ends: Vec<End>,
     report: LinkReport,
@@ -100,6 +88,7 @@ impl Reach {
             office,
             site: 0,
             standing_links: config.links,
+            uplink_kbit_s: config.uplink_kbit_s,
             fleet: Fleet::new(roster),
             operators: BTreeMap::new(),
             ties: FxHashMap::default(),
@@ -109,10 +98,18 @@ impl Reach {
             seed_link: None,
             next_seed: Time::ZERO,
             next_dialling: Time::ZERO,
+            dial_times: Default::default(),
+            dial_patience: Time::ZERO,
+            link_gained_at: Time::ZERO,
+            has_new_roster: false,
+            grants_grace: true,
+            was_starved: false,
+            revival: Default::default(),
             eager_until: Time::ZERO,
             online_since: None,
             settled: false,
             watch: liveness::Watch::default(),
+            losses: losses::Losses::default(),
             ends: Vec::new(),
             report: LinkReport { downlink_kbit_s: config.downlink_kbit_s, ..LinkReport::default() },
             outdated: false,
@@ -135,12 +132,19 @@ impl Reach {
     pub fn on_roster_changed(&mut self, now: Time, roster: &Roster) {
         self.fleet = Fleet::new(roster);
         self.rank(roster);
-        // Any dead slot may have a new holder.
-        self.ties.retain(|slot, tie| tie.state != State::Down || self.fleet.end(*slot).is_some());
-        self.ties.values_mut().for_each(|tie| tie.failures = tie.failures.min(1));
-        self.operators.values_mut().for_each(|operator| operator.dialled_at = Time::ZERO);
-        self.outdated = true;
+        (self.outdated, self.has_new_roster) = (true, true);
         self.dial_soon(now);
+    }
+
+    /// A slot's new holder starts with a clean record.
+    fn forget_former_holders(&mut self, links: &mut Links) {
+        let has_left = |slot: Slot, tie: &Tie| links.roster().relay(slot).is_none_or(|relay| relay.key != tie.holder);
+        let left: BTreeSet<Slot> =
+            self.ties.iter().filter(|(slot, tie)| has_left(**slot, tie)).map(|(slot, _)| *slot).collect();
+        for slot in left {
+            self.forget(links, slot);
+            self.operators.entry(slot.operator).and_modify(|operator| operator.scouted_at = Time::ZERO);
+        }
     }
 
     pub fn fleet(&self) -> &Fleet {
@@ -176,8 +180,17 @@ impl Reach {
         }
     }
 
+    /// The same, for `bytes` that are about to be sent on it.
+    pub fn load_link(&mut self, now: Time, slot: Slot, bytes: usize) -> Option<LinkId> {
+        let tie = self.ties.get_mut(&slot).filter(|tie| tie.is_live())?;
+        if self.uplink_kbit_s.is_none() {
+            tie.load(now, bytes);
+        }
+        tie.link()
+    }
+
     pub fn is_known_dead(&self, slot: Slot) -> bool {
-        self.ties.get(&slot).is_some_and(|tie| tie.failures > 0 || matches!(tie.state, State::Silent(_)))
+        self.ties.get(&slot).is_some_and(|tie| tie.lost_at.is_some())
     }
 
     pub fn has_operator(&self, operator: OperatorId) -> bool {
@@ -208,7 +221,7 @@ impl Reach {
 
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, member: Member) {
         match self.slot_on.get(&link).copied() {
-            Some(slot) if member == Member::Relay(slot) => self.ping(now, links, slot),
+            Some(slot) if member == Member::Relay(slot) => _ = self.ping(now, links, slot),
             // Whoever it is, it is in the roster and may have a newer one.
             None if self.seed_link == Some(link) => links.send_upkeep(link, &Frame::Ping),
             wrong => {
@@ -222,13 +235,29 @@ impl Reach {
         self.seed_link.take_if(|seed| *seed == link);
         let Some(slot) = self.slot_on.remove(&link) else { return };
         let Some(tie) = self.ties.get_mut(&slot) else { return };
-        self.outdated |= tie.state == State::Live(link);
-        (tie.state, tie.since, tie.pinged_at, tie.round_trip) = (State::Down, now, None, None);
-        tie.failures += 1;
-        if let Some(operator) = self.operators.get_mut(&slot.operator) {
-            operator.failures += 1;
+        let (was_live, pinged_at) = (tie.is_live(), tie.ping.map(|ping| ping.sent_at));
+        tie.enter(now, State::Down);
+        if was_live { self.on_lost(now, slot, pinged_at) } else { self.dial_soon(now) }
+    }
+
+    fn on_live(&mut self, now: Time, slot: Slot, link: LinkId) {
+        let Some(tie) = self.ties.get_mut(&slot) else { return };
+        if tie.state == State::Dialling(link) {
+            // One that waited for a cut to heal says nothing of how long the next will take.
+            if tie.lost_at.is_none_or(|_| !tie.was_live) {
+                self.dial_times.note(now, slot, now - tie.since);
+            }
         }
-        self.dial_soon(now);
+        if tie.replaces_silent && tie.state == State::Dialling(link) || self.ends.is_empty() {
+            self.revival.reopened_at = now;
+        }
+        if tie.lost_at.is_some() {
+            self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
+        }
+        self.losses.relist(now, slot, tie.was_live);
+        tie.enter(now, State::Live(link));
+        (self.outdated, self.refused, self.link_gained_at) = (true, None, now);
+        self.next_dialling = self.next_dialling.min(now + Time::from_millis(5));
     }
 
     pub fn on_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
@@ -245,19 +274,19 @@ impl Reach {
         self.next_dialling = self.next_dialling.min(now + Time::from_millis(pause));
     }
 
-    fn retry_pause(&self, now: Time, failures: u32) -> Time {
-        let longest = Time::from_secs(if self.is_eager(now) { 4 } else { 60 });
-        backoff(Time::from_millis(125), failures, longest)
-    }
-
     pub fn advance(&mut self, now: Time, links: &mut Links) {
         if now >= self.watch.next {
             self.keep_watch(now, links);
+        }
+        self.look_for_more_losses(now, links);
+        if std::mem::take(&mut self.has_new_roster) {
+            self.forget_former_holders(links);
         }
         // While links are coming up by the hundred, once for each round of dialling is enough.
         if self.outdated && (self.settled || now >= self.next_dialling) {
             self.refresh(now);
         }
+        self.announce_losses(now, links);
         if now >= self.next_dialling {
             let pause = self.dial(now, links);
             self.next_dialling = now + jitter(&mut self.rng, pause);
@@ -275,7 +304,7 @@ impl Reach {
     fn refresh(&mut self, now: Time) {
         self.outdated = false;
         let timed: Vec<(End, Time)> = (self.ties.iter())
-            .filter(|(_, tie)| matches!(tie.state, State::Live(_)))
+            .filter(|(_, tie)| tie.is_live() && !tie.retired)
             .filter_map(|(slot, tie)| Some((self.fleet.end(*slot)?, tie.round_trip?)))
             .collect();
         let delays = site_delays(&timed);
@@ -303,19 +332,26 @@ impl Reach {
         for (id, operator) in &mut self.operators {
             let was = std::mem::replace(&mut operator.live, live.get(id).copied().unwrap_or(0));
             if was > 0 && operator.live == 0 {
-                (operator.lost_at, self.changes.lost_operator) = (now, true);
+                (operator.lost_at, self.changes.lost_links) = (now, true);
             } else if was == 0 && operator.live > 0 || was_offline && !live.is_empty() {
                 regained.insert(*id);
-                (operator.failures, operator.lost_at) = (0, now);
+                operator.lost_at = now;
             }
+            operator.was_live |= operator.live > 0;
         }
         // What failed while all else did has had no fair try.
         if !regained.is_empty() {
             self.ties.retain(|slot, tie| tie.state != State::Down || !regained.contains(&slot.operator));
         }
         self.online_since = (!live.is_empty()).then(|| self.online_since.unwrap_or(now));
-        self.settled &= !live.is_empty();
+        if live.is_empty() {
+            (self.settled, self.eager_until) = (false, now);
+        }
     }
+}
+
+fn jammers(links: &Links) -> usize {
+    links.roster().rules().policy.jammers.into()
 }
 
 /// Half the shortest round trip to each site, since queues only ever add to it.

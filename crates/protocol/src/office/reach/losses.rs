@@ -1,0 +1,142 @@
+//! Links seldom fail alone. After a loss the office looks for more, and tells its peers, who look for themselves.
+
+use super::{Reach, jammers};
+use crate::Time;
+use crate::links::{Links, backoff};
+use crate::wire::LinkReport;
+use splitmesh_flow::Slot;
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Losses this close together are taken to have one cause.
+const ONE_CAUSE: Time = Time::from_secs(10);
+/// So many get every link probed. Jammers could fake as many, so that happens only once in `CENSUS_PAUSE`.
+const SUSPICIOUS_LOSSES: usize = 3;
+const CENSUS_PAUSE: Time = Time::from_secs(600);
+/// A peer's report has a link pinged if that has been quiet for the first, and at most once in the second.
+const QUIET: Time = Time::from_millis(500);
+const DOUBT_PAUSE: Time = Time::from_secs(15);
+/// Every recent peer is told, so the pause between announcements doubles until things are calm.
+const FIRST_ANNOUNCEMENT_PAUSE: Time = Time::from_millis(500);
+const CALM: Time = Time::from_secs(30);
+
+struct Loss {
+    at: Time,
+    /// When the ping that found it was sent. None if the relay closed the link unprompted.
+    pinged_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(super) struct Losses {
+    recent: BTreeMap<Slot, Loss>,
+    /// Those that nothing has been done about.
+    fresh: Vec<Slot>,
+    next_census: Time,
+    returned: BTreeMap<Slot, Time>,
+    /// Slots that peers may still take for linked.
+    unannounced: BTreeSet<Slot>,
+    announcements: u32,
+    next_announcement: Time,
+}
+
+impl Losses {
+    pub fn unlist(&mut self, slot: Slot) {
+        self.unannounced.insert(slot);
+    }
+
+    pub fn relist(&mut self, now: Time, slot: Slot, is_return: bool) {
+        self.unannounced.remove(&slot);
+        self.returned.extend(is_return.then_some((slot, now)));
+    }
+
+    /// Whether lost links are coming back, and more of them than jammers could fake.
+    pub fn are_ending(&mut self, now: Time, jammers: usize) -> bool {
+        self.returned.retain(|_, at| now < *at + ONE_CAUSE / 2);
+        self.returned.len() > jammers
+    }
+}
+
+impl Reach {
+    pub(super) fn on_lost(&mut self, now: Time, slot: Slot, pinged_at: Option<Time>) {
+        self.losses.recent.insert(slot, Loss { at: now, pinged_at });
+        self.losses.fresh.push(slot);
+        self.losses.unlist(slot);
+        self.outdated = true;
+        self.dial_soon(now);
+    }
+
+    pub(super) fn look_for_more_losses(&mut self, now: Time, links: &mut Links) {
+        let fresh = std::mem::take(&mut self.losses.fresh);
+        if fresh.is_empty() {
+            return;
+        }
+        self.losses.recent.retain(|_, loss| now < loss.at + ONE_CAUSE);
+        let found = fresh.iter().filter_map(|slot| Some((slot.operator, self.losses.recent.get(slot)?.pinged_at?)));
+        let found: BTreeMap<_, _> = found.collect();
+        let Some(&since) = found.values().min() else {
+            // Relays that die close their own links. Those that lose power close each one only when it is used.
+            if self.losses.recent.len() > jammers(links) {
+                self.sweep(now, links);
+            }
+            return;
+        };
+        let is_widespread = self.is_widespread(now, links);
+        let slots = self.ends.iter().map(|end| end.slot);
+        let suspects: Vec<Slot> = slots.filter(|slot| is_widespread || found.contains_key(&slot.operator)).collect();
+        self.probe_unheard(now, links, suspects, since);
+    }
+
+    /// Whether the recent losses are too many for chance, and are not just one operator's outage.
+    fn is_widespread(&mut self, now: Time, links: &Links) -> bool {
+        let recent = &self.losses.recent;
+        let Some((&Slot { operator, .. }, loss)) = recent.first_key_value() else { return false };
+        let has_survivor = || {
+            let since = loss.pinged_at.unwrap_or(loss.at);
+            self.ties.iter().any(|(slot, tie)| slot.operator == operator && tie.is_live() && tie.heard_at > since)
+        };
+        if recent.len() < SUSPICIOUS_LOSSES || recent.keys().all(|slot| slot.operator == operator) && !has_survivor() {
+            return false;
+        }
+        let may_be_faked = recent.len() <= jammers(links);
+        if may_be_faked && now < self.losses.next_census {
+            return false;
+        }
+        self.losses.next_census = now + if may_be_faked { CENSUS_PAUSE } else { Time::ZERO };
+        true
+    }
+
+    /// Tells the office to send its report round, once more links have left it than a first wave can spare.
+    pub(super) fn announce_losses(&mut self, now: Time, links: &Links) {
+        let losses = &mut self.losses;
+        if losses.unannounced.len() > jammers(links) && now >= losses.next_announcement && self.settled {
+            if now >= losses.next_announcement + CALM {
+                losses.announcements = 0;
+            }
+            losses.next_announcement = now + backoff(FIRST_ANNOUNCEMENT_PAUSE, losses.announcements, CALM);
+            losses.announcements += 1;
+            losses.unannounced.clear();
+            self.changes.lost_links = true;
+        }
+    }
+
+    /// Pings the links that `peer` should have too, and has not. Its word alone counts for nothing.
+    pub fn compare(&mut self, now: Time, links: &mut Links, peer: OfficeId, theirs: &LinkReport) {
+        let Some(office) = links.roster().office(peer) else { return };
+        let standing = self.fleet.standing(peer, &office.card);
+        let mut doubted = Vec::new();
+        for ends in self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator) {
+            // An operator that the peer lacks altogether is usually blocked where it is. One link will tell.
+            let has_operator = theirs.slots.iter().any(|(operator, _)| *operator == ends[0].slot.operator);
+            let missing = ends.iter().map(|end| end.slot).filter(|slot| standing.has(*slot) && !theirs.has(*slot));
+            for slot in missing.take(if has_operator { usize::MAX } else { 1 }) {
+                if let Some(tie) =
+                    self.ties.get_mut(&slot).filter(|tie| now >= tie.next_doubt.max(tie.heard_at + QUIET))
+                {
+                    tie.next_doubt = now + DOUBT_PAUSE;
+                    doubted.push(slot);
+                }
+            }
+        }
+        self.probe(now, links, doubted);
+    }
+}

@@ -2,7 +2,7 @@
 //! database last, so that an office full of its own messages can still get rid of them.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 
 const LARGEST_RESERVE: u64 = 64 << 20;
@@ -16,11 +16,13 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub(super) fn measure(bodies: &File, in_use: u64) -> io::Result<Self> {
+    pub(super) fn measure(mut bodies: &File, in_use: u64) -> io::Result<Self> {
         let disk = rustix::fs::fstatvfs(bodies)?;
+        // Once a file's times have been read, Linux stamps its next write afresh, and a sync may then write its inode too.
+        let len = bodies.seek(SeekFrom::End(0))?;
         Ok(Self {
             free: disk.f_bavail * disk.f_frsize,
-            reusable: bodies.metadata()?.len().saturating_sub(in_use),
+            reusable: len.saturating_sub(in_use),
             reserve: (disk.f_blocks * disk.f_frsize / 8).min(LARGEST_RESERVE),
         })
     }

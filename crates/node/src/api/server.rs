@@ -74,9 +74,19 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_UNREAD))?;
+    tune(&socket2::SockRef::from(&socket), address)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+#[cfg(target_os = "linux")]
+fn tune(socket: &socket2::Socket, address: SocketAddr) -> std::io::Result<()> {
+    if address.ip().is_loopback() {
+        // BBR now and then takes a run of small answers for a slow path, and paces the next large one over 20 to 100 ms.
+        // Loopback has no congestion to control. A sandbox that refuses the choice costs only that wait.
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
+    socket.set_tcp_user_timeout(Some(LONGEST_UNREAD))
 }
 
 async fn accept(listener: TcpListener, router: Router) {
@@ -109,5 +119,18 @@ async fn serve(mut stream: TcpStream, router: Router) {
         // Closing on a body that is still coming would reset the connection, and the client would never see the error.
         Ok(()) => drop(timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await),
         Err(error) => tracing::debug!(%error, "an API connection broke"),
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn answers_on_loopback_are_not_paced() {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (served, _) = listener.accept().await.unwrap();
+        assert!(socket2::SockRef::from(&served).tcp_congestion().unwrap().starts_with(b"reno"));
     }
 }

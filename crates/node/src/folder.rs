@@ -7,10 +7,13 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// Keys, tokens and settings are a few lines each.
 const MAX_TEXT: u64 = 64 << 10;
 const SHORTEST_TOKEN: usize = 16;
+const LOCK_PAUSE: Duration = Duration::from_millis(50);
+const LOCK_TRIES: u32 = 40;
 
 #[derive(Clone, Debug)]
 pub struct Folder {
@@ -118,6 +121,15 @@ impl Folder {
             Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
         }
     }
+
+    /// For a node's start. One that has just been killed holds the lock until its last sync is over.
+    pub fn lock_patiently(&self) -> Result<Lock> {
+        let after_a_pause = |_| {
+            std::thread::sleep(LOCK_PAUSE);
+            self.lock()
+        };
+        (0..LOCK_TRIES).fold(self.lock(), |tried, _| tried.or_else(after_a_pause))
+    }
 }
 
 /// A key file holds the seed as 64 hex digits.
@@ -199,7 +211,11 @@ mod tests {
         let folder = Folder::at(dir.path());
         let lock = folder.lock().unwrap();
         assert!(folder.lock().unwrap_err().to_string().contains("already running"));
-        drop(lock);
-        assert!(folder.lock().is_ok());
+        assert!(folder.lock_patiently().is_err());
+        std::thread::spawn(move || {
+            std::thread::sleep(LOCK_PAUSE);
+            drop(lock);
+        });
+        assert!(folder.lock_patiently().is_ok());
     }
 }

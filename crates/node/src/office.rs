@@ -46,7 +46,7 @@ pub fn run(dir: &Path) -> Result<()> {
 /// Runs the office in `dir` until the transport's waker is told to stop.
 pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let folder = Folder::at(dir);
-    let _lock = folder.lock()?;
+    let _lock = folder.lock_patiently()?;
     let (identity, roster, token) = (folder.identity()?, folder.roster()?, folder.token()?);
     let settings: OfficeSettings = folder.settings()?;
     let id = office_id(identity.public(), &roster)?;

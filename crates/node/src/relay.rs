@@ -47,7 +47,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     wrap_relay: impl FnOnce(Relay) -> Result<R>,
 ) -> Result<()> {
     let folder = Folder::at(dir);
-    let _lock = folder.lock()?;
+    let _lock = folder.lock_patiently()?;
     let (identity, settings) = (folder.identity()?, folder.settings::<RelaySettings>()?);
     let seed = getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?;
     let mut node = wrap_relay(Relay::new(&identity, folder.roster()?, seed, Time::ZERO)?)?;

@@ -64,21 +64,6 @@ fn links_that_are_late_by_turns_are_not_taken_for_silent() {
 }
 
 #[test]
-fn an_office_that_was_held_up_does_not_blame_its_relays() {
-    let mut sim = fleet(2);
-    introduce(&mut sim);
-    keep_one_share_short(&mut sim);
-    sim.send(SENDER, RECIPIENT, 100_000);
-    for _ in 0..200 {
-        sim.run_for(ms(13));
-        act(&mut sim, [Action::Pause(office(SENDER))]);
-        sim.run_for(seconds(6));
-        act(&mut sim, [Action::Resume(office(SENDER))]);
-        assert_eq!(links_down(&sim, SENDER), 0);
-    }
-}
-
-#[test]
 fn one_stalled_message_warns_an_idle_peer_of_scattered_silence_and_its_own_needs_no_repair() {
     let (mut sim, idle) = (fleet(3), 2);
     assert!(is_read_within(&mut sim, (idle, SENDER), seconds(1)));
@@ -109,7 +94,8 @@ fn an_idle_recipient_is_reached_soon_after_every_relay_has_lost_power() {
 
 #[test]
 fn mail_moves_soon_after_a_cut_heals_though_tcp_has_backed_off() {
-    let mut sim = fleet(2);
+    // With no other slots to turn to.
+    let mut sim = up(&uniform_workload(12, 240, 2));
     sim.let_tcp_back_off(true);
     introduce(&mut sim);
     act(&mut sim, [Action::Cut(office(SENDER))]);

@@ -1,6 +1,7 @@
 //! What a stolen office or a jammer can do to a real office or relay. All times are virtual.
 
 mod jammer;
+mod lateness;
 mod released_sender;
 mod rig;
 mod roster;

@@ -168,25 +168,50 @@ fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_mayb
     assert_no_breach(&mut sim);
 }
 
-/// If it did, and the recipient then lost its disk, it would send the earlier message after one that it knew had arrived.
-#[test]
-fn a_sender_takes_no_receipt_for_a_later_run_before_it_knows_the_fate_of_an_earlier_one() {
-    let mut sim = network(2);
-    let revived = accept_while_recipient_is_away(&mut sim);
-    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Wipe { office: SENDER }]);
-    resume(&mut sim);
-    act(&mut sim, [Action::Restore { office: SENDER }]);
-    let revived_run = sim.id(revived).unwrap().run;
+/// Loses every account in which `row`'s run has got anywhere, and then has one more message read.
+fn overtake_unbeknown(sim: &mut Sim, row: usize) -> usize {
+    let hidden = sim.id(row).unwrap().run;
     sim.set_sieve(Some(Box::new(move |_, frame| {
         let Frame::Deliver { body, .. } = frame else { return true };
         let Ok(Body::Talk(talk)) = Body::parse(body) else { return true };
-        !talk.account.iter().flat_map(|account| &account.runs).any(|run| run.run == revived_run && run.closed)
+        let mut runs = talk.account.iter().flat_map(|account| &account.runs);
+        !runs.any(|run| run.run == hidden && (run.closed || run.next > 0))
     })));
+    act(sim, [Action::Start(office(RECIPIENT))]);
     let last = sim.send(SENDER, RECIPIENT, 10);
     assert!(sim.run_until(minutes(1), |sim| rows_read(sim).contains(&last)));
-    sim.run_for(seconds(1));
-    assert_eq!([revived, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
+    last
+}
+
+#[test]
+fn mail_that_was_overtaken_for_want_of_proof_is_not_sent_to_a_recipient_that_forgets_that() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    reboot(&mut sim);
+    act(&mut sim, [Action::Wipe { office: SENDER }]);
+    let overtaken = accept_while_recipient_is_away(&mut sim);
+    restart(&mut sim, SENDER);
+    overtake_unbeknown(&mut sim, overtaken);
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
+    restart(&mut sim, SENDER);
     sim.set_sieve(None);
-    assert!(sim.settle(minutes(2)) && is_superseded(&sim, revived));
+    assert!(sim.settle(minutes(2)) && is_superseded(&sim, overtaken));
     assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_sender_takes_no_receipt_for_a_later_run_before_it_knows_the_fate_of_an_earlier_one() {
+    let mut sim = network(2);
+    let first = accept_while_recipient_is_away(&mut sim);
+    restart(&mut sim, SENDER);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Peeks);
+    overtake_unbeknown(&mut sim, first);
+    sim.run_for(ms(100));
+    // This one's receipt has no news of the first run, and so it gets through.
+    let last = overtake_unbeknown(&mut sim, first);
+    sim.run_for(seconds(1));
+    assert_eq!([first, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
+    sim.set_sieve(None);
+    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert_all_delivered(&mut sim, minutes(2));
 }

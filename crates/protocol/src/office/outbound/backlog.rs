@@ -237,7 +237,23 @@ impl Backlog {
         }
         let is_news = self.their_latest.replace(latest) != Some(latest);
         self.offer_outdated |= is_news;
+        if is_news && self.is_foreign(shared, latest) {
+            self.give_up_before(shared, shared.lineage.first_after(latest));
+        }
         is_news
+    }
+
+    fn is_foreign(&self, shared: &Shared, latest: LatestRun) -> bool {
+        shared.lineage.position(latest.run).is_none() && !self.notes.recent_runs.contains(&latest.run)
+    }
+
+    /// The next offer lets later messages overtake these, so they must stay withdrawn even if the recipient forgets that.
+    fn give_up_before(&mut self, shared: &mut Shared, start: usize) {
+        let (from, to) = (shared.id, self.to);
+        let runs = self.runs.iter().filter(|run| shared.lineage.position(run.id) < Some(start));
+        let ids = runs.flat_map(|run| run.messages.keys().map(|&seq| MessageId { from, to, run: run.id, seq }));
+        let pending: Vec<MessageId> = ids.filter(|id| self.is_pending(*id)).collect();
+        pending.into_iter().for_each(|id| self.give_up(shared, id, Reason::Superseded, false));
     }
 
     fn save_notes(&mut self, shared: &mut Shared) {
@@ -256,7 +272,7 @@ impl Backlog {
         offers.extend(finished.copied().map(RunOffer::finished).take(RUNS_OFFERED - offers.len()));
         let latest = self.their_latest.filter(|latest| offers.iter().all(|offered| offered.run != latest.run));
         offers.extend(latest.map(|latest| RunOffer::finished(latest.run)));
-        let foreign = latest.filter(|latest| !self.notes.recent_runs.contains(&latest.run));
+        let foreign = latest.filter(|latest| self.is_foreign(shared, *latest));
         offers.sort_by_cached_key(|offered| match (shared.lineage.position(offered.run), foreign) {
             (Some(at), _) => 2 * at + 1,
             (None, Some(foreign)) if foreign.run == offered.run => 2 * shared.lineage.first_after(foreign),
@@ -330,7 +346,7 @@ impl Backlog {
 
     /// Returns whether it told anything new.
     pub fn on_account(&mut self, now: Time, shared: &mut Shared, account: &RunAccount) -> bool {
-        // An earlier run's receipt may be lost. Its messages must never be sent again after later ones known to have arrived.
+        // An earlier run's receipt may be lost. Its messages must not stay pending behind ones known to have arrived.
         let is_next = |at: &usize| !self.runs[..*at].iter().any(Run::has_work);
         let Some(at) = self.position(account.run).filter(is_next) else { return false };
         let run = &mut self.runs[at];

@@ -27,11 +27,6 @@ class Message:
         return self.attempts[0].start
 
     @property
-    def run(self) -> str:
-        """The id without its number: the two offices, and the sender's run."""
-        return self.id.rpartition("-")[0]
-
-    @property
     def final(self) -> Report | None:
         return next((report for report in self.reports if report.final), None)
 

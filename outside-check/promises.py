@@ -21,7 +21,6 @@ MAY_FOLLOW = {
     "unknown": {"unknown"},
 }
 ADMITTED = "admitted in docs/promises.md: "
-REMEMBERED_STARTS = 8
 NOTICE_S = 1  # A running office must know of closed links by then.
 
 
@@ -130,36 +129,20 @@ def order(facts: Facts) -> Breaches:
 
 
 def neither_can_tell(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
-    """A restore of the sender brought `late` back, and the recipient's disk cannot put it in its place."""
+    """A restore of the sender brought `late` back, and the recipient has forgotten `ahead`."""
     # A live backup also holds what came just after its `start`, so only the showing proves that it held `late`.
     restores = [
         fault
         for fault in facts.rollbacks
         if fault.node == late.sender and 0 < fault.start <= overtaken and ahead.first_tried <= fault.end <= shown
     ]
-    if was_given_up(late, overtaken) and facts.forgot(ahead.part.to, ahead.shown[0][0].start, overtaken, shown):
-        told = min((report.end for report in late.reports if report.state in ("overdue", "failed")), default=inf)
-        if any(restore.start < told for restore in restores):
-            return True
-    ends = [restore.end for restore in restores if restore.start <= ahead.accepted_by]
-    unheard_of = late.run != ahead.run and facts.recipient_forgot(late, late.shown[0][0].end, overtaken)
-    return bool(ends) and unheard_of and sender_dropped_run(facts, late, min(overtaken, max(ends)))
+    told = min((report.end for report in late.reports if report.state in ("overdue", "failed")), default=inf)
+    forgot_ahead = facts.forgot(ahead.part.to, ahead.shown[0][0].start, overtaken, shown)
+    return was_given_up(late, overtaken) and forgot_ahead and any(restore.start < told for restore in restores)
 
 
 def was_given_up(message: Message, time: float) -> bool:
     return not message.shown_by(time) and (message.part.deadline_s is not None or message.cancel_began_by(time))
-
-
-def sender_dropped_run(facts: Facts, message: Message, time: float) -> bool:
-    """The message failed before any contact, was lost in a wipe, or was accepted too many starts ago."""
-    contact = any(other.run == message.run and other.shown_by(time) for other in facts.messages)
-    if was_given_up(message, time) and not contact:
-        return True
-    held = min(message.accepted_by, message.shown[0][0].end)  # An earlier try may have gone to an earlier disk.
-    wiped = facts.forgot(message.sender, held, 0, time)
-    # A start that a rollback has undone takes up no place in the sender's memory.
-    starts = facts.starts(message.sender, held, time)
-    return wiped or sum(not facts.forgot(message.sender, start, start, time) for start in starts) >= REMEMBERED_STARTS
 
 
 def must_know_by(facts: Facts, office: str, starved: Fault) -> float:

@@ -109,11 +109,6 @@ def show_w_after_a_later_run(history: History) -> None:
     history.listings[-1].entries[1].id = "id-lone-w"
 
 
-def deliver_from_the_run_of_w(history: History) -> None:
-    history.sends.append(Send(2.5, 2.6, "a", 202, [part("lone-u")], None, ["id-lone-u"]))
-    history.listings.append(listing(8, "lone-u"))
-
-
 def show_w_after_v(history: History) -> None:
     history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, ["id-v"]))
     history.faults.append(Fault("rollback", "a", 3.5, 14))
@@ -126,8 +121,7 @@ def mark_x_late(history: History) -> None:
 
 
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
-RESTORE_A = fault("rollback", "a", 4, 14)
-REVIVE_X = both(repeat_an_old_run_late, RESTORE_A)
+REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
 DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", forget_y),
@@ -141,10 +135,12 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("same_bytes", lambda h: h.listings[0].entries.append(entry("forged"))),
     ("cap", lambda h: setattr(h.reports[2], "exposure", [30, 10, 31])),
     ("cap", lambda h: setattr(h.reports[0], "exposure", [31, 10, 30])),
+    ("order", both(REVIVE_X, restart_a(8))),
+    ("order", both(REVIVE_X, fault("rollback", "a", 0, 11))),
+    ("order", show_w_after_a_later_run),
     ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "yxz"])),
     ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "xzy"])),
     ("order", both(fault("rollback", "b", 0, 10), lambda h: h.listings.append(listing(11, "y", "x")))),
-    ("order", REVIVE_X),
     ("never_weaker", fault("starved", "relays", 0.5, 7)),
     ("failed_excludes_delivered", lambda h: h.listings[0].entries.append(entry("w"))),
     ("failed_excludes_delivered", both(show_w_late, lambda h: setattr(h.reports[4], "maybe_delivered", True))),
@@ -188,12 +184,6 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("never_weaker", fault("starved", "relays", 0.5, 7), fault("pause", "a", 0, 1.5), fault("pause", "b", 0, 1.5)),
     ("never_weaker", STARVE_JUST_BEFORE_Y, fault("cannot_send", "b", 1.9, 1.95), fault("cannot_send", "a", 1.9, 1.95)),
     ("redelivered", mark_x_late, fault("rollback", "a", 4, 6.4), fault("rollback", "a", 5.5, 6.4)),
-    ("order", both(repeat_an_old_run_late, restart_a(8)), RESTORE_A, fault("restart", "a", 14, 14)),
-    ("order", both(repeat_an_old_run_late, restart_a(8)), RESTORE_A, fault("rollback", "a", 0, 14)),
-    ("order", REVIVE_X, restart_a(8), restart_a(7)),
-    ("order", both(REVIVE_X, restart_a(8)), fault("pause", "a", 4, 11.5), fault("rollback", "a", 4, 11.5)),
-    ("order", REVIVE_X, fault("rollback", "a", 0, 11), fault("rollback", "a", 4, 11)),
-    ("order", REVIVE_X, fault("rollback", "a", 0, 11), fault("rollback", "a", 0, 1.05)),
     ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 13.5, 14)),
     ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 0, 10)),
     (
@@ -202,8 +192,6 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
         lambda h: h.reports.append(report(4, "w", "overdue", "cancelled")),
         lambda h: h.reports.append(report(3.2, "w", "overdue", "cancelled")),
     ),
-    ("order", show_w_after_a_later_run, fault("pause", "a", 4, 5), deliver_from_the_run_of_w),
-    ("order", show_w_after_a_later_run, fault("pause", "a", 4, 5), lambda h: h.cancels.clear()),
 ]
 
 

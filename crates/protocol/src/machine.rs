@@ -69,6 +69,8 @@ pub enum Warning {
     RecipientRolledBack(OfficeId),
     #[error("message {0} did not decode to its digest, and was dropped")]
     Undecodable(MessageId),
+    #[error("office {} has so few links that its next message needs {mb} MB, which is more than memory_mb allows", .from.0)]
+    TooLarge { from: OfficeId, mb: u64 },
     #[error("message {0} could not be keyed, and waits: {1}")]
     KeyingFailed(MessageId, String),
     #[error("message {0} is damaged in the store, and will not be sent")]
@@ -85,6 +87,7 @@ impl Warning {
             Self::InboxRolledBack(_) => "inbox_rolled_back",
             Self::RecipientRolledBack(_) => "recipient_rolled_back",
             Self::Undecodable(_) => "undecodable",
+            Self::TooLarge { .. } => "too_large",
             Self::KeyingFailed(..) => "keying_failed",
             Self::Damaged(_) => "damaged",
         }

@@ -2,6 +2,7 @@
 
 mod command;
 mod crashes;
+mod crowds;
 mod explored;
 mod hostile;
 mod limits;

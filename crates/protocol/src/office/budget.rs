@@ -25,7 +25,11 @@ impl Hold {
 #[derive(Default)]
 struct Pool {
     limit: usize,
+    /// The limit, as it stands with what the rest of the office is using.
+    room: usize,
     used: usize,
+    /// What one peer holds beyond half. It keeps nobody out, or a request for the other half could wait for ever.
+    excess: usize,
     held: BTreeMap<OfficeId, usize>,
     line: BTreeMap<u64, (OfficeId, usize)>,
 }
@@ -36,11 +40,21 @@ impl Pool {
     }
 
     fn is_past_share(&self, peer: OfficeId, weight: usize) -> bool {
-        self.held.get(&peer).is_some_and(|held| held + weight > self.peer_limit())
+        let share = if self.line.is_empty() { 2 * self.peer_limit() } else { self.peer_limit() };
+        self.held.get(&peer).is_some_and(|held| held + weight > share)
     }
 
     fn has_room(&self, weight: usize) -> bool {
-        self.used == 0 || self.used + weight <= self.limit
+        self.used == 0 || self.used - self.excess + weight <= self.room
+    }
+
+    fn rebook(&mut self, peer: OfficeId, change: impl FnOnce(usize) -> usize) {
+        let before = self.held.remove(&peer).unwrap_or(0);
+        let after = change(before);
+        self.held.extend((after > 0).then_some((peer, after)));
+        self.used = self.used - before + after;
+        let excess = |held: usize| held.saturating_sub(self.limit / 2).min(self.limit / 6);
+        self.excess = self.excess - excess(before) + excess(after);
     }
 
     fn can_take(&self, peer: OfficeId, weight: usize) -> bool {
@@ -68,7 +82,8 @@ fn weight(pool: usize, bytes: usize) -> usize {
 
 impl Budget {
     pub fn new(for_small: usize, for_large: usize) -> Self {
-        let pools = [for_small, for_large, OVERSIZE_AT_ONCE].map(|limit| Pool { limit, ..Pool::default() });
+        let pools =
+            [for_small, for_large, OVERSIZE_AT_ONCE].map(|limit| Pool { limit, room: limit, ..Pool::default() });
         Self { pools, places: BTreeMap::new(), tickets: 0, called: None, bytes: 0 }
     }
 
@@ -79,6 +94,13 @@ impl Budget {
     /// The most that one peer gets for a run of messages.
     pub fn peer_limit(&self) -> usize {
         self.pools[LARGE_POOL].peer_limit()
+    }
+
+    /// Fits the large pool to the memory that is `free`: down to half its limit, or up to `useful` if that is more.
+    pub fn fit(&mut self, free: usize, useful: usize) {
+        let [small, large, _] = &mut self.pools;
+        let elsewhere = small.limit + self.bytes.saturating_sub(small.used + large.used);
+        large.room = free.saturating_sub(elsewhere).clamp(large.limit / 2, large.limit.max(useful));
     }
 
     pub fn has_line(&self) -> bool {
@@ -171,17 +193,12 @@ impl Budget {
     }
 
     fn charge(&mut self, hold: &Hold) {
-        let (pool, weight) = (&mut self.pools[hold.pool], weight(hold.pool, hold.bytes));
-        pool.used += weight;
-        *pool.held.entry(hold.peer).or_default() += weight;
+        self.pools[hold.pool].rebook(hold.peer, |held| held + weight(hold.pool, hold.bytes));
         self.bytes += hold.bytes;
     }
 
     fn refund(&mut self, hold: &Hold) {
-        let (pool, weight) = (&mut self.pools[hold.pool], weight(hold.pool, hold.bytes));
-        pool.used -= weight;
-        let left = pool.held.remove(&hold.peer).unwrap_or(weight) - weight;
-        pool.held.extend((left > 0).then_some((hold.peer, left)));
+        self.pools[hold.pool].rebook(hold.peer, |held| held - weight(hold.pool, hold.bytes));
         self.bytes -= hold.bytes;
     }
 }
@@ -196,8 +213,8 @@ mod tests {
     fn one_peer_cannot_take_a_pool() {
         let mut budget = Budget::new(4 * MB, 12 * MB);
         let holds: Vec<Hold> = std::iter::from_fn(|| budget.request(OfficeId(0), MB)).collect();
-        assert_eq!(holds.len(), 4);
-        assert!(budget.request(OfficeId(1), MB).is_some());
+        assert_eq!(holds.len(), 8);
+        assert!(budget.request(OfficeId(1), 6 * MB).is_some());
     }
 
     #[test]
@@ -211,5 +228,16 @@ mod tests {
         assert_eq!(budget.call_next(), Some(OfficeId(3)));
         assert!(budget.request(OfficeId(3), 4 * MB).is_some());
         assert_eq!(budget.call_next(), None);
+    }
+
+    #[test]
+    fn small_requests_take_their_turn_at_the_large_pool() {
+        let mut budget = Budget::new(SMALL, 8 * MB);
+        let mut holds: Vec<Hold> = (0..2).filter_map(|peer| budget.request(OfficeId(peer), 4 * MB)).collect();
+        holds.extend(budget.request(OfficeId(2), SMALL));
+        assert!(budget.request(OfficeId(3), SMALL).is_none() && budget.request(OfficeId(4), 4 * MB).is_none());
+        budget.release(holds.remove(0));
+        assert_eq!(budget.call_next(), Some(OfficeId(3)));
+        assert!(budget.request(OfficeId(3), SMALL).is_some());
     }
 }

@@ -118,7 +118,7 @@ impl Office {
         if matches!(&body, Body::Share(header, _) if !peer.inbound.wants(header)) {
             return;
         }
-        if !peer.keys.as_ref().is_some_and(|keys| Body::is_tagged_by(bytes, &keys.receiving)) {
+        if !peer.keys.as_ref().is_some_and(|keys| Body::is_tagged_by(bytes, keys.receiving())) {
             return self.count_bad_frame(back.first);
         }
         let stirs = match body {
@@ -173,6 +173,7 @@ impl Machine for Office {
         self.now = now;
         self.advance_reach(now);
         let deadline = self.expire_deadlines(now);
+        self.slim_peers(now);
         self.step_peers(now);
         let uplink_due = self.fill_uplink(now);
         self.shared.links.space_while_busy(now, || self.shared.reach.report().farthest() / 2);

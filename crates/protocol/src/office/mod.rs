@@ -7,6 +7,8 @@ pub(crate) mod driver;
 mod inbound;
 mod input;
 pub(crate) mod job;
+mod keys;
+mod lateness;
 mod lineage;
 mod outbound;
 mod peer;
@@ -14,25 +16,27 @@ mod pipe;
 mod reach;
 mod routes;
 mod shared;
+mod slim;
 pub(crate) mod status;
 mod view;
 
 pub use reach::links_per_operator;
 
 use crate::links::Links;
-use crate::wire::{Uptime, tag_key};
+use crate::wire::Uptime;
 use crate::{RunId, StartError, Time};
 use budget::Budget;
 use driver::{OfficeConfig, Reason, RecordKey, Stored};
 use inbound::Buffers;
+use keys::Keys;
 use lineage::Lineage;
-use peer::{Keys, Peer};
+use peer::Peer;
 use pipe::Pipe;
 use reach::Reach;
 use rustc_hash::FxHashMap;
 use shared::{ALLOWANCE, Shared};
 use splitmesh_flow::{Planner, Request, Rules};
-use splitmesh_roster::{Identity, Member, OfficeId, Roster};
+use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::cell::OnceCell;
 use std::collections::{BTreeSet, VecDeque};
 
@@ -43,6 +47,7 @@ const GRANT_SECONDS: usize = 6;
 
 /// Looking for senders to evict walks them all.
 const EVICTION_PAUSE: Time = Time::from_millis(100);
+const SLIMMING_PAUSE: Time = Time::from_secs(60);
 
 pub struct Office {
     identity: Identity,
@@ -60,6 +65,7 @@ pub struct Office {
     /// Worked out when a client asks, and forgotten when the links change.
     can_plan: OnceCell<bool>,
     now: Time,
+    next_slimming: Time,
     next_card_check: Time,
     card_published_at: Time,
 }
@@ -95,6 +101,8 @@ impl Office {
             // Slow senders hold a grant for seconds, so this sets how fast a hub can take in large messages.
             grants: Budget::new(percent(4).min(downlink_bytes / 4), percent(50).min(downlink_bytes)),
             buffers: Buffers::new(percent(15)),
+            own_need: Default::default(),
+            lateness: Default::default(),
             config,
             deadlines: BTreeSet::new(),
             tasks: VecDeque::new(),
@@ -116,6 +124,7 @@ impl Office {
             rules,
             can_plan: OnceCell::new(),
             now,
+            next_slimming: now,
             next_card_check: now,
             card_published_at: now,
         };
@@ -154,7 +163,8 @@ impl Office {
 
     /// The conversation with `id`, with its keys if the roster gives any.
     fn peer(&mut self, id: OfficeId) -> (&mut Peer, &mut Shared) {
-        let new = || Box::new(Peer::with_keys(id, agree(&self.identity, &self.shared, id), self.shared.uplink.kbit_s));
+        let new =
+            || Box::new(Peer::with_keys(id, Keys::agree(&self.identity, &self.shared, id), self.shared.uplink.kbit_s));
         (self.peers.entry(id).or_insert_with(new), &mut self.shared)
     }
 
@@ -182,7 +192,7 @@ impl Office {
             let key = self.shared.links.roster().office(id).filter(|office| !office.revoked).map(|office| office.key);
             if key != peer.keys.as_ref().map(|keys| keys.theirs) {
                 peer.forget_keys(&mut self.shared);
-                peer.keys = agree(&self.identity, &self.shared, id);
+                peer.keys = Keys::agree(&self.identity, &self.shared, id);
                 self.stirred.insert(id);
             }
             if key.is_none() {
@@ -224,6 +234,14 @@ impl Office {
         }
     }
 
+    /// It needs no timer of its own, since pings wake the office every few seconds.
+    fn slim_peers(&mut self, now: Time) {
+        if now >= self.next_slimming {
+            self.next_slimming = now + SLIMMING_PAUSE;
+            self.peers.values_mut().for_each(|peer| peer.slim(now));
+        }
+    }
+
     fn expire_deadlines(&mut self, now: Time) -> Time {
         while let Some(&(deadline, id)) = self.shared.deadlines.first() {
             if deadline > now {
@@ -237,6 +255,7 @@ impl Office {
     }
 
     fn step_peers(&mut self, now: Time) {
+        self.shared.fit_grants();
         self.stirred.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, id)| *id));
         while let Some(id) = (self.stirred.pop_first())
             .or_else(|| self.shared.sending.call_next())
@@ -284,7 +303,8 @@ impl Office {
     /// Takes from the senders that hold the most without a grant. It spares those under way, short of an emergency.
     fn evict(&mut self, now: Time) {
         let room = self.shared.room_for_ungranted();
-        let is_emergency = self.shared.buffers.ungranted > room + room / 4 + ALLOWANCE;
+        let is_over_budget = self.shared.memory_used() > self.shared.config.memory_bytes;
+        let is_emergency = is_over_budget && self.shared.buffers.ungranted > room + room / 4 + ALLOWANCE;
         if now < self.shared.buffers.next_eviction && !is_emergency {
             return;
         }
@@ -322,12 +342,4 @@ fn requeue(queue: &mut BTreeSet<(Time, OfficeId)>, id: OfficeId, place: &mut Opt
         }
         queue.extend(new.map(|new| (new, id)));
     }
-}
-
-fn agree(identity: &Identity, shared: &Shared, peer: OfficeId) -> Option<Keys> {
-    let roster = shared.links.roster();
-    let office = roster.office(peer).filter(|office| roster.member(&office.key) == Some(Member::Office(peer)))?;
-    let secret = identity.agree(office)?;
-    let key = |from, to| tag_key(&secret, roster.network(), from, to);
-    Some(Keys { theirs: office.key, sending: key(shared.id, peer), receiving: key(peer, shared.id) })
 }

@@ -3,6 +3,7 @@
 use super::contact::{Contact, Standing};
 use super::driver::{Activity, Reason};
 use super::inbound::{HEARTBEAT, Inbound};
+use super::keys::Keys;
 use super::outbound::Outbound;
 use super::pipe::Pipe;
 use super::routes::Routes;
@@ -12,8 +13,7 @@ use crate::links::{backoff, jitter};
 use crate::wire::{Account, Body, Frame, Stamp, Talk, cost_on_link};
 use crate::{MessageId, Time};
 use splitmesh_flow::Lane;
-use splitmesh_roster::{OfficeId, PublicKey};
-use splitmesh_sharing::TagKey;
+use splitmesh_roster::OfficeId;
 
 /// Two operators, so that one jammer or one outage costs no time.
 const FEW_LANES: u8 = 2;
@@ -36,13 +36,6 @@ const UPLINK_PER_TALKS: u32 = 4;
 const UPLINK_PER_CHALLENGES: u32 = 16;
 const TALK_BURST: Time = Time::from_secs(2);
 const UNPACED_KBIT_S: u32 = 32_000;
-
-pub(super) struct Keys {
-    /// The peer's key that these were agreed with.
-    pub theirs: PublicKey,
-    pub sending: TagKey,
-    pub receiving: TagKey,
-}
 
 /// An ask that has not been answered.
 struct Asking {
@@ -181,7 +174,7 @@ impl Peer {
         {
             self.asking = None;
         }
-        self.time_answer(now, talk.echo.map_or(0, |echo| echo.count));
+        self.time_answer(now, shared, talk.echo.map_or(0, |echo| echo.count), lane);
         (self.heard_at, self.acquainted, self.report_sent) = (Some(now), true, talk.report_held);
         if talk.ask > 0 {
             self.owed = Some(owed);
@@ -214,10 +207,12 @@ impl Peer {
         }
     }
 
-    fn time_answer(&mut self, now: Time, echoed: u64) {
+    fn time_answer(&mut self, now: Time, shared: &mut Shared, echoed: u64, lane: Lane) {
         if let Some((_, asked_at)) =
             self.timed_ask.take_if(|(count, _)| echoed >= *count).filter(|(count, _)| echoed == *count)
         {
+            let round_trip = Routes { reach: &shared.reach, theirs: &self.view.report }.delay(lane) * 2;
+            shared.lateness.note_answer(now, self.id, (now - asked_at).saturating_sub(round_trip));
             // One late answer may only mean a pause or a cut, so it takes several to be believed.
             self.lag = (now - asked_at).min(self.lag * 2 + HEARTBEAT).min(LONGEST_LAG);
             if self.lag < HEARTBEAT {
@@ -226,9 +221,23 @@ impl Peer {
         }
     }
 
+    fn has_outlived_report(&self, now: Time) -> bool {
+        self.heard_at.is_none_or(|at| now >= at + REPORT_LIFE) && !self.outbound.has_flights()
+    }
+
+    /// Frees what can be made again. An office may have a conversation with every other, and most are quiet.
+    pub fn slim(&mut self, now: Time) {
+        if self.has_outlived_report(now) && !self.outbound.has_work() {
+            (self.view, self.usual_lanes) = (View::default(), None);
+        }
+        self.keys.iter_mut().for_each(Keys::slim);
+        self.unproven.shrink_to_fit();
+        self.inbound.slim();
+        self.outbound.slim();
+    }
+
     fn update_view(&mut self, now: Time, shared: &Shared) {
-        let is_recent = self.heard_at.is_some_and(|at| now < at + REPORT_LIFE);
-        if !is_recent && self.view.report.version > 0 && !self.outbound.has_flights() {
+        if self.view.report.version > 0 && self.has_outlived_report(now) {
             self.view = View::default();
         }
         self.view.derive(shared, self.id);
@@ -267,7 +276,7 @@ impl Peer {
 
     pub fn send_shares(&mut self, now: Time, shared: &mut Shared, most: usize) -> usize {
         let Some(keys) = &self.keys else { return 0 };
-        self.outbound.send(now, shared, &self.view, (&keys.sending, self.contact.count()), most)
+        self.outbound.send(now, shared, &self.view, (keys.sending(), self.contact.count()), most)
     }
 
     fn ask_at(&self) -> Time {
@@ -301,6 +310,7 @@ impl Peer {
             account: None,
         };
         let lanes = self.lanes(shared, Some(owed), owed.lanes, false);
+        self.timed_ask.get_or_insert((talk.stamp.count, now));
         if let Some(body) = self.seal(talk) {
             self.challenges.charge(now, cost_on_link(body.len()) * lanes.len());
             self.transmit(now, shared, &lanes, &body);
@@ -362,7 +372,8 @@ impl Peer {
         let routes = Routes { reach: &shared.reach, theirs: &self.view.report };
         let slowest = lanes.iter().map(|lane| routes.delay(*lane)).max().unwrap_or_default();
         let unknown = if self.view.report.version == 0 { UNKNOWN_DISTANCE } else { Time::ZERO };
-        let answer_time = slowest * 5 / 2 + unknown + ANSWER_GRACE + shared.uplink.free_at().saturating_sub(now);
+        let queues = shared.uplink.free_at().saturating_sub(now) + shared.lateness.at(now) * 3 / 2;
+        let answer_time = slowest * 5 / 2 + unknown + ANSWER_GRACE + queues;
         let pause = if tries < TRIES {
             backoff(answer_time, tries.saturating_sub(1), Time::from_secs(5)).max(self.lag * 5 / 4)
         } else {
@@ -398,7 +409,7 @@ impl Peer {
     }
 
     fn seal(&self, talk: Talk) -> Option<Vec<u8>> {
-        Some(Body::Talk(Box::new(talk)).seal(&self.keys.as_ref()?.sending))
+        Some(Body::Talk(Box::new(talk)).seal(self.keys.as_ref()?.sending()))
     }
 
     fn transmit(&self, now: Time, shared: &mut Shared, lanes: &[Lane], body: &[u8]) {

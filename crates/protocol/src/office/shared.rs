@@ -2,8 +2,9 @@
 
 use super::budget::Budget;
 use super::driver::{OfficeConfig, Task, Write};
-use super::inbound::Buffers;
+use super::inbound::{Buffers, OwnNeed};
 use super::job::{Input, Job, Ticket};
+use super::lateness::Lateness;
 use super::lineage::Lineage;
 use super::pipe::Pipe;
 use super::reach::Reach;
@@ -21,6 +22,12 @@ pub(super) const ALLOWANCE: usize = 384 << 10;
 
 /// The largest grant. Only a large message on a starved fleet comes near it.
 pub(super) const MAX_CHARGE: usize = 320 << 20;
+
+/// Every recipient grants this much. A message that needs more is not keyed until it has been granted.
+pub(super) const SURE_GRANT: usize = 24 << 20;
+
+/// About how long a field office holds a grant for a large message.
+const GRANT_HELD_SECONDS: usize = 2;
 
 /// What a message counts for in a grant: what the recipient must hold to decode it.
 pub(super) fn charge(shape: &Shape) -> usize {
@@ -50,6 +57,8 @@ pub(super) struct Shared {
     /// Memory promised to senders.
     pub grants: Budget,
     pub buffers: Buffers,
+    pub own_need: OwnNeed,
+    pub lateness: Lateness,
     pub deadlines: BTreeSet<(Time, MessageId)>,
     pub tasks: VecDeque<Task>,
     pub writes_issued: u64,
@@ -60,10 +69,22 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    pub fn memory_used(&self) -> usize {
+        self.sending.used() + self.buffers.used()
+    }
+
     /// When everyone writes at once, their first shares need more than their own part of the budget.
     pub fn room_for_ungranted(&self) -> usize {
-        let others = self.sending.used() + self.buffers.used() - self.buffers.ungranted;
+        let others = self.memory_used() - self.buffers.ungranted;
         self.buffers.ungranted_limit.max((self.config.memory_bytes / 4 * 3).saturating_sub(others))
+    }
+
+    /// Grants take idle memory if the downlink needs it. They give way to shares that came without one, which they
+    /// would otherwise evict just short of their end.
+    pub fn fit_grants(&mut self) {
+        let useful = self.config.downlink_kbit_s.map_or(0, |rate| rate as usize * 125 * GRANT_HELD_SECONDS);
+        let others = self.sending.used() + self.buffers.outside_grants();
+        self.grants.fit((self.config.memory_bytes / 10 * 9).saturating_sub(others), useful);
     }
 
     /// Returns the write's number.

@@ -89,7 +89,7 @@ impl Office {
             operators: reach.operator_status(links.roster()),
             undelivered: self.peers.values().map(|peer| peer.outbound.undelivered()).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
-            memory_bytes: self.shared.sending.used() + self.shared.buffers.used(),
+            memory_bytes: self.shared.memory_used(),
             memory_budget_bytes: self.shared.config.memory_bytes,
             counters,
         }

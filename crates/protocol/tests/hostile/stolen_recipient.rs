@@ -89,3 +89,26 @@ fn false_reports_of_lost_links_cost_a_few_pings_and_no_link() {
     let bytes_s = (upkeep(&world) - before) as usize / 60;
     assert!((100..crate::UPLINK_BYTES_S / 50).contains(&bytes_s), "{bytes_s} bytes a second");
 }
+
+/// An honest recipient says the same when a partition lets only a trickle through.
+#[test]
+fn a_trickle_slows_a_sender_only_to_an_eighth_of_the_declared_rates() {
+    let mut world = World::new(&NETWORK, OfficeConfig { uplink_kbit_s: Some(8_000), ..OfficeConfig::default() });
+    world.introduce_thief();
+    report_links(&mut world, 10, Some(8_000));
+    let before_the_ask = world.thief.heard;
+    world.send(VICTIM, STOLEN, 8_000_000);
+    let mut bytes_sent_in = |seconds| {
+        let before = world.victim.sent_bytes;
+        for _ in 0..seconds {
+            let account = Account { grant: u64::MAX, arriving_kbit_s: 40, ..Account::default() };
+            let talk = world.thief.talk(|talk| (talk.account, talk.echo) = (Some(account), before_the_ask));
+            world.inject(&talk);
+            world.run_for(Time::from_secs(1));
+        }
+        world.victim.sent_bytes - before
+    };
+    bytes_sent_in(6);
+    let kbit_s = bytes_sent_in(10) / 1250;
+    assert!((900..1100).contains(&kbit_s), "{kbit_s} kbit/s");
+}

@@ -4,7 +4,7 @@ use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::rig::{found, heap_of};
 use crate::{NETWORK, TICK, field_office};
 use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::{Offer, RunOffer, Seqs, ShareHeader, Tail, Talk};
+use splitmesh_protocol::wire::{Offer, PART_LEN, RunOffer, Seqs, ShareHeader, Tail, Talk};
 use splitmesh_protocol::{OfficeConfig, RunId, Time};
 use splitmesh_roster::founding::Blueprint;
 use splitmesh_sharing::Shape;
@@ -121,4 +121,21 @@ fn a_sender_cannot_have_the_office_link_to_every_relay() {
     }
     let links = world.victim.links.len();
     assert!((300..400).contains(&links), "it has {links} links");
+}
+
+#[test]
+fn a_sender_that_claims_few_links_gets_no_more_than_the_budget() {
+    for k in [1, 4, 12, 16] {
+        let mut world = field_office();
+        let shape = Shape::new(k + 34, 34, k, 8 << 20).unwrap();
+        offer(&mut world, 0..1, 0, Tail::Open, u64::from(shape.n) * u64::from(shape.share_len) + 4096);
+        for index in 1..shape.n {
+            for part in 0..shape.share_len.div_ceil(PART_LEN as u32).min(64) as u16 {
+                let header = ShareHeader { run: RunId(0), seq: 0, sharing: RunId(0), shape, index, part };
+                world.inject(&world.thief.noise(header));
+            }
+        }
+        let heap = heap_of(world.victim.office);
+        assert!(heap < OfficeConfig::default().memory_bytes, "it holds {heap} bytes for k = {k}");
+    }
 }

@@ -29,6 +29,10 @@ impl Buffers {
         self.buffered + self.unsynced_bytes
     }
 
+    pub fn outside_grants(&self) -> usize {
+        self.ungranted + self.unsynced_bytes
+    }
+
     pub fn add_unsynced(&mut self, write: u64, bytes: usize) {
         self.unsynced.push_back((write, bytes));
         self.unsynced_bytes += bytes;

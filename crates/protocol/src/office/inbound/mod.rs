@@ -1,19 +1,23 @@
 //! The recipient's side of a conversation: gathers shares, grants room, and releases messages in order.
 
 mod buffers;
+mod ceiling;
 mod gathered;
 mod grant;
 mod partial;
 mod places;
 
 pub(super) use buffers::Buffers;
+pub(super) use ceiling::OwnNeed;
 pub(super) use gathered::Gathered;
 
 use super::driver::{Content, Write};
 use super::job::{Input, Ticket};
-use super::shared::{ALLOWANCE, MAX_CHARGE, Shared, charge};
+use super::shared::{ALLOWANCE, Shared, charge};
+use super::slim::free_if_empty;
 use crate::wire::{Account, Offer, PartialAccount, ShareHeader, Stamp, Talk};
 use crate::{MessageId, RunId, Time, Warning};
+use ceiling::Ceiling;
 use grant::Grant;
 use partial::{Partial, PartialKey, Stage};
 use places::Places;
@@ -35,6 +39,8 @@ const OFFER_PATIENCE: Time = Time::from_secs(2);
 const MAX_UNCOLLECTED: u64 = 8 << 30;
 const SMALLEST_STORED: u32 = 4096;
 const EVICTABLE_AFTER: Time = Time::from_secs(2);
+/// In a crowd a first offer queues behind everyone's shares, while its own message waits whole.
+const EVICTABLE_BEFORE_OFFER: Time = Time::from_secs(8);
 /// Each talk walks them. An honest sender has a quarter as many in flight.
 const MAX_PARTIALS: usize = 1024;
 
@@ -48,6 +54,7 @@ pub(super) struct Inbound {
     /// What `Buffers` has on its books for this sender: all, and ungranted.
     booked: (usize, usize),
     grant: Grant,
+    ceiling: Ceiling,
     /// The largest charge evicted since the last delivery. It is granted unasked, or it might be evicted for ever.
     evicted_charge: usize,
     /// A message was turned away, so its later shares could only begin one that cannot finish.
@@ -75,6 +82,7 @@ impl Inbound {
             buffered: 0,
             booked: (0, 0),
             grant: Grant::new(peer),
+            ceiling: Ceiling::default(),
             evicted_charge: 0,
             turned_away: false,
             uncollected_bytes: 0,
@@ -95,6 +103,11 @@ impl Inbound {
     pub fn restore_uncollected(&mut self, id: MessageId, bytes: u32) -> Option<()> {
         self.uncollected_bytes += u64::from(bytes.max(SMALLEST_STORED));
         self.places.restore_uncollected(id.run, id.seq)
+    }
+
+    pub fn slim(&mut self) {
+        free_if_empty(&mut self.partials);
+        self.places.slim();
     }
 
     pub fn last_write(&self) -> u64 {
@@ -132,7 +145,7 @@ impl Inbound {
     pub fn on_share(&mut self, now: Time, shared: &mut Shared, header: &ShareHeader, data: &[u8]) -> bool {
         let key = PartialKey::of(header);
         let is_first = !self.partials.contains_key(&key);
-        if is_first && self.turns_away(now, shared, &header.shape) {
+        if is_first && (!self.ceiling.admits(shared, header) || self.turns_away(now, shared, &header.shape)) {
             return false;
         }
         let partial = self.partials.entry(key).or_insert_with(|| Partial::new(now, header.shape));
@@ -174,7 +187,8 @@ impl Inbound {
 
     /// It holds more than an honest sender would, or its shares have stopped coming.
     pub fn is_evictable(&self, now: Time) -> bool {
-        self.ungranted() > 2 * ALLOWANCE || now >= self.progress_at + self.share_gap * 3 + EVICTABLE_AFTER
+        let patience = if self.offer.is_some() { EVICTABLE_AFTER } else { EVICTABLE_BEFORE_OFFER };
+        self.ungranted() > 2 * ALLOWANCE || now >= self.progress_at + self.share_gap * 3 + patience
     }
 
     fn receipt_by(&mut self, time: Time) {
@@ -187,7 +201,9 @@ impl Inbound {
             |partial: &Partial| matches!(partial.stage, Stage::Joining { ticket: number } if number == ticket.number);
         let Some((&key, partial)) = sharings.find(|(_, partial)| is_awaited(partial)) else { return };
         if let Some(content) = content {
+            self.buffered -= partial.bytes();
             partial.stage = Stage::Whole(content);
+            self.buffered += partial.bytes();
         } else {
             shared.links.warn_sparingly(now, Warning::Undecodable(ticket.id));
             self.remove(key);
@@ -204,8 +220,9 @@ impl Inbound {
         }
         self.places.on_offer(&offer, run);
         shared.reach.request(now, self.peer, std::mem::take(&mut offer.please_link));
-        let least = offer.least_grant.max(self.evicted_charge as u64).min(MAX_CHARGE as u64) as usize;
+        let least = self.ceiling.least_grant(now, shared, self.peer, &offer).max(self.evicted_charge);
         self.grant.ask(&mut shared.grants, least, usize::try_from(offer.full_grant).unwrap_or(usize::MAX));
+        self.ceiling.strike_out(now, &mut offer, |run| self.places.next(run));
         self.retain(|key| offer.runs.iter().any(|run| run.run == key.run));
         (self.offer, self.ask_for_offer_at, self.active_at) = (Some((offer, count)), None, now);
     }
@@ -260,20 +277,21 @@ impl Inbound {
             let whole = self.partials.range(candidates).find(|(_, partial)| matches!(partial.stage, Stage::Whole(_)));
             let has_room = self.uncollected_bytes < MAX_UNCOLLECTED && !shared.buffers.is_disk_behind();
             let Some(key) = whole.filter(|_| has_room).map(|(key, _)| *key) else { break };
+            let held = self.partials[&key].bytes();
             let Some(Partial { shape, stage: Stage::Whole(content), .. }) = self.remove(key) else { break };
 
             let id = MessageId { from: self.peer, to: shared.id, run: key.run, seq: key.seq };
             let bytes = content.body.len();
             let (key, value) = self.places.deliver(shared, id.run, seq);
             let redelivered = seq < offered.doubt_below;
-            // The body's buffer still holds its padding.
-            let held = usize::from(shape.k) * shape.share_len as usize + value.len() + 512;
+            let held = held + value.len();
             self.places.last_write = shared.write(Write::Deliver { id, content, redelivered, key, value });
             shared.buffers.add_unsynced(self.places.last_write, held);
             shared.counters.messages_received += 1;
             self.unreceipted_bytes += bytes;
             self.uncollected_bytes += (bytes as u64).max(u64::from(SMALLEST_STORED));
             self.evicted_charge = 0;
+            self.ceiling.on_delivery();
             self.grant.spend(&mut shared.grants, charge(&shape), !self.partials.is_empty());
         }
         if self.places.last_write != first_write {

@@ -45,7 +45,11 @@ impl Partial {
 
     /// What it holds, or will once the sender's allowance has come. A message that is let in has room to finish.
     pub fn bytes(&self) -> usize {
-        self.held.max(charge(&self.shape).min(ALLOWANCE))
+        match self.stage {
+            // The body's buffer still holds its padding.
+            Stage::Whole(_) => usize::from(self.shape.k) * self.shape.share_len as usize + 512,
+            _ => self.held.max(charge(&self.shape).min(ALLOWANCE)),
+        }
     }
 
     pub fn wants(&self, header: &ShareHeader) -> bool {

@@ -3,6 +3,7 @@
 use crate::RunId;
 use crate::office::driver::{RecordKey, Write};
 use crate::office::shared::Shared;
+use crate::office::slim::{free_if_empty, free_seqs_if_empty};
 use crate::wire::{LatestRun, Offer, RunAccount, RunOffer, Seqs, Tail, Talk, Uptime, append};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
@@ -48,7 +49,8 @@ enum EndedRuns {
 
 pub(super) struct Places {
     peer: OfficeId,
-    runs: BTreeMap<RunId, Place>,
+    /// Boxed, since most senders have one run and a B-tree makes room for eleven.
+    runs: BTreeMap<RunId, Box<Place>>,
     /// Runs with news for the sender.
     pub changed: BTreeSet<RunId>,
     /// No account may be sent before this write is durable.
@@ -70,7 +72,7 @@ impl Places {
             Record::First(place) => place,
             Record::Second(place, started_by) => Place { started_by, ..place },
         };
-        self.runs.insert(run, place);
+        self.runs.insert(run, Box::new(place));
         Some(())
     }
 
@@ -78,6 +80,11 @@ impl Places {
     pub fn restore_uncollected(&mut self, run: RunId, seq: u64) -> Option<()> {
         self.runs.get_mut(&run).filter(|place| seq < place.next)?.uncollected.insert(seq..seq + 1);
         Some(())
+    }
+
+    pub fn slim(&mut self) {
+        free_if_empty(&mut self.changed);
+        self.runs.values_mut().for_each(|place| free_seqs_if_empty(&mut place.uncollected));
     }
 
     pub fn next(&self, run: RunId) -> u64 {
@@ -138,7 +145,7 @@ impl Places {
                 self.make_room(shared, offered.run, offer)?;
                 // A full table may have forgotten what it delivered of this run.
                 let known_from = if self.runs.len() + 1 >= RUNS_KEPT { u64::MAX } else { 0 };
-                self.runs.insert(offered.run, Place { closed: true, known_from, ..Place::default() });
+                self.runs.insert(offered.run, Box::new(Place { closed: true, known_from, ..Place::default() }));
                 self.save(shared, offered.run);
             }
         }
@@ -196,7 +203,7 @@ impl Places {
             }
         }
         let started_by = self.living.and_then(|(_, uptime)| uptime);
-        self.runs.entry(run).or_insert(Place { rank, started_by, ..Place::default() })
+        self.runs.entry(run).or_insert_with(|| Box::new(Place { rank, started_by, ..Place::default() }))
     }
 
     pub fn awaits_disk(&self) -> bool {
@@ -221,7 +228,7 @@ impl Places {
     }
 
     fn record(&self, run: RunId) -> (RecordKey, Vec<u8>) {
-        let Place { rank, next, ref passed, known_from, closed, started_by, .. } = self.runs[&run];
+        let Place { rank, next, ref passed, known_from, closed, started_by, .. } = *self.runs[&run];
         let place = Place { rank, next, passed: passed.clone(), known_from, closed, ..Place::default() };
         (RecordKey { peer: self.peer, run: Some(run) }, append(&Record::Second(place, started_by), Vec::new()))
     }
@@ -236,7 +243,7 @@ impl Places {
     /// Where `room` runs out it claims less: fewer messages reached, and fewer collected.
     pub fn account(&self, offered: &RunOffer, room: &mut [usize; 2]) -> RunAccount {
         let unbegun = Place::default();
-        let place = self.runs.get(&offered.run).unwrap_or(&unbegun);
+        let place = self.runs.get(&offered.run).map_or(&unbegun, Box::as_ref);
         let (passed, cut) = place.passed.excerpt(offered.from, &mut room[0]);
         let next = cut.unwrap_or(place.next);
         let (mut uncollected, rest) = place.uncollected.excerpt(offered.floor, &mut room[1]);

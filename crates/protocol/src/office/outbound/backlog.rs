@@ -2,6 +2,7 @@
 
 use crate::office::driver::{Outgoing, Progress, Reason, RecordKey, Write};
 use crate::office::shared::Shared;
+use crate::office::slim::{free_if_empty, free_seqs_if_empty};
 use crate::wire::{LatestRun, RunAccount, RunOffer, Seqs, Tail, Talk, append};
 use crate::{MessageId, RunId, Time, Warning};
 use serde::{Deserialize, Serialize};
@@ -167,6 +168,14 @@ impl Backlog {
     /// The recipient is still to be sent it.
     pub fn is_owed(&self, id: MessageId) -> bool {
         self.run(id.run).is_some_and(|run| id.seq >= run.from && run.wanted.contains(id.seq))
+    }
+
+    pub fn slim(&mut self) {
+        self.runs.shrink_to_fit();
+        for run in &mut self.runs {
+            free_if_empty(&mut run.messages);
+            free_seqs_if_empty(&mut run.wanted);
+        }
     }
 
     pub fn is_empty(&self) -> bool {

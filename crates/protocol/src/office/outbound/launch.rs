@@ -7,7 +7,7 @@ use crate::office::driver::{Content, Corrupt, Keying, Reason, Task, Write};
 use crate::office::job::{Input, Ticket};
 use crate::office::pipe::time_to_send;
 use crate::office::routes::Routes;
-use crate::office::shared::{ALLOWANCE, MAX_CHARGE, Shared, charge};
+use crate::office::shared::{ALLOWANCE, MAX_CHARGE, SURE_GRANT, Shared, charge};
 use crate::office::view::{Basis, View};
 use crate::{MessageId, Time, Warning};
 use splitmesh_flow::{End, Request};
@@ -47,6 +47,7 @@ impl Outbound {
         let rate = self.kbit_s(shared);
         let is_far_ahead =
             |unsent| unsent > ALLOWANCE && rate.is_some_and(|rate| time_to_send(unsent, rate) > KEY_AHEAD);
+        self.room_needed = None;
         while let Some((id, message)) = self.backlog.next_to_launch(shared.id) {
             let no_plan = !message.keyed && self.no_plan == Some(view.versions(shared));
             if !may_launch
@@ -62,7 +63,8 @@ impl Outbound {
             let plan = (!message.keyed).then(|| self.plan(now, shared, view, message.payload_len));
             self.no_plan = matches!(plan, Some(None)).then(|| view.versions(shared));
             let awaits_links = matches!(&plan, Some(Some(plan)) if self.awaits_links(now, shared, plan, message));
-            if self.no_plan.is_some() || awaits_links {
+            self.room_needed = plan.as_ref().and_then(|plan| self.room_to_ask_for(plan.as_ref()?));
+            if self.no_plan.is_some() || awaits_links || self.room_needed.is_some() {
                 shared.sending.release(memory);
                 break;
             }
@@ -109,6 +111,11 @@ impl Outbound {
         let sending_time = time_to_send(bytes, self.kbit_s(shared).unwrap_or(NOMINAL_KBIT_S));
         self.replan_at = *self.starved_since.get_or_insert(now) + sending_time.min(LONGEST_WAIT_FOR_LINKS);
         now < self.replan_at
+    }
+
+    /// The recipient may never have room for a plan this large, so it is asked before the ledger is final.
+    fn room_to_ask_for(&self, plan: &Plan) -> Option<usize> {
+        Some(charge(&plan.shape)).filter(|charge| *charge > SURE_GRANT.max(self.grant))
     }
 
     pub(super) fn plan(&self, now: Time, shared: &mut Shared, view: &View, payload_len: u32) -> Option<Plan> {

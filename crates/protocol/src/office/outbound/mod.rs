@@ -9,6 +9,7 @@ use super::driver::{Activity, Content, Outgoing, Reason};
 use super::pipe::Pipe;
 use super::routes::Routes;
 use super::shared::{ALLOWANCE, Shared};
+use super::slim::free_if_empty;
 use super::view::{Basis, View};
 use crate::links::backoff;
 use crate::wire::{Account, Offer};
@@ -44,6 +45,8 @@ pub(super) struct Outbound {
     replan_at: Time,
     /// The versions of the links and roster with which planning failed.
     no_plan: Option<[u64; 3]>,
+    /// The grant without which the next message is not keyed.
+    room_needed: Option<usize>,
     /// Shares' bytes for each hundred of payload, in the last plan.
     expansion_percent: usize,
     /// The recipient's living run has said what it holds, since it was last unreachable.
@@ -84,6 +87,7 @@ impl Outbound {
             starved_since: None,
             replan_at: Time::ZERO,
             no_plan: None,
+            room_needed: None,
             expansion_percent: 150,
             accounted: false,
             account_count: 0,
@@ -119,6 +123,14 @@ impl Outbound {
         self.at_hand.extend(content.map(|content| (outgoing.id, content)));
     }
 
+    pub fn slim(&mut self) {
+        free_if_empty(&mut self.at_hand);
+        free_if_empty(&mut self.loading);
+        free_if_empty(&mut self.flights);
+        free_if_empty(&mut self.please_link);
+        self.backlog.slim();
+    }
+
     pub fn is_empty(&self) -> bool {
         self.backlog.is_empty()
     }
@@ -128,7 +140,7 @@ impl Outbound {
     }
 
     pub fn awaits_plan(&self) -> bool {
-        self.no_plan.is_some() || self.starved_since.is_some()
+        self.no_plan.is_some() || self.starved_since.is_some() || self.room_needed.is_some()
     }
 
     pub fn last_write(&self) -> u64 {
@@ -151,6 +163,7 @@ impl Outbound {
         match self.backlog.get(id) {
             Some(message) if self.flights.contains_key(&message.order) => Activity::Sending,
             _ if self.no_plan.is_some() && view.basis == Basis::Report => Activity::Waiting(Reason::NoSafePlan),
+            _ if self.room_needed.is_some() && self.flights.is_empty() => Activity::Waiting(Reason::NoSafePlan),
             _ if now < self.launch_after => Activity::Waiting(Reason::NoRandomness),
             _ => Activity::Waiting(Reason::Queued),
         }
@@ -310,7 +323,8 @@ impl Outbound {
             let routes = Routes { reach: &shared.reach, theirs: &view.report };
             let Some((first, frame)) = wave.next_frame(permit, &routes, (self.to, key), &mut shared.rng) else {
                 wave.sent_at = shared.uplink.free_at().max(self.downlink.free_at()).max(now);
-                let round_trip = (wave.slowest_lane * 2 + RECEIPT_GRACE).max(self.receipt_time * 3 / 2);
+                let grace = RECEIPT_GRACE + shared.lateness.at(now) * 3 / 2;
+                let round_trip = (wave.slowest_lane * 2 + grace).max(self.receipt_time * 3 / 2);
                 wave.awaiting = Some((wave.sent_at + round_trip, count));
                 repair::ask_for_links(now, shared, view, (permit, wave), self.to, &mut self.please_link);
                 break;
@@ -331,6 +345,9 @@ impl Outbound {
 
     /// The first flight that the allowance does not cover and no grant does, and the grant that would.
     fn ungranted(&self) -> Option<(u64, usize)> {
+        if self.flights.is_empty() {
+            return self.room_needed.map(|room| (u64::MAX, room));
+        }
         let mut charged = 0;
         self.flights.iter().find_map(|(order, flight)| {
             charged += flight.charge;
@@ -367,8 +384,8 @@ impl Outbound {
         self.grant_asked_for = self.ungranted();
         let in_flight: usize = self.flights.values().map(|flight| flight.charge).sum();
         let backlog = self.backlog.pending_bytes.saturating_mul(self.expansion_percent as u64) / 100;
-        let least =
-            self.flights.values().next().filter(|_| in_flight > self.allowance).map_or(0, |flight| flight.charge);
+        let first = self.flights.values().next().map(|flight| flight.charge);
+        let least = first.map_or(self.room_needed, |first| (in_flight > self.allowance).then_some(first)).unwrap_or(0);
         let has_more = self.flights.len() > 1 || self.backlog.next_to_launch(shared.id).is_some();
         // More than the link carries in a long round trip would only keep memory from other senders.
         let usable = self.kbit_s(shared).map_or(u64::MAX, |rate| u64::from(rate) * 125 + least as u64);

@@ -1,0 +1,75 @@
+//! Recipients that are short of memory or of time.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Options, Sim, uniform_workload};
+use splitmesh_protocol::{Activity, Progress, Reason};
+use std::time::Duration;
+
+const HUB: usize = 0;
+
+/// Asks arrive after the shares that they were for. Grants for those used to lie idle while the rest waited.
+#[test]
+fn a_crowded_hub_works_off_its_backlog_without_idling() {
+    let (senders, per_frame) = (200, Duration::from_micros(100));
+    let mut sim = Sim::new(&uniform_workload(12, 72, 1 + senders), Options::new(1)).unwrap();
+    sim.configure(HUB, |config| config.memory_bytes = 2 << 20);
+    sim.bring_up();
+    sim.slow_down(HUB, per_frame);
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..800 {
+        sim.send(random.usize(1..=senders), HUB, 10_000);
+        sim.run_for(ms(3));
+    }
+    assert_all_delivered(&mut sim, minutes(10));
+    let (_, finished) = sim.readings().nth(790).unwrap();
+    let counters = sim.status(HUB).unwrap().counters;
+    let work = per_frame * (counters.received_frames + counters.sent_frames) as u32;
+    assert!(counters.dropped_frames > 0, "it was never crowded");
+    assert!(finished < work * 2, "{finished:?} for {work:?} of work");
+}
+
+/// The sender links to 48 relays of 240, which makes the largest message about 60 MB.
+fn narrow_sender(recipients_memory: usize) -> Sim {
+    let mut workload = uniform_workload(12, 240, 2);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (1000.0, 1000.0));
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    sim.configure(SENDER, |config| config.links = Some(48));
+    sim.configure(RECIPIENT, |config| config.memory_bytes = recipients_memory);
+    sim.bring_up();
+    sim
+}
+
+#[test]
+fn a_message_too_large_for_its_recipient_waits_unkeyed_until_its_sender_has_more_links() {
+    let mut sim = narrow_sender(40 << 20);
+    let row = sim.send(SENDER, RECIPIENT, 8 << 20);
+    sim.run_for(minutes(30));
+    assert_eq!(sim.activity(row), Some(Activity::Waiting(Reason::NoSafePlan)));
+    assert!(sim.unsettled(SENDER).all(|message| !message.keyed));
+    assert!(count_of(&sim, "too_large") > 0);
+    sim.configure(SENDER, |config| config.links = Some(240));
+    restart(&mut sim, SENDER);
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn a_message_keyed_too_large_for_its_recipient_fails_and_the_conversation_goes_on() {
+    let mut sim = narrow_sender(256 << 20);
+    let row = sim.send(SENDER, RECIPIENT, 8 << 20);
+    assert!(sim.run_until(minutes(1), |sim| sim.unsettled(SENDER).any(|message| message.keyed)));
+    sim.configure(RECIPIENT, |config| config.memory_bytes = 40 << 20);
+    restart(&mut sim, RECIPIENT);
+    let next = sim.send(SENDER, RECIPIENT, 10);
+    assert!(sim.settle(minutes(12)));
+    assert!(matches!(sim.progress(row), Some(Progress::Failed { .. })));
+    assert_eq!(rows_read(&sim), [next]);
+}
+
+#[test]
+fn a_recipient_with_few_links_of_its_own_takes_the_largest_message() {
+    let mut sim = narrow_sender(40 << 20);
+    sim.configure(RECIPIENT, |config| config.links = Some(48));
+    restart(&mut sim, RECIPIENT);
+    sim.send(SENDER, RECIPIENT, 8 << 20);
+    assert_all_delivered(&mut sim, minutes(2));
+}

@@ -2,8 +2,8 @@
 
 use crate::cards::CardClaim;
 use crate::identity::{Signature, Statement};
-use crate::list::SignedDelta;
-use crate::{Enrolment, Error, Identity, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
+use crate::list::{Item, SignedDelta};
+use crate::{Enrolment, Error, Identity, Member, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -32,9 +32,17 @@ impl Update {
         Self { format: FORMAT, kind }
     }
 
-    /// Any office can sign cards as fast as it likes, so nodes ration them.
-    pub fn is_card(&self) -> bool {
-        matches!(self.kind, Kind::Card(_))
+    /// False if [`crate::Roster::member`] is sure to say of `key` what it `was` before. It is far quicker than asking.
+    pub fn may_change(&self, key: PublicKey, was: Option<Member>) -> bool {
+        match (&self.kind, was) {
+            (Kind::Card(_), _) => false,
+            (Kind::Charter(_), _) | (_, None) => true,
+            (Kind::Offices(_), Some(member)) => matches!(member, Member::Office(_)),
+            (Kind::Relays(delta), Some(member)) => {
+                matches!(member, Member::Relay(slot) if slot.operator.0 == delta.body.list)
+                    || delta.body.items.iter().any(|(_, relay)| relay.key() == Some(key))
+            }
+        }
     }
 
     pub fn as_proposal(&self) -> Option<&Proposal> {

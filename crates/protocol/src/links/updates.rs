@@ -1,6 +1,6 @@
 //! Trades roster updates over links, at rates that no member can abuse.
 
-use super::{LinkEvent, Links};
+use super::{Link, LinkEvent, Links};
 use crate::wire::{Frame, Refusal};
 use crate::{LinkId, MAX_FRAME, Notice, Time, Warning};
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Signer, Update, Versions};
@@ -93,11 +93,9 @@ impl Links {
                 let cause = format!("one key is listed in slots {}, so it holds none", slots.join(" and "));
                 self.notices.push_back(Notice::Warning(Warning::RosterRefused(cause)));
             }
-            if !update.is_card() {
-                let mut all: Vec<LinkId> = self.table.keys().copied().collect();
-                all.sort_unstable();
-                all.into_iter().for_each(|link| self.judge(link));
-            }
+            let is_affected = |state: &Link| state.key.is_some_and(|key| update.may_change(key, state.member));
+            let affected = self.table.iter().filter(|(_, state)| is_affected(state)).map(|(link, _)| *link);
+            affected.collect::<BTreeSet<LinkId>>().into_iter().for_each(|link| self.judge(link));
             self.events.push_back(LinkEvent::RosterChanged(Box::new(update.clone()), from));
         }
         Ok(applied)

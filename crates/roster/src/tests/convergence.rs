@@ -74,6 +74,29 @@ fn any_order_of_updates_ends_in_the_same_roster() {
 }
 
 #[test]
+fn an_update_changes_no_key_that_it_says_it_cannot() {
+    let (mut changed, mut spared) = (0, 0);
+    for seed in 200..220 {
+        let (net, mut node, mut updates) = history(seed);
+        // A key that is listed already, as another operator's relay or as an office.
+        let taken = if seed % 2 == 0 { &net.relays[0] } else { &net.offices[0] };
+        updates.push(listed(&net.roster, &net.operators[1], slot(1, 0), enrolment(&net.roster, taken, slot(1, 0))));
+        for update in updates.iter().cycle().take(3 * updates.len()) {
+            let before = node.clone();
+            let _ = node.apply(update);
+            let offices = before.offices().map(|(_, office)| office.key);
+            for key in offices.chain(before.relays().map(|(_, relay)| relay.key)) {
+                let (was, is) = (before.member(&key), node.member(&key));
+                assert!(was == is || update.may_change(key, was), "seed {seed}");
+                changed += usize::from(was != is);
+                spared += usize::from(!update.may_change(key, was));
+            }
+        }
+    }
+    assert!(changed > 0 && spared > changed);
+}
+
+#[test]
 fn one_exchange_with_an_honest_peer_repairs_whatever_was_withheld() {
     for seed in 100..160 {
         let (net, mut node, updates) = history(seed);

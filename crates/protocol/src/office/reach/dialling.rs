@@ -20,6 +20,9 @@ const MOST_FIRST_DIALS: u32 = 8;
 /// An office with most of its links waits this long for one more.
 const LULL: Time = Time::from_millis(500);
 const SEED_INTERVAL: Time = Time::from_secs(10);
+/// Each round walks every link, so an office that has enough of them lets the work add up.
+pub(super) const CALM_PAUSE: Time = Time::from_secs(1);
+const SHORTEST_PAUSE: Time = Time::from_millis(20);
 pub(super) const IDLE_PAUSE: Time = Time::from_secs(20);
 
 /// Wanted slots, sorted by what they need.
@@ -67,7 +70,8 @@ impl Reach {
         pause = pause.min(self.review_standing(now, dialling, silent.len(), missed));
         pause = pause.min(self.revive_silent(now, links, silent, missed));
         pause = pause.min(self.dial_demanded(now, links)).min(self.dial_seed(now, links));
-        pause.min(self.shed_spares(now, links)).max(Time::from_millis(20))
+        let is_calm = self.settled && !self.is_eager(now) && missed * 2 <= self.ends.len();
+        pause.min(self.shed_spares(now, links)).max(if is_calm { CALM_PAUSE } else { SHORTEST_PAUSE })
     }
 
     /// Decides when the office is back: `dialling` and `silent` links may yet come up, and `missed` ones have failed.

@@ -251,13 +251,16 @@ impl Reach {
         if tie.replaces_silent && tie.state == State::Dialling(link) || self.ends.is_empty() {
             self.revival.reopened_at = now;
         }
-        if tie.lost_at.is_some() {
+        let is_return = tie.lost_at.is_some();
+        if is_return {
             self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
         }
         self.losses.relist(now, slot, tie.was_live);
         tie.enter(now, State::Live(link));
         (self.outdated, self.refused, self.link_gained_at) = (true, None, now);
-        self.next_dialling = self.next_dialling.min(now + Time::from_millis(5));
+        let is_awaited = is_return || !self.settled || self.is_eager(now);
+        let pause = if is_awaited { Time::from_millis(5) } else { dialling::CALM_PAUSE };
+        self.next_dialling = self.next_dialling.min(now + pause);
     }
 
     pub fn on_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {

@@ -1,7 +1,8 @@
 # Checks that were changed
 
 When a fault test fails, the system is fixed. If the test is wrong, it is replaced by one as strict, and the change gets a
-second reading. This is that reading, at 457ef56.
+second reading. This is that reading, at 457ef56. The witness's excuses and the check of seed 109910 have changed since: see
+[order](order.md#the-checks).
 
 | change | was the old check wrong? | is the new one as strict as the rules allow? |
 | --- | --- | --- |

@@ -38,7 +38,7 @@ floor. That is wrong: a restored sender's floor goes back down, and it would hav
 Four talks on two lanes at first contact, and one receipt on two lanes otherwise. In a simulated mission (600 offices,
 200 s, seed 11) that was 19.7 MB of 3,670 MB on the offices' uplinks: 0.5%.
 
-## What remains
+## What remained in 0.1.0
 
 If a sender is wiped, sends, and is then restored to a still older copy whose run the recipient never heard of, those
 resurrected messages arrive after the later ones. Neither disk knows of the other, so without clocks this looks exactly
@@ -49,7 +49,7 @@ the sender's run 2, and the sender is restored into run 1. Run 1's messages, lon
 can be decided, because run 2 did know of run 1. Offers now name the finished ones among the last 8 runs, and the recipient closes them.
 
 The first statement of the remainder was also too narrow: it needs no wipe if the message failed before any contact, or is 8 starts old.
-[The promises](../docs/promises.md#what-remains) list the cases.
+It has since been closed: see [order](order.md).
 
 ## Deadlines
 

@@ -39,18 +39,15 @@ pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
 use crate::net::Clock;
 use bodies::{Bodies, Part};
 use rusqlite::Connection;
-use splitmesh_protocol::{Content, Keying, MessageId, RunId, Time};
+use splitmesh_protocol::{Content, Keying, MessageId, RunId};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Key;
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::time::Duration;
 use witness::Witness;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
 const COMMITS_TO_CHECKPOINT: u64 = 48;
-/// A checkpoint costs three syncs, so a busy office lets its log grow longer.
-const CHECKPOINT_GAP: Duration = Duration::from_millis(200);
 
 pub struct Store {
     dir: PathBuf,
@@ -64,8 +61,8 @@ pub struct Store {
     totals: Totals,
     recipients: HashMap<OfficeId, Backlog>,
     packing: prune::Packing,
-    /// The number and time of the last commit before the latest checkpoint.
-    checkpointed: (u64, Time),
+    /// The number of the last commit before the latest checkpoint.
+    checkpointed: u64,
 }
 
 /// What one recipient has in the outbox.
@@ -106,13 +103,12 @@ impl Store {
     }
 
     pub fn is_checkpoint_due(&self) -> bool {
-        let (commits, at) = self.checkpointed;
-        self.totals.commits >= commits + COMMITS_TO_CHECKPOINT && self.totals.running_time >= at + CHECKPOINT_GAP
+        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
     }
 
     /// Copies the log into the database, so that the next commit starts it afresh.
     pub fn checkpoint(&mut self) {
-        self.checkpointed = (self.totals.commits, self.totals.running_time);
+        self.checkpointed = self.totals.commits;
         // If this fails the log only grows, and a commit that then has no room reports it.
         let _ = self.db.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
     }

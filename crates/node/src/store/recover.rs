@@ -32,8 +32,7 @@ impl Store {
         File::open(dir.join(database::LOG_FILE))?.sync_all()?;
         File::open(dir)?.sync_all()?;
         let clock = Clock::starting_at(totals.running_time);
-        let checkpointed = (totals.commits, totals.running_time);
-        let (dir, packing) = (dir.to_owned(), Default::default());
+        let (dir, packing, checkpointed) = (dir.to_owned(), Default::default(), totals.commits);
         Ok((
             Self {
                 dir,

@@ -117,10 +117,9 @@ fn a_read_that_races_with_collecting_gets_nothing_rather_than_other_bytes() {
 }
 
 #[test]
-fn a_quiet_office_keeps_its_log_short() {
+fn checkpoints_keep_the_log_short() {
     let (dir, mut store) = fresh();
     for seq in 0..400 {
-        store.clock = Clock::starting_at(Duration::from_secs(seq));
         apply(&mut store, [deliver(seq)]);
         if store.is_checkpoint_due() {
             store.checkpoint();

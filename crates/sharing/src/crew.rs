@@ -5,6 +5,8 @@ use rayon::prelude::*;
 
 /// Less work than this is over before another thread has woken.
 const LEAST_FOR_A_THREAD: usize = 256 << 10;
+/// BLAKE3 fills its vectors only from input that starts at a multiple of this.
+const HASH_STRIDE: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Crew<'a> {
@@ -32,7 +34,8 @@ impl Crew<'_> {
     /// BLAKE3 of `head` and then `rest`.
     pub(crate) fn hash(self, head: &[u8], rest: &[u8]) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(head);
+        let (first, rest) = rest.split_at(rest.len().min(head.len().next_multiple_of(HASH_STRIDE) - head.len()));
+        hasher.update(&[head, first].concat());
         match self {
             Crew::Pool(pool) if self.parts(rest.len() / 2) > 1 => pool.install(|| hasher.update_rayon(rest)),
             _ => hasher.update(rest),

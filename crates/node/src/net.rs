@@ -8,6 +8,7 @@
 //! }
 //! ```
 
+mod alarm;
 mod clock;
 mod gathering;
 mod handover;

@@ -1,6 +1,7 @@
 //! The relay process: one thread of links, and a second only if it serves metrics.
 
 mod exporter;
+mod scheduling;
 
 use crate::folder::Folder;
 use crate::net::{Carrier, Clock, Links, Notices, Tcp, Transport};
@@ -52,6 +53,9 @@ pub fn run_with<T: Transport, R: Relaying>(
     let seed = getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?;
     let mut node = wrap_relay(Relay::new(&identity, folder.roster()?, seed, Time::ZERO)?)?;
 
+    if let Err(error) = scheduling::wake_without_preempting() {
+        tracing::debug!(%error, "cannot choose the scheduling policy");
+    }
     let transport = wrap_tcp(Tcp::for_process(Some(settings.listen))?)?;
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;

@@ -1,8 +1,10 @@
 //! Plain TCP under one edge-triggered poll. A socket is registered once, for life.
 
+use super::alarm::Alarm;
 use super::transport::{Event, SocketId, Transport, Waker};
 use anyhow::{Context, Result};
 use mio::net::{TcpListener, TcpStream};
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
@@ -10,12 +12,13 @@ use slab::Slab;
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 const WAKER: Token = Token(usize::MAX);
 const SIGNALS: Token = Token(usize::MAX - 1);
 const LISTENER: Token = Token(usize::MAX - 2);
+const ALARM: Token = Token(usize::MAX - 3);
 
 const EVENTS_PER_WAIT: usize = 256;
 const ACCEPTS_PER_WAIT: usize = 64;
@@ -31,6 +34,7 @@ pub struct Tcp {
     poll: Poll,
     events: Events,
     waker: Waker,
+    alarm: Alarm,
     signals: Option<Signals>,
     listener: Option<TcpListener>,
     /// Set while connections may be left in the backlog, of which the poll will not tell again.
@@ -53,6 +57,8 @@ impl Tcp {
     pub fn new(listen: Option<SocketAddr>) -> Result<Self> {
         let poll = Poll::new().context("cannot create a poll")?;
         let waker = Waker::new(mio::Waker::new(poll.registry(), WAKER)?);
+        let alarm = Alarm::new().context("cannot create a timer")?;
+        poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
         let listener = listen.map(|address| {
             listen_on(&poll, address)
                 .with_context(|| format!("cannot listen on {address}; check `listen` in the settings"))
@@ -62,6 +68,7 @@ impl Tcp {
             poll,
             events: Events::with_capacity(EVENTS_PER_WAIT),
             waker,
+            alarm,
             signals: None,
             accept_within: None,
             streams: Slab::new(),
@@ -128,14 +135,14 @@ impl Transport for Tcp {
 
     fn wait(&mut self, timeout: Duration, events: &mut Vec<Event>) -> io::Result<()> {
         let timeout = self.accept_within.map_or(timeout, |within| within.min(timeout));
-        match self.poll.poll(&mut self.events, Some(timeout)) {
+        match self.poll.poll(&mut self.events, self.alarm.take_over(timeout)?) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             polled => polled?,
         }
         let mut incoming = self.has_backlog();
         for event in &self.events {
             match event.token() {
-                WAKER => {}
+                WAKER | ALARM => {}
                 SIGNALS => self.waker.stop(),
                 LISTENER => incoming = true,
                 Token(index) if event.is_read_closed() || event.is_error() => {

@@ -1,0 +1,66 @@
+//! A timer for long sleeps. A poll's own timeout is set and cancelled in the kernel for every frame that wakes it,
+//! although a relay's next deadline changes only every few seconds. This one stays set.
+
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::time::{timerfd_create, timerfd_settime};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::time::{Duration, Instant};
+
+/// A deadline nearer than this is likely to move again, so the poll keeps it.
+const LONG_SLEEP: Duration = Duration::from_millis(100);
+/// It may ring this late, as a poll's timeout may.
+const GRAIN: Duration = Duration::from_millis(1);
+
+/// Becomes readable when it rings. Poll it edge-triggered, since it is never read.
+pub struct Alarm {
+    timer: OwnedFd,
+    rings_at: Option<Instant>,
+}
+
+impl Alarm {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?, rings_at: None })
+    }
+
+    /// Takes over a long timeout. Returns the timeout that the poll still needs.
+    pub fn take_over(&mut self, timeout: Duration) -> io::Result<Option<Duration>> {
+        if timeout < LONG_SLEEP {
+            return Ok(Some(timeout));
+        }
+        let deadline = Instant::now() + timeout;
+        // A little early costs one empty turn, and lets "an hour from now" stay the same deadline.
+        let near_enough = deadline - timeout / 100..deadline + GRAIN;
+        if !self.rings_at.is_some_and(|at| near_enough.contains(&at)) {
+            let it_value = Timespec::try_from(timeout).map_err(io::Error::other)?;
+            let once = Itimerspec { it_value, it_interval: Timespec::default() };
+            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+            self.rings_at = Some(deadline);
+        }
+        Ok(None)
+    }
+}
+
+impl AsRawFd for Alarm {
+    fn as_raw_fd(&self) -> RawFd {
+        self.timer.as_raw_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::{Tcp, Transport};
+
+    #[test]
+    fn every_long_sleep_ends_even_after_a_longer_one_was_cut_short() {
+        let mut tcp = Tcp::new(None).unwrap();
+        tcp.waker().wake();
+        tcp.wait(Duration::from_secs(3600), &mut Vec::new()).unwrap();
+        for _ in 0..2 {
+            let began = Instant::now();
+            tcp.wait(LONG_SLEEP, &mut Vec::new()).unwrap();
+            assert!(began.elapsed() >= LONG_SLEEP);
+        }
+    }
+}

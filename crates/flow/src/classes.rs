@@ -23,7 +23,10 @@ impl Classes {
         let mut all = routes.all;
         // A lane across owners counts twice, so it is offered only where their own lanes leave room.
         all.retain(|route| route.owners[0] == route.owners[1] || route.level as usize <= width.cap);
-        all.sort_by_key(kind);
+        // An owner's own lanes are together already, and nearly in order.
+        let own = all.partition_point(|route| route.owners[0] == route.owners[1]);
+        let (own, across) = all.split_at_mut(own);
+        own.chunk_by_mut(|a, b| a.owners == b.owners).chain([across]).for_each(|routes| routes.sort_by_key(kind));
 
         let mut classes = Vec::new();
         let mut start = 0;

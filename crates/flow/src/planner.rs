@@ -60,7 +60,9 @@ impl Planner {
     fn find(&mut self, request: &Request) -> Option<Ledger> {
         let policy = request.rules.policy.enforced();
         let routes = Routes::between(request);
-        let width = width::choose(request, policy, self.prices, &routes)?;
+        let frame = splitmesh_planted::knobs::get(splitmesh_planted::knobs::FRAME);
+        let prices = if frame > 0 { Prices { frame: frame as f64, ..self.prices } } else { self.prices };
+        let width = width::choose(request, policy, prices, &routes)?;
         let classes = Classes::new(routes, &width, request.seed);
         let flow = self.solve(&classes.program)?;
 

@@ -43,6 +43,7 @@ pub struct Routes {
 struct Spare {
     end: End,
     owner: u16,
+    /// At first, the count of its owner's own lanes.
     level: u32,
 }
 
@@ -120,8 +121,18 @@ impl<'a> Side<'a> {
     }
 
     fn keep_spare(&mut self, owner: u16, own_lanes: usize) {
-        let ends = self.unshared.drain(..).zip(own_lanes as u32 + 1..);
-        self.spare.extend(ends.map(|(end, level)| Spare { end, owner, level }));
+        self.spare.extend(self.unshared.drain(..).map(|end| Spare { end, owner, level: own_lanes as u32 }));
+    }
+
+    /// Each owner's spare ends take the levels above its own lanes, nearest first.
+    fn spare_by_level(&mut self) -> Vec<Spare> {
+        let mut all = std::mem::take(&mut self.spare);
+        for of_owner in all.chunk_by_mut(|a, b| a.owner == b.owner) {
+            of_owner.sort_by_key(|spare| (spare.end.delay_ms, spare.end.site));
+            of_owner.iter_mut().zip(1..).for_each(|(spare, above)| spare.level += above);
+        }
+        all.sort_by_key(|spare| (spare.level, spare.end.site));
+        all
     }
 }
 
@@ -145,12 +156,11 @@ impl<'a> Joiner<'a> {
             let ends = [self.sender.at(operator, slots), self.recipient.at(operator, slots)];
             self.join_equal(owner, ends, |end| end.slot.index);
         }
-        let [first, last] = [&mut self.sender, &mut self.recipient].map(|side| {
-            side.unshared.sort_by_key(|end| (end.site, end.delay_ms));
-            std::mem::take(&mut side.unshared)
-        });
-        self.join_equal(owner, [&first, &last], |end| end.site);
-        self.join_nearest(owner);
+        // A hub shares all of its peer's ends, and sorting its own hundreds would pair none.
+        if !self.sender.unshared.is_empty() && !self.recipient.unshared.is_empty() {
+            self.join_at_one_site(owner);
+            self.join_nearest(owner);
+        }
 
         let own = &mut self.routes[start..];
         own.sort_by_key(|route| route.delay_ms);
@@ -184,6 +194,14 @@ impl<'a> Joiner<'a> {
         self.recipient.unshared.extend_from_slice(last);
     }
 
+    fn join_at_one_site(&mut self, owner: u16) {
+        let [first, last] = [&mut self.sender, &mut self.recipient].map(|side| {
+            side.unshared.sort_by_key(|end| (end.site, end.delay_ms));
+            side.unshared.split_off(0)
+        });
+        self.join_equal(owner, [&first, &last], |end| end.site);
+    }
+
     fn join_nearest(&mut self, owner: u16) {
         let pairs = self.sender.unshared.len().min(self.recipient.unshared.len());
         let [first, last] = [&mut self.sender, &mut self.recipient].map(|side| {
@@ -198,10 +216,7 @@ impl<'a> Joiner<'a> {
     /// Lanes across two owners. Pairing the spare ends level by level keeps every cap at once.
     fn join_across(mut self) -> Vec<Route> {
         if !self.sender.spare.is_empty() && !self.recipient.spare.is_empty() {
-            let [first, last] = [&mut self.sender, &mut self.recipient].map(|side| {
-                side.spare.sort_by_key(|spare| (spare.level, spare.end.site));
-                std::mem::take(&mut side.spare)
-            });
+            let [first, last] = [&mut self.sender, &mut self.recipient].map(Side::spare_by_level);
             for (a, b) in first.iter().zip(&last) {
                 self.join(&a.end, &b.end, [a.owner, b.owner], a.level.max(b.level));
             }

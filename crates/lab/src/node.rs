@@ -35,6 +35,9 @@ pub fn run(args: &Args) -> Result<()> {
     skew::follow(panel.clone());
     logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
+    if std::env::var("TRY_BARE").is_ok() {
+        return if spec.role == Role::Office { office::run(&args.dir) } else { relay::run(&args.dir) };
+    }
     match spec.role {
         Role::Office => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),
         Role::Relay => relay::run_with(&args.dir, shape, |relay| {

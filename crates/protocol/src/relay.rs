@@ -260,6 +260,15 @@ impl Machine for Relay {
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
+        if splitmesh_planted::knobs::get(splitmesh_planted::knobs::COUNT) > 0 {
+            let talk = |body| usize::from(crate::wire::ShareHeader::peek(body).is_none());
+            splitmesh_planted::knobs::count(match Frame::parse(frame) {
+                Ok(Frame::Forward { body, .. }) => talk(body),
+                Ok(Frame::Pass { body, .. }) => 2 + talk(body),
+                Ok(Frame::Ping) => 4,
+                _ => 5,
+            });
+        }
         if let Some((member, frame)) = self.links.on_frame(now, link, frame) {
             self.route(now, link, member, frame);
         }

@@ -19,11 +19,14 @@ impl Gathering {
 
     pub fn on_turn(&mut self, now: Time, links_with_input: usize) {
         self.pause_until = None;
-        if links_with_input == 0 || self.period.is_zero() {
+        use splitmesh_planted::knobs as k;
+        let knob = k::get(if self.period.is_zero() { k::RPAUSE } else { k::OPAUSE });
+        let period = if knob > 0 { Duration::from_micros(knob) } else { self.period };
+        if links_with_input == 0 || period.is_zero() {
             return;
         }
-        let soon_after_last = self.last_input.replace(now).is_some_and(|last| now < last + self.period);
-        self.pause_until = (soon_after_last || links_with_input > 1).then_some(now + self.period);
+        let soon_after_last = self.last_input.replace(now).is_some_and(|last| now < last + period);
+        self.pause_until = (soon_after_last || links_with_input > 1).then_some(now + period);
     }
 
     pub fn pause_until(&self) -> Option<Time> {

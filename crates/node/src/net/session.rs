@@ -1,5 +1,6 @@
 //! One TLS connection, on rustls's unbuffered API so that an idle link holds keys and nothing else.
 
+mod records;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +27,15 @@ pub struct Session {
 enum Side {
     Client(UnbufferedClientConnection),
     Server(UnbufferedServerConnection),
+    Own(records::Records, PublicKey),
+    Gone,
 }
+
+static OWN: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| match std::env::var("TRY_RECORDS").as_deref() {
+    Ok("all") => true,
+    Ok("odd") => std::env::args().nth(3).is_some_and(|dir| dir.ends_with(['1', '3', '5', '7', '9'])),
+    _ => false,
+});
 
 /// Where one call's results go.
 struct Sinks<'a> {
@@ -56,6 +65,8 @@ impl Session {
         let connection: &CommonState = match &self.side {
             Side::Client(connection) => connection,
             Side::Server(connection) => connection,
+            Side::Own(_, key) => return Ok(Some(*key)),
+            Side::Gone => unreachable!(),
         };
         (!connection.is_handshaking()).then(|| peer_key(connection)).transpose()
     }
@@ -81,6 +92,14 @@ impl Session {
                 self.unfinished = self.unfinished.split_off(used);
             }
         }
+        if !matches!(self.side, Side::Own(..)) && *OWN && self.unfinished.is_empty() && let Some(key) = self.peer()? {
+            let secrets = match std::mem::replace(&mut self.side, Side::Gone) {
+                Side::Client(connection) => connection.dangerous_into_kernel_connection()?.0,
+                Side::Server(connection) => connection.dangerous_into_kernel_connection()?.0,
+                _ => unreachable!(),
+            };
+            self.side = Side::Own(records::Records::new(secrets), key);
+        }
         if self.unfinished.len() > MAX_UNFINISHED { Err(Error::PeerSentOversizedRecord) } else { Ok(()) }
     }
 }
@@ -91,6 +110,8 @@ impl Side {
         let mut used = 0;
         loop {
             let (discard, more) = match self {
+                Self::Own(records, _) => return records.process(received, sinks),
+                Self::Gone => unreachable!(),
                 Self::Client(connection) => step(connection.process_tls_records(&mut received[used..]), sinks)?,
                 Self::Server(connection) => step(connection.process_tls_records(&mut received[used..]), sinks)?,
             };

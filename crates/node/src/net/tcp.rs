@@ -7,6 +7,7 @@ use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use slab::Slab;
+use splitmesh_planted::knobs as k;
 use socket2::{Domain, Socket, Type};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
@@ -36,6 +37,66 @@ pub struct Tcp {
     /// Set while connections may be left in the backlog, of which the poll will not tell again.
     accept_within: Option<Duration>,
     streams: Slab<TcpStream>,
+    generation: u64,
+    cc: u64,
+    huge: u64,
+    timer: i32,
+    armed: Option<std::time::Instant>,
+}
+
+#[allow(unsafe_code)]
+impl Tcp {
+    fn follow_knobs(&mut self) {
+        if std::mem::replace(&mut self.generation, k::get(k::GEN)) == self.generation {
+            return;
+        }
+        if std::mem::replace(&mut self.cc, k::get(k::CC)) != self.cc {
+            for (_, stream) in &self.streams {
+                let name = ["bbr", "reno", "cubic"][self.cc as usize];
+                let _ = socket2::SockRef::from(stream).set_tcp_congestion(name.as_bytes());
+            }
+        }
+        let new = k::get(k::X) & !self.huge;
+        self.huge |= new;
+        if new != 0 {
+            for line in std::fs::read_to_string("/proc/self/maps").unwrap().lines() {
+                let (from, to) = line.split(' ').next().unwrap().split_once('-').unwrap();
+                let [from, to] = [from, to].map(|hex| usize::from_str_radix(hex, 16).unwrap());
+                let text = line.contains("splitmesh-lab") && !line.contains("rw-p");
+                if new & 1 != 0 && text || new & 2 != 0 && line.contains("[heap]") {
+                    let (from, to) = (from.next_multiple_of(2 << 20), to & !((2 << 20) - 1));
+                    if from < to {
+                        unsafe {
+                            libc::madvise(from as _, to - from, libc::MADV_HUGEPAGE);
+                            if text {
+                                libc::madvise(from as _, to - from, libc::MADV_DONTNEED);
+                            } else {
+                                libc::madvise(from as _, to - from, 25);
+                            }
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn timeout(&mut self, timeout: Duration) -> Option<Duration> {
+        if k::get(k::TIMERFD) == 0 || timeout.is_zero() {
+            return Some(timeout);
+        }
+        let now = std::time::Instant::now();
+        if self.timer < 0 {
+            self.timer = unsafe { libc::timerfd_create(libc::CLOCK_MONOTONIC, libc::TFD_NONBLOCK) };
+            self.poll.registry().register(&mut mio::unix::SourceFd(&self.timer), WAKER, Interest::READABLE).unwrap();
+        }
+        if self.armed.is_none_or(|at| at <= now || at > now + timeout + Duration::from_millis(1)) {
+            self.armed = Some(now + timeout);
+            let it_value = libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
+            let spec = libc::itimerspec { it_interval: libc::timespec { tv_sec: 0, tv_nsec: 0 }, it_value };
+            unsafe { libc::timerfd_settime(self.timer, 0, &spec, std::ptr::null_mut()) };
+        }
+        None
+    }
 }
 
 impl Tcp {
@@ -65,6 +126,11 @@ impl Tcp {
             signals: None,
             accept_within: None,
             streams: Slab::new(),
+            generation: 0,
+            cc: 0,
+            huge: 0,
+            timer: -1,
+            armed: None,
         })
     }
 
@@ -128,7 +194,9 @@ impl Transport for Tcp {
 
     fn wait(&mut self, timeout: Duration, events: &mut Vec<Event>) -> io::Result<()> {
         let timeout = self.accept_within.map_or(timeout, |within| within.min(timeout));
-        match self.poll.poll(&mut self.events, Some(timeout)) {
+        self.follow_knobs();
+        let timeout = self.timeout(timeout);
+        match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             polled => polled?,
         }
@@ -162,6 +230,9 @@ impl Transport for Tcp {
     }
 
     fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize> {
+        if k::get(k::QUICK) > 0 {
+            let _ = socket2::SockRef::from(self.stream(socket)?).set_tcp_quickack(false);
+        }
         self.stream(socket)?.read(buffer)
     }
 

@@ -61,6 +61,7 @@ impl Tls {
         server.alpn_protocols = vec![ALPN.to_vec()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }

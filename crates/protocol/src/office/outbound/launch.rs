@@ -124,6 +124,7 @@ impl Outbound {
         };
         let (rules, sender) = (shared.links.roster().rules(), shared.reach.ends());
         let (payload_len, kbit_s, seed) = (payload_len as usize, self.kbit_s(shared), shared.rng.u64(..));
+        let seed = if splitmesh_planted::knobs::get(splitmesh_planted::knobs::CONC) > 0 { 7 } else { seed };
         let ledger = choices.into_iter().find_map(|recipient| {
             shared.planner.plan(&Request { rules, sender, recipient, payload_len, kbit_s, seed }).ok()
         });

@@ -147,3 +147,16 @@ fn a_link_whose_first_pong_never_comes_is_dialled_again() {
     sim.set_sieve(None);
     assert!(sim.run_until(minutes(2), |sim| links_up(sim, 0) == 72));
 }
+
+#[test]
+fn a_first_wave_into_an_outage_is_topped_up_as_soon_as_the_recipient_reports_it() {
+    let mut workload = uniform_workload(12, RELAYS, 3);
+    workload.offices[SENDER].delay_ms = 300.0;
+    let mut sim = up(&workload);
+    act(&mut sim, [Action::Cut(Target::Operator(5))]);
+    assert!(is_read_within(&mut sim, (RECIPIENT, 2), seconds(2)));
+    sim.run_for(seconds(1));
+    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), ms(1300)));
+    assert_eq!(sim.status(SENDER).unwrap().counters.repairs, 0);
+    assert_all_delivered(&mut sim, minutes(1));
+}

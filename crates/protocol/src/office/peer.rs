@@ -180,10 +180,12 @@ impl Peer {
             self.owed = Some(owed);
         }
         if let Some(report) = talk.report {
-            if report.version > self.view.report.version {
-                shared.reach.compare(now, &mut shared.links, self.id, &report);
-            }
+            let is_news = report.version > self.view.report.version;
             self.view.take_report(report);
+            if is_news {
+                shared.reach.compare(now, &mut shared.links, self.id, &self.view.report);
+                self.outbound.top_up(shared, &self.view);
+            }
             self.outbound.downlink.kbit_s = self.view.report.downlink_kbit_s.map(|rate| rate.max(8));
         }
         self.update_view(now, shared);

@@ -40,7 +40,7 @@ impl Routes<'_> {
         Time::from_millis(u64::from(own) + u64::from(theirs))
     }
 
-    fn is_open(&self, lane: Lane) -> bool {
+    pub fn is_open(&self, lane: Lane) -> bool {
         self.reach.live_link(lane.first).is_some() && self.theirs.has(lane.last())
     }
 

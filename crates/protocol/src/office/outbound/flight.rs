@@ -5,7 +5,7 @@ use crate::office::driver::Content;
 use crate::office::routes::Routes;
 use crate::wire::{Bits, PART_LEN, ShareHeader};
 use crate::{MessageId, RunId, Time};
-use splitmesh_flow::{Checked, Clearance, Permit, Slot, Unsynced};
+use splitmesh_flow::{Checked, Clearance, Lane, Permit, Slot, Unsynced};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Shape, Shares, TagKey};
 use std::collections::VecDeque;
@@ -68,6 +68,8 @@ pub(super) struct Wave {
     underway: Option<(Clearance, u16)>,
     /// Candidates that had no lane.
     pub unroutable: Vec<u16>,
+    /// The lanes that the first wave took, less those that the reserve has made up for.
+    first_lanes: Vec<Lane>,
     pub sent_bytes: usize,
     pub repairs: u32,
     pub slowest_lane: Time,
@@ -88,6 +90,7 @@ impl Wave {
             quota: usize::from(plan.checked.ledger().first_wave()),
             underway: None,
             unroutable: Vec::new(),
+            first_lanes: Vec::new(),
             sent_bytes: 0,
             repairs: 0,
             slowest_lane: Time::ZERO,
@@ -129,6 +132,21 @@ impl Wave {
         self.repairs += 1;
     }
 
+    /// Sends the reserve unasked if many of the first wave's lanes have turned out to be dead, and it can make up for them.
+    pub fn top_up(&mut self, permit: &Permit, routes: &Routes) {
+        let tolerated = usize::from(permit.ledger().first_wave()).saturating_sub(self.shape().needed()) / 2;
+        let lost = self.first_lanes.iter().filter(|lane| !routes.is_open(**lane)).count();
+        if self.repairs > 0 || lost <= tolerated {
+            return;
+        }
+        let usable = self.candidates.iter().filter(|index| routes.is_open(permit.ledger().lane(**index))).count();
+        let reserve = usable.saturating_sub(self.quota);
+        if reserve + tolerated >= lost {
+            self.first_lanes.retain(|lane| routes.is_open(*lane));
+            (self.quota, self.awaiting) = (self.quota + lost.min(reserve), None);
+        }
+    }
+
     /// Where the shares that were sent and did not arrive began their lanes.
     pub fn failed_slots(&self, permit: &Permit, have: &Bits) -> Vec<Slot> {
         let failed = (0..self.shape().n).filter(|index| self.tries[usize::from(*index)] > 0 && !have.contains(*index));
@@ -167,6 +185,7 @@ impl Wave {
                 continue;
             };
             *tries = tries.saturating_add(1);
+            self.first_lanes.extend((self.repairs == 0).then_some(clearance.lane()));
             self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
             return Some(clearance);
         }

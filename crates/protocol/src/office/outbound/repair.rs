@@ -23,6 +23,16 @@ pub(super) struct Stall {
 }
 
 impl Outbound {
+    /// The recipient's report has changed. Waiting for its account to say the same would cost a round trip.
+    pub fn top_up(&mut self, shared: &Shared, view: &View) {
+        let routes = Routes { reach: &shared.reach, theirs: &view.report };
+        for flight in self.flights.values_mut() {
+            if let Stage::Flying(permit, wave) = &mut flight.stage {
+                wave.top_up(permit, &routes);
+            }
+        }
+    }
+
     pub(super) fn repair(
         &mut self,
         now: Time,

@@ -66,12 +66,52 @@ That ended the evictions on real machines (311, from 200,037), but not the colla
 pongs come late, links flip, and each flip stepped all 3,000 peers, which made the turn longer and the pongs later. Only peers that wait for
 a plan are stepped now. [many-machines.md](many-machines.md) has those runs.
 
+## An idle hub with 30,000 waiting
+
+On real machines a crowded headquarters took in 350 messages a second with its thread 42% busy. The simulator had never shown that,
+because its offices cost nothing. Given a fixed time for each frame (`sim --first-office-frame-us 12`, about half of what ten times
+the load needs), it did: after the load had ended, headquarters sat idle with 6,000 waiting, and took in about 300 a second.
+
+A trace showed why. A late office reads a sender's ask after the shares that it was for. The delivery that should have ended the sender's
+place in line was already past. So it was granted room for nothing, and kept it for 8 s. The first fix in the table above had covered
+only the other order of the two.
+
+| change | why |
+| --- | --- |
+| A sender whose whole offer is delivered leaves the line (`fddcab8`). | The fault above. |
+| Small requests take their turn at the large pool, in the same commit. | In a crowd they had only their own 4% of the memory. |
+| Grants take idle memory, up to 2 s of the downlink (`e1338a6`, as are the rest). | The 1 MB roll call used half of the link. |
+| Shares under way are evicted in haste only if the whole budget is exceeded. | Each new grant shrank their room, and evicted messages that were nearly done. |
+| An office that finds 8 peers in a row late waits longer to ask again. | Each late answer cost up to three more asks on 8 lanes, and their answers. |
+| A lone peer may have two thirds of a sending pool. | One pair at 2,100 a second waited for receipts with a third. |
+
+Simulated, one run each, p99 in seconds. "Slow" is `mission.py --seed 9101 --load 10 --links 10 --seconds 15` with only headquarters' rows.
+The rest are `variants.py` with 1,500 offices. The last column also has other work of the same day, such as spaced writes.
+
+| workload | floor | `218e5c1` | `fddcab8` | `e1338a6` |
+| --- | --- | --- | --- | --- |
+| slow, 12 µs a frame | | 41.5 | 30.1 | 27.5 |
+| slow, 30 µs a frame | | 113.6 | | 91.1 |
+| `roll-call --seed 9103 --bytes 200000 --seconds 4 --load 0.1` | 1.58 | 5.61 | 5.57 | 4.74 |
+| `roll-call --seed 9104 --bytes 1000000 --seconds 4 --load 0.1` | 11.1 | 41.4 | | 29.2 |
+| `headquarters --seed 9105 --seconds 10 --load 3` | 1.75 | 2.93 | 2.61 | 2.60 |
+| `stragglers --seed 9109 --seconds 10 --load 2` | 1.78 | 2.62 | | 2.63 |
+| `bulletin --seed 9106 --bytes 262144 --seconds 4 --load 0.3` | 3.32 | 5.92 | | 5.93 |
+| `bursts --seed 9107 --seconds 20` | 1.34 | 1.89 | | 1.89 |
+| `thin-links --seed 9108 --seconds 30` | 6.19 | 8.27 | | 8.27 |
+| `mission.py --seed 9110 --seconds 40` | 0.95 | 1.39 | | 1.39 |
+
+At 12 µs the frames of an unhurried run would take 29 s, and the load lasts 15. The last message is now read 34 s after the first was due, where
+it was 56. With no cost for frames p99 is 0.57 s. If each sync and job at headquarters takes up to 100 ms more it is 0.78 s, and with 400 ms 8.5 s.
+
+Two guesses were wrong. A late office answered repeated asks on 2 lanes instead of 8, which was a tie (27.6 s with it, 27.5 without) and weaker against
+jammers, so it was dropped. And the 200 KB roll call's evictions were put down first to lateness, then to new grants. Making grants give way took them only
+from 316 to 289. They went to none with the rule for haste.
+
 ## What stands in the way
 
-At 556 messages a second from all offices, headquarters' link thread is at 100% on the lab's machine. The profile is flat: 41% kernel, 25%
-`malloc` and copies, and 7% in cache misses on the partial messages. Letting one peer have half a pool instead of a third was tried for the
-one-pair target, and was a tie (p99 1,140 and 1,059 ms against 1,015 and 1,828), because both link threads were already full.
+A sender learns that a recipient is crowded only after it has sent its allowance. At 30 µs a frame, with five times what it can carry, those shares are an eighth of
+all that headquarters reads. They come at the start, and for about 20 s it then carries a third or less of what it could. The same waste is much of the gap in
+the roll calls. Removing it would cost every first contact a round trip, or need relays to know of crowding.
 
-The 1 MB roll call is bound by memory. A sender on 5 Mbit/s holds 1.3 MB of headquarters' memory for two seconds, so 128 MB of grants
-take in about 400 Mbit/s of the link's 1,000. A larger `memory_mb` helps in proportion. Spooling shares to disk would remove the bound,
-and was not built.
+Spooling shares to disk would free the 1 MB roll call from memory altogether, and was not built.

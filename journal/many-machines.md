@@ -66,7 +66,8 @@ The target is missed. What stands in the way:
 - **The tunnel.** Ten times is about 120,000 frames a second inward. These machines could not have shown a success
   unless several frames shared each packet.
 - **Grants when crowded.** In run 14, once the load had ended, the thread was 42% busy and still took in only 350 a
-  second, with over 30,000 waiting. We did not find out why.
+  second, with over 30,000 waiting. [grants.md](grants.md#an-idle-hub-with-30000-waiting) has a cause, which the
+  simulator later showed.
 
 Run 19 shows that the cliff is not far off on a poor machine: headquarters shared 4 cores, 85% busy, with 119 offices,
 and collapsed at 3 times. It was not repeated after 6420408.

@@ -1,11 +1,47 @@
 # More threads for hubs
 
-**Decision.** A hub splits and joins on `threads` workers. Its links, its store and its API keep one thread each.
+**Decision.** A hub splits and joins on `threads` workers. With two or more, as many threads again carry its links: sockets
+and TLS, in both directions. The state machine, the store and the API keep one thread each.
 
-## The problem
+## Headquarters at ten times the load
+
+Headquarters then takes in 1,130 messages a second from thousands of senders and sends 410, which is about 165,000 frames.
+One thread did all their reads, writes, TLS and protocol. It was full at under half that load, and 41% of its profile was
+the kernel ([grants.md](grants.md)). Three designs were weighed:
+
+| design | for | against |
+| --- | --- | --- |
+| Several state machines, each with some of the peers | Scales with the cores. | Links, budgets, the uplink's queue and the count of durable writes belong to all peers. Each would need locks or a split, and the simulator would no longer run what nodes run. Not built. |
+| Writes alone on other threads (`276566c`) | Small. | It left reads and TLS where they were, and gained nothing (below). |
+| **One state machine, with the links on other threads** (`11451ae`) | Each thread runs the same link loop as a relay, against a stand-in for the machine. No protocol code changes. | The machine is still one thread, and each frame that comes in is copied once more. |
+
+Batches cross under a mutex, and buffers are swapped, not allocated. A side wakes the other only with the first thing that it
+leaves, so batches grow with the load. Both directions are bounded, and only the thread of links ever blocks. If both
+could, each would wait for the other to take a batch.
+
+The threads alone were not enough. With them and [spacing](spacing.md), on a busy machine, the state machine's thread was still 87% busy and
+p99 was 8.5 s. Over a third of that thread was glibc's `malloc` searching its bins, since each share had an allocation of its own. The
+wrong guess was that the kernel was the whole obstacle. `218e5c1` gave a message one buffer.
+
+`variants.py hub-part --seed 8102 --offices 600 --load 50 --links 10 --seconds 15`, run with `--drain-s 8`, in turn on one
+32-core virtual machine that ran nothing else. It also held the 1,200 other nodes, and with `4cf9a7b` it was full.
+
+| | `f2fa07f` | `4cf9a7b` |
+| --- | --- | --- |
+| read, of 23,470 | 13,382, 15,094, 15,042 | all, all, all |
+| p50, ms | 15,778, 12,253, 12,062 | 679, 621, 241 |
+| p99, ms | infinite | 2,940, 3,208, 644 |
+| the state machine's thread, busy | 99% | 53, 51, 48%, and waiting for a core for another 42% |
+| each of four threads of links | | 23 to 29% |
+| peak memory of headquarters, MB | 388, 385, 376 | 414, 375, 210 |
+
+The lab's shaper had to follow: its threads share one uplink and one downlink. An arrival takes its place on the downlink when it comes,
+not when it is due, or a large chunk on one thread could wait for ever behind small ones on another.
+
+## One pair
 
 One pair on 120 relays should reach a p99 of 39 ms at 556 messages a second, and hold 2,100 a second with a p99 under
-500 ms. **Neither target is met reliably.** Over twelve runs of the chosen design, p99 at 556 a second was 38 to 106 ms,
+500 ms. With workers alone, neither target was met reliably ([one-pair.md](one-pair.md) goes on from there). Over twelve runs, p99 at 556 a second was 38 to 106 ms,
 with a median of 48. At 2,100 a second it was under 500 ms in three of the nine runs without tracing. In the slow runs a
 backlog grew, by up to 4 s in 20 s. Every untraced run delivered every message with no breach.
 
@@ -15,7 +51,7 @@ backlog grew, by up to 4 s in 20 s. Every untraced run delivered every message w
 All waits below are from an otherwise idle 32-core AMD EPYC virtual machine, on a host shared with others. One binary's
 results drift widely from minute to minute, so rivals ran in turn, three times each.
 
-## Workers
+### Workers
 
 At `778f2ed`, 10 s a run:
 
@@ -26,7 +62,7 @@ At `778f2ed`, 10 s a run:
 
 At 556 a second it is a tie, and workers cost 8% more CPU, so a field office has none. At 2,100 they are needed.
 
-## Where the time goes
+### Where the time went
 
 Mean ms in each step at 556 a second, from timestamps added to `c118ee7`, in the first of three runs that agreed:
 
@@ -47,7 +83,7 @@ next begins, so a large gain would need a message to be split, sent and joined i
 At 2,100 a second the same steps take 59 to 79 ms for a median message, and the rest of the wait is in the outbox, before a message is given
 memory. One peer may hold a third of the memory for sending, so the rate is that window over the time to a receipt.
 
-## What else was tried
+### What else was tried
 
 | | against the same code without | verdict |
 | --- | --- | --- |

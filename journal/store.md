@@ -48,6 +48,74 @@ Syncs are half the profile of the 300 stores. Two changes, each measured on top 
 
 That is the store alone, so the aim of 1.5 ms for store and HTTP together is missed.
 
+## Shorter commits
+
+For one pair at 556 a second, the sender's store was busy 70% of the time. A commit took 1.03 ms at the median: 0.40 to sync
+`bodies`, 0.38 for the log, and little else. Among 100 quiet offices, syncs were 49% of the store's profile, and writes 13%.
+A message takes about five commits and eight syncs, since `delivered` mostly shares one. All of these figures come
+from a machine whose cores and disk were busy with other work.
+
+| change | why |
+| --- | --- |
+| Start the disk after each 256 KB written, and checksum while it works | Bare calls wrote and synced 2 MB in 1.90 and 1.94 ms, against 3.49 and 3.22. |
+| Checkpoint every 48 commits, after their answers have gone | SQLite's own checkpoint ran inside a commit. |
+| Pages of 1 KB, in new stores | 100 stores: 1.91 and 1.94 ms a message against 1.99 and 2.02, and 592 KB written against 664. |
+| Find the length of `bodies` with `lseek` | After an `fstat`, Linux stamps the next write afresh. Bare calls on this ext4, which has no journal, took 0.29 and 0.31 ms with one, and 0.19 and 0.23 without. One pair showed no clear gain. |
+| Erase a quiet office's message after one wake-up | It took two. |
+
+Together, with `store_layouts` cut to 6 s, three runs each in turn. Both sides pack their history.
+
+| | before | after |
+| --- | --- | --- |
+| **One store** (`1 20000 16`): messages a second | 1,885, 1,923, 1,896 | 2,053, 2,205, 2,189 |
+| accept p99, ms | 7.2, 7.3, 7.3 | 5.3, 5.0, 4.7 |
+| CPU a message, ms | 0.30, 0.29, 0.30 | 0.33, 0.32, 0.31 |
+| KB written a message | 281 | 318 |
+| **100 stores** (`100 556 1`): CPU a message, ms | 1.98, 1.89, 1.80 | 1.67, 1.70, 1.82 |
+| accept p99, ms | 5.0, 5.0, 4.7 | 3.6, 3.8, 4.2 |
+| KB written a message | 654 | 593 |
+
+On real processes the gain in CPU is small: 20 busy field offices' stores took 14.3 s against version 0.1.0's 14.9, one run each.
+
+A store alone, with 100,000 messages of history and 3,000 peers, held 1,130 messages a second in and 410 out. Its commits took
+0.75 ms at the median and 2.4 ms at p99.
+
+### Tried, and left out
+
+- **A longer log.** With 1,024 pages, 100 stores took 2.25 to 2.40 ms a message, since the log stayed in its slow phase of
+  appending for longer. Letting only a busy store wait 200 ms (`6e4a0e9`) made a hub's checkpoint 7.2 ms at the median, against 2.5.
+  It is mostly scattered pages, so the total fell only from 6% of the time to 3.4%.
+- **Overlapping the two syncs.** Not built. A crash could then leave a row without its bytes, so a start would have to undo the last commit,
+  and could not always tell that from damage to a message that was accepted. To bound the gain, a build that never syncs `bodies`
+  ran one pair at 556 a second (seed 8102), in turn with the real one. It also spares the disk most of those writes, which overlapping
+  would not.
+
+  | ms | real | no sync of `bodies` |
+  | --- | --- | --- |
+  | p50 | 13.1, 14.8, 12.4 | 9.8, 11.5, 10.4 |
+  | p99 | 58.9, 60.9, 39.2 | 32.3, 38.2, 31.9 |
+
+- **Writing bodies on other threads.** Not built. It is the safe way to some of that gain, since two or three syncs at once cost
+  this disk little more than one (0.25 and 0.31 ms, against 0.26). But a body's checksum covers its id, which only the commit gives, so it needs a new row format.
+- **Loads on another thread.** At 2,100 a second they took 34 ms of 6 s.
+
+## Memory
+
+Offices' memory crept for the whole hour at mission load. SQLite's caches could each grow to 2 MB, and now stop at 384 KB. They were
+not the cause. This is the mean anonymous memory of 20 field offices, in MB, over 48 s of
+`mission.py --seed 8107 --offices 30 --load 60`, one run each:
+
+| | 0 s | 12 s | 24 s | 36 s | 48 s | all nodes' CPU a message, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| version 0.1.0 | 3.5 | 8.6 | 10.0 | 10.4 | 11.0 | 17.9 |
+| smaller caches | 3.7 | 8.8 | 10.2 | 10.8 | 11.2 | 18.1 |
+| and `MALLOC_MMAP_THRESHOLD_=131072` | 3.7 | 6.0 | 6.5 | 6.8 | 6.9 | 19.0 |
+| or `malloc_trim` every 2 s | 3.6 | 7.5 | 7.2 | 7.8 | 8.6 | 19.3 |
+
+Over half of the growth is freed memory that the C library keeps. Its thresholds follow the largest buffer seen so far, which would
+explain a rise that grows ever slower. Neither cure was adopted, since CPU is the scarcer. The store's own state has one entry for each
+recipient, and the gaps in `bodies`.
+
 ## Large stores
 
 The real binary, one run at a load of about 300, with 100,000 messages of 1,000 bytes to one recipient:
@@ -61,7 +129,7 @@ The real binary, one run at a load of about 300, with 100,000 messages of 1,000 
 | back up the recipient | 0.86 | 27 |
 | collect them, 10,000 a request | 0.51 | 27 |
 
-Once settled, each left about 630 bytes at the sender. In 10 s of idling, with that outbox or an empty one, the store's
+Once settled, each left about 630 bytes at the sender, before [packing](history.md). In 10 s of idling, with that outbox or an empty one, the store's
 and the API's threads did not wake at all.
 
 ## What SQLite does not notice

@@ -89,7 +89,7 @@ fn packing_changes_no_state_exposure_ledger_listing_or_key() {
         apply(&mut store, sent.iter().filter(|outgoing| outgoing.order % 17 != 0).map(varied_key));
         waiting.extend(sent);
         let ends = [Progress::Collected, Progress::Collected, Progress::Collected, Progress::DeliveredButLost, FAILED];
-        let settling = waiting.extract_if(.., |outgoing| lot("settles", outgoing.order * 9 + round) % 4 > 0);
+        let settling = waiting.extract_if(.., |outgoing| !lot("settles", outgoing.order * 9 + round).is_multiple_of(4));
         let settling =
             settling.map(|Outgoing { id, order, .. }| Write::Progress { id, progress: ends[order as usize % 5] });
         apply(&mut store, settling.collect::<Vec<_>>());

@@ -17,18 +17,18 @@ while not (scratch / "nodes.json").exists():
 me, near, away = json.loads((scratch / "nodes.json").read_text())["offices"]
 
 
-def call(office, method, path, body=None, key=None):
+def call(office: dict[str, str], method: str, path: str, body: bytes | None = None, key: str | None = None) -> bytes:
     headers = {"Authorization": f"Bearer {office['token']}"} | ({"Idempotency-Key": key} if key else {})
     with urllib.request.urlopen(urllib.request.Request(office["api"] + path, body, headers, method=method)) as answer:
         return answer.read()
 
 
-def send(sender, to, n):
+def send(sender: dict[str, str], to: dict[str, str], n: int) -> str:
     path = f"/v1/messages?to={to['name']}"
     return json.loads(call(sender, "POST", path, f"body {n}".encode(), f"key {n}"))["id"]
 
 
-def keep(name, content):
+def keep(name: str, content: bytes) -> None:
     subprocess.run(["zstd", "-19qfo", here / f"{name}.zst"], input=content, check=True)
 
 

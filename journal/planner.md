@@ -74,6 +74,18 @@ Seed 101, variants of `1b9de84` run side by side. All gave the same shares, byte
 
 On a quieter machine the result takes 30 µs for a hit and 80 µs for a miss: a mean of 53 µs, or 0.5% of the budget.
 
+## A hub's plans
+
+With every message of 60 s of seed 7003 sent by headquarters, 99% of plans come from the cache. At 410 a second, 30 µs each is 1.2% of its thread.
+`58fac76` stopped sorting ends that can pair with nothing, and the plans stayed the same. Medians for a cached plan, three runs each on a busy machine:
+
+| sender | before, µs | after, µs |
+| --- | --- | --- |
+| all offices | 44, 44, 44 | 35, 34, 34 |
+| headquarters | 35, 26, 37 | 21, 31, 30 |
+
+The hub's gain is within the noise. No step is over an eighth of what is left.
+
 ## Wrong guesses
 
 - **That misses could be made rare.** Rounding sizes to half octaves cut them from 39% to 35%, and to octaves to 31%. That

@@ -41,15 +41,15 @@ second a relay needs 46 µs. So what remains to gain is in sending fewer frames.
 | tried | µs a frame, without and with | verdict |
 | --- | --- | --- |
 | Offices gather bursts ([write-batching.md](write-batching.md)) | 108.7, 99.2 and 97.9, 91.5 | Kept. |
-| Fat LTO with one codegen unit | 88.3, 86.2 and 96.0, 94.7 | 2%, and 1.2 MB less a process. Not worth the build time. |
-| `SCHED_BATCH` | 88.3, 81.4 and 96.0, 90.7 | Left out: it gains by putting off wake-ups, which gathering does with a bound. |
+| Fat LTO with one codegen unit | 88.3, 86.2 and 96.0, 94.7 | 2%, and 1.2 MB less a process. Kept later, when it gave 5% [at full size](cpu.md). |
+| `SCHED_BATCH` | 88.3, 81.4 and 96.0, 90.7 | Left out at first, on the wrong guess that gathering gains the same. Relays [now use it](cpu.md). |
 | Huge pages for the heap | 92.3, 92.1 and 96.3, 96.7 | No gain, and 2 MB more. |
 | `mimalloc` | 90.8, 93.5 and, at 2,000 bytes, 100.2, 99.7 | No gain, although `malloc` and `free` are 4% of the profile. |
 | CUBIC for BBR, one run after the other | 118.0, 118.1 and 118.3, 112.7 | A tie. The system's default stays. |
 
 The wrong guess was that page-table walks and the allocator could be bought off separately: neither moved. Taking the keys
-out of rustls and writing the record layer here was not tried. All of TLS is about 8% of the profile, and half of that is
-the cipher, which would stay.
+out of rustls and writing the record layer here saves a relay 7%, and was left out. [cpu.md](cpu.md) has that, and the
+whole mission's breakdown.
 
 ## Starting
 

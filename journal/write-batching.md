@@ -27,7 +27,7 @@ batches. The variants of each group ran at the same time, on a busy 32-core Zen 
 At the mission's rate a short batch costs more than none, because the sleep usually ends with nothing to read and is a
 wake-up of its own. A long one saves 7%, and can add 10 ms at each relay. At ten times the rate, 2 ms saves 17%. That is
 left unused: such a relay needs under 5% of a core, and one that is really busy batches by itself, since frames pile up
-while it works.
+while it works. Steering all senders to the same relays, so that a pause gathers more, [does not help](cpu.md#why-concentrating-fails).
 
 ## Offices
 

@@ -21,8 +21,8 @@ accepted any `superseded`. A seed stops settling at its first breach, so rows wi
 | --- | --- | --- |
 | always, as in 0.1.0 | 69 | 0 |
 | if its disk has been through the recipient's latest run | 1, the bug below | 1,672 |
-| the same, or another office named that run | 1, the same bug | 1,296 |
-| the same as the second, or uptime in one boot says so | 0 | 430 |
+| on that, or if another office named the run | 1, the same bug | 1,296 |
+| on the disk's word, or that of the uptime in one boot | 0 | 430 |
 | **on any of the three** | **0** | **343** |
 | on a clock that starts again at each boot, as with a flat battery | 26 | 104 |
 
@@ -90,10 +90,13 @@ for `superseded` failed 18 of 1,000, so it does notice mail that fails needlessl
 A first draft judged a late first showing by the sender's present disk. Seed 503226 showed that to be wrong: the offer came from a run that had just been killed, whose
 disk knew nothing of the later message. The rule about pending messages replaced it, and holds for every disk.
 
-Seed 109910 needs [2,412 s at the least](changed-checks.md#seed-109910). Its workload is unchanged. It is allowed 2,653 s, and settled in 2,523.
+Seed 109910 needs [2,412 s at the least](changed-checks.md#seed-109910). Its workload is unchanged. It is allowed about 2,650 s, and settled in 2,522.
 The limit has no room for stalls or repairs, and counts a message only once it is keyed.
 
 One seed in twelve, formerly a rollback seed, now restores any of several copies, so that a disk's history forks.
+
+No breach was found in seeds 800000..840000 at c23dc81, in 840000..870000 at b5048cc, or in 20,000 forking seeds from 1200006 just after 3b6fd4c. Nor
+was one in 8,152 forking seeds with the uptime patched out, 602184 among them. The stricter outside check passed seeds 5201 and 5202, of 150 s each, at 4fbb4b8.
 
 ## Needless marks
 

@@ -9,6 +9,7 @@
 mod committer;
 mod driver;
 mod handle;
+mod heap;
 mod news;
 mod uptime;
 mod workers;

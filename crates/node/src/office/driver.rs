@@ -1,6 +1,7 @@
 //! The machine's thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
 
 use super::committer::{FlushReply, Request};
+use super::heap::Trimmer;
 use super::news::News;
 use super::workers::Workers;
 use crate::net::{Carrier, Notices, Waker};
@@ -69,7 +70,9 @@ impl Driver {
 
     /// Runs until the links are stopped.
     pub fn run(mut self, links: &mut impl Carrier, events: &mpsc::Receiver<Event>) -> Result<()> {
+        let mut trimmer = Trimmer::new(links.now());
         while !links.is_stopped() {
+            trimmer.trim_if_due(links.now());
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));
             let due = self.office.advance(now);

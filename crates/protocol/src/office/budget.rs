@@ -45,7 +45,9 @@ impl Pool {
     }
 
     fn has_room(&self, weight: usize) -> bool {
-        self.used == 0 || self.used - self.excess + weight <= self.room
+        // A peer can shrink the room with shares that have no grant, so its own grant must not count against that.
+        let room = if self.held.len() > 1 { self.room } else { self.room.max(self.limit) };
+        self.used == 0 || self.used - self.excess + weight <= room
     }
 
     fn rebook(&mut self, peer: OfficeId, change: impl FnOnce(usize) -> usize) {

@@ -139,3 +139,25 @@ fn a_sender_that_claims_few_links_gets_no_more_than_the_budget() {
         assert!(heap < OfficeConfig::default().memory_bytes, "it holds {heap} bytes for k = {k}");
     }
 }
+
+/// Grants give way to shares that came without one. A sender that holds both must not leave too little for the rest.
+#[test]
+fn a_sender_with_a_grant_and_a_heap_of_other_shares_leaves_room_for_a_large_message() {
+    let mut world = field_office();
+    let memory = OfficeConfig::default().memory_bytes;
+    offer(&mut world, 0..1, 0, Tail::Open, (memory / 100 * 25) as u64);
+    let shape = Shape::new(2000, 1000, 1000, 8 << 20).unwrap();
+    let mut headers = (0..).flat_map(|seq| {
+        (0..1900).map(move |index| ShareHeader { run: RunId(0), seq, sharing: RunId(0), shape, index, part: 0 })
+    });
+    let mut trickle = |world: &mut World| world.inject(&world.thief.noise(headers.next().unwrap()));
+    while world.victim.office.status(world.now).memory_bytes < memory / 10 * 7 {
+        trickle(&mut world);
+    }
+    world.send(FRIEND, VICTIM, 5 << 20);
+    for _ in 0..20 {
+        trickle(&mut world);
+        world.run_for(Time::from_secs(3));
+    }
+    assert_eq!(world.victim.received_from(FRIEND).len(), 1);
+}

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::{Activity, Progress, Reason};
 use std::time::Duration;
 
@@ -72,4 +73,19 @@ fn a_recipient_with_few_links_of_its_own_takes_the_largest_message() {
     restart(&mut sim, RECIPIENT);
     sim.send(SENDER, RECIPIENT, 8 << 20);
     assert_all_delivered(&mut sim, minutes(2));
+}
+
+#[test]
+fn messages_keyed_on_a_grant_during_an_outage_are_all_taken_after_it() {
+    let mut sim = Sim::new(&uniform_workload(12, 240, 2), Options::new(1)).unwrap();
+    sim.configure(SENDER, |config| (config.memory_bytes, config.uplink_kbit_s) = (2 << 30, None));
+    sim.configure(RECIPIENT, |config| (config.memory_bytes, config.downlink_kbit_s) = (40 << 20, None));
+    sim.bring_up();
+    let struck = || (48..240).map(|relay| Target::Node(Node::Relay(relay)));
+    act(&mut sim, struck().map(Action::Kill));
+    sim.run_for(minutes(1));
+    send_many(&mut sim, 2, 8 << 20);
+    assert!(sim.run_until(minutes(2), |sim| sim.unsettled(SENDER).any(|message| message.keyed)));
+    act(&mut sim, struck().map(Action::Start));
+    assert_all_delivered(&mut sim, minutes(15));
 }

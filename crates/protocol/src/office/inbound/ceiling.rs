@@ -34,7 +34,7 @@ fn own_need(shared: &mut Shared) -> usize {
 /// For one sender.
 #[derive(Default)]
 pub(super) struct Ceiling {
-    /// Allowed since the last delivery. The sender may have keyed a message on that word, before the links came back.
+    /// The most that has been allowed. The sender may have keyed many messages on that word, before the links came back.
     allowed: usize,
     refused_since: Option<Time>,
     /// The first message whose shares have come, and were too large.
@@ -85,6 +85,6 @@ impl Ceiling {
     }
 
     pub fn on_delivery(&mut self) {
-        (self.allowed, self.refused_since) = (0, None);
+        self.refused_since = None;
     }
 }

@@ -9,6 +9,8 @@ const WITNESSES: usize = 8;
 const MEMORY: Time = Time::from_secs(2);
 /// Less than this delays no ask past its grace.
 const NEGLIGIBLE: Time = Time::from_millis(50);
+/// Answers that waited while the office was stopped say nothing of the next ones.
+const MOST_BELIEVED: Time = Time::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -19,7 +21,7 @@ pub(super) struct Lateness {
 impl Lateness {
     pub fn note_answer(&mut self, now: Time, peer: OfficeId, late_by: Time) {
         self.answers.retain(|(_, other, _)| *other != peer);
-        self.answers.push_back((now, peer, late_by));
+        self.answers.push_back((now, peer, late_by.min(MOST_BELIEVED)));
         self.answers.drain(..self.answers.len().saturating_sub(WITNESSES));
     }
 
@@ -45,5 +47,12 @@ mod tests {
         assert_eq!([lateness.at(SECOND), lateness.at(SECOND + MEMORY)], [SECOND, Time::ZERO]);
         lateness.note_answer(SECOND, OfficeId(9), Time::ZERO);
         assert_eq!(lateness.at(SECOND), Time::ZERO);
+    }
+
+    #[test]
+    fn a_long_stop_does_not_put_off_asks_for_as_long_again() {
+        let mut lateness = Lateness::default();
+        (0..8).for_each(|peer| lateness.note_answer(3600 * SECOND, OfficeId(peer), 3600 * SECOND));
+        assert_eq!(lateness.at(3600 * SECOND), 60 * SECOND);
     }
 }

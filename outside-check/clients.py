@@ -3,7 +3,7 @@
 import hashlib
 import json
 from contextlib import closing
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from http.client import HTTPConnection, HTTPException
 from random import Random
 from threading import Event
@@ -15,6 +15,7 @@ from history import (
     CUT_SHORT,
     NO_ANSWER,
     TIMED_OUT,
+    Audit,
     Cancel,
     Collect,
     Entry,
@@ -33,6 +34,19 @@ BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
 
 Stamp = tuple[float, float, str, int]
 Draft = tuple[Part, bytes]
+
+
+@dataclass
+class Load:
+    """Weights for the parts in a request, and for the bound on a part's size."""
+
+    parts: dict[int, int]
+    sizes: dict[int, int]
+
+
+USUAL = Load({1: 80, 2: 10, 5: 8, 30: 2}, {0: 10, 64: 30, 8 << 10: 220, 400 << 10: 34, 2 << 20: 5, MAX_BODY: 1})
+# Five parts of any size stay within the limit of a batch.
+LARGE = Load({1: 80, 2: 12, 5: 8}, {0: 10, 64: 30, 8 << 10: 150, 400 << 10: 60, 2 << 20: 40, MAX_BODY: 10})
 
 
 def call(
@@ -64,12 +78,28 @@ def call(
 def report_of(stamp: Stamp, message: dict[str, Any]) -> Report:
     exposure = message["exposure"] and [message["exposure"][name] for name in ("z", "k", "worst_coalition")]
     doubt = message.get("maybe_delivered", False)
-    return Report(*stamp, message["id"], message["state"], message["reason"], doubt, exposure)
+    state, reason = message["state"], message["reason"]
+    return Report(*stamp, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])
 
 
 def list_outbox(office: Node, query: str = "") -> list[Report] | None:
     stamp, answer = call(office, "GET", f"/v1/messages{query}")
     return [report_of(stamp, message) for message in json.loads(answer)["messages"]] if stamp[3] == 200 else None
+
+
+def audit(office: Node, query: str = "") -> Audit:
+    stamp, answer = call(office, "GET", f"/v1/audit{query}")
+    rows = json.loads(answer)["ledgers"] if stamp[3] == 200 else []
+    texts = {row["id"]: json.dumps([row["sharing"], row["shape"], row["ledger"]], sort_keys=True) for row in rows}
+    return Audit(*stamp, {message: hashlib.sha256(text.encode()).hexdigest() for message, text in texts.items()})
+
+
+def sample_ledgers(office: Node, history: History, stop: Event) -> None:
+    """Reads the newest ledgers, so that the last audit can show whether packing or an upgrade changed one."""
+    while not stop.wait(1):
+        stamp, answer = call(office, "GET", "/v1/messages?order=newest&limit=20")
+        if stamp[3] == 200 and (rows := json.loads(answer)["messages"]):
+            history.audits.append(audit(office, f"?after={rows[-1]['cursor']}&limit=20"))
 
 
 def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
@@ -91,8 +121,8 @@ def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
 class Writer:
     """Sends, repeats, cancels and follows messages, and now and then sends a request that must be refused."""
 
-    def __init__(self, name: str, office: Node, peers: list[str], history: History, seed: int) -> None:
-        self.name, self.office, self.peers, self.history = name, office, peers, history
+    def __init__(self, name: str, office: Node, peers: list[str], history: History, seed: int, load: Load) -> None:
+        self.name, self.office, self.peers, self.history, self.load = name, office, peers, history, load
         self.random = Random(f"{seed} {name}")
         self.count = 0
         self.ids: list[str] = []
@@ -113,10 +143,13 @@ class Writer:
         kind = self.random.choice(["text/csv", "image/png", "application/octet-stream"])
         return Part(f"{self.name}.{self.count}", to, hashlib.sha256(body).hexdigest(), size, kind, deadline_s), body
 
+    def pick(self, weights: dict[int, int]) -> int:
+        return self.random.choices(list(weights), list(weights.values()))[0]
+
     def drafts(self, deadlines: bool = True) -> list[Draft]:
         drafts = []
-        for _ in range(self.random.choices([1, 2, 5, 30], [80, 10, 8, 2])[0]):
-            top = self.random.choices([0, 64, 8 << 10, 400 << 10, 2 << 20, MAX_BODY], [10, 30, 220, 34, 5, 1])[0]
+        for _ in range(self.pick(self.load.parts)):
+            top = self.pick(self.load.sizes)
             size = self.random.choice([top, self.random.randint(0, top)])
             deadline_s = self.random.randint(1, 3) if deadlines and self.random.random() < 0.1 else None
             drafts.append(self.draft(self.random.choice(self.peers), size, deadline_s))

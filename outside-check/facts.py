@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
-from history import Cancel, Collect, Entry, History, Listing, Part, Read, Report, Send
+from history import Audit, Cancel, Collect, Entry, History, Listing, Part, Read, Report, Send
 
 
 @dataclass
@@ -21,6 +21,7 @@ class Message:
     shown: list[tuple[Listing, Entry]] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     collects: list[Collect] = field(default_factory=list)
+    audits: list[Audit] = field(default_factory=list)
 
     @property
     def first_tried(self) -> float:
@@ -91,6 +92,9 @@ class Facts:
         for collect in self.history.collects:
             for message_id in self.by_id.keys() & collect.ids:
                 self.by_id[message_id].collects.append(collect)
+        for audit in sorted(self.history.audits, key=lambda audit: audit.end):
+            for message_id in self.by_id.keys() & audit.ledgers:
+                self.by_id[message_id].audits.append(audit)
 
     def entries(self) -> Iterator[tuple[Listing, Entry]]:
         return ((listing, entry) for listing in self.listings for entry in listing.entries)
@@ -104,6 +108,17 @@ class Facts:
 
     def recipient_forgot(self, message: Message, had_it_by: float = inf, now: float = inf) -> bool:
         return self.forgot(message.part.to, message.first_tried, had_it_by, now)
+
+    def recipient_revived(self, message: Message, had_it_by: float, now: float) -> bool:
+        """Since `had_it_by`, the recipient has gone over to an abandoned copy that may hold the message."""
+        revivals = (f for f in self.history.faults if f.kind == "revival" and f.node == message.part.to)
+        return any(message.first_tried <= f.start <= had_it_by <= f.end <= now for f in revivals)
+
+    def on_release_until(self, message: Message, now: float) -> float:
+        """The last moment before `now` at which one of its two offices ran the released binary."""
+        ends = (message.sender, message.part.to)
+        spans = (f for f in self.history.faults if f.kind == "release" and f.node in ends and f.start <= now)
+        return max((min(span.end, now) for span in spans), default=-inf)
 
     def starts(self, office: str, earliest: float, latest: float) -> list[float]:
         faults = self.history.faults

@@ -1,17 +1,16 @@
 """Seeded faults. Each one is over, and its nodes are started again, before the next of its line begins."""
 
 import json
-import shutil
 import signal
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from random import Random
 from threading import Event, Thread
 from time import monotonic, sleep
 
 from clients import call
 from history import Fault, History
-from processes import START_S, Node
+from processes import Node
 
 STARVE_S = 3
 MOST_UNSAFE = 35  # Spread over 12 operators, that leaves 32 outside the largest: one too few.
@@ -28,7 +27,10 @@ class Faults:
             for fault in self.random.sample(deck, len(deck)):
                 if stop.wait(self.random.uniform(0.2, most_gap_s)):
                     return
-                fault()
+                self.strike(fault)
+
+    def strike(self, fault: Callable[[], None]) -> None:
+        fault()
 
     def note(self, kind: str, node: str, start: float) -> None:
         self.history.faults.append(Fault(kind, node, start, monotonic()))
@@ -51,14 +53,21 @@ class Faults:
             self.note("restart", node.name, monotonic())
             node.start()
 
-    def pause(self, nodes: list[Node]) -> None:
+    @contextmanager
+    def paused(self, nodes: list[Node]) -> Iterator[None]:
         start = monotonic()
         for node in nodes:
             node.send(signal.SIGSTOP)
-        sleep(self.random.uniform(0.5, 4))
-        for node in nodes:
-            node.send(signal.SIGCONT)
-            self.note("pause", node.name, start)
+        try:
+            yield
+        finally:
+            for node in nodes:
+                node.send(signal.SIGCONT)
+                self.note("pause", node.name, start)
+
+    def pause(self, nodes: list[Node]) -> None:
+        with self.paused(nodes):
+            sleep(self.random.uniform(0.5, 4))
 
 
 class RelayFaults(Faults):
@@ -108,88 +117,3 @@ class RelayFaults(Faults):
                 self.note("cannot_send", office.name, start)
                 return
             sleep(0.002)
-
-
-class OfficeFaults(Faults):
-    """The first office is only ever paused, and the second keeps its disk, so few exceptions apply to them."""
-
-    def __init__(self, nodes: list[Node], history: History, seed: int, shelf: Path) -> None:
-        super().__init__(nodes, history, seed)
-        self.shelf = shelf
-        self.copies: dict[str, list[tuple[float, Path]]] = {node.name: [] for node in nodes}
-
-    def run(self, stop: Event) -> None:
-        deck: list[Callable[[], None]] = [
-            lambda: self.pause([self.random.choice(self.nodes)]),
-            lambda: self.restart([self.nodes[1]], signal.SIGKILL),
-            lambda: self.restart(self.random.sample(self.nodes[1:], 2), signal.SIGKILL),
-            lambda: self.restart([self.random.choice(self.nodes[1:])], signal.SIGTERM),
-            self.kill_during_recovery,
-            self.copy_stopped,
-            self.back_up,
-            lambda: self.roll_back([self.random.choice(self.nodes[2:])], wipe=False),
-            lambda: self.roll_back([self.random.choice(self.nodes[2:])], wipe=True),
-            lambda: self.roll_back(self.nodes[2:], wipe=self.random.random() < 0.3),
-        ]
-        self.back_up()
-        self.play(deck, 3, stop)
-
-    def await_api(self, nodes: list[Node]) -> None:
-        give_up = monotonic() + START_S
-        for node in nodes:
-            while call(node, "GET", "/healthz")[0][3] != 200:
-                if node.has_exited() or monotonic() > give_up:
-                    raise RuntimeError(f"{node.name} did not come back: see its log")
-
-    def resume(self, nodes: list[Node]) -> None:
-        self.bring_up(nodes, 1.5)
-        self.await_api(nodes)
-
-    def restart(self, nodes: list[Node], number: signal.Signals) -> None:
-        self.take_down(nodes, number)
-        self.resume(nodes)
-
-    def kill_during_recovery(self) -> None:
-        nodes = [self.random.choice(self.nodes[1:])]
-        for _ in range(4):
-            self.take_down(nodes)
-            self.bring_up(nodes, 0)
-            sleep(self.random.uniform(0, 0.4))
-        self.await_api(nodes)
-
-    def shelve(self, node: Node) -> Path:
-        now = monotonic()
-        self.copies[node.name].append((now, self.shelf / f"{node.name}-{now}"))
-        return self.copies[node.name][-1][1]
-
-    def copy_stopped(self) -> None:
-        node = self.random.choice(self.nodes[2:])
-        self.take_down([node])
-        shutil.copytree(node.folder / "data", self.shelve(node))
-        self.resume([node])
-
-    def back_up(self) -> None:
-        for node in self.nodes[2:]:
-            node.command("backup", "--out", self.shelve(node))
-
-    def roll_back(self, nodes: list[Node], wipe: bool) -> None:
-        self.take_down(nodes)
-        for node in nodes:
-            self.replace_disk(node, keep=0 if wipe else self.random.randint(1, 4))
-        self.resume(nodes)
-        if wipe:
-            self.back_up()
-
-    def replace_disk(self, node: Node, keep: int) -> None:
-        """Restores the last of the first `keep` copies. Later ones belong to an abandoned past, and are dropped."""
-        copies = self.copies[node.name]
-        del copies[keep:]
-        shutil.rmtree(node.folder / "data")
-        taken = 0.0
-        if copies:
-            taken, copy = copies[-1]
-            if copy.is_dir():
-                shutil.copytree(copy, node.folder / "data")
-            else:
-                node.command("restore", copy)
-        self.note("rollback", node.name, taken)

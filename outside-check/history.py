@@ -46,6 +46,14 @@ class Report(Call):
     maybe_delivered: bool = False
     exposure: list[int] | None = None  # z, k, worst coalition
     final: bool = False
+    to: str | None = None
+    size: int | None = None
+
+
+@dataclass
+class Audit(Call):
+    ledgers: dict[str, str]  # For each id, a hash of its sharing, shape and ledger.
+    final: bool = False
 
 
 @dataclass
@@ -84,7 +92,11 @@ class Collect(Call):
 
 @dataclass
 class Fault:
-    """`restart`, `rollback` and `crash` happen at `end`. A rollback undoes all since `start`."""
+    """`restart`, `rollback`, `revival` and `crash` happen at `end`. A rollback undoes all since `start`.
+
+    A `revival` is a rollback that also brings back what an earlier one undid, as it was by `start`.
+    An office runs the released binary from `start` to `end` of a `release`.
+    """
 
     kind: str
     node: str
@@ -101,6 +113,7 @@ class History:
     reads: list[Read] = field(default_factory=list)
     collects: list[Collect] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    audits: list[Audit] = field(default_factory=list)
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))
@@ -120,4 +133,5 @@ class History:
             [Read(**row) for row in raw["reads"]],
             [Collect(**row) for row in raw["collects"]],
             [Fault(**row) for row in raw["faults"]],
+            [Audit(**row) for row in raw["audits"]],
         )

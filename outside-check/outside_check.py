@@ -9,20 +9,60 @@ import tempfile
 import traceback
 from collections import Counter
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
-from dataclasses import replace
+from dataclasses import dataclass, fields, replace
 from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import Reader, Writer, list_outbox
+from clients import LARGE, USUAL, Reader, Writer, audit, list_outbox, sample_ledgers
 from facts import Facts
-from faults import OfficeFaults, RelayFaults
+from faults import RelayFaults
 from history import History, Report
+from office_faults import OfficeFaults
 from processes import Network, running_network
 from promises import is_breach, is_settled, judge
+from upgrades import Rollout, Upgrades
 
+BUILT = Path(__file__).resolve().parent.parent / "target/release/splitmesh"
 WRITERS_PER_OFFICE = 2
 DRAIN_S = 660  # The longest documented back-off, and a minute.
+
+
+@dataclass
+class Options:
+    seed: int
+    seconds: float
+    drain_s: float
+    binary: Path
+    released: Path | None
+    threads: int
+    large: bool
+    forks: bool
+
+
+def prepare(network: Network, options: Options) -> None:
+    """Gives the nodes their binaries and settings, before any traffic."""
+    changed = set()
+    if options.released:
+        # Each operator runs both versions. The first office is never restarted later, so the seed gives it its own.
+        by_operator = sorted(network.relays, key=lambda relay: relay.operator)
+        for node in by_operator[::2] + (network.offices[:1] if options.seed % 2 == 0 else []):
+            node.binary = options.binary
+            changed.add(node)
+    if options.threads:
+        for node in network.offices[:-1]:
+            node.set_threads(options.threads)
+            changed.add(node)
+    for node in changed:
+        node.stop(signal.SIGTERM)
+        node.start()
+
+
+def office_faults(network: Network, history: History, shelf: Path, options: Options) -> OfficeFaults:
+    if options.released:
+        rollout = Rollout(options.released, options.binary, options.seconds)
+        return Upgrades(network.offices, history, options.seed, shelf, options.forks, rollout)
+    return OfficeFaults(network.offices, history, options.seed, shelf, options.forks)
 
 
 def settle(network: Network, drain_s: float) -> list[Report]:
@@ -37,29 +77,34 @@ def settle(network: Network, drain_s: float) -> list[Report]:
         sleep(1)
 
 
-def play(network: Network, history: History, shelf: Path, seed: int, seconds: float, drain_s: float) -> None:
-    names = [office.name for office in network.offices]
+def play(network: Network, history: History, shelf: Path, options: Options) -> None:
+    seed, names = options.seed, [office.name for office in network.offices]
     writers = [
-        Writer(f"{office.name}.{number}", office, names, history, seed)
+        Writer(f"{office.name}.{number}", office, names, history, seed, LARGE if options.large else USUAL)
         for office in network.offices
         for number in range(WRITERS_PER_OFFICE)
     ]
-    offices = OfficeFaults(network.offices, history, seed, shelf)
+    offices = office_faults(network, history, shelf, options)
+    offices.await_api(network.offices)
     relays = RelayFaults(network.relays, history, seed, network.offices)
     calm, done = Event(), Event()
-    with ThreadPoolExecutor(len(writers) + len(names) + 2) as pool:
+    with ThreadPoolExecutor(len(writers) + 2 * len(names) + 2) as pool:
         try:
             reading = [pool.submit(Reader(office, history, seed).run, calm, done) for office in network.offices]
             storm = [pool.submit(run, calm) for run in (offices.run, relays.run, *(writer.run for writer in writers))]
-            wait(reading + storm, seconds, FIRST_EXCEPTION)
+            storm += [pool.submit(sample_ledgers, office, history, calm) for office in network.offices]
+            wait(reading + storm, options.seconds, FIRST_EXCEPTION)
             calm.set()
             for task in storm:
                 task.result()
             for writer in writers:
                 writer.greet_everyone()
             start = monotonic()
-            history.reports += settle(network, drain_s)
+            history.reports += settle(network, options.drain_s)
             print(f"the drain took {monotonic() - start:.0f} s")
+            for office in network.offices:
+                history.audits.append(replace(audit(office), final=True))
+                office.check_ledgers(shelf / f"{office.name}.ledgers")
         finally:
             calm.set()
             done.set()
@@ -94,12 +139,20 @@ def verdict(history: History) -> bool:
     return not any(is_breach(finding) for findings in results.values() for finding in findings)
 
 
+def absolute(path: str) -> Path:
+    return Path(path).resolve()
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long the load and the faults last")
     parser.add_argument("--drain-s", type=float, default=DRAIN_S, help="the longest wait for all to settle")
-    parser.add_argument("--binary", type=Path, default=Path(__file__).parent.parent / "target/release/splitmesh")
+    parser.add_argument("--binary", type=absolute, default=BUILT)
+    parser.add_argument("--released", type=absolute, help="start on this binary of 0.1.0, and upgrade under traffic")
+    parser.add_argument("--threads", type=int, default=0, help="the setting `threads`, for all offices but the last")
+    parser.add_argument("--large", action="store_true", help="send many more large messages")
+    parser.add_argument("--forks", action="store_true", help="also restore copies that a wipe or restore left behind")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs after a pass too")
     parser.add_argument("--record", type=Path, help="run nothing, and judge this record.json")
     arguments = parser.parse_args()
@@ -107,13 +160,18 @@ def main() -> int:
         return 0 if verdict(History.load(arguments.record)) else 1
     if not arguments.binary.is_file():
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or give --binary")
+    if arguments.released and not arguments.released.is_file():
+        parser.error(f"{arguments.released} is missing")
+    options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
     out, history, finished = Path(tempfile.mkdtemp(prefix="outside-check-")), History(), True
     print(f"seed {arguments.seed}, in {out}", flush=True)
     try:
-        with running_network(arguments.binary.resolve(), out) as network, tempfile.TemporaryDirectory(dir=out) as shelf:
-            play(network, history, Path(shelf), arguments.seed, arguments.seconds, arguments.drain_s)
+        binary = options.released or options.binary
+        with running_network(binary, out) as network, tempfile.TemporaryDirectory(dir=out) as shelf:
+            prepare(network, options)
+            play(network, history, Path(shelf), options)
     except Exception:
         traceback.print_exc()
         finished = False

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import select
 import signal
 import subprocess
@@ -49,8 +50,23 @@ class Node:
         old, self._pidfd = self._pidfd, os.pidfd_open(self._child.pid)
         os.close(old)
 
+    def set_threads(self, threads: int) -> None:
+        """Takes effect at the next start."""
+        path = self.folder / "settings.toml"
+        others = re.sub(r"(?m)^threads\b.*\n", "", path.read_text())
+        path.write_text(f"threads = {threads}\n{others}")
+
+    def run(self, *arguments: str | Path) -> None:
+        result = subprocess.run([self.binary, *arguments], capture_output=True, text=True)
+        if result.returncode:
+            raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
+
     def command(self, verb: str, *arguments: str | Path) -> None:
-        subprocess.run([self.binary, verb, "--dir", self.folder, *arguments], check=True, capture_output=True)
+        self.run(verb, "--dir", self.folder, *arguments)
+
+    def check_ledgers(self, export: Path) -> None:
+        self.run("audit", "export", "--dir", self.folder, "--out", export)
+        self.run("audit", "check", export, "--roster", self.folder.parent / "roster")
 
 
 @dataclass

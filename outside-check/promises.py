@@ -98,6 +98,23 @@ def cap(facts: Facts) -> Breaches:
             if keyed and changed and not facts.forgot(message.sender, message.first_tried, keyed.end, report.end):
                 yield f"{message} was keyed as {keyed.exposure}, and at {report.end:.2f} as {report.exposure}"
             keyed = report if report.exposure else keyed
+        for old, new in pairwise(message.audits):
+            same = old.ledgers[message.id] == new.ledgers[message.id]
+            if not same and not facts.forgot(message.sender, message.first_tried, old.end, new.end):
+                yield f"{message} had another ledger at {new.end:.2f} than at {old.end:.2f}"
+
+
+def history_keeps(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        for report in (report for report in message.reports if report.status == 200):
+            if (report.to, report.size) != (message.part.to, message.part.size):
+                yield f"{message} was reported as {report.size} bytes to {report.to}"
+        for old, new in pairwise(report for report in message.reports if report.state == "failed"):
+            changed = (old.reason, old.maybe_delivered) != (new.reason, new.maybe_delivered)
+            if changed and not facts.forgot(message.sender, message.first_tried, old.end, new.end):
+                yield f"{message} had failed as {old.reason}, and that record changed by {new.end:.2f}"
+        if message.final and message.final.exposure and not any(audit.final for audit in message.audits):
+            yield f"{message} was keyed, and is missing from its sender's last audit"
 
 
 def sent_before(first: Message, second: Message) -> bool:
@@ -117,28 +134,42 @@ def order(facts: Facts) -> Breaches:
         for span in [None] if unsure else [None, disk]:
             if entry.id in facts.by_id:
                 streams[entry.sender, listing.office, span].setdefault(entry.id, listing.end)
-    for stream in streams.values():
+    for (_, _, span), stream in streams.items():
         ahead: Message | None = None
         for message_id, shown in stream.items():
             message = facts.by_id[message_id]
             if ahead and sent_before(message, ahead):
-                admitted = neither_can_tell(facts, message, ahead, stream[ahead.id], shown)
+                overtaken = stream[ahead.id]
+                admitted = revived_past_the_release(facts, message, ahead, overtaken, shown)
+                admitted |= span is None and neither_can_tell(facts, message, ahead, overtaken, shown)
                 yield f"{ADMITTED * admitted}{message} was sent before {ahead}, and shown after it"
             elif ahead is None or message.first_tried >= ahead.first_tried:
                 ahead = message
 
 
-def neither_can_tell(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
-    """A restore of the sender brought `late` back, and the recipient has forgotten `ahead`."""
+def restores_of(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> list[Fault]:
+    """The restores of the sender that can have brought `late` back after `ahead` was sent."""
     # A live backup also holds what came just after its `start`, so only the showing proves that it held `late`.
-    restores = [
+    return [
         fault
         for fault in facts.rollbacks
         if fault.node == late.sender and 0 < fault.start <= overtaken and ahead.first_tried <= fault.end <= shown
     ]
+
+
+def revived_past_the_release(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
+    """0.1.0 takes no part in proving the order of runs."""
+    on_release = facts.on_release_until(late, shown) >= ahead.first_tried
+    return on_release and bool(restores_of(facts, late, ahead, overtaken, shown))
+
+
+def neither_can_tell(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
+    """The sender had failed or lost `late`, a restore brought it back, and the recipient has forgotten `ahead`."""
     told = min((report.end for report in late.reports if report.state in ("overdue", "failed")), default=inf)
-    forgot_ahead = facts.forgot(ahead.part.to, ahead.shown[0][0].start, overtaken, shown)
-    return was_given_up(late, overtaken) and forgot_ahead and any(restore.start < told for restore in restores)
+    restored = any(restore.start < told for restore in restores_of(facts, late, ahead, overtaken, shown))
+    revived = restored or facts.recipient_revived(late, overtaken, shown)
+    dropped = was_given_up(late, overtaken) or facts.sender_forgot(late, overtaken)
+    return dropped and revived and facts.forgot(ahead.part.to, ahead.shown[0][0].start, overtaken, shown)
 
 
 def was_given_up(message: Message, time: float) -> bool:
@@ -168,8 +199,24 @@ def failed_excludes_delivered(facts: Facts) -> Breaches:
                 if facts.forgot(message.sender, report.start, report.end, listing.end):
                     continue
                 if not report.maybe_delivered or listing.start > report.end:
-                    yield f"{message} was failed at {report.end:.2f}, and listed at {listing.end:.2f}"
+                    admitted = report.maybe_delivered and facts.recipient_revived(message, report.end, listing.end)
+                    times = f"failed at {report.end:.2f}, and listed at {listing.end:.2f}"
+                    yield f"{ADMITTED * admitted}{message} was {times}"
                     break
+
+
+def lacks_proof(facts: Facts, message: Message, time: float) -> bool:
+    """Mail from a rolled-back disk, then a restart, and the last run that the recipient knows may be one of 0.1.0."""
+    upgraded = facts.on_release_until(message, time)
+    if upgraded == -inf or not facts.restarted(message.sender, message.first_tried, time):
+        return False
+    return facts.forgot(message.sender, 0, inf, message.accepted_by) and not any(
+        upgraded < other.first_tried
+        and other.shown_by(message.first_tried)
+        and not facts.recipient_forgot(other, other.shown[0][0].end, time)
+        for other in facts.messages
+        if (other.sender, other.part.to) == (message.sender, message.part.to)
+    )
 
 
 def failures_have_causes(facts: Facts) -> Breaches:
@@ -181,7 +228,8 @@ def failures_have_causes(facts: Facts) -> Breaches:
                 "superseded": facts.forgot(message.sender, message.first_tried, inf, report.end),
             }
             if not causes.get(report.reason or ""):
-                yield f"{message} was {report.state} as {report.reason}, without that cause"
+                admitted = report.reason == "superseded" and lacks_proof(facts, message, report.end)
+                yield f"{ADMITTED * admitted}{message} was {report.state} as {report.reason}, without that cause"
             if report.maybe_delivered:
                 yield from needless_mark(facts, message, "maybe_delivered", report.end)
 
@@ -305,7 +353,7 @@ def service(facts: Facts) -> Breaches:
         ([send for send in history.sends if not send.must_refuse], {202, CUT_SHORT}),
         ([*history.reports, *history.reads], {200, 404}),
         ([*history.cancels], {200, 404, 409}),
-        ([*history.listings], {200}),
+        ([*history.listings, *history.audits], {200}),
         ([*history.collects], {204}),
     ]
     for calls, statuses in expected:
@@ -323,6 +371,7 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     once,
     same_bytes,
     cap,
+    history_keeps,
     order,
     never_weaker,
     failed_excludes_delivered,

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
-from history import CUT_SHORT, Cancel, Collect, Entry, Fault, History, Listing, Part, Read, Report, Send
+from history import CUT_SHORT, Audit, Cancel, Collect, Entry, Fault, History, Listing, Part, Read, Report, Send
 from promises import CHECKS, is_breach, judge
 
 Doctor = Callable[[History], object]
@@ -21,7 +21,7 @@ def entry(name: str) -> Entry:
 
 
 def report(at: float, name: str, state: str, reason: str | None = None, final: bool = False) -> Report:
-    return Report(at, at + 0.1, "a", 200, f"id-{name}", state, reason, False, [30, 10, 30], final)
+    return Report(at, at + 0.1, "a", 200, f"id-{name}", state, reason, False, [30, 10, 30], final, "b", 3)
 
 
 def listing(at: float, *names: str, after_cursor: bool = False) -> Listing:
@@ -45,6 +45,10 @@ def sound() -> History:
         listings=[listing(6, "x", "y", "z"), listing(7, "x", "y", "z"), listing(12)],
         reads=[Read(8, 8.1, "b", 200, f"id-{name}", f"sha-{name}") for name in "xyz"],
         collects=[Collect(9, 9.1, "b", 204, ["id-x", "id-y", "id-z"])],
+        audits=[
+            Audit(5, 5.1, "a", 200, {"id-x": "ledger-x"}),
+            Audit(21, 21.1, "a", 200, {f"id-{name}": f"ledger-{name}" for name in "xyzw"}, final=True),
+        ],
     )
 
 
@@ -115,11 +119,43 @@ def show_w_after_v(history: History) -> None:
     history.listings += [listing(13, "v"), listing(15, "w")]
 
 
+def show_v_and_w_from_one_disk(history: History) -> None:
+    history.listings.append(listing(14.5, "v"))
+
+
 def mark_x_late(history: History) -> None:
     history.listings[1].entries[0].redelivered = True
     history.faults.append(Fault("restart", "a", 6.5, 6.5))
 
 
+def change_the_ledger_of_x(history: History) -> None:
+    history.audits[0].ledgers["id-x"] = "other"
+
+
+def change_why_w_failed(history: History) -> None:
+    history.reports.append(report(5, "w", "failed", "deadline"))
+
+
+def show_w_after_doubt(history: History) -> None:
+    history.reports[4].maybe_delivered = True
+    show_w_late(history)
+
+
+def show_lost_u_after_v(history: History) -> None:
+    """The sender has lost `u`, and the recipient has forgotten `v`."""
+    history.sends += [Send(at, at + 0.1, "a", 202, [part(name)], None, [f"id-{name}"]) for at, name in LOST_THEN_LATER]
+    history.faults += [Fault("rollback", "a", 0, 11), Fault("rollback", "b", 10.5, 14)]
+    history.listings += [listing(13, "v"), listing(15, "u")]
+
+
+def supersede_new_mail(history: History) -> None:
+    """A wiped sender accepts `v`, and restarts."""
+    history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, ["id-v"]))
+    history.faults += [Fault("rollback", "a", 0, 11), Fault("restart", "a", 13, 13)]
+    history.reports.append(report(14, "v", "failed", "superseded"))
+
+
+LOST_THEN_LATER = [(10, "u"), (12, "v")]
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
@@ -135,7 +171,14 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("same_bytes", lambda h: h.listings[0].entries.append(entry("forged"))),
     ("cap", lambda h: setattr(h.reports[2], "exposure", [30, 10, 31])),
     ("cap", lambda h: setattr(h.reports[0], "exposure", [31, 10, 30])),
+    ("cap", change_the_ledger_of_x),
+    ("history_keeps", lambda h: setattr(h.reports[2], "to", "c")),
+    ("history_keeps", lambda h: setattr(h.reports[2], "size", 4)),
+    ("history_keeps", change_why_w_failed),
+    ("history_keeps", lambda h: h.audits[1].ledgers.pop("id-y")),
     ("order", both(REVIVE_X, restart_a(8))),
+    ("order", both(repeat_an_old_run_late, fault("release", "a", 0, 20))),
+    ("order", both(both(show_w_after_v, fault("rollback", "b", 3.5, 14)), show_v_and_w_from_one_disk)),
     ("order", both(REVIVE_X, fault("rollback", "a", 0, 11))),
     ("order", show_w_after_a_later_run),
     ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "yxz"])),
@@ -143,7 +186,9 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("order", both(fault("rollback", "b", 0, 10), lambda h: h.listings.append(listing(11, "y", "x")))),
     ("never_weaker", fault("starved", "relays", 0.5, 7)),
     ("failed_excludes_delivered", lambda h: h.listings[0].entries.append(entry("w"))),
-    ("failed_excludes_delivered", both(show_w_late, lambda h: setattr(h.reports[4], "maybe_delivered", True))),
+    ("failed_excludes_delivered", show_w_after_doubt),
+    ("failed_excludes_delivered", both(show_w_late, fault("revival", "b", 4, 25))),
+    ("failures_have_causes", supersede_new_mail),
     ("failures_have_causes", lambda h: h.cancels.clear()),
     ("failures_have_causes", lambda h: setattr(h.reports[4], "reason", "deadline")),
     ("failures_have_causes", lambda h: setattr(h.reports[4], "reason", "superseded")),
@@ -166,6 +211,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("cancels", lambda h: setattr(h.cancels[0], "status", 409)),
     ("liveness", lambda h: setattr(h.reports[2], "state", "waiting")),
     ("service", lambda h: setattr(h.listings[2], "status", 500)),
+    ("service", lambda h: setattr(h.audits[0], "status", 500)),
     ("service", fault("crash", "a", 5, 5)),
     ("service", lambda h: h.reads.clear()),
 ]
@@ -185,6 +231,14 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("never_weaker", STARVE_JUST_BEFORE_Y, fault("cannot_send", "b", 1.9, 1.95), fault("cannot_send", "a", 1.9, 1.95)),
     ("redelivered", mark_x_late, fault("rollback", "a", 4, 6.4), fault("rollback", "a", 5.5, 6.4)),
     ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 13.5, 14)),
+    ("cap", change_the_ledger_of_x, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
+    ("history_keeps", change_why_w_failed, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
+    ("failed_excludes_delivered", show_w_after_doubt, fault("revival", "b", 4, 25), fault("revival", "b", 2, 25)),
+    ("failures_have_causes", supersede_new_mail, fault("release", "a", 0, 10), fault("release", "a", 0, 0.5)),
+    ("order", REVIVE_X, fault("release", "b", 0, 13.5), fault("release", "b", 0, 11)),
+    ("order", REVIVE_X, fault("release", "a", 0, 20), fault("release", "c", 0, 20)),
+    ("order", show_lost_u_after_v, fault("rollback", "a", 10.5, 14), fault("rollback", "a", 0, 14)),
+    ("order", show_lost_u_after_v, fault("revival", "b", 10.5, 14), fault("revival", "b", 9, 14)),
     ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 0, 10)),
     (
         "order",

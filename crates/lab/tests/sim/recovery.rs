@@ -160,3 +160,22 @@ fn a_first_wave_into_an_outage_is_topped_up_as_soon_as_the_recipient_reports_it(
     assert_eq!(sim.status(SENDER).unwrap().counters.repairs, 0);
     assert_all_delivered(&mut sim, minutes(1));
 }
+
+#[test]
+fn an_office_that_kept_a_few_links_through_a_cut_does_not_key_on_the_first_that_return() {
+    let mut sim = up(&uniform_workload(12, 240, 2));
+    introduce(&mut sim);
+    act(&mut sim, (6..240).map(relay).map(Action::Cut));
+    sim.run_for(seconds(20));
+    let row = sim.send(SENDER, RECIPIENT, 1_000_000);
+    for healed in 6..240 {
+        act(&mut sim, [Action::Heal(relay(healed))]);
+        sim.run_for(ms(8));
+        let status = sim.status(SENDER).unwrap();
+        assert!(!status.can_send || status.links_up > 120, "it would key on {} links", status.links_up);
+    }
+    assert_all_delivered(&mut sim, minutes(1));
+    let (id, record) = (sim.id(row).unwrap().to_string(), sim.record());
+    let width = record.observed.sharings().iter().find(|sharing| sharing.id == id).and_then(|sharing| sharing.n);
+    assert!(width > Some(120), "{width:?}");
+}

@@ -56,7 +56,12 @@ impl Reach {
     /// Returns how long until it should be called again.
     pub(super) fn dial(&mut self, now: Time, links: &mut Links) -> Time {
         self.dial_patience = PROMPT_DIAL.max(self.dial_times.shared(now, jammers(links)) * 2);
-        self.grants_grace = !self.is_eager(now) || self.losses.are_ending(now, jammers(links));
+        let is_recovering = self.losses.are_ending(now, jammers(links));
+        self.grants_grace = !self.is_eager(now) || is_recovering;
+        // Jammers can keep an office from being quite cut off. It too waits for its links, before it keys on a few.
+        if self.was_starved && is_recovering && self.settled {
+            (self.settled, self.online_since) = (false, Some(now));
+        }
         let operators: Vec<OperatorId> = self.operators.keys().copied().collect();
         let quota = quota(self.standing_links, &self.usable_counts(now));
         let (mut pause, mut dialling, mut missed, mut silent) = (IDLE_PAUSE, 0, 0, Vec::new());
@@ -67,7 +72,7 @@ impl Reach {
             silent.append(&mut walk.silent);
             pause = pause.min(self.dial_operator(now, links, operator, walk));
         }
-        pause = pause.min(self.review_standing(now, dialling, silent.len(), missed));
+        pause = pause.min(self.review_standing(now, dialling, silent.len(), missed, is_recovering));
         pause = pause.min(self.revive_silent(now, links, silent, missed));
         pause = pause.min(self.dial_demanded(now, links)).min(self.dial_seed(now, links));
         let is_calm = self.settled && !self.is_eager(now) && missed * 2 <= self.ends.len();
@@ -75,12 +80,17 @@ impl Reach {
     }
 
     /// Decides when the office is back: `dialling` and `silent` links may yet come up, and `missed` ones have failed.
-    fn review_standing(&mut self, now: Time, dialling: usize, silent: usize, missed: usize) -> Time {
+    fn review_standing(
+        &mut self,
+        now: Time,
+        dialling: usize,
+        silent: usize,
+        missed: usize,
+        is_recovering: bool,
+    ) -> Time {
         let live = self.ends.len();
         if self.settled {
-            // Jammers can keep an office from being quite cut off, so a return from a few links counts too.
-            self.changes.back_online |= self.was_starved && missed * 2 <= live;
-            self.was_starved = if self.was_starved { missed * 2 > live } else { missed > live * 2 };
+            self.was_starved = missed > live * 2 && !is_recovering;
             return IDLE_PAUSE;
         }
         let Some(waited) = self.online_since.map(|since| now - since) else { return IDLE_PAUSE };

@@ -172,10 +172,10 @@ fn an_office_that_kept_a_few_links_through_a_cut_does_not_key_on_the_first_that_
         act(&mut sim, [Action::Heal(relay(healed))]);
         sim.run_for(ms(8));
         let status = sim.status(SENDER).unwrap();
-        assert!(!status.can_send || status.links_up > 120, "it would key on {} links", status.links_up);
+        assert!(!status.can_send || status.links_up >= 120, "it would key on {} links", status.links_up);
     }
     assert_all_delivered(&mut sim, minutes(1));
     let (id, record) = (sim.id(row).unwrap().to_string(), sim.record());
     let width = record.observed.sharings().iter().find(|sharing| sharing.id == id).and_then(|sharing| sharing.n);
-    assert!(width > Some(120), "{width:?}");
+    assert!(width >= Some(120), "{width:?}");
 }

@@ -98,8 +98,9 @@ impl Reach {
         let has_most = dialling * 4 + silent * 3 <= live && (dialling == 0 || now >= self.link_gained_at + LULL);
         self.settled = has_operators && (dialling + silent == 0 || has_most)
             || dialling == 0 && waited >= Time::from_secs(4)
+            || self.was_starved && (live >= 2 * FEW_LINKS || waited >= Time::from_secs(2))
             || waited >= Time::from_secs(30);
-        (self.changes.back_online, self.was_starved) = (self.settled, false);
+        (self.changes.back_online, self.was_starved) = (self.settled, self.was_starved && !self.settled);
         LULL / 2
     }
 

@@ -348,7 +348,7 @@ impl Reach {
         }
         self.online_since = (!live.is_empty()).then(|| self.online_since.unwrap_or(now));
         if live.is_empty() {
-            (self.settled, self.eager_until) = (false, now);
+            (self.settled, self.was_starved, self.eager_until) = (false, false, now);
         }
     }
 }

@@ -113,7 +113,9 @@ not the cause. This is the mean anonymous memory of 20 field offices, in MB, ove
 | or `malloc_trim` every 2 s | 3.6 | 7.5 | 7.2 | 7.8 | 8.6 | 19.3 |
 
 Over half of the growth is freed memory that the C library keeps. Its thresholds follow the largest buffer seen so far, which would
-explain a rise that grows ever slower. Neither cure was adopted, since CPU is the scarcer. The store's own state has one entry for each
+explain a rise that grows ever slower. Both cures cost CPU. Trimming once a minute does not, and was kept (`63b3c25`): on
+`mission.py --seed 8110 --offices 60 --relays 240 --seconds 130 --load 5 --churn 0`, offices held 6.8 MB after the second trim against 8.8
+without, and a message cost 27.4 ms against 27.5. The store's own state has one entry for each
 recipient, and the gaps in `bodies`.
 
 ## Large stores

@@ -20,12 +20,12 @@ me, near, away = json.loads((scratch / "nodes.json").read_text())["offices"]
 def call(office: dict[str, str], method: str, path: str, body: bytes | None = None, key: str | None = None) -> bytes:
     headers = {"Authorization": f"Bearer {office['token']}"} | ({"Idempotency-Key": key} if key else {})
     with urllib.request.urlopen(urllib.request.Request(office["api"] + path, body, headers, method=method)) as answer:
-        return answer.read()
+        return bytes(answer.read())
 
 
 def send(sender: dict[str, str], to: dict[str, str], n: int) -> str:
     path = f"/v1/messages?to={to['name']}"
-    return json.loads(call(sender, "POST", path, f"body {n}".encode(), f"key {n}"))["id"]
+    return str(json.loads(call(sender, "POST", path, f"body {n}".encode(), f"key {n}"))["id"])
 
 
 def keep(name: str, content: bytes) -> None:

@@ -95,6 +95,8 @@ were probably the limit, and early traffic only competed with them. The change w
 
 ## Seen, and left
 
+The first four were taken up later, in [the outage](outage.md) and [recovery](recovery.md).
+
 - Offices open 255 to 430 links, not 240, after dials time out in a crowded start or a partition.
 - A jammer that forges a refusal makes an office log that its key has been revoked.
 - After 60 relays are lost for good, p99 is still above its old level 50 s later.

@@ -73,8 +73,8 @@ measurable and at first lost 7 µs a message, because BLAKE3 was given the body 
 **The lab's reader** asked for the next page only when it had fetched the last, and hashed a body only when all of it had
 come. It now does both as it goes (`94910a5`). A wait still ends after the digest, in the inbox's order.
 
-**BBR.** In about half the runs, one fetch of 260 to 420 KB took 23 to 118 ms, and up to 35 messages waited behind it. The
-1% beyond the p99 is only 55. A toy server in Python showed nothing until its client paused between requests. Then 4 of
+**BBR.** In about half the runs, one fetch of 260 to 420 KB took 23 to 118 ms, and all later messages waited behind it. The
+1% beyond the p99 is only 55 messages, or 100 ms of traffic. A toy server in Python showed nothing until its client paused between requests. Then 4 of
 14,400 answers stalled under BBR, this kernel's default, and none under Reno. In one of the four the pacing rate was still
 13 MB/s. No such fetch was among the slowest messages of three runs after `67d9c39`. An upload uses the client's socket,
 which the office cannot set, and one upload was seen to take 40 ms.

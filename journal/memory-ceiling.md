@@ -29,4 +29,11 @@ The recipient's `too_large` gives the real cause. The test keys such a message b
 
 So some honest mail that 0.1.0 delivered now waits or fails: messages that need over 30 MiB, from a sender with few links to a small office with many.
 
-A thief that asks while the recipient is itself short of links still gets what an honest sender would need then, and keeps that right until its next delivery.
+A thief that asks while the recipient is itself short of links still gets what an honest sender would need then, and keeps that right until the recipient restarts.
+
+## Two bugs in the first version
+
+- **The right ended at each delivery.** That cost a thief nothing, since it need not deliver. But a hub keys several messages on one grant, and if the relays came back
+  meanwhile, the second failed as `superseded`. A second reader found it, and `crowds.rs` holds it.
+- **Later messages overtook the one that was passed over**, before its sender had heard of that. After a wipe of the recipient it would have been offered again, and shown late.
+  They now wait for an offer that no longer wants it. The same rule covers the closed runs of a sender on 0.1.0.

@@ -4,7 +4,7 @@
 //! recipient goes by its own budget and its own links.
 
 use crate::office::shared::{MAX_CHARGE, SURE_GRANT, Shared, charge};
-use crate::wire::{Offer, ShareHeader};
+use crate::wire::{Offer, ShareHeader, Tail};
 use crate::{RunId, Time, Warning};
 use splitmesh_flow::Request;
 use splitmesh_roster::OfficeId;
@@ -79,7 +79,9 @@ impl Ceiling {
         let is_due = self.refused_since.is_some_and(|since| now >= since + PATIENCE);
         let Some((run, seq)) = self.too_large.filter(|(run, seq)| is_due && *seq == next_in(*run)) else { return };
         if let Some(offered) = offer.runs.iter_mut().find(|offered| offered.run == run) {
+            // What follows waits for an offer that has withdrawn it.
             offered.wanted.remove(seq..seq + 1);
+            (offered.end, offered.tail) = (offered.end.min(seq + 1), Tail::Cut);
             self.refused_since = None;
         }
     }

@@ -276,7 +276,8 @@ impl Inbound {
             }
             let whole = self.partials.range(candidates).find(|(_, partial)| matches!(partial.stage, Stage::Whole(_)));
             let has_room = self.uncollected_bytes < MAX_UNCOLLECTED && !shared.buffers.is_disk_behind();
-            let Some(key) = whole.filter(|_| has_room).map(|(key, _)| *key) else { break };
+            let whole = whole.filter(|_| has_room && !self.places.awaits_withdrawal(&offer.runs));
+            let Some(key) = whole.map(|(key, _)| *key) else { break };
             let held = self.partials[&key].bytes();
             let Some(Partial { shape, stage: Stage::Whole(content), .. }) = self.remove(key) else { break };
 

@@ -172,6 +172,17 @@ impl Places {
         None
     }
 
+    /// The offer still wants a message that will never be delivered from this disk. Nothing may overtake it until its
+    /// sender has withdrawn it durably, or it would be offered again, and shown late, after the loss of this disk.
+    pub fn awaits_withdrawal(&self, offer: &[RunOffer]) -> bool {
+        offer.iter().any(|RunOffer { run, wanted, .. }| {
+            let (Some(first), Some(place)) = (wanted.first_from(0), self.runs.get(run)) else { return false };
+            let never_reached = place.closed.then_some(place.next..u64::MAX);
+            let mut refused = place.passed.ranges_from(first).chain(never_reached);
+            refused.any(|seqs| wanted.first_from(seqs.start).is_some_and(|seq| seq < seqs.end))
+        })
+    }
+
     fn pass_over(&mut self, shared: &mut Shared, run: RunId, seqs: std::ops::Range<u64>) {
         let place = self.enter(shared, run);
         place.next = seqs.end;

@@ -1,8 +1,7 @@
 # Checks that were changed
 
 When a fault test fails, the system is fixed. If the test is wrong, it is replaced by one as strict, and the change gets a
-second reading. This is that reading, at 457ef56. The witness's excuses and the check of seed 109910 have changed since: see
-[order](order.md#the-checks).
+second reading. The first part of this page is that reading at 457ef56, and [the last](#since-010) covers what changed after 0.1.0.
 
 | change | was the old check wrong? | is the new one as strict as the rules allow? |
 | --- | --- | --- |
@@ -106,3 +105,57 @@ No run showed a repeat out of order.
 
 Two more ran on the binary of 385dcf3, with the new `never_weaker`, and found no breach. Seed 4112 had 20,740 messages, with 7 first shown
 late and 1 mark admitted, and seed 4113 had 21,419, with none. In all 14 starvations every office said `can_send: false`.
+
+## Since 0.1.0
+
+A second reader went through every test and check that differs between f2fa07f and b1552ed.
+
+| change | was the old check wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Witness: order on one disk, marks, failed and then delivered, delivered but lost | Too lax | Stricter. It closes the gaps that the first reading found, and counts what it excuses across disks. |
+| Witness: causes of `superseded` | **No.** The product changed. | **Wider**, and a little wider than it need be. See below. |
+| `explore`: time to settle | Yes, [for seed 109910](#seed-109910) | Yes. None of 12,000 other seeds used the extra time. |
+| `explore`: seeds that leave 6 when divided by 12 | No | Yes. They draw forks in place of plain rollbacks, and no failure was dodged. |
+| `rollbacks.rs`: no count of "resurrected after later messages" | No | Yes. That case is now a breach, which the test's last line checks. |
+| `splitmesh-lab check`: order of repeats | Too lax | Stricter |
+| Outside check: a revived run after a later one | Too lax for the new protocol | Stricter. It is admitted only where an office ran 0.1.0, and then more freely than before. |
+| Outside check: three more cases admitted | No | Yes, without `--forks` and `--released`. Each needs a fault that only those draw. |
+| `one_peer_cannot_take_a_pool`: 8 MiB of 12, not 4 | **No.** The product changed. | One peer may hold more, but another must now get 6 MiB, not 1. |
+| Store: the disk levels off | It could not survive packing. | Yes. See below. |
+| Store: an idempotency key expires | No | Stricter: gone after 25 hours, not 48, and still there just before 24. |
+| The folder's lock | No | Yes. A second node is still refused, after a wait. |
+| The codec on each instruction set; the hostile scripts | No | Yes. The scripts also draw the new frames and fields, so each seed plays another script. |
+| The lab's shaper, on several threads | No | Yes. The threads share one pipe each way and one limit on held bytes, and bytes are counted as before. |
+| The lab's reader | No | The wait ends at the same point, but the reader is quicker. See below. |
+| The lab's report, and the API's tests | Unchanged | |
+
+**Superseded.** New mail can now fail for want of [proof of order](order.md), so the witness had to accept that. It knows two of the three proofs.
+With the third patched out, which is another office's word, 3,000 seeds failed 172 such messages in place of 98, and the witness found no breach.
+Only `lineage::on_a_new_machine_…` failed, so that test alone holds it. The witness also does not know of a message that is
+[passed over as too large](memory-ceiling.md), so the test of that in `crowds.rs` does not consult it.
+
+**The seeds.** 25 of the 300 seeds in `cargo test` changed their faults, and none of those that once found a bug. With the old faults put
+back, `explore --seeds 0..6000` found no breach.
+
+**The level disk.** The test of 0.1.0 allowed 2% over 3,000 messages. Its first replacement allowed 2% over 14,000, failed, and was
+loosened in b0b40d8. The present limit is 19,251 bytes over 20,000 messages, which is 2.2% of the file, and 4,096 are used. With
+the rows of `history_index` left behind on purpose, the file grew by 46,080 and the test failed.
+
+**The reader** now lists the next page while it fetches the last, and hashes as bytes come. A wait still ends after the whole body, in the inbox's
+order. But part of any gain over the lab of 0.1.0 may be the reader's and not the product's. The longest inbox that it reports can also be
+lower, by the number of fetches under way.
+
+**The outside check** cited [the promises](../docs/promises.md#what-remains) for a recipient that is restored to an abandoned copy, which that page did not
+state. It does now.
+
+### What the same reading found in the code
+
+| bug | fixed in | test |
+| --- | --- | --- |
+| A stolen office with a grant and a heap of other shares kept a 5 MB message out for as long as it went on. | 78d4a34 | `stolen_sender::a_sender_with_a_grant_…` |
+| A message keyed on a large grant during an outage failed as `superseded` once relays came back. | 5e21da9 | `crowds::messages_keyed_on_a_grant_…` |
+| After a long stop, an office could put off a probe for longer than the stop. It was argued from the code, and not seen in a run. | 1dae1a2 | `lateness::tests::a_long_stop_…` |
+| Later mail overtook a message that the recipient had passed over and its sender still offered. This one was already known. | b1552ed | `released_sender::nothing_overtakes_…` |
+
+On b1552ed, `outside_check.py --seconds 150 --forks --threads 2 --released` with a debug build found no breach in seeds 5203 and 5204, with 18,293 and
+17,287 messages. They admitted 12 and 25 messages out of order, 31 and 5 marks, and 6 and 0 failures for want of proof.

@@ -99,6 +99,21 @@ and 43.5. That may be noise. Still, a message waits on several of an office's th
 
 Both this gain and the timer's come from many nodes sharing a machine. A relay with a machine to itself has nobody to push aside.
 
+## The result
+
+The two commits ran in turn on 22 s of seeds 7041 and 7042. The later one has every other change made between them too, such as a hub's link threads.
+
+| | `f2fa07f` | `f7da485` |
+| --- | --- | --- |
+| CPU a message, ms, as the lab reports it | 21.8, 21.5 | 19.3, 19.4 |
+| machine, ms | 23.1, 23.0 | 20.8, 20.6 |
+| relays, ms | 10.0, 9.7 | 8.4, 8.3 |
+| one pair at 556 a second (seeds 7051 and 7052): p99, ms | 51.7, 53.2 | 34.5, 32.6 |
+| its CPU a message, ms | 7.96, 7.83 | 10.1, 9.87 |
+
+The machine's first run, of `f2fa07f`, gave 27.4 ms with much time stolen by the host, and is left out. One pair's CPU rose, and had already been 9.5 to 10.9 ms
+at `58fac76`, before the choices above. With almost no traffic, the network takes 0.7 of a core just after a start, which is 1.3 ms of each message at the mission's rate.
+
 ## The floor
 
 In a profile without the lab's rig and with `SCHED_BATCH`, which cost 17.6 ms:

@@ -20,7 +20,8 @@ const WHY_STOPPED = {
   recipient_revoked: "The other office's key was withdrawn.",
   stranded: "Too many of the relays that it was to use are gone. A new message would use others.",
   policy_tightened: "The network's rules became stricter after it set out. A new message would meet them.",
-  superseded: "The other office passed over it, usually because this computer's data was lost or put back to an older copy.",
+  superseded:
+    "The other office passed over it, usually because this computer's data was lost or put back to an older copy.",
 };
 
 /**

@@ -41,6 +41,12 @@ Waits are in ms. A seed is used again only to compare or to reproduce.
 | 24 | 457ef56 | the same, drained 100 s and not 60 | the same | the same | all 20,084 | 787 | 66,359 | 128,443 |
 | 25 | 264325c | as 23 | the same | the same | all 20,084 | 737 | 30,488 | 63,309 |
 | 26 | 264325c | 7308, 300 offices, load 2, 150 s | 8 + 8 of 2 | 6 power cuts | all 16,740 | 11,379 | 108,887 | 141,101 |
+| 27 | a954b60 | 7601, load 10, links 10, 60 s | 61 of 3 + 42 of 4 (hq 4) | | 285,439 of 332,386 | 273 | | |
+| 28 | a954b60 | 7602, load 5, links 10, 50 s | the same | | all 139,064 | 209 | 5,057 | 10,215 |
+| 29 | f5b8d26 without spacing | the same | the same | | all 139,064 | 216 | 32,274 | 54,524 |
+| 30 | f5b8d26 | 7605, load 4, links 10, 60 s | the same | | all 132,758 | 182 | 1,029 | 3,333 |
+| 31 | a954b60 | 7603, 90 s | the same | 6 relay hosts cut off at 44 s | all 49,451 | 194 | 1,735 | 12,137 |
+| 32 | f5b8d26 | 7604, 140 s | the same | 6 power cuts | all 78,046 | 273 | 13,275 | 56,157 |
 
 A blank wait is infinite: some messages were still waiting when the run ended. Run 18 was built from 457ef56 with the
 change that is 6420408, and a compiler may have shared headquarters' machine for its first seconds. In runs 25 and 26
@@ -71,6 +77,26 @@ The target is missed. What stands in the way:
 
 Run 19 shows that the cliff is not far off on a poor machine: headquarters shared 4 cores, 85% busy, with 119 offices,
 and collapsed at 3 times. It was not repeated after 6420408.
+
+## Ten times the load, with threads and spacing
+
+Runs 27 to 32 came after [a hub's links got threads](hub-threads.md), [spacing](spacing.md) and the [fix to idle grants](grants.md). No machine
+of 8 cores could be had for headquarters, so it shared 4 with 14 field offices, their clients and the tunnel.
+
+| load | headquarters took in, a second | its machine | its state machine's thread | p99 of its mail |
+| --- | --- | --- | --- | --- |
+| 4 (run 30) | all 455 | 72 to 81% busy | 25% | 719 ms |
+| 5 (run 28) | all 560 for 35 s, then 350 to 530 | 84 to 92% | 28 to 37% | about 1 s for 30 s, then up to 8.8 s |
+| 10 (run 27) | 14 to 155 for 20 s, then 260 to 430, of 1,120 | 85 to 93% | 21 to 44% | not reached |
+
+No thread of the office was near full in any of them. The tunnel's processes took about half the machine. To find its limit, 61 machines
+wrote to a bare socket reader on that one over 610 connections. It took 170 MB/s in writes of 14 KB, and 212 to 253 MB/s of the 366 offered in
+writes of 60 KB. Headquarters needs about 170 MB/s in and 60 out, in far smaller writes. So these machines leave no real room for ten times the load, whatever the
+office does. That the office can carry it rests on one large machine and the simulator ([hub-threads.md](hub-threads.md), [grants.md](grants.md)).
+
+**Still wrong:** past its network's limit, a hub delivers less than at its best: 260 to 430 a second against 560. In run 28 the dip came with no fewer
+packets and hardly any wasted bytes. Our reading is that crowding makes every message ask first, which adds talks on a path that is short of packets.
+We did not confirm that. Headquarters' memory peaked at 487 MB in run 27, against a limit of 512.
 
 ## A message that grew 41 times
 
@@ -103,3 +129,6 @@ The first four were taken up later, in [the outage](outage.md) and [recovery](re
 - Repeated power cuts leave some messages waiting for over 2 minutes (runs 5 and 26). In run 5 the worst were to
   headquarters. We did not find the cause.
 - The hour ran before the changes above.
+
+[recovery.md](recovery.md) takes up most of these. Run 32 is the test of it: six power cuts gave a p99 of 13 s, where run 26 gave 109 s. Its
+machines were larger and its network ten times the size, so the two do not compare exactly.

@@ -1,7 +1,7 @@
 # How links are driven
 
 **Decision.** One thread a node runs `mio` and rustls's unbuffered API directly (`crates/node/src/net`). A frame costs a
-relay one `epoll_wait`, one read and one write, and an idle link holds no buffers.
+relay one `epoll_wait`, one read and one write, and an idle link holds no buffers. A hub runs the same loop on [several threads](hub-threads.md).
 
 ## The problem
 

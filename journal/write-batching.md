@@ -2,7 +2,7 @@
 
 **Decision.** Nothing waits to be written: all that one turn of the loop has for a link goes out at its end, in one TLS
 record and one write. Relays take a turn as soon as anything arrives. Offices, during a burst only, start their turns at
-least 500 µs apart (`net/gathering.rs`).
+least 500 µs apart (`net/gathering.rs`). The one exception came later: the links of a very busy office are [spaced](spacing.md).
 
 ## The problem
 

@@ -1,29 +1,29 @@
 //! A deterministic simulator: the production offices and relays under virtual time, with model disks, links and
 //! clients. The same seed replays exactly.
 
-mod agenda;
-mod desk;
+mod checker;
+mod context;
 mod disk;
+mod events;
 mod explore;
 mod faults;
 mod figures;
 mod host;
-mod local;
+mod network;
+mod office;
 mod pipe;
 mod play;
-mod post;
-mod station;
-mod surroundings;
+mod relay;
+mod sockets;
 mod users;
-mod witness;
 mod world;
 
-pub use desk::{Ailments, Answer, Reader};
+pub use context::CrashPoint;
 pub use explore::{ExploreArgs, Findings, explore, explore_seed};
-pub use local::Fuse;
+pub use network::{Filter, Impairment};
+pub use office::{Answer, MachineFaults, Reader};
 pub use pipe::Pipe;
 pub use play::{SimArgs, simulate};
-pub use surroundings::{Sieve, Weather};
 pub use world::{Options, Sim};
 
 use crate::workload::{Office, Operator, Relay, Workload};

@@ -16,7 +16,7 @@ pub struct Sent {
 }
 
 #[derive(Clone)]
-pub struct Letter {
+pub struct InboxEntry {
     pub id: MessageId,
     pub content: Content,
     pub redelivered: bool,
@@ -29,7 +29,7 @@ pub struct Disk {
     /// Idempotency keys, which are traffic rows.
     pub by_row: BTreeMap<usize, MessageId>,
     /// By position.
-    pub inbox: BTreeMap<u64, Letter>,
+    pub inbox: BTreeMap<u64, InboxEntry>,
     positions: BTreeMap<MessageId, u64>,
     received: u64,
     records: BTreeMap<RecordKey, Vec<u8>>,
@@ -37,7 +37,7 @@ pub struct Disk {
     pub history: History,
 }
 
-/// Kept for the witness alone. It rolls back with the disk, so it is exactly what this disk could know.
+/// Kept for the checker alone. It rolls back with the disk, so it is exactly what this disk could know.
 #[derive(Clone, Default)]
 pub struct History {
     delivered: BTreeSet<MessageId>,
@@ -64,7 +64,7 @@ impl Disk {
         outbox.sort_by_key(|outgoing| outgoing.order);
         Stored {
             outbox,
-            inbox: self.inbox.values().map(|letter| (letter.id, letter.content.body.len() as u32)).collect(),
+            inbox: self.inbox.values().map(|entry| (entry.id, entry.content.body.len() as u32)).collect(),
             records: self.records.iter().map(|(key, value)| (*key, value.clone())).collect(),
         }
     }
@@ -89,8 +89,8 @@ impl Disk {
 
     /// Takes a message out of the inbox, and gives its length if it was there.
     pub fn collect(&mut self, id: MessageId) -> Option<u32> {
-        let letter = self.inbox.remove(&self.positions.remove(&id)?)?;
-        Some(letter.content.body.len() as u32)
+        let entry = self.inbox.remove(&self.positions.remove(&id)?)?;
+        Some(entry.content.body.len() as u32)
     }
 
     pub fn apply(&mut self, run: RunId, write: Write) {
@@ -115,7 +115,7 @@ impl Disk {
                 self.history.last_delivered.insert(id.from, id);
                 self.received += 1;
                 self.positions.insert(id, self.received);
-                self.inbox.insert(self.received, Letter { id, content, redelivered, stored_by: run });
+                self.inbox.insert(self.received, InboxEntry { id, content, redelivered, stored_by: run });
             }
         }
     }

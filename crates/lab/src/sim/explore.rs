@@ -3,12 +3,13 @@
 
 mod fleet;
 mod load;
-mod storm;
+mod schedule;
 
 use super::world::Sim;
 use crate::check::{Breach, Promise};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use load::Load;
+use schedule::Schedule;
 use splitmesh_protocol::{Activity, Outgoing, Progress, Reason};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
@@ -17,7 +18,6 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
-use storm::Storm;
 
 /// The longest back-off is 10 minutes, and a message may wait for several in turn.
 const SETTLING_TIME: Duration = Duration::from_secs(40 * 60);
@@ -53,7 +53,7 @@ pub struct Findings {
     pub messages: usize,
     pub events: u64,
     /// How often each outcome, warning and rare case came up.
-    pub marks: BTreeMap<&'static str, u64>,
+    pub counts: BTreeMap<&'static str, u64>,
 }
 
 impl Findings {
@@ -61,7 +61,7 @@ impl Findings {
         self.breaches.extend(other.breaches);
         self.messages += other.messages;
         self.events += other.events;
-        other.marks.into_iter().for_each(|(mark, count)| *self.marks.entry(mark).or_default() += count);
+        other.counts.into_iter().for_each(|(mark, count)| *self.counts.entry(mark).or_default() += count);
     }
 }
 
@@ -91,7 +91,7 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
     })?;
 
     let total = total.into_inner()?;
-    total.marks.iter().for_each(|(mark, count)| println!("{count:>12}  {mark}"));
+    total.counts.iter().for_each(|(mark, count)| println!("{count:>12}  {mark}"));
     let (seeds, failed) = (args.seeds.end - args.seeds.start, total.breaches.len());
     println!("{seeds} seeds, {} messages, {} events: {failed} seeds with a breach", total.messages, total.events);
     Ok(failed == 0)
@@ -108,11 +108,11 @@ fn panicked(seed: u64) -> Findings {
 pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
     let (fleet, mut sim) = fleet::draw(seed, trace, &mut random)?;
-    let mut storm = Storm::draw(fleet, random, seed);
-    storm.rage(&mut sim)?;
-    let members = storm.calm(&mut sim)?;
-    if sim.witness.breaches.is_empty() && settles(&mut sim, &members) {
-        let everyone = storm.appoint_successors(&mut sim)?;
+    let mut schedule = Schedule::draw(fleet, random, seed);
+    schedule.play(&mut sim)?;
+    let members = schedule.end_faults(&mut sim)?;
+    if sim.checker.breaches.is_empty() && settles(&mut sim, &members) {
+        let everyone = schedule.appoint_successors(&mut sim)?;
         if rosters_agree(&mut sim) && settles(&mut sim, &everyone) {
             check_conversations_go_on(&mut sim, &everyone);
         }
@@ -121,7 +121,7 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
         breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),
         messages: sim.workload().traffic.len(),
         events: sim.events(),
-        marks: sim.marks().clone(),
+        counts: sim.counts().clone(),
     })
 }
 
@@ -132,10 +132,10 @@ fn settles(sim: &mut Sim, members: &[usize]) -> bool {
     while first_unsettled(sim, members, |_| false).is_some() {
         let waited = sim.now() - start;
         if let Some(what) = first_unsettled(sim, members, |sent| waited < load.time_allowed(sim, sent.id)) {
-            sim.witness.breach(Promise::ExactlyOnce, what);
+            sim.checker.breach(Promise::ExactlyOnce, what);
             return false;
         }
-        sim.witness.mark("second of waiting for an overloaded link");
+        sim.checker.count("second of waiting for an overloaded link");
         sim.run_for(Duration::from_secs(1));
     }
     true
@@ -154,7 +154,7 @@ fn rosters_agree(sim: &mut Sim) -> bool {
     };
     let agree = sim.run_until(SPREADING_TIME, |sim| laggard(sim).is_none());
     if let Some(node) = laggard(sim) {
-        sim.witness.breach(Promise::WholeRecord, format_args!("{node:?} never got the newest roster"));
+        sim.checker.breach(Promise::WholeRecord, format_args!("{node:?} never got the newest roster"));
     }
     agree
 }
@@ -162,10 +162,10 @@ fn rosters_agree(sim: &mut Sim) -> bool {
 /// Mail for a revoked office may wait for its successor, as long as it says so.
 fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) -> bool) -> Option<String> {
     members.iter().find_map(|&office| {
-        if !sim.desk(office).requests.is_empty() {
+        if !sim.office_node(office).requests.is_empty() {
             return Some(format!("a client of office {office} never got an answer"));
         }
-        let activity = |sent: &Outgoing| sim.desk(office).office().map(|office| office.activity(sent.id));
+        let activity = |sent: &Outgoing| sim.office_node(office).office().map(|office| office.activity(sent.id));
         let may_wait = |sent: &Outgoing| {
             let says_why = sent.progress == Progress::Pending
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));
@@ -192,6 +192,6 @@ fn check_conversations_go_on(sim: &mut Sim, offices: &[usize]) {
         && let Some(&row) = rows.iter().find(|&&row| sim.progress(row) != Some(Progress::Collected))
     {
         let what = format!("row {row} was sent after the last fault, and is {:?}", sim.progress(row));
-        sim.witness.breach(Promise::ExactlyOnce, what);
+        sim.checker.breach(Promise::ExactlyOnce, what);
     }
 }

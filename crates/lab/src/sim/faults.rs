@@ -1,13 +1,13 @@
 //! A workload's actions, and the faults that only a simulator can cause.
 
-use super::desk::Ailments;
+use super::context::{CrashPoint, Event};
 use super::disk::Disk;
 use super::host::{Host, Role};
-use super::local::{Event, Fuse};
+use super::network::{Filter, Impairment, Network};
+use super::office::MachineFaults;
 use super::pipe::Packet;
-use super::post::Post;
-use super::station::Parcel;
-use super::surroundings::{Sieve, Surroundings, Weather};
+use super::relay::RelayNode;
+use super::sockets::Segment;
 use super::world::{Sim, address};
 use crate::jammer::Jamming;
 use crate::workload::{Action, Fault, Node, Relay, Target};
@@ -20,26 +20,26 @@ impl Sim {
     pub fn act(&mut self, action: Action) -> Result<()> {
         self.note(action);
         match action {
-            Action::Jam { relay, jam } => self.at_post(relay, |post| post.jam(post.jamming.with(jam))),
-            Action::Honest { relay } => self.at_post(relay, |post| post.jam(Jamming::default())),
+            Action::Jam { relay, jam } => self.at_relay(relay, |node| node.jam(node.jamming.with(jam))),
+            Action::Honest { relay } => self.at_relay(relay, |node| node.jam(Jamming::default())),
             Action::Leave { relay } => self.set_present(relay, false),
             Action::Join { relay } => self.join(relay)?,
             Action::Kill(target) => {
                 let power_cut = self.kills_cut_power;
-                self.each(target, |host, world| host.stop(world, power_cut));
+                self.each(target, |host, network| host.stop(network, power_cut));
             }
             Action::Start(target) => self.each(target, Host::start),
             Action::Pause(target) => self.each(target, |host, _| host.paused = host.role.machine().is_some()),
-            Action::Resume(target) => self.each(target, |host, world| {
+            Action::Resume(target) => self.each(target, |host, network| {
                 host.paused = false;
-                host.catch_up(world);
-                host.drive(world);
+                host.catch_up(network);
+                host.drive(network);
             }),
             Action::Cut(target) => self.set_cut(target, true, true),
             Action::Heal(target) => self.set_cut(target, false, false),
-            Action::Snapshot { office } => self.at_desk(office, |desk, _| desk.snapshot = Some(desk.disk.clone())),
+            Action::Snapshot { office } => self.at_office(office, |node, _| node.snapshot = Some(node.disk.clone())),
             Action::Restore { office } => {
-                self.roll_back(office, self.desk(office).snapshot.clone().unwrap_or_default())
+                self.roll_back(office, self.office_node(office).snapshot.clone().unwrap_or_default())
             }
             Action::Wipe { office } => self.roll_back(office, Disk::default()),
             // The machines are never given a wall clock, so there is nothing to shift.
@@ -49,42 +49,42 @@ impl Sim {
     }
 
     fn note(&mut self, action: Action) {
-        self.witness.trace(format_args!("{action:?}"));
-        self.workload.faults.push(Fault { at_ms: self.witness.ms(self.now), action });
+        self.checker.trace(format_args!("{action:?}"));
+        self.workload.faults.push(Fault { at_ms: self.checker.ms(self.now), action });
     }
 
-    fn each(&mut self, target: Target, action: impl Fn(&mut Host, &Surroundings)) {
+    fn each(&mut self, target: Target, action: impl Fn(&mut Host, &Network)) {
         self.workload.nodes_of(target).into_iter().for_each(|node| self.at_host(node, &action));
     }
 
-    fn at_post(&mut self, relay: usize, action: impl FnOnce(&mut Post)) {
-        self.at_host(Node::Relay(relay), |host, world| {
-            if let Role::Relay(post) = &mut host.role {
-                action(post);
+    fn at_relay(&mut self, relay: usize, action: impl FnOnce(&mut RelayNode)) {
+        self.at_host(Node::Relay(relay), |host, network| {
+            if let Role::Relay(node) = &mut host.role {
+                action(node);
             }
-            host.drive(world);
+            host.drive(network);
         });
     }
 
     fn set_cut(&mut self, target: Target, outward: bool, inward: bool) {
         for node in self.workload.nodes_of(target) {
             let index = self.index_of(node);
-            (self.world.places[index].cut_outward, self.world.places[index].cut_inward) = (outward, inward);
+            (self.network.sites[index].cut_outward, self.network.sites[index].cut_inward) = (outward, inward);
         }
         for node in self.workload.nodes() {
-            if !(outward && inward) && self.host(node).station.has_met_a_cut() {
-                self.at_host(node, |host, world| host.station.resume_after_cuts(&mut host.local, world));
+            if !(outward && inward) && self.host(node).sockets.has_met_a_cut() {
+                self.at_host(node, |host, network| host.sockets.resume_after_cuts(&mut host.context, network));
             }
         }
     }
 
     fn set_present(&mut self, relay: usize, present: bool) {
         let index = self.index_of(Node::Relay(relay));
-        self.world.places[index].present = present;
-        self.at_post(relay, |post| post.present = present);
+        self.network.sites[index].present = present;
+        self.at_relay(relay, |node| node.present = present);
         self.at_host(
             Node::Relay(relay),
-            |host, world| if present { host.start(world) } else { host.stop(world, false) },
+            |host, network| if present { host.start(network) } else { host.stop(network, false) },
         );
     }
 
@@ -99,7 +99,7 @@ impl Sim {
     /// Gives a node that is down a new key, and the newest roster. The news spreads from there.
     fn install(&mut self, node: Node, identity: Identity) {
         let index = self.index_of(node);
-        self.world.places[index].key = identity.public();
+        self.network.sites[index].key = identity.public();
         (self.hosts[index].identity, self.hosts[index].roster_file) =
             (identity, self.deployment.network.roster.clone());
     }
@@ -116,90 +116,92 @@ impl Sim {
     }
 
     fn roll_back(&mut self, office: usize, disk: Disk) {
-        self.at_host(Node::Office(office), |host, world| host.stop(world, false));
-        self.witness.rolled_back(office, &disk);
-        self.at_desk(office, |desk, _| desk.disk = disk);
+        self.at_host(Node::Office(office), |host, network| host.stop(network, false));
+        self.checker.rolled_back(office, &disk);
+        self.at_office(office, |node, _| node.disk = disk);
         self.at_host(Node::Office(office), Host::start);
     }
 
     /// Stops a node with no word to its peers.
     pub fn cut_power(&mut self, node: Node) {
         self.note(Action::Kill(Target::Node(node)));
-        self.at_host(node, |host, world| host.stop(world, true));
+        self.at_host(node, |host, network| host.stop(network, true));
     }
 
     /// The node crashes a few steps from now, or into its next start, and then starts again by itself.
-    pub fn light_fuse(&mut self, node: Node, fuse: Option<Fuse>) {
-        self.at_host(node, |host, _| host.local.fuse = fuse);
+    pub fn set_crash_point(&mut self, node: Node, crash: Option<CrashPoint>) {
+        self.at_host(node, |host, _| host.context.crash = crash);
     }
 
     /// Silences only what the node sends, or only what it is sent. `Heal` ends it.
     pub fn cut_one_way(&mut self, node: Node, outward: bool) {
-        self.witness.trace(format_args!("{node:?} is cut one way, outward: {outward}"));
+        self.checker.trace(format_args!("{node:?} is cut one way, outward: {outward}"));
         self.set_cut(Target::Node(node), outward, !outward);
     }
 
     /// Resets this end of one of the node's connections, as a middlebox might.
     pub fn reset_a_link(&mut self, node: Node) {
-        self.witness.trace(format_args!("{node:?} has a link reset"));
+        self.checker.trace(format_args!("{node:?} has a link reset"));
         self.at_host(node, |host, _| {
-            if let Some((_, on)) = host.local.random.choice(host.station.links()) {
-                host.local.agenda.after(0, Event::Land(Parcel { on, packet: Packet::Close }));
+            if let Some((_, on)) = host.context.random.choice(host.sockets.links()) {
+                host.context.events.after(0, Event::Land(Segment { on, packet: Packet::Close }));
             }
         });
     }
 
-    pub fn set_deaf(&mut self, node: Node, deaf: bool) {
-        self.at_host(node, |host, world| {
-            host.deaf = deaf;
-            host.catch_up(world);
+    pub fn stop_reading(&mut self, node: Node, not_reading: bool) {
+        self.at_host(node, |host, network| {
+            host.not_reading = not_reading;
+            host.catch_up(network);
         });
     }
 
     pub fn set_uplink(&mut self, node: Node, mbit_s: f64) {
-        self.at_host(node, |host, _| host.station.up.mbit_s = mbit_s);
+        self.at_host(node, |host, _| host.sockets.up.mbit_s = mbit_s);
     }
 
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.witness.trace(format_args!("{weather:?}"));
-        self.world.weather = weather;
+    pub fn set_impairment(&mut self, impairment: Impairment) {
+        self.checker.trace(format_args!("{impairment:?}"));
+        self.network.impairment = impairment;
     }
 
     pub fn let_tcp_back_off(&mut self, backs_off: bool) {
-        self.world.tcp_backs_off = backs_off;
+        self.network.tcp_backs_off = backs_off;
     }
 
-    pub fn set_sieve(&mut self, sieve: Option<Sieve>) {
-        self.world.sieve = sieve;
+    pub fn set_filter(&mut self, filter: Option<Filter>) {
+        self.network.filter = filter;
     }
 
-    pub fn ail(&mut self, office: usize, change: impl FnOnce(&mut Ailments)) {
-        self.at_desk(office, |desk, local| {
-            change(&mut desk.ailments);
-            local.trace(|| format!("Office({office}) has {:?}", desk.ailments));
-            local.agenda.after(0, Event::Serve);
+    pub fn set_faults(&mut self, office: usize, change: impl FnOnce(&mut MachineFaults)) {
+        self.at_office(office, |node, context| {
+            change(&mut node.faults);
+            context.trace(|| format!("Office({office}) has {:?}", node.faults));
+            context.events.after(0, Event::Serve);
         });
     }
 
     /// Flips a bit in a stored message, so that its checksum fails from now on.
     pub fn damage(&mut self, id: MessageId) {
-        self.witness.damaged(id);
-        self.at_desk(id.from.0 as usize, |desk, _| _ = desk.disk.sent.entry(id).and_modify(|sent| sent.damaged = true));
+        self.checker.damaged(id);
+        self.at_office(id.from.0 as usize, |node, _| {
+            _ = node.disk.sent.entry(id).and_modify(|sent| sent.damaged = true)
+        });
     }
 
     /// Signs the change. No node knows of it until [`Self::hand_over`].
     pub fn revoke(&mut self, office: usize) -> Result<Update> {
-        self.witness.trace(format_args!("Office({office}) is revoked"));
-        self.witness.revoked(office);
+        self.checker.trace(format_args!("Office({office}) is revoked"));
+        self.checker.revoked(office);
         Ok(self.deployment.network.revoke(OfficeId(office as u32))?)
     }
 
     /// Starts the office under a new key, with its old data or with none.
     pub fn succeed(&mut self, office: usize, keep_data: bool) -> Result<()> {
         let target = Target::Node(Node::Office(office));
-        self.witness.trace(format_args!("Office({office}) gets a new key"));
+        self.checker.trace(format_args!("Office({office}) gets a new key"));
         self.act(Action::Kill(target))?;
-        self.witness.succeeded(office);
+        self.checker.succeeded(office);
         let (identity, _) = self.deployment.network.succeed(OfficeId(office as u32))?;
         self.install(Node::Office(office), identity);
         self.act(if keep_data { Action::Start(target) } else { Action::Wipe { office } })
@@ -207,40 +209,40 @@ impl Sim {
 
     /// Signs the change. No node knows of it until [`Self::hand_over`].
     pub fn merge_owners(&mut self, first: usize, second: usize) -> Result<Update> {
-        self.witness.trace(format_args!("operators {first} and {second} have one owner"));
-        self.witness.rules_tightened = true;
+        self.checker.trace(format_args!("operators {first} and {second} have one owner"));
+        self.checker.rules_tightened = true;
         Ok(self.deployment.network.merge_owners(OperatorId(first as u16), OperatorId(second as u16))?)
     }
 
     /// Gives a node a roster update. False if it is not running, or refuses it.
     pub fn hand_over(&mut self, node: Node, update: &Update) -> bool {
-        let applied = self.at_host(node, |host, world| {
-            let now = host.local.clock();
+        let applied = self.at_host(node, |host, network| {
+            let now = host.context.clock();
             let applied = match &mut host.role {
                 _ if host.paused => return None,
-                Role::Office(desk) => desk.office_mut()?.submit_update(now, update),
-                Role::Relay(post) => post.process.as_mut()?.inner_mut().relay_mut().submit_update(now, update),
+                Role::Office(node) => node.office_mut()?.submit_update(now, update),
+                Role::Relay(node) => node.process.as_mut()?.inner_mut().relay_mut().submit_update(now, update),
             };
-            host.drive(world);
+            host.drive(network);
             Some(applied)
         });
-        self.witness.trace(format_args!("{node:?} is handed a roster update: {applied:?}"));
+        self.checker.trace(format_args!("{node:?} is handed a roster update: {applied:?}"));
         matches!(applied, Some(Ok(_)))
     }
 
     /// A thief sends `frame` on the `nth` link of an office that otherwise runs as usual.
     pub fn speak_as(&mut self, office: usize, nth: usize, frame: &[u8]) {
-        self.witness.stolen(office);
-        self.at_host(Node::Office(office), |host, world| {
-            let links = host.station.links();
-            links.get(nth % links.len().max(1)).into_iter().for_each(|(link, _)| host.station.write(*link, frame));
-            host.station.flush(&mut host.local, world);
+        self.checker.stolen(office);
+        self.at_host(Node::Office(office), |host, network| {
+            let links = host.sockets.links();
+            links.get(nth % links.len().max(1)).into_iter().for_each(|(link, _)| host.sockets.write(*link, frame));
+            host.sockets.flush(&mut host.context, network);
         });
     }
 
     /// From now on only the policy's jammers are at work, so no message may be given up as stranded.
-    pub fn declare_calm(&mut self) {
-        self.witness.trace(format_args!("calm"));
-        self.witness.calm_since = Some(self.now);
+    pub fn declare_faults_over(&mut self) {
+        self.checker.trace(format_args!("calm"));
+        self.checker.faults_ended_at = Some(self.now);
     }
 }

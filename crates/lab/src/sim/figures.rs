@@ -3,7 +3,7 @@
 use super::pipe::Pipe;
 use super::world::Sim;
 use crate::workload::{Action, Node};
-use anyhow::{Context, Result};
+use anyhow::{Context as _, Result};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,7 +24,7 @@ pub struct Figures {
     down_frames: Spread,
     idle_up_bit_s: Option<Spread>,
     idle_down_bit_s: Option<Spread>,
-    marks: BTreeMap<&'static str, u64>,
+    counts: BTreeMap<&'static str, u64>,
 }
 
 /// Over all offices.
@@ -52,14 +52,14 @@ impl Figures {
         Self {
             events: sim.events(),
             messages: sim.workload().traffic.len(),
-            links: Spread::of(sim, |office| sim.host(Node::Office(office)).station.links().len() as f64),
+            links: Spread::of(sim, |office| sim.host(Node::Office(office)).sockets.links().len() as f64),
             up_bytes: per_office(|(up, _)| up.bytes),
             down_bytes: per_office(|(_, down)| down.bytes),
             up_frames: per_office(|(up, _)| up.frames),
             down_frames: per_office(|(_, down)| down.frames),
             idle_up_bit_s: None,
             idle_down_bit_s: None,
-            marks: sim.marks().clone(),
+            counts: sim.counts().clone(),
         }
     }
 

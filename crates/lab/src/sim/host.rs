@@ -1,13 +1,13 @@
 //! One machine through all its restarts. Like a real node's link thread, it feeds its office or relay and carries
 //! out what that asks. It shares nothing with other hosts but packets.
 
-use super::agenda::{MICROSECOND, MILLISECOND, Nanos, nanos};
-use super::desk::Desk;
-use super::local::{Event, Local, Step};
+use super::context::{Context, Event, Step};
+use super::events::{MICROSECOND, MILLISECOND, Nanos, nanos};
+use super::network::{Impairment, Network};
+use super::office::OfficeNode;
 use super::pipe::{Packet, frames};
-use super::post::Post;
-use super::station::{Connection, Parcel, Station};
-use super::surroundings::{Surroundings, Weather};
+use super::relay::RelayNode;
+use super::sockets::{Connection, Segment, Sockets};
 use crate::check::Promise;
 use crate::workload::Node;
 use splitmesh_protocol::wire::{Body, Frame};
@@ -20,23 +20,23 @@ const TURN: Nanos = 10 * MICROSECOND;
 const MAX_SPINS: u32 = 20_000;
 
 pub enum Role {
-    Office(Box<Desk>),
-    Relay(Box<Post>),
+    Office(Box<OfficeNode>),
+    Relay(Box<RelayNode>),
 }
 
 impl Role {
     /// `None` while it is down.
     pub fn machine(&mut self) -> Option<&mut dyn Machine> {
         match self {
-            Self::Office(desk) => Some(desk.office_mut()?),
-            Self::Relay(post) => Some(post.process.as_mut()?),
+            Self::Office(node) => Some(node.office_mut()?),
+            Self::Relay(node) => Some(node.process.as_mut()?),
         }
     }
 
     pub fn roster(&self) -> Option<&Roster> {
         match self {
-            Self::Office(desk) => Some(desk.office()?.roster()),
-            Self::Relay(post) => Some(post.relay()?.roster()),
+            Self::Office(node) => Some(node.office()?.roster()),
+            Self::Relay(node) => Some(node.relay()?.roster()),
         }
     }
 }
@@ -44,14 +44,14 @@ impl Role {
 pub struct Host {
     node: Node,
     pub role: Role,
-    pub local: Local,
-    pub station: Station,
+    pub context: Context,
+    pub sockets: Sockets,
     pub identity: Identity,
     pub roster_file: Roster,
     pub paused: bool,
     /// It runs, and never reads from a link that is up.
-    pub deaf: bool,
-    /// What came while it was paused or deaf.
+    pub not_reading: bool,
+    /// What came while it was paused or not reading.
     backlog: Vec<Event>,
     alarm: Nanos,
     wake_at: Nanos,
@@ -63,177 +63,191 @@ impl Host {
     pub fn new(
         node: Node,
         role: Role,
-        local: Local,
-        station: Station,
+        context: Context,
+        sockets: Sockets,
         identity: Identity,
         roster_file: Roster,
     ) -> Self {
-        let (paused, deaf, backlog, spins) = Default::default();
+        let (paused, not_reading, backlog, spins) = Default::default();
         let (alarm, wake_at) = (Nanos::MAX, Nanos::MAX);
-        Self { node, role, local, station, identity, roster_file, paused, deaf, backlog, alarm, wake_at, spins }
-    }
-
-    pub fn run_to(&mut self, world: &Surroundings, time: Nanos) {
-        while let Some(event) = self.local.agenda.next_until(time) {
-            self.handle(world, event);
+        Self {
+            node,
+            role,
+            context,
+            sockets,
+            identity,
+            roster_file,
+            paused,
+            not_reading,
+            backlog,
+            alarm,
+            wake_at,
+            spins,
         }
     }
 
-    fn handle(&mut self, world: &Surroundings, event: Event) {
+    pub fn run_to(&mut self, network: &Network, time: Nanos) {
+        while let Some(event) = self.context.events.next_until(time) {
+            self.handle(network, event);
+        }
+    }
+
+    fn handle(&mut self, network: &Network, event: Event) {
         let is_held_up = match &event {
             Event::Arrive(_) | Event::Resend(_) | Event::UplinkTurns | Event::Start => false,
-            Event::Land(Parcel { packet: Packet::Data(_) | Packet::Close, .. }) => self.paused || self.deaf,
+            Event::Land(Segment { packet: Packet::Data(_) | Packet::Close, .. }) => self.paused || self.not_reading,
             _ => self.paused,
         };
         match event {
             _ if is_held_up => self.backlog.push(event),
-            Event::Arrive(parcel) => self.station.arrive(&mut self.local, world, parcel),
-            Event::Resend(on) => self.station.resend(&mut self.local, world, on),
-            Event::UplinkTurns => self.station.give_turns(&mut self.local, world),
-            Event::Land(parcel) => self.land(world, parcel),
+            Event::Arrive(segment) => self.sockets.arrive(&mut self.context, network, segment),
+            Event::Resend(on) => self.sockets.resend(&mut self.context, network, on),
+            Event::UplinkTurns => self.sockets.give_turns(&mut self.context, network),
+            Event::Land(segment) => self.land(network, segment),
             Event::Pressure(on, blocked) => {
-                self.tell(world, self.station.link(on), |machine, now, link| machine.on_pressure(now, link, blocked));
+                self.tell(network, self.sockets.link(on), |machine, now, link| machine.on_pressure(now, link, blocked));
             }
             Event::Stray(on, frame) => {
-                self.tell(world, self.station.link(on), |machine, now, link| machine.on_frame(now, link, &frame));
+                self.tell(network, self.sockets.link(on), |machine, now, link| machine.on_frame(now, link, &frame));
             }
-            Event::Wake => self.wake(world),
-            Event::Start => self.start(world),
-            Event::Serve => self.at_desk(world, Desk::serve_clients),
-            Event::Office(start, event) if start == self.local.starts => {
-                self.at_desk(world, |desk, local| desk.handle(local, event));
+            Event::Wake => self.wake(network),
+            Event::Start => self.start(network),
+            Event::Serve => self.at_office(network, OfficeNode::serve_clients),
+            Event::Office(start, event) if start == self.context.starts => {
+                self.at_office(network, |node, context| node.handle(context, event));
             }
             Event::Office(..) => {}
         }
     }
 
-    fn at_desk(&mut self, world: &Surroundings, work: impl FnOnce(&mut Desk, &mut Local) -> Step) {
-        if let Role::Office(desk) = &mut self.role {
-            let step = work(desk, &mut self.local).and_then(|()| self.try_drive(world));
-            self.crash_unless(world, step);
+    fn at_office(&mut self, network: &Network, work: impl FnOnce(&mut OfficeNode, &mut Context) -> Step) {
+        if let Role::Office(node) = &mut self.role {
+            let step = work(node, &mut self.context).and_then(|()| self.try_drive(network));
+            self.crash_unless(network, step);
         }
     }
 
-    /// Takes what came while it was paused or deaf, unless it still is.
-    pub fn catch_up(&mut self, world: &Surroundings) {
-        std::mem::take(&mut self.backlog).into_iter().for_each(|event| self.handle(world, event));
+    /// Takes what came while it was paused or not reading, unless it still is.
+    pub fn catch_up(&mut self, network: &Network) {
+        std::mem::take(&mut self.backlog).into_iter().for_each(|event| self.handle(network, event));
     }
 
-    pub fn start(&mut self, world: &Surroundings) {
+    pub fn start(&mut self, network: &Network) {
         if self.role.machine().is_some() {
             return;
         }
-        let (identity, roster, local) = (&self.identity, self.roster_file.clone(), &mut self.local);
+        let (identity, roster, context) = (&self.identity, self.roster_file.clone(), &mut self.context);
         let started = match &mut self.role {
-            Role::Office(desk) => desk.start(local, identity, roster),
-            Role::Relay(post) if post.present => post.start(local, identity, roster),
+            Role::Office(node) => node.start(context, identity, roster),
+            Role::Relay(node) if node.present => node.start(context, identity, roster),
             Role::Relay(_) => return,
         };
         if let Err(error) = started {
-            return local
-                .report(move |witness| witness.breach(Promise::ExactlyOnce, format_args!("no start: {error}")));
+            return context
+                .report(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("no start: {error}")));
         }
-        (local.started_at, local.starts) = (local.now(), local.starts + 1);
-        local.agenda.after(0, Event::Serve);
-        self.station.listening = true;
-        self.drive(world);
+        (context.started_at, context.starts) = (context.now(), context.starts + 1);
+        context.events.after(0, Event::Serve);
+        self.sockets.listening = true;
+        self.drive(network);
     }
 
     /// After a power cut its peers hear nothing. Either way, any prefix of its unsynced writes survives.
-    pub fn stop(&mut self, world: &Surroundings, power_cut: bool) {
+    pub fn stop(&mut self, network: &Network, power_cut: bool) {
         match &mut self.role {
-            Role::Office(desk) => desk.stop(&mut self.local),
-            Role::Relay(post) => post.stop(&mut self.local),
+            Role::Office(node) => node.stop(&mut self.context),
+            Role::Relay(node) => node.stop(&mut self.context),
         }
-        self.station.shut_down(&mut self.local, world, !power_cut);
+        self.sockets.shut_down(&mut self.context, network, !power_cut);
         if power_cut {
-            self.local.reboot();
+            self.context.reboot();
         }
         (self.paused, self.alarm, self.wake_at, self.spins) = (false, Nanos::MAX, Nanos::MAX, 0);
         self.backlog.clear();
     }
 
-    fn crash_unless(&mut self, world: &Surroundings, step: Step) {
-        let (Err(fuse), node) = (step, self.node) else { return };
-        self.local.trace(|| format!("{node:?} crashes"));
-        self.local.mark("crash between two steps");
-        self.station.flush(&mut self.local, world);
-        self.stop(world, fuse.power_cut);
-        self.local.agenda.after(nanos(fuse.down_for), Event::Start);
+    fn crash_unless(&mut self, network: &Network, step: Step) {
+        let (Err(crash), node) = (step, self.node) else { return };
+        self.context.trace(|| format!("{node:?} crashes"));
+        self.context.count("crash between two steps");
+        self.sockets.flush(&mut self.context, network);
+        self.stop(network, crash.power_cut);
+        self.context.events.after(nanos(crash.down_for), Event::Start);
     }
 
-    fn land(&mut self, world: &Surroundings, Parcel { on, packet }: Parcel) {
+    fn land(&mut self, network: &Network, Segment { on, packet }: Segment) {
         match packet {
-            Packet::Data(data) => self.read(world, on, &data),
+            Packet::Data(data) => self.read(network, on, &data),
             Packet::Close => {
-                let link = self.station.forget(on);
-                self.tell(world, link, |machine, now, link| machine.on_closed(now, link));
+                let link = self.sockets.forget(on);
+                self.tell(network, link, |machine, now, link| machine.on_closed(now, link));
             }
-            _ if !self.station.is_open(on) => {}
+            _ if !self.sockets.is_open(on) => {}
             Packet::Syn | Packet::Ack(_) => {}
-            Packet::SynAck => self.station.transmit(&mut self.local, world, on, Packet::ClientHello),
-            Packet::ClientHello => self.answer_hello(world, on),
+            Packet::SynAck => self.sockets.transmit(&mut self.context, network, on, Packet::ClientHello),
+            Packet::ClientHello => self.answer_hello(network, on),
             Packet::ServerHello | Packet::Finished => {
                 if let Packet::ServerHello = packet {
-                    self.station.transmit(&mut self.local, world, on, Packet::Finished);
+                    self.sockets.transmit(&mut self.context, network, on, Packet::Finished);
                 }
-                let key = world.places[on.peer()].key;
-                self.tell(world, self.station.link(on), |machine, now, link| machine.on_connected(now, link, key));
+                let key = network.sites[on.peer()].key;
+                self.tell(network, self.sockets.link(on), |machine, now, link| machine.on_connected(now, link, key));
             }
         }
     }
 
-    fn answer_hello(&mut self, world: &Surroundings, on: Connection) {
-        let now = self.local.clock();
+    fn answer_hello(&mut self, network: &Network, on: Connection) {
+        let now = self.context.clock();
         let Some(link) = self.role.machine().and_then(|machine| machine.on_incoming(now)) else {
-            return self.station.close(&mut self.local, world, on);
+            return self.sockets.close(&mut self.context, network, on);
         };
-        self.station.name(on, link);
-        self.station.transmit(&mut self.local, world, on, Packet::ServerHello);
-        self.drive(world);
+        self.sockets.name(on, link);
+        self.sockets.transmit(&mut self.context, network, on, Packet::ServerHello);
+        self.drive(network);
     }
 
-    fn read(&mut self, world: &Surroundings, on: Connection, data: &[u8]) {
-        let Some(link) = self.station.read(&mut self.local, world, on, data.len()) else { return };
-        let (now, meddling) = (self.local.clock(), world.sieve.is_some() || world.weather != Weather::default());
+    fn read(&mut self, network: &Network, on: Connection, data: &[u8]) {
+        let Some(link) = self.sockets.read(&mut self.context, network, on, data.len()) else { return };
+        let (now, meddling) =
+            (self.context.clock(), network.filter.is_some() || network.impairment != Impairment::default());
         for frame in frames(data) {
-            self.station.down.frames += 1;
-            if (!meddling || self.lets_through(world, on, frame))
+            self.sockets.down.frames += 1;
+            if (!meddling || self.lets_through(network, on, frame))
                 && let Some(machine) = self.role.machine()
             {
                 machine.on_frame(now, link, frame);
             }
         }
-        self.drive(world);
+        self.drive(network);
     }
 
-    fn lets_through(&mut self, world: &Surroundings, on: Connection, bytes: &[u8]) -> bool {
+    fn lets_through(&mut self, network: &Network, on: Connection, bytes: &[u8]) -> bool {
         let Ok(frame) = Frame::parse(bytes) else { return true };
-        if world.sieve.as_ref().is_some_and(|sieve| !sieve(self.node, &frame)) {
+        if network.filter.as_ref().is_some_and(|filter| !filter(self.node, &frame)) {
             return false;
         }
         if !matches!(frame, Frame::Forward { .. } | Frame::Pass { .. } | Frame::Deliver { .. }) {
             return true;
         }
-        let (Weather { lose, repeat, put_off, put_off_for, .. }, local) = (world.weather, &mut self.local);
-        let [lost, repeated, put_off] = [lose, repeat, put_off].map(|chance| local.random.f64() < chance);
+        let (Impairment { lose, repeat, put_off, put_off_for, .. }, context) = (network.impairment, &mut self.context);
+        let [lost, repeated, put_off] = [lose, repeat, put_off].map(|chance| context.random.f64() < chance);
         if repeated || put_off {
-            local.agenda.after(local.random.u64(..=nanos(put_off_for)), Event::Stray(on, bytes.to_vec()));
+            context.events.after(context.random.u64(..=nanos(put_off_for)), Event::Stray(on, bytes.to_vec()));
         }
         !(lost || put_off)
     }
 
-    fn tell(&mut self, world: &Surroundings, link: Option<LinkId>, input: impl FnOnce(&mut dyn Machine, Time, LinkId)) {
+    fn tell(&mut self, network: &Network, link: Option<LinkId>, input: impl FnOnce(&mut dyn Machine, Time, LinkId)) {
         if let (Some(machine), Some(link)) = (self.role.machine(), link) {
-            input(machine, self.local.clock(), link);
-            self.drive(world);
+            input(machine, self.context.clock(), link);
+            self.drive(network);
         }
     }
 
-    fn wake(&mut self, world: &Surroundings) {
-        if self.alarm <= self.local.now() {
+    fn wake(&mut self, network: &Network) {
+        if self.alarm <= self.context.now() {
             self.alarm = Nanos::MAX;
-            if self.wake_at <= self.local.now() { self.drive(world) } else { self.set_alarm() }
+            if self.wake_at <= self.context.now() { self.drive(network) } else { self.set_alarm() }
         }
     }
 
@@ -241,33 +255,33 @@ impl Host {
     fn set_alarm(&mut self) {
         if self.wake_at < self.alarm {
             self.alarm = self.wake_at;
-            self.local.agenda.at(self.alarm, Event::Wake);
+            self.context.events.at(self.alarm, Event::Wake);
         }
     }
 
     /// Lets the machine act on its inputs, and carries out all that it asks.
-    pub fn drive(&mut self, world: &Surroundings) {
-        let step = self.try_drive(world);
-        self.crash_unless(world, step);
+    pub fn drive(&mut self, network: &Network) {
+        let step = self.try_drive(network);
+        self.crash_unless(network, step);
     }
 
-    fn try_drive(&mut self, world: &Surroundings) -> Step {
-        let now = self.local.clock();
+    fn try_drive(&mut self, network: &Network) -> Step {
+        let now = self.context.clock();
         let Some(machine) = self.role.machine().filter(|_| !self.paused) else { return Ok(()) };
         let sleep = nanos(machine.advance(now).saturating_sub(now));
         match &mut self.role {
-            Role::Office(desk) => desk.take_tasks(&mut self.local)?,
-            Role::Relay(post) => post.read_tap(&mut self.local),
+            Role::Office(node) => node.take_tasks(&mut self.context)?,
+            Role::Relay(node) => node.read_tap(&mut self.context),
         }
         while let Some(action) = self.role.machine().and_then(Machine::poll_link) {
-            self.local.step()?;
-            self.carry_out(world, action);
+            self.context.step()?;
+            self.carry_out(network, action);
         }
         while let Some(notice) = self.role.machine().and_then(Machine::poll_notice) {
-            self.local.step()?;
+            self.context.step()?;
             self.take_notice(notice);
         }
-        self.station.flush(&mut self.local, world);
+        self.sockets.flush(&mut self.context, network);
         self.sleep(sleep);
         Ok(())
     }
@@ -276,8 +290,8 @@ impl Host {
         self.spins = if time == 0 { self.spins.saturating_add(1) } else { 0 };
         if self.spins == MAX_SPINS {
             let node = self.node;
-            self.local
-                .report(move |witness| witness.breach(Promise::WholeRecord, format_args!("{node:?} never sleeps")));
+            self.context
+                .report(move |checker| checker.breach(Promise::WholeRecord, format_args!("{node:?} never sleeps")));
         }
         // A real poll sleeps for whole milliseconds.
         let time = if (1..MAX_SPINS).contains(&self.spins) {
@@ -285,43 +299,43 @@ impl Host {
         } else {
             time.div_ceil(MILLISECOND).max(1).saturating_mul(MILLISECOND)
         };
-        self.wake_at = self.local.now().saturating_add(time);
+        self.wake_at = self.context.now().saturating_add(time);
         self.set_alarm();
     }
 
-    fn carry_out(&mut self, world: &Surroundings, action: LinkAction) {
-        let local = &mut self.local;
+    fn carry_out(&mut self, network: &Network, action: LinkAction) {
+        let context = &mut self.context;
         match action {
-            LinkAction::Dial { link, address } => match world.resolve(&address, &mut local.random) {
-                Some(to) => self.station.dial(local, world, link, to),
-                None => local
-                    .report(move |witness| witness.breach(Promise::WholeRecord, format_args!("nobody has {address}"))),
+            LinkAction::Dial { link, address } => match network.resolve(&address, &mut context.random) {
+                Some(to) => self.sockets.dial(context, network, link, to),
+                None => context
+                    .report(move |checker| checker.breach(Promise::WholeRecord, format_args!("nobody has {address}"))),
             },
             LinkAction::Close { link } => {
-                self.station.connection(link).into_iter().for_each(|on| self.station.close(local, world, on));
+                self.sockets.connection(link).into_iter().for_each(|on| self.sockets.close(context, network, on));
             }
             LinkAction::Send { link, frame } => {
-                if let Role::Office(desk) = &self.role {
-                    desk.watch_frame(local, &frame);
-                    self.trace_frame(world, link, &frame);
+                if let Role::Office(node) = &self.role {
+                    node.watch_frame(context, &frame);
+                    self.trace_frame(network, link, &frame);
                 }
-                self.station.write(link, &frame);
+                self.sockets.write(link, &frame);
             }
         }
     }
 
-    fn trace_frame(&mut self, world: &Surroundings, link: LinkId, frame: &[u8]) {
-        let Some(Ok(Frame::Forward { to, via, body })) = self.local.tracing.then(|| Frame::parse(frame)) else {
+    fn trace_frame(&mut self, network: &Network, link: LinkId, frame: &[u8]) {
+        let Some(Ok(Frame::Forward { to, via, body })) = self.context.tracing.then(|| Frame::parse(frame)) else {
             return;
         };
-        let first = self.station.connection(link).and_then(|on| world.places[on.peer()].slot);
+        let first = self.sockets.connection(link).and_then(|on| network.sites[on.peer()].slot);
         let lane: Vec<String> = first.into_iter().chain(via).map(|slot| slot.to_string()).collect();
         let what = match Body::parse(body) {
             Ok(Body::Share(header, _)) => format!("share {} of {:016x}-{}", header.index, header.run.0, header.seq),
             other => format!("{other:x?}"),
         };
         let node = self.node;
-        self.local.trace(|| format!("{node:?} sends to {} by {}: {what}", to.0, lane.join(" ")));
+        self.context.trace(|| format!("{node:?} sends to {} by {}: {what}", to.0, lane.join(" ")));
     }
 
     fn take_notice(&mut self, notice: Notice) {
@@ -331,8 +345,8 @@ impl Host {
                 self.role.roster().into_iter().for_each(|roster| self.roster_file = roster.clone())
             }
             Notice::Warning(warning) => {
-                self.local.mark(warning.kind());
-                self.local.trace(|| format!("{node:?} warns: {warning}"));
+                self.context.count(warning.kind());
+                self.context.trace(|| format!("{node:?} warns: {warning}"));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What crosses a connection, and the access link that it must get through at each end.
 
-use super::agenda::Nanos;
+use super::events::Nanos;
 use crate::shaper::wire_bytes;
 
 pub const TLS_RECORD_PAYLOAD: usize = 16_384;

@@ -1,15 +1,15 @@
 //! The `sim` command: plays a workload, and leaves the same record and report as `run`.
 
-use super::agenda::Nanos;
-use super::desk::{Answer, content};
+use super::events::Nanos;
 use super::figures::Figures;
+use super::office::{Answer, content};
 use super::users::DEFAULT_DEADLINE;
 use super::world::{Options, Sim, from_ms};
 use crate::record::{NodeUse, Received, Record, RunFacts, Sent, State};
 use crate::run::bytes_since;
 use crate::workload::{Node, Workload};
 use crate::{deployment, report};
-use anyhow::{Context, Result};
+use anyhow::{Context as _, Result};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use splitmesh_protocol::{Activity, Progress};
@@ -84,10 +84,10 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
     say(&sim, "writing the record");
     let verdict = report::conclude(&workload, &record, &args.out)?;
     figures.write(&args.out)?;
-    for breach in &sim.witness.breaches {
+    for breach in &sim.checker.breaches {
         println!("BREACH of {}", breach.to_string().escape_debug());
     }
-    let holds = verdict.holds() && sim.witness.breaches.is_empty();
+    let holds = verdict.holds() && sim.checker.breaches.is_empty();
     // Freeing millions of links one by one takes longer than a short run.
     std::mem::forget(sim);
     Ok(holds)
@@ -96,7 +96,7 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
 impl Sim {
     /// Plays the traffic and the faults, until all is settled or `drain` after the last of them.
     pub fn play(&mut self, workload: &Workload, drain: Duration) -> Result<()> {
-        let (origin, mut traffic) = (self.witness.origin, workload.traffic.iter().peekable());
+        let (origin, mut traffic) = (self.checker.origin, workload.traffic.iter().peekable());
         for fault in workload.faults.iter().map(Some).chain([None]) {
             while let Some(message) = traffic.next_if(|message| fault.is_none_or(|fault| message.at_ms < fault.at_ms)) {
                 self.send_at(
@@ -117,24 +117,24 @@ impl Sim {
     /// The run so far. Nothing here measures a processor or memory, so those columns are 0.
     pub fn record(&self) -> Record {
         let digests: Vec<[u8; 32]> =
-            self.witness.requests.par_iter().map(|request| Sha256::digest(content(request).body).into()).collect();
+            self.checker.requests.par_iter().map(|request| Sha256::digest(content(request).body).into()).collect();
         let sent: Vec<Sent> = digests.into_iter().enumerate().map(|(row, sha256)| self.sent(row, sha256)).collect();
         let name = |office: splitmesh_roster::OfficeId| self.workload.offices[office.0 as usize].name.clone();
-        let received = self.witness.readings.iter().map(|reading| Received {
+        let received = self.checker.readings.iter().map(|reading| Received {
             office: name(reading.id.to),
             from: name(reading.id.from),
             id: reading.id.to_string(),
             sha256: reading.wrong_bytes.as_ref().map_or(sent[reading.row].sha256, |bytes| Sha256::digest(bytes).into()),
-            at_ms: self.witness.ms(reading.at),
+            at_ms: self.checker.ms(reading.at),
         });
         let received = received.collect();
-        let mut observed = self.witness.observed.clone();
+        let mut observed = self.checker.observed.clone();
         observed.sort();
         let run = RunFacts {
             description: format!("simulated, with seed {}", self.options.seed),
             observe: self.options.observe,
-            end_ms: self.witness.ms(self.now),
-            setup_s: Duration::from_nanos(self.witness.origin).as_secs_f64(),
+            end_ms: self.checker.ms(self.now),
+            setup_s: Duration::from_nanos(self.checker.origin).as_secs_f64(),
             bytes_by_purpose: bytes_since(&self.bytes_at_origin, &self.bytes_by_purpose()),
             reasons: self.reasons(),
             ..RunFacts::default()
@@ -157,12 +157,12 @@ impl Sim {
             Some(Progress::Collected) => State::Collected,
             Some(Progress::Failed { .. }) => State::Failed,
         };
-        Sent { row, id, sha256, accepted_ms: accepted.map(|at| self.witness.ms(at)), state }
+        Sent { row, id, sha256, accepted_ms: accepted.map(|at| self.checker.ms(at)), state }
     }
 
     fn node_use(&self, node: Node) -> NodeUse {
         let (up, down) = self.pipes(node);
-        let jammed = if let Node::Relay(relay) = node { self.post(relay).jammed() } else { 0 };
+        let jammed = if let Node::Relay(relay) = node { self.relay_node(relay).jammed() } else { 0 };
         let name = self.workload.name_of(node).to_owned();
         NodeUse { name, up_bytes: up.bytes, down_bytes: down.bytes, jammed, ..NodeUse::default() }
     }

@@ -1,8 +1,8 @@
 //! Bringing the network up, and what its users can do and see.
 
-use super::agenda::{MILLISECOND, Nanos, nanos};
-use super::desk::{Answer, OfficeEvent, Request};
-use super::local::Event;
+use super::context::Event;
+use super::events::{MILLISECOND, Nanos, nanos};
+use super::office::{Answer, OfficeEvent, Request};
 use super::pipe::Pipe;
 use super::world::Sim;
 use crate::check::Breach;
@@ -19,18 +19,18 @@ const LONGEST_SETUP: Duration = Duration::from_secs(120);
 impl Sim {
     /// Takes effect at the office's next start.
     pub fn configure(&mut self, office: usize, change: impl FnOnce(&mut OfficeConfig)) {
-        self.at_desk(office, |desk, _| change(&mut desk.config));
+        self.at_office(office, |node, _| change(&mut node.config));
     }
 
     /// From now on the office takes this long over each frame, in or out.
     pub fn slow_down(&mut self, office: usize, per_frame: Duration) {
-        self.at_host(Node::Office(office), |host, _| host.station.processor.per_frame = nanos(per_frame));
+        self.at_host(Node::Office(office), |host, _| host.sockets.processor.per_frame = nanos(per_frame));
     }
 
     /// Starts the relays and then the offices, not all in one instant.
     pub fn start_all(&mut self) {
         for (turn, node) in (0..).zip(self.workload.nodes()) {
-            self.at_host(node, |host, _| host.local.agenda.after(turn * MILLISECOND, Event::Start));
+            self.at_host(node, |host, _| host.context.events.after(turn * MILLISECOND, Event::Start));
         }
         self.run_for(Duration::from_millis(self.hosts.len() as u64));
     }
@@ -45,8 +45,8 @@ impl Sim {
             }
             ready == sim.offices()
         });
-        (self.witness.origin, self.bytes_at_origin) = (self.now, self.bytes_by_purpose());
-        for pipe in self.hosts.iter_mut().flat_map(|host| [&mut host.station.up, &mut host.station.down]) {
+        (self.checker.origin, self.bytes_at_origin) = (self.now, self.bytes_by_purpose());
+        for pipe in self.hosts.iter_mut().flat_map(|host| [&mut host.sockets.up, &mut host.sockets.down]) {
             (pipe.bytes, pipe.frames) = (0, 0);
         }
     }
@@ -63,26 +63,26 @@ impl Sim {
     /// Rows must be given in the order that they are due.
     pub(super) fn send_at(&mut self, due: Nanos, from: usize, to: usize, bytes: usize, deadline: Duration) -> usize {
         let row = self.workload.traffic.len();
-        self.workload.traffic.push(Message { at_ms: self.witness.ms(due), from, to, bytes });
+        self.workload.traffic.push(Message { at_ms: self.checker.ms(due), from, to, bytes });
         let request = Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline };
-        self.witness.requests.push(request);
-        self.at_desk(from, |desk, local| {
-            desk.requests.insert(row, request);
-            local.agenda.at(due, Event::Serve);
+        self.checker.requests.push(request);
+        self.at_office(from, |node, context| {
+            node.requests.insert(row, request);
+            context.events.at(due, Event::Serve);
         });
         row
     }
 
     pub fn cancel(&mut self, row: usize) {
         let Some(id) = self.id(row) else { return };
-        self.witness.trace(format_args!("{id} is cancelled"));
-        self.at_desk(id.from.0 as usize, |_, local| {
-            local.agenda.after(0, Event::Office(local.starts, OfficeEvent::Cancel(id)))
+        self.checker.trace(format_args!("{id} is cancelled"));
+        self.at_office(id.from.0 as usize, |_, context| {
+            context.events.after(0, Event::Office(context.starts, OfficeEvent::Cancel(id)))
         });
     }
 
     pub fn answer_to(&self, row: usize) -> Answer {
-        self.desk(self.workload.traffic[row].from).answers.get(&row).copied().unwrap_or(Answer::Awaited)
+        self.office_node(self.workload.traffic[row].from).answers.get(&row).copied().unwrap_or(Answer::Awaited)
     }
 
     /// `None` unless it has been accepted.
@@ -95,43 +95,43 @@ impl Sim {
 
     /// What its sender's disk says.
     pub fn progress(&self, row: usize) -> Option<Progress> {
-        self.id(row).and_then(|id| self.desk(id.from.0 as usize).disk.progress(id))
+        self.id(row).and_then(|id| self.office_node(id.from.0 as usize).disk.progress(id))
     }
 
     pub fn activity(&self, row: usize) -> Option<Activity> {
         let id = self.id(row)?;
-        Some(self.desk(id.from.0 as usize).office()?.activity(id))
+        Some(self.office_node(id.from.0 as usize).office()?.activity(id))
     }
 
     /// Each row that was read and when, in the order that each office read them.
     pub fn readings(&self) -> impl ExactSizeIterator<Item = (usize, Duration)> {
-        let since_origin = |time| Duration::from_nanos(time - self.witness.origin);
-        self.witness.readings.iter().map(move |reading| (reading.row, since_origin(reading.at)))
+        let since_origin = |time| Duration::from_nanos(time - self.checker.origin);
+        self.checker.readings.iter().map(move |reading| (reading.row, since_origin(reading.at)))
     }
 
     pub fn unsettled(&self, office: usize) -> impl Iterator<Item = Outgoing> {
-        self.desk(office).disk.unsettled()
+        self.office_node(office).disk.unsettled()
     }
 
     /// Runs until all clients have their answers and all outboxes are empty, or for `limit`. Returns whether they are.
     pub fn settle(&mut self, limit: Duration) -> bool {
         let is_settled =
-            |sim: &Self, office| sim.desk(office).requests.is_empty() && sim.unsettled(office).next().is_none();
+            |sim: &Self, office| sim.office_node(office).requests.is_empty() && sim.unsettled(office).next().is_none();
         self.run_until(limit, |sim| (0..sim.offices()).all(|office| is_settled(sim, office)))
     }
 
     pub fn status(&self, office: usize) -> Option<OfficeStatus> {
-        Some(self.desk(office).office()?.status(self.host(Node::Office(office)).local.clock_at(self.now)))
+        Some(self.office_node(office).office()?.status(self.host(Node::Office(office)).context.clock_at(self.now)))
     }
 
     pub fn relay_stats(&self, relay: usize) -> Option<RelayStats> {
-        self.post(relay).relay().map(Relay::stats)
+        self.relay_node(relay).relay().map(Relay::stats)
     }
 
     /// A node's uplink and downlink, with their counts from time 0.
     pub fn pipes(&self, node: Node) -> (Pipe, Pipe) {
-        let station = &self.host(node).station;
-        (station.up, station.down)
+        let sockets = &self.host(node).sockets;
+        (sockets.up, sockets.down)
     }
 
     /// The newest roster, and the keys that the network was founded with.
@@ -140,13 +140,13 @@ impl Sim {
     }
 
     /// How often each outcome, warning and rare case has come up.
-    pub fn marks(&self) -> &BTreeMap<&'static str, u64> {
-        &self.witness.marks
+    pub fn counts(&self) -> &BTreeMap<&'static str, u64> {
+        &self.checker.counts
     }
 
     /// The breaches so far.
     pub fn breaches(&mut self) -> &[Breach] {
-        self.witness.check_coalitions(&self.workload);
-        &self.witness.breaches
+        self.checker.check_coalitions(&self.workload);
+        &self.checker.breaches
     }
 }

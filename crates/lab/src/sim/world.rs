@@ -3,15 +3,15 @@
 //! Time goes in windows as long as the shortest delay. Within one, no host can affect another, so each runs by itself,
 //! on any thread. Packets and reports are then handed on in the hosts' order, so the threads change nothing.
 
-use super::agenda::{MILLISECOND, Nanos, nanos};
-use super::desk::Desk;
+use super::checker::Checker;
+use super::context::{Context, Event};
+use super::events::{MILLISECOND, Nanos, nanos};
 use super::host::{Host, Role};
-use super::local::{Event, Local};
+use super::network::{HostIndex, Network, Site};
+use super::office::OfficeNode;
 use super::pipe::Pipe;
-use super::post::Post;
-use super::station::Station;
-use super::surroundings::{HostIndex, Place, Surroundings};
-use super::witness::Witness;
+use super::relay::RelayNode;
+use super::sockets::Sockets;
 use crate::deployment::{self, Deployment};
 use crate::workload::{Node, Workload};
 use anyhow::Result;
@@ -50,11 +50,11 @@ pub struct Sim {
     pub(super) workload: Workload,
     pub(super) options: Options,
     pub(super) deployment: Deployment,
-    pub(super) world: Surroundings,
+    pub(super) network: Network,
     pub(super) hosts: Vec<Host>,
     /// When each host next has something to do.
     next_at: Vec<Nanos>,
-    pub(super) witness: Witness,
+    pub(super) checker: Checker,
     pub(super) random: fastrand::Rng,
     pub(super) now: Nanos,
     pub(super) kills_cut_power: bool,
@@ -74,10 +74,10 @@ impl Sim {
         let region_delays = workload.delays_ms.iter().map(|row| row.iter().copied().map(from_ms).collect()).collect();
         let mut sim = Self {
             deployment,
-            world: Surroundings { region_delays, ..Surroundings::default() },
+            network: Network { region_delays, ..Network::default() },
             hosts: Vec::new(),
             next_at: Vec::new(),
-            witness: Witness::new(workload.offices.len(), options.trace),
+            checker: Checker::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
             now: 0,
             kills_cut_power: false,
@@ -98,7 +98,7 @@ impl Sim {
             downlink_kbit_s: Some(setup.downlink_kbit_s),
             memory_bytes: (setup.memory_mb as usize) << 20,
         };
-        let role = Role::Office(Box::new(Desk::new(OfficeId(index as u32), config, self.options.thorough)));
+        let role = Role::Office(Box::new(OfficeNode::new(OfficeId(index as u32), config, self.options.thorough)));
         let identity = self.deployment.network.offices[index].clone();
         let place =
             self.add_host(Node::Office(index), role, identity, office.region, [office.up_mbit_s, office.down_mbit_s]);
@@ -109,12 +109,12 @@ impl Sim {
         let relay = self.workload.relays[index].clone();
         let (slot, present) =
             (Slot { operator: OperatorId(relay.operator as u16), index: relay.slot }, !relay.joins_later);
-        let post = Post::new(slot, self.witness.observed.relay(&relay.name)?, self.options.observe, present);
+        let node = RelayNode::new(slot, self.checker.observed.relay(&relay.name)?, self.options.observe, present);
         // One that joins later gets its key then.
         let identity =
             self.deployment.network.relays.get(index).cloned().unwrap_or_else(|| Identity::from_seed([0; 32]));
         let place =
-            self.add_host(Node::Relay(index), Role::Relay(Box::new(post)), identity, relay.region, [relay.mbit_s; 2]);
+            self.add_host(Node::Relay(index), Role::Relay(Box::new(node)), identity, relay.region, [relay.mbit_s; 2]);
         (place.slot, place.present) = (Some(slot), present);
         if present {
             self.publish_address(index);
@@ -122,13 +122,13 @@ impl Sim {
         Ok(())
     }
 
-    fn add_host(&mut self, node: Node, role: Role, identity: Identity, region: usize, mbit_s: [f64; 2]) -> &mut Place {
+    fn add_host(&mut self, node: Node, role: Role, identity: Identity, region: usize, mbit_s: [f64; 2]) -> &mut Site {
         let (index, key, [up, down]) = (self.hosts.len(), identity.public(), mbit_s.map(Pipe::new));
-        let (local, station) = (Local::new(self.random.fork(), self.options.trace), Station::new(index, up, down));
-        self.hosts.push(Host::new(node, role, local, station, identity, self.deployment.network.roster.clone()));
+        let (context, sockets) = (Context::new(self.random.fork(), self.options.trace), Sockets::new(index, up, down));
+        self.hosts.push(Host::new(node, role, context, sockets, identity, self.deployment.network.roster.clone()));
         self.next_at.push(Nanos::MAX);
         let (access_delay, slot, blocked_operators, cut_outward, cut_inward) = Default::default();
-        self.world.places.push_mut(Place {
+        self.network.sites.push_mut(Site {
             key,
             region,
             access_delay,
@@ -145,7 +145,7 @@ impl Sim {
         let operator = &self.deployment.network.roster.charter().operators[self.workload.relays[relay].operator];
         let host = self.index_of(Node::Relay(relay));
         for address in operator.seeds.iter().cloned().chain([address(relay)]) {
-            self.world.addresses.entry(address).or_default().push(host);
+            self.network.addresses.entry(address).or_default().push(host);
         }
     }
 
@@ -168,45 +168,45 @@ impl Sim {
         &self.hosts[self.index_of(node)]
     }
 
-    pub(super) fn desk(&self, office: usize) -> &Desk {
+    pub(super) fn office_node(&self, office: usize) -> &OfficeNode {
         match &self.host(Node::Office(office)).role {
-            Role::Office(desk) => desk,
+            Role::Office(node) => node,
             Role::Relay(_) => panic!("there is no office {office}"),
         }
     }
 
-    pub(super) fn post(&self, relay: usize) -> &Post {
+    pub(super) fn relay_node(&self, relay: usize) -> &RelayNode {
         match &self.host(Node::Relay(relay)).role {
-            Role::Relay(post) => post,
+            Role::Relay(node) => node,
             Role::Office(_) => panic!("there is no relay {relay}"),
         }
     }
 
     /// Does something to a host now, between two windows.
-    pub(super) fn at_host<T>(&mut self, node: Node, action: impl FnOnce(&mut Host, &Surroundings) -> T) -> T {
+    pub(super) fn at_host<T>(&mut self, node: Node, action: impl FnOnce(&mut Host, &Network) -> T) -> T {
         let index = self.index_of(node);
-        self.hosts[index].run_to(&self.world, self.now);
-        let result = action(&mut self.hosts[index], &self.world);
+        self.hosts[index].run_to(&self.network, self.now);
+        let result = action(&mut self.hosts[index], &self.network);
         self.hand_on(index);
-        self.witness.now = self.now;
+        self.checker.now = self.now;
         result
     }
 
-    pub(super) fn at_desk(&mut self, office: usize, action: impl FnOnce(&mut Desk, &mut Local)) {
+    pub(super) fn at_office(&mut self, office: usize, action: impl FnOnce(&mut OfficeNode, &mut Context)) {
         self.at_host(Node::Office(office), |host, _| {
-            if let Role::Office(desk) = &mut host.role {
-                action(desk, &mut host.local);
+            if let Role::Office(node) = &mut host.role {
+                action(node, &mut host.context);
             }
         });
     }
 
     /// Since the workload's time 0.
     pub fn now(&self) -> Duration {
-        Duration::from_nanos(self.now - self.witness.origin)
+        Duration::from_nanos(self.now - self.checker.origin)
     }
 
     pub fn events(&self) -> u64 {
-        self.hosts.iter().map(|host| host.local.agenda.taken()).sum()
+        self.hosts.iter().map(|host| host.context.events.taken()).sum()
     }
 
     pub fn run_for(&mut self, time: Duration) {
@@ -226,35 +226,35 @@ impl Sim {
     }
 
     pub(super) fn run_to(&mut self, time: Nanos) {
-        let (window, mut busy) = (self.world.shortest_delay(), Vec::new());
+        let (window, mut busy) = (self.network.shortest_delay(), Vec::new());
         while let Some(start) = self.next_at.iter().copied().min().filter(|&start| start <= time) {
-            let (end, world) = (time.min(start + window - 1), &self.world);
+            let (end, network) = (time.min(start + window - 1), &self.network);
             busy.extend((0..self.hosts.len()).filter(|&host| self.next_at[host] <= end));
             if self.options.parallel && busy.len() >= FEWEST_FOR_THREADS {
                 let due = self.hosts.iter_mut().zip(&self.next_at).filter(|(_, next_at)| **next_at <= end);
-                due.collect::<Vec<_>>().into_par_iter().with_max_len(8).for_each(|(host, _)| host.run_to(world, end));
+                due.collect::<Vec<_>>().into_par_iter().with_max_len(8).for_each(|(host, _)| host.run_to(network, end));
             } else {
-                busy.iter().for_each(|&host| self.hosts[host].run_to(world, end));
+                busy.iter().for_each(|&host| self.hosts[host].run_to(network, end));
             }
             busy.drain(..).for_each(|host| self.hand_on(host));
         }
         self.now = self.now.max(time);
-        self.witness.now = self.now;
+        self.checker.now = self.now;
     }
 
     fn hand_on(&mut self, index: HostIndex) {
         let host = &mut self.hosts[index];
-        self.next_at[index] = host.local.agenda.next_at();
-        for (time, report) in host.local.reports.drain(..) {
-            self.witness.now = time;
-            report(&mut self.witness);
+        self.next_at[index] = host.context.events.next_at();
+        for (time, report) in host.context.reports.drain(..) {
+            self.checker.now = time;
+            report(&mut self.checker);
         }
-        let mut outbox = std::mem::take(&mut host.station.outbox);
-        for (arrival, to, parcel) in outbox.drain(..) {
-            self.hosts[to].local.agenda.at(arrival, Event::Arrive(parcel));
+        let mut outbox = std::mem::take(&mut host.sockets.outbox);
+        for (arrival, to, segment) in outbox.drain(..) {
+            self.hosts[to].context.events.at(arrival, Event::Arrive(segment));
             self.next_at[to] = self.next_at[to].min(arrival);
         }
-        self.hosts[index].station.outbox = outbox;
+        self.hosts[index].sockets.outbox = outbox;
     }
 }
 

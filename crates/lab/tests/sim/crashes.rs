@@ -1,7 +1,7 @@
 //! An office's own machine fails.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Answer, Fuse, Reader};
+use splitmesh_lab::sim::{Answer, CrashPoint, Reader};
 use splitmesh_lab::workload::{Action, Node};
 use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::{Activity, Progress, Reason};
@@ -30,8 +30,8 @@ fn fifty_kills_under_load_and_in_recovery_lose_repeat_and_reorder_nothing() {
             sim.run_for(ms(random.u64(..300)));
         }
         if round % 3 == 0 {
-            let fuse = Fuse { steps: random.u32(..300), power_cut: random.bool(), down_for: ms(10) };
-            sim.light_fuse(Node::Office(SENDER), Some(fuse));
+            let crash = CrashPoint { steps: random.u32(..300), power_cut: random.bool(), down_for: ms(10) };
+            sim.set_crash_point(Node::Office(SENDER), Some(crash));
         }
         restart(&mut sim, SENDER);
     }
@@ -61,7 +61,7 @@ fn a_full_disk_refuses_keeps_its_backlog_through_a_restart_and_resumes_unaided()
         let mut sim = network(2);
         let backlog = send_many(&mut sim, 20, 50_000);
         sim.run_for(ms(150));
-        sim.ail(full, |office| office.disk_full = true);
+        sim.set_faults(full, |office| office.disk_full = true);
         let refused = sim.send(full, 1 - full, 10);
         sim.run_for(seconds(30));
         restart(&mut sim, full);
@@ -69,7 +69,7 @@ fn a_full_disk_refuses_keeps_its_backlog_through_a_restart_and_resumes_unaided()
         assert_eq!(sim.answer_to(refused), Answer::Refused);
         assert!(sim.readings().len() < backlog.len());
 
-        sim.ail(full, |office| office.disk_full = false);
+        sim.set_faults(full, |office| office.disk_full = false);
         assert!(sim.settle(minutes(2)));
         assert_eq!(rows_read(&sim), backlog);
         assert_no_breach(&mut sim);
@@ -80,15 +80,15 @@ fn a_full_disk_refuses_keeps_its_backlog_through_a_restart_and_resumes_unaided()
 fn a_recipient_killed_just_after_storing_still_gives_its_receipt() {
     let mut sim = network(2);
     introduce(&mut sim);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Peeks);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     let row = sim.send(SENDER, RECIPIENT, 1_000);
-    sim.set_sieve(Some(Box::new(|_, frame| !matches!(frame, Frame::Forward { to, .. } if to.0 as usize == SENDER))));
+    sim.set_filter(Some(Box::new(|_, frame| !matches!(frame, Frame::Forward { to, .. } if to.0 as usize == SENDER))));
     assert!(sim.run_until(seconds(5), |sim| rows_read(sim).contains(&row)));
     act(&mut sim, [Action::Kill(office(RECIPIENT))]);
     sim.run_for(minutes(3));
     assert_eq!(sim.progress(row), Some(Progress::Pending));
 
-    sim.set_sieve(None);
+    sim.set_filter(None);
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
     assert!(sim.run_until(seconds(30), |sim| sim.progress(row) == Some(Progress::Delivered)));
     assert_no_breach(&mut sim);
@@ -97,13 +97,13 @@ fn a_recipient_killed_just_after_storing_still_gives_its_receipt() {
 #[test]
 fn no_share_is_made_while_the_random_source_fails() {
     let mut sim = network(2);
-    sim.ail(SENDER, |office| office.no_randomness = true);
+    sim.set_faults(SENDER, |office| office.no_randomness = true);
     let row = sim.send(SENDER, RECIPIENT, 1_000);
     sim.run_for(minutes(2));
     assert_eq!(sim.activity(row), Some(Activity::Waiting(Reason::NoRandomness)));
     assert!(sim.record().observed.sightings().is_empty());
 
-    sim.ail(SENDER, |office| office.no_randomness = false);
+    sim.set_faults(SENDER, |office| office.no_randomness = false);
     assert_all_delivered(&mut sim, minutes(2));
 }
 

@@ -30,7 +30,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_cases() {
         "outbox_rolled_back",
         "recipient_rolled_back",
     ];
-    let missed: Vec<_> = rare_cases.into_iter().filter(|case| !findings.marks.contains_key(case)).collect();
+    let missed: Vec<_> = rare_cases.into_iter().filter(|case| !findings.counts.contains_key(case)).collect();
     assert!(missed.is_empty(), "{missed:?}");
 }
 
@@ -43,7 +43,7 @@ fn the_next_seeds_keep_every_promise() {
 fn a_seed_replays_exactly() {
     let summary = |seed| {
         let findings = explore_clean([seed]);
-        (findings.events, findings.messages, findings.marks)
+        (findings.events, findings.messages, findings.counts)
     };
     for seed in 0..8 {
         assert_eq!(summary(seed), summary(seed));

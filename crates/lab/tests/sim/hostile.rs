@@ -80,7 +80,7 @@ impl Thief {
     fn steal(sim: &mut Sim) -> Self {
         let overheard = Arc::new(Mutex::new(None));
         let ear = overheard.clone();
-        sim.set_sieve(Some(Box::new(move |at, frame| {
+        sim.set_filter(Some(Box::new(move |at, frame| {
             if let (Node::Office(RECIPIENT), Frame::Deliver { body, .. }) = (at, frame)
                 && let Ok(Body::Talk(talk)) = Body::parse(body)
             {
@@ -89,7 +89,7 @@ impl Thief {
             true
         })));
         introduce(sim);
-        sim.set_sieve(None);
+        sim.set_filter(None);
         let (network, [from, to]) = (sim.founded(), [SENDER, RECIPIENT].map(|office| OfficeId(office as u32)));
         let secret = network.offices[SENDER].agree(network.roster.office(to).unwrap()).unwrap();
         Self {
@@ -175,13 +175,13 @@ fn a_thief_who_lies_about_every_size_gets_bounded_memory_and_slows_nobody() {
 
 #[test]
 fn an_office_that_never_reads_or_sends_a_byte_a_second_fills_no_relay_and_slows_nobody() {
-    let ailments: [fn(&mut Sim); 2] =
-        [|sim| sim.set_deaf(Node::Office(RECIPIENT), true), |sim| sim.set_uplink(Node::Office(RECIPIENT), 8e-6)];
-    for ailment in ailments {
+    let faults: [fn(&mut Sim); 2] =
+        [|sim| sim.stop_reading(Node::Office(RECIPIENT), true), |sim| sim.set_uplink(Node::Office(RECIPIENT), 8e-6)];
+    for fault in faults {
         let mut sim = fast_network(3);
         introduce(&mut sim);
         let usual = usual_wait(&mut sim, SENDER, BYSTANDER);
-        ailment(&mut sim);
+        fault(&mut sim);
         sim.send(RECIPIENT, BYSTANDER, 100_000);
         let write_to_it = |sim: &mut Sim| {
             send_many(sim, 3, 2_000_000);
@@ -198,7 +198,7 @@ fn an_office_that_never_reads_or_sends_a_byte_a_second_fills_no_relay_and_slows_
 fn six_relays_that_never_read_slow_nobody() {
     let mut sim = fast_network(2);
     let usual = usual_wait(&mut sim, SENDER, RECIPIENT);
-    (0..6).for_each(|relay| sim.set_deaf(Node::Relay(relay), true));
+    (0..6).for_each(|relay| sim.stop_reading(Node::Relay(relay), true));
     send_many(&mut sim, 10, 2_000_000);
     sim.run_for(seconds(5));
     assert_not_slowed(longest_wait(&mut sim, SENDER, RECIPIENT, |_| {}), usual);

@@ -19,7 +19,7 @@ fn small_network() -> Sim {
 #[test]
 fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
     let mut sim = small_network();
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Picks);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Picks);
     act(&mut sim, [Action::Cut(office(SENDER))]);
     let rows = send_many(&mut sim, 10 * Talk::MAX_RANGES, 10);
     sim.run_for(seconds(1));
@@ -29,7 +29,7 @@ fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
     act(&mut sim, [Action::Heal(office(SENDER))]);
     assert!(sim.run_until(minutes(5), |sim| sim.readings().len() == kept.len()));
 
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert!(sim.settle(minutes(30)));
     assert_eq!(rows_read(&sim), kept);
     assert!(kept.iter().all(|&row| sim.progress(row) == Some(Progress::Collected)));
@@ -40,7 +40,7 @@ fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
 #[test]
 fn mail_from_more_runs_than_an_offer_holds_is_delivered_though_none_is_collected() {
     let mut sim = small_network();
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Peeks);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     act(&mut sim, [Action::Kill(office(RECIPIENT))]);
     let send_and_restart = |_| {
         let row = sim.send(SENDER, RECIPIENT, 10);
@@ -53,7 +53,7 @@ fn mail_from_more_runs_than_an_offer_holds_is_delivered_though_none_is_collected
     sim.run_until(minutes(5), |sim| sim.readings().len() == rows.len());
     assert_eq!(rows_read(&sim).len(), rows.len());
 
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert!(sim.settle(minutes(30)));
     assert_eq!(rows_read(&sim), rows);
     assert!(sim.breaches().is_empty());

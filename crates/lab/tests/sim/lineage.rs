@@ -53,11 +53,11 @@ fn mail_that_a_restore_revives_after_a_wipe_fails_and_does_not_follow_later_mail
 #[test]
 fn a_revived_run_does_not_follow_later_mail_however_many_starts_ago_it_was() {
     let mut sim = network(2);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Away);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
     let revived = sim.send(SENDER, RECIPIENT, 10);
     sim.run_for(seconds(5));
     act(&mut sim, [Action::Snapshot { office: SENDER }]);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     for _ in 0..=Talk::RECENT_RUNS {
         restart(&mut sim, SENDER);
         introduce(&mut sim);
@@ -126,12 +126,12 @@ fn a_recipient_restored_from_many_boots_ago_gets_back_what_was_not_collected() {
         reboot(&mut sim);
         introduce(&mut sim);
     }
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Away);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
     sim.send(SENDER, RECIPIENT, 10);
     sim.run_for(seconds(5));
     reboot(&mut sim);
     act(&mut sim, [Action::Restore { office: RECIPIENT }]);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(1));
 }
 
@@ -171,7 +171,7 @@ fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_mayb
 /// Loses every account in which `row`'s run has got anywhere, and then has one more message read.
 fn overtake_unbeknown(sim: &mut Sim, row: usize) -> usize {
     let hidden = sim.id(row).unwrap().run;
-    sim.set_sieve(Some(Box::new(move |_, frame| {
+    sim.set_filter(Some(Box::new(move |_, frame| {
         let Frame::Deliver { body, .. } = frame else { return true };
         let Ok(Body::Talk(talk)) = Body::parse(body) else { return true };
         let mut runs = talk.account.iter().flat_map(|account| &account.runs);
@@ -194,7 +194,7 @@ fn mail_that_was_overtaken_for_want_of_proof_is_not_sent_to_a_recipient_that_for
     overtake_unbeknown(&mut sim, overtaken);
     act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
     restart(&mut sim, SENDER);
-    sim.set_sieve(None);
+    sim.set_filter(None);
     assert!(sim.settle(minutes(2)) && is_superseded(&sim, overtaken));
     assert_no_breach(&mut sim);
 }
@@ -204,14 +204,14 @@ fn a_sender_takes_no_receipt_for_a_later_run_before_it_knows_the_fate_of_an_earl
     let mut sim = network(2);
     let first = accept_while_recipient_is_away(&mut sim);
     restart(&mut sim, SENDER);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Peeks);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     overtake_unbeknown(&mut sim, first);
     sim.run_for(ms(100));
     // This one's receipt has no news of the first run, and so it gets through.
     let last = overtake_unbeknown(&mut sim, first);
     sim.run_for(seconds(1));
     assert_eq!([first, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
-    sim.set_sieve(None);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_filter(None);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(2));
 }

@@ -16,7 +16,7 @@ fn sent_bytes(sim: &Sim, which: usize) -> u64 {
 fn losing_every_receipt_through_20_cuts_repeats_nothing_and_exposes_no_more() {
     let mut sim = network(2);
     introduce(&mut sim);
-    sim.set_sieve(Some(Box::new(|_, frame| match frame {
+    sim.set_filter(Some(Box::new(|_, frame| match frame {
         Frame::Deliver { body, .. } => !matches!(Body::parse(body), Ok(Body::Talk(talk)) if talk.account.is_some()),
         _ => true,
     })));
@@ -29,7 +29,7 @@ fn losing_every_receipt_through_20_cuts_repeats_nothing_and_exposes_no_more() {
         sim.run_for(seconds(5));
     }
     assert!(rows_read(&sim).contains(&1) && sim.progress(1) == Some(Progress::Pending));
-    sim.set_sieve(None);
+    sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(12));
 }
 

@@ -1,7 +1,7 @@
 //! How offices find, keep and give up their links to relays.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Options, Sim, Weather, uniform_workload};
+use splitmesh_lab::sim::{Impairment, Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target};
 use splitmesh_protocol::wire::Frame;
 use std::time::Duration;
@@ -51,7 +51,7 @@ fn a_refusal_is_logged_when_it_is_true_and_not_when_jammers_forge_it() {
 fn links_that_are_late_by_turns_are_not_taken_for_silent() {
     let mut sim = fleet(2);
     introduce(&mut sim);
-    sim.set_weather(Weather { lose: 0.05, jitter: ms(900), ..Weather::default() });
+    sim.set_impairment(Impairment { lose: 0.05, jitter: ms(900), ..Impairment::default() });
     let mut fewest = Vec::new();
     for _ in 0..60 {
         sim.send(SENDER, RECIPIENT, 100_000);
@@ -141,10 +141,10 @@ fn six_relays_that_keep_dropping_their_links_leave_an_idle_office_under_1_kbit_s
 #[test]
 fn a_link_whose_first_pong_never_comes_is_dialled_again() {
     let mut sim = Sim::new(&uniform_workload(12, 72, 1), Options::new(1)).unwrap();
-    sim.set_sieve(Some(Box::new(|_, frame| !matches!(frame, Frame::Pong { .. }))));
+    sim.set_filter(Some(Box::new(|_, frame| !matches!(frame, Frame::Pong { .. }))));
     sim.start_all();
     sim.run_for(seconds(10));
-    sim.set_sieve(None);
+    sim.set_filter(None);
     assert!(sim.run_until(minutes(2), |sim| links_up(sim, 0) == 72));
 }
 

@@ -65,12 +65,12 @@ fn a_cancel_that_a_crash_undoes_has_not_reached_the_recipient() {
     keep_one_share_short(&mut sim);
     let row = sim.send(SENDER, RECIPIENT, 1_000);
     sim.run_for(seconds(1));
-    sim.ail(SENDER, |office| office.disk_full = true);
+    sim.set_faults(SENDER, |office| office.disk_full = true);
     sim.cancel(row);
     sim.run_for(seconds(20));
     sim.cut_power(Node::Office(SENDER));
-    sim.ail(SENDER, |office| office.disk_full = false);
-    sim.set_sieve(None);
+    sim.set_faults(SENDER, |office| office.disk_full = false);
+    sim.set_filter(None);
     act(&mut sim, [Action::Start(office(SENDER))]);
     assert_all_delivered(&mut sim, minutes(1));
 }
@@ -94,7 +94,7 @@ fn one_stale_relay_does_not_keep_an_office_from_the_new_ones() {
     let mut sim = network(2);
     act(&mut sim, (1..72).map(|relay| Action::Leave { relay }));
     (1..72).for_each(|relay| _ = sim.replace(relay).unwrap());
-    sim.set_sieve(Some(Box::new(|at, frame| at != Node::Relay(0) || !matches!(frame, Frame::Update(_)))));
+    sim.set_filter(Some(Box::new(|at, frame| at != Node::Relay(0) || !matches!(frame, Frame::Update(_)))));
     sim.send(SENDER, RECIPIENT, 1_000);
     assert_all_delivered(&mut sim, minutes(5));
 }

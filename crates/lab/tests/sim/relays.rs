@@ -124,7 +124,7 @@ fn a_ledger_that_a_merger_breaks_sends_nothing_more_and_the_conversation_moves_o
     let merger = sim.merge_owners(0, 1).unwrap();
     assert!(sim.hand_over(Node::Office(SENDER), &merger));
     sim.run_for(seconds(2));
-    sim.set_sieve(None);
+    sim.set_filter(None);
     let last = sim.send(SENDER, RECIPIENT, 50_000);
     assert!(sim.settle(minutes(1)));
     assert_eq!(

@@ -7,7 +7,7 @@ use splitmesh_protocol::{Activity, Progress, Reason};
 
 /// Leaves five messages delivered and not yet collected.
 fn deliver_five_unread(sim: &mut Sim) -> Vec<usize> {
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Away);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
     let rows = send_many(sim, 5, 2_000);
     assert!(sim.run_until(seconds(30), |sim| sim.progress(rows[4]) == Some(Progress::Delivered)));
     rows
@@ -21,7 +21,7 @@ fn a_recipient_that_lost_its_disk_gets_back_what_was_not_collected() {
         act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
         deliver_five_unread(&mut sim);
         act(&mut sim, [rollback]);
-        sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
         assert_all_delivered(&mut sim, minutes(2));
         assert_eq!(count_of(&sim, "delivered again after a rollback"), 5);
         assert!(count_of(&sim, "inbox_rolled_back") > 0 && count_of(&sim, "recipient_rolled_back") > 0);
@@ -32,11 +32,11 @@ fn a_recipient_that_lost_its_disk_gets_back_what_was_not_collected() {
 fn a_restored_sender_repeats_nothing_and_its_new_messages_are_not_taken_for_old() {
     let mut sim = network(2);
     // The copy is from before they are keyed, so only the recipient's word can stop a second sharing.
-    sim.ail(SENDER, |office| office.no_randomness = true);
+    sim.set_faults(SENDER, |office| office.no_randomness = true);
     let mut rows = send_many(&mut sim, 5, 2_000);
     sim.run_for(ms(2));
     act(&mut sim, [Action::Snapshot { office: SENDER }]);
-    sim.ail(SENDER, |office| office.no_randomness = false);
+    sim.set_faults(SENDER, |office| office.no_randomness = false);
     rows.extend(send_many(&mut sim, 5, 2_000));
     assert!(sim.settle(minutes(1)));
     act(&mut sim, [Action::Restore { office: SENDER }]);
@@ -57,7 +57,7 @@ fn a_wiped_sender_does_not_leave_its_conversation_stuck_on_what_it_lost() {
     sim.run_for(seconds(2));
     act(&mut sim, [Action::Wipe { office: SENDER }]);
     sim.run_for(seconds(1));
-    sim.set_sieve(None);
+    sim.set_filter(None);
     let last = sim.send(SENDER, RECIPIENT, 2_000);
     assert!(sim.settle(minutes(1)));
     assert_eq!(rows_read(&sim), [first, last]);
@@ -70,7 +70,7 @@ fn when_both_go_back_a_message_may_be_shown_again_and_is_marked() {
     act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
     let rows = deliver_five_unread(&mut sim);
     act(&mut sim, [Action::Snapshot { office: SENDER }]);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert!(sim.settle(minutes(1)));
     act(&mut sim, [Action::Restore { office: SENDER }, Action::Restore { office: RECIPIENT }]);
     let last = sim.send(SENDER, RECIPIENT, 10);
@@ -102,7 +102,7 @@ fn retries_across_restarts_and_a_restore_expose_no_more_than_the_ledger() {
         assert!(count_of(&sim, "share sent again") >= resent + rows.len() as u64, "attempt {attempt}");
     }
     assert_eq!(sim.readings().len(), 1);
-    sim.set_sieve(None);
+    sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(2));
     assert_eq!(sim.record().observed.sharings().len(), rows.len() + 1);
 }
@@ -134,7 +134,7 @@ fn a_run_that_a_restore_revives_is_not_shown_after_a_later_one_even_to_a_wiped_r
     let mut rows = deliver_five_unread(&mut sim);
     sim.run_for(seconds(1));
     act(&mut sim, [Action::Snapshot { office: SENDER }]);
-    sim.ail(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert!(sim.settle(minutes(1)));
     sim.run_for(seconds(1));
     let sender = Target::Node(Node::Office(SENDER));

@@ -16,7 +16,7 @@ fn far_offices(relays_hear: bool) -> (Sim, Arc<AtomicU8>) {
     workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (1000.0, 1000.0));
     let (mut sim, asked) = (up(&workload), Arc::new(AtomicU8::new(0)));
     let noted = asked.clone();
-    sim.set_sieve(Some(Box::new(move |_, frame| {
+    sim.set_filter(Some(Box::new(move |_, frame| {
         let Frame::Space { millis } = frame else { return true };
         noted.store(*millis, Relaxed);
         relays_hear

@@ -59,7 +59,7 @@ pub fn rows_read(sim: &Sim) -> Vec<usize> {
 }
 
 pub fn count_of(sim: &Sim, mark: &str) -> u64 {
-    sim.marks().get(mark).copied().unwrap_or(0)
+    sim.counts().get(mark).copied().unwrap_or(0)
 }
 
 /// The share in a frame that a relay hands to an office.
@@ -72,7 +72,7 @@ pub fn delivered_share(frame: &Frame) -> Option<ShareHeader> {
 
 /// Lets no message of `SENDER` get its last share, however often that is sent.
 pub fn keep_one_share_short(sim: &mut Sim) {
-    sim.set_sieve(Some(Box::new(|_, frame| match (frame, delivered_share(frame)) {
+    sim.set_filter(Some(Box::new(|_, frame| match (frame, delivered_share(frame)) {
         (Frame::Deliver { from, .. }, Some(share)) if from.0 as usize == SENDER => {
             usize::from(share.index) + 1 < share.shape.needed()
         }
@@ -80,7 +80,7 @@ pub fn keep_one_share_short(sim: &mut Sim) {
     })));
 }
 
-/// By the simulator's witness, and by the lab's own check of the record.
+/// By the simulator's checker, and by the lab's own check of the record.
 #[track_caller]
 pub fn assert_no_breach(sim: &mut Sim) {
     let mut breaches = sim.breaches().to_vec();

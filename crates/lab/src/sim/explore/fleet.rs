@@ -79,10 +79,10 @@ pub fn draw(seed: u64, trace: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
                 config.memory_bytes = 1 << 20;
             }
         });
-        let (config, setup) = (&sim.desk(office).config, &workload.offices[office]);
-        sim.witness.trace(format_args!("{setup:?}, {config:?}"));
+        let (config, setup) = (&sim.office_node(office).config, &workload.offices[office]);
+        sim.checker.trace(format_args!("{setup:?}, {config:?}"));
     }
-    sim.witness.trace(format_args!("{policy:?}, {operators} operators of {slots_each}, {:?}", sim.options.deployment));
+    sim.checker.trace(format_args!("{policy:?}, {operators} operators of {slots_each}, {:?}", sim.options.deployment));
     if random.u8(..4) == 0 {
         sim.start_all()
     } else {

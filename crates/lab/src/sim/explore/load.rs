@@ -18,7 +18,7 @@ impl Load {
     /// or repairs, and none for messages that are not keyed yet, so a sender that stalls runs out of it.
     pub fn time_allowed(&self, sim: &Sim, id: MessageId) -> Duration {
         let seconds = |shares_link: &dyn Fn(&&MessageId) -> bool, mbit_s: f64| {
-            let bytes: u64 = self.0.iter().filter(shares_link).map(|id| sim.witness.wave_bytes(*id)).sum();
+            let bytes: u64 = self.0.iter().filter(shares_link).map(|id| sim.checker.wave_bytes(*id)).sum();
             wire_bytes(bytes as usize) as f64 * 8.0 / (mbit_s * 1e6)
         };
         let offices = &sim.workload().offices;

@@ -1,9 +1,9 @@
 //! One host's TLS over TCP, as its machine sees it: handshakes, ordered frames, back pressure, resets and silence.
 
-use super::agenda::{MILLISECOND, Nanos, nanos};
-use super::local::{Event, Local};
+use super::context::{Context, Event};
+use super::events::{MILLISECOND, Nanos, nanos};
+use super::network::{HostIndex, Network};
 use super::pipe::{Packet, Pipe, Processor, TLS_RECORD_PAYLOAD, frames};
-use super::surroundings::{HostIndex, Surroundings};
 use rustc_hash::FxHashMap;
 use splitmesh_protocol::LinkId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,7 +31,7 @@ impl Connection {
 }
 
 /// A packet, and the name that its destination has for the connection.
-pub struct Parcel {
+pub struct Segment {
     pub on: Connection,
     pub packet: Packet,
 }
@@ -50,7 +50,7 @@ struct End {
     last_arrival: Nanos,
 }
 
-pub struct Station {
+pub struct Sockets {
     host: HostIndex,
     pub up: Pipe,
     pub down: Pipe,
@@ -66,10 +66,10 @@ pub struct Station {
     /// Connections whose records wait for a cut to heal.
     waiting: BTreeSet<Connection>,
     /// With when and where each arrives.
-    pub outbox: Vec<(Nanos, HostIndex, Parcel)>,
+    pub outbox: Vec<(Nanos, HostIndex, Segment)>,
 }
 
-impl Station {
+impl Sockets {
     pub fn new(host: HostIndex, up: Pipe, down: Pipe) -> Self {
         let (processor, listening, dialled, ends, links, written, turns, stalled, waiting, outbox) = Default::default();
         Self { host, up, down, processor, listening, dialled, ends, links, written, turns, stalled, waiting, outbox }
@@ -95,11 +95,11 @@ impl Station {
     }
 
     /// A killed process's kernel closes its connections. After a power cut, peers hear nothing until they write.
-    pub fn shut_down(&mut self, local: &mut Local, world: &Surroundings, tell_peers: bool) {
+    pub fn shut_down(&mut self, context: &mut Context, network: &Network, tell_peers: bool) {
         self.listening = false;
         let mut open: Vec<Connection> = self.ends.keys().copied().filter(|_| tell_peers).collect();
         open.sort_unstable();
-        open.into_iter().for_each(|on| self.transmit(local, world, on, Packet::Close));
+        open.into_iter().for_each(|on| self.transmit(context, network, on, Packet::Close));
         (self.ends, self.links) = Default::default();
     }
 
@@ -107,30 +107,30 @@ impl Station {
         !(self.stalled.is_empty() && self.waiting.is_empty())
     }
 
-    pub fn resume_after_cuts(&mut self, local: &mut Local, world: &Surroundings) {
-        for (&on, (since, _)) in self.stalled.iter().filter(|(on, _)| !world.is_cut(on.peer(), self.host)) {
-            let pause = world.until_resend((on.peer(), self.host), *since, local.now());
-            local.agenda.after(pause + world.delay(on.peer(), self.host), Event::Resend(on));
+    pub fn resume_after_cuts(&mut self, context: &mut Context, network: &Network) {
+        for (&on, (since, _)) in self.stalled.iter().filter(|(on, _)| !network.is_cut(on.peer(), self.host)) {
+            let pause = network.until_resend((on.peer(), self.host), *since, context.now());
+            context.events.after(pause + network.delay(on.peer(), self.host), Event::Resend(on));
         }
         for on in std::mem::take(&mut self.waiting) {
-            self.send_records(local, world, on, false);
+            self.send_records(context, network, on, false);
         }
     }
 
-    pub fn resend(&mut self, local: &mut Local, world: &Surroundings, on: Connection) {
+    pub fn resend(&mut self, context: &mut Context, network: &Network, on: Connection) {
         for packet in self.stalled.remove(&on).unwrap_or_default().1 {
-            self.arrive(local, world, Parcel { on, packet });
+            self.arrive(context, network, Segment { on, packet });
         }
     }
 
     /// A dial to a blocked operator is never answered.
-    pub fn dial(&mut self, local: &mut Local, world: &Surroundings, link: LinkId, to: HostIndex) {
-        if !world.is_blocked(self.host, to) {
+    pub fn dial(&mut self, context: &mut Context, network: &Network, link: LinkId, to: HostIndex) {
+        if !network.is_blocked(self.host, to) {
             self.dialled += 1;
             let on = Connection { peer: to as u32, number: self.dialled * 2 };
             self.ends.insert(on, End::default());
             self.name(on, link);
-            self.transmit(local, world, on, Packet::Syn);
+            self.transmit(context, network, on, Packet::Syn);
         }
     }
 
@@ -156,15 +156,15 @@ impl Station {
         end.unsent_bytes += size as u32;
     }
 
-    pub fn flush(&mut self, local: &mut Local, world: &Surroundings) {
+    pub fn flush(&mut self, context: &mut Context, network: &Network) {
         let mut written = std::mem::take(&mut self.written);
-        written.drain(..).for_each(|on| self.send_records(local, world, on, false));
+        written.drain(..).for_each(|on| self.send_records(context, network, on, false));
         self.written = written;
     }
 
-    pub fn close(&mut self, local: &mut Local, world: &Surroundings, on: Connection) {
-        self.send_records(local, world, on, true);
-        self.transmit(local, world, on, Packet::Close);
+    pub fn close(&mut self, context: &mut Context, network: &Network, on: Connection) {
+        self.send_records(context, network, on, true);
+        self.transmit(context, network, on, Packet::Close);
         self.forget(on);
     }
 
@@ -174,53 +174,53 @@ impl Station {
     }
 
     /// The process reads `bytes`, which makes room for its peer.
-    pub fn read(&mut self, local: &mut Local, world: &Surroundings, on: Connection, bytes: usize) -> Option<LinkId> {
+    pub fn read(&mut self, context: &mut Context, network: &Network, on: Connection, bytes: usize) -> Option<LinkId> {
         let end = self.ends.get_mut(&on)?;
         end.unacknowledged += bytes as u32;
         let link = end.link;
         if end.unacknowledged >= ACK_EVERY {
             let ack = Packet::Ack(std::mem::take(&mut end.unacknowledged));
-            self.post(local.now() + world.delay(self.host, on.peer()), on, ack);
+            self.enqueue(context.now() + network.delay(self.host, on.peer()), on, ack);
         }
         link
     }
 
     /// Sends `packet` through the uplink. It never passes an earlier one on its connection.
-    pub fn transmit(&mut self, local: &mut Local, world: &Surroundings, on: Connection, packet: Packet) {
-        let jitter = local.random.u64(..=nanos(world.weather.jitter));
-        let mut arrival = self.up.carry(local.now(), &packet) + world.delay(self.host, on.peer()) + jitter;
+    pub fn transmit(&mut self, context: &mut Context, network: &Network, on: Connection, packet: Packet) {
+        let jitter = context.random.u64(..=nanos(network.impairment.jitter));
+        let mut arrival = self.up.carry(context.now(), &packet) + network.delay(self.host, on.peer()) + jitter;
         if let Some(end) = self.ends.get_mut(&on) {
             arrival = arrival.max(end.last_arrival);
             end.last_arrival = arrival;
         }
-        self.post(arrival, on, packet);
+        self.enqueue(arrival, on, packet);
     }
 
-    fn post(&mut self, arrival: Nanos, on: Connection, packet: Packet) {
+    fn enqueue(&mut self, arrival: Nanos, on: Connection, packet: Packet) {
         let theirs = Connection { peer: self.host as u32, number: on.number ^ 1 };
-        self.outbox.push((arrival, on.peer(), Parcel { on: theirs, packet }));
+        self.outbox.push((arrival, on.peer(), Segment { on: theirs, packet }));
     }
 
     /// What the kernel does with a packet, even for a process that is paused.
-    pub fn arrive(&mut self, local: &mut Local, world: &Surroundings, Parcel { on, packet }: Parcel) {
-        if world.is_cut(on.peer(), self.host) || self.stalled.contains_key(&on) {
-            return self.stall(local.now(), on, packet);
+    pub fn arrive(&mut self, context: &mut Context, network: &Network, Segment { on, packet }: Segment) {
+        if network.is_cut(on.peer(), self.host) || self.stalled.contains_key(&on) {
+            return self.stall(context.now(), on, packet);
         }
         match (self.ends.get_mut(&on), packet) {
             (None, Packet::Syn) if self.listening => {
                 self.ends.insert(on, End::default());
-                self.transmit(local, world, on, Packet::SynAck);
+                self.transmit(context, network, on, Packet::SynAck);
             }
             (None, Packet::Close | Packet::Ack(_)) => {}
-            (None, _) => self.transmit(local, world, on, Packet::Close),
+            (None, _) => self.transmit(context, network, on, Packet::Close),
             (Some(end), Packet::Ack(bytes)) => {
                 end.in_flight -= bytes;
-                self.send_records(local, world, on, false);
+                self.send_records(context, network, on, false);
             }
             (Some(_), packet) => {
-                let through = self.down.carry(local.now(), &packet);
+                let through = self.down.carry(context.now(), &packet);
                 let count = if let Packet::Data(data) = &packet { frames(data).count() } else { 0 };
-                local.agenda.at(self.processor.work(through, count), Event::Land(Parcel { on, packet }));
+                context.events.at(self.processor.work(through, count), Event::Land(Segment { on, packet }));
             }
         }
     }
@@ -235,47 +235,47 @@ impl Station {
     }
 
     /// Lets the connections that wait for the uplink send a record each, until it is full again.
-    pub fn give_turns(&mut self, local: &mut Local, world: &Surroundings) {
-        while self.up.free_at < local.now() + UPLINK_BUFFER
+    pub fn give_turns(&mut self, context: &mut Context, network: &Network) {
+        while self.up.free_at < context.now() + UPLINK_BUFFER
             && let Some(&on) = self.turns.front()
         {
             self.ends.entry(on).and_modify(|end| end.awaits_turn = false);
-            self.send_records(local, world, on, true);
+            self.send_records(context, network, on, true);
             self.turns.pop_front();
         }
         if !self.turns.is_empty() {
-            local.agenda.at(self.up.free_at.saturating_sub(UPLINK_BUFFER / 2), Event::UplinkTurns);
+            context.events.at(self.up.free_at.saturating_sub(UPLINK_BUFFER / 2), Event::UplinkTurns);
         }
     }
 
-    fn send_records(&mut self, local: &mut Local, world: &Surroundings, on: Connection, mut has_turn: bool) {
-        while let Some(record) = self.next_record(local, world, on, std::mem::take(&mut has_turn)) {
-            self.transmit(local, world, on, Packet::Data(record));
+    fn send_records(&mut self, context: &mut Context, network: &Network, on: Connection, mut has_turn: bool) {
+        while let Some(record) = self.next_record(context, network, on, std::mem::take(&mut has_turn)) {
+            self.transmit(context, network, on, Packet::Data(record));
         }
         let Some(end) = self.ends.get_mut(&on) else { return };
         let blocked = end.unsent_bytes > if end.pressed { 0 } else { PRESSURE };
         if std::mem::replace(&mut end.pressed, blocked) != blocked {
-            local.agenda.after(0, Event::Pressure(on, blocked));
+            context.events.after(0, Event::Pressure(on, blocked));
         }
     }
 
     fn next_record(
         &mut self,
-        local: &mut Local,
-        world: &Surroundings,
+        context: &mut Context,
+        network: &Network,
         on: Connection,
         has_turn: bool,
     ) -> Option<Vec<u8>> {
         let end =
             self.ends.get_mut(&on).filter(|end| !end.awaits_turn && end.unsent_bytes > 0 && end.in_flight < WINDOW)?;
         // Where TCP backs off, the first record goes, to be lost and to time the resending.
-        if world.is_cut(self.host, on.peer()) && !(self.waiting.insert(on) && world.tcp_backs_off) {
+        if network.is_cut(self.host, on.peer()) && !(self.waiting.insert(on) && network.tcp_backs_off) {
             return None;
         }
-        let has_room = self.turns.is_empty() && self.up.free_at < local.now() + UPLINK_BUFFER;
+        let has_room = self.turns.is_empty() && self.up.free_at < context.now() + UPLINK_BUFFER;
         if !(has_turn || has_room) {
             if self.turns.is_empty() {
-                local.agenda.at(self.up.free_at.saturating_sub(UPLINK_BUFFER / 2), Event::UplinkTurns);
+                context.events.at(self.up.free_at.saturating_sub(UPLINK_BUFFER / 2), Event::UplinkTurns);
             }
             end.awaits_turn = true;
             self.turns.push_back(on);

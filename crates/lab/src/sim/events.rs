@@ -17,22 +17,22 @@ pub fn nanos(duration: Duration) -> Nanos {
 }
 
 /// Events by time. Those due at the same time come out in the order they went in.
-pub struct Agenda<E> {
+pub struct EventQueue<E> {
     now: Nanos,
     scheduled: u64,
-    /// Only keys move in the heap. The events lie still in `shelf`.
+    /// Only keys move in the heap. The events lie still in `slab`.
     heap: BinaryHeap<Reverse<(u128, u32)>>,
-    shelf: Vec<Option<E>>,
+    slab: Vec<Option<E>>,
     free: Vec<u32>,
 }
 
-impl<E> Default for Agenda<E> {
+impl<E> Default for EventQueue<E> {
     fn default() -> Self {
-        Self { now: 0, scheduled: 0, heap: BinaryHeap::new(), shelf: Vec::new(), free: Vec::new() }
+        Self { now: 0, scheduled: 0, heap: BinaryHeap::new(), slab: Vec::new(), free: Vec::new() }
     }
 }
 
-impl<E> Agenda<E> {
+impl<E> EventQueue<E> {
     pub fn now(&self) -> Nanos {
         self.now
     }
@@ -48,10 +48,10 @@ impl<E> Agenda<E> {
 
     pub fn at(&mut self, time: Nanos, event: E) {
         let place = self.free.pop().unwrap_or_else(|| {
-            self.shelf.push(None);
-            self.shelf.len() as u32 - 1
+            self.slab.push(None);
+            self.slab.len() as u32 - 1
         });
-        self.shelf[place as usize] = Some(event);
+        self.slab[place as usize] = Some(event);
         self.heap.push(Reverse((u128::from(time.max(self.now)) << 64 | u128::from(self.scheduled), place)));
         self.scheduled += 1;
     }
@@ -67,7 +67,7 @@ impl<E> Agenda<E> {
                 self.heap.pop();
                 self.now = (key >> 64) as Nanos;
                 self.free.push(place);
-                self.shelf[place as usize].take()
+                self.slab[place as usize].take()
             }
             _ => {
                 self.now = self.now.max(limit);
@@ -83,12 +83,12 @@ mod tests {
 
     #[test]
     fn events_come_by_time_then_by_arrival_and_never_past_the_limit() {
-        let mut agenda = Agenda::<char>::default();
+        let mut events = EventQueue::<char>::default();
         for (time, event) in [(5, 'b'), (9, 'd'), (5, 'c'), (1, 'a')] {
-            agenda.at(time, event);
+            events.at(time, event);
         }
-        assert_eq!(std::iter::from_fn(|| agenda.next_until(7)).collect::<String>(), "abc");
-        assert_eq!(agenda.now(), 7);
-        assert_eq!((agenda.next_until(20), agenda.now(), agenda.taken()), (Some('d'), 9, 4));
+        assert_eq!(std::iter::from_fn(|| events.next_until(7)).collect::<String>(), "abc");
+        assert_eq!(events.now(), 7);
+        assert_eq!((events.next_until(20), events.now(), events.taken()), (Some('d'), 9, 4));
     }
 }

@@ -1,18 +1,18 @@
-//! One host's own time, luck and events, and its line to the witness.
+//! One host's own time, luck and events, and its line to the checker.
 
-use super::agenda::{Agenda, MILLISECOND, Nanos};
-use super::desk::OfficeEvent;
-use super::station::{Connection, Parcel};
-use super::witness::Witness;
+use super::checker::Checker;
+use super::events::{EventQueue, MILLISECOND, Nanos};
+use super::office::OfficeEvent;
+use super::sockets::{Connection, Segment};
 use splitmesh_protocol::Time;
 use splitmesh_protocol::wire::Uptime;
 use std::time::Duration;
 
 pub enum Event {
     /// A packet reaches the far side of the downlink.
-    Arrive(Parcel),
+    Arrive(Segment),
     /// It is through.
-    Land(Parcel),
+    Land(Segment),
     /// What a cut held up has crossed the path again.
     Resend(Connection),
     UplinkTurns,
@@ -29,21 +29,21 @@ pub enum Event {
 
 /// A crash that waits for a node's next few steps.
 #[derive(Clone, Copy, Debug)]
-pub struct Fuse {
+pub struct CrashPoint {
     pub steps: u32,
     pub power_cut: bool,
     pub down_for: Duration,
 }
 
-/// Going on, unless this fuse has blown.
-pub type Step = Result<(), Fuse>;
+/// Going on, unless the crash point is reached.
+pub type Step = Result<(), CrashPoint>;
 
-pub type Report = Box<dyn FnOnce(&mut Witness) + Send>;
+pub type Report = Box<dyn FnOnce(&mut Checker) + Send>;
 
-pub struct Local {
-    pub agenda: Agenda<Event>,
+pub struct Context {
+    pub events: EventQueue<Event>,
     pub random: fastrand::Rng,
-    pub fuse: Option<Fuse>,
+    pub crash: Option<CrashPoint>,
     pub starts: u32,
     pub started_at: Nanos,
     pub clock_at_start: Time,
@@ -53,14 +53,14 @@ pub struct Local {
     pub tracing: bool,
 }
 
-impl Local {
+impl Context {
     pub fn new(random: fastrand::Rng, tracing: bool) -> Self {
-        let (agenda, starts, started_at, clock_at_start, boots, booted_at, reports) = Default::default();
-        Self { agenda, random, fuse: None, starts, started_at, clock_at_start, boots, booted_at, reports, tracing }
+        let (events, starts, started_at, clock_at_start, boots, booted_at, reports) = Default::default();
+        Self { events, random, crash: None, starts, started_at, clock_at_start, boots, booted_at, reports, tracing }
     }
 
     pub fn now(&self) -> Nanos {
-        self.agenda.now()
+        self.events.now()
     }
 
     /// What the process's own clock says at `now`.
@@ -82,25 +82,25 @@ impl Local {
 
     /// Called before each step that the world could see.
     pub fn step(&mut self) -> Step {
-        if let Some(blown) = self.fuse.take_if(|fuse| fuse.steps == 0) {
-            return Err(blown);
+        if let Some(reached) = self.crash.take_if(|crash| crash.steps == 0) {
+            return Err(reached);
         }
-        self.fuse.iter_mut().for_each(|fuse| fuse.steps -= 1);
+        self.crash.iter_mut().for_each(|crash| crash.steps -= 1);
         Ok(())
     }
 
-    pub fn report(&mut self, report: impl FnOnce(&mut Witness) + Send + 'static) {
+    pub fn report(&mut self, report: impl FnOnce(&mut Checker) + Send + 'static) {
         self.reports.push((self.now(), Box::new(report)));
     }
 
-    pub fn mark(&mut self, name: &'static str) {
-        self.report(move |witness| witness.mark(name));
+    pub fn count(&mut self, name: &'static str) {
+        self.report(move |checker| checker.count(name));
     }
 
     pub fn trace(&mut self, what: impl FnOnce() -> String) {
         if self.tracing {
             let what = what();
-            self.report(move |witness| witness.trace(format_args!("{what}")));
+            self.report(move |checker| checker.trace(format_args!("{what}")));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::fleet::Fleet;
 use crate::sim::disk::Disk;
-use crate::sim::{Ailments, Fuse, Reader, Sim, Weather};
+use crate::sim::{CrashPoint, Impairment, MachineFaults, Reader, Sim};
 use crate::workload::{Action, Jam, Node, Target};
 use anyhow::Result;
 use fastrand::Rng;
@@ -11,71 +11,71 @@ use splitmesh_roster::Update;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-type Blow = fn(&mut Storm, &mut Sim) -> Result<()>;
+type Fault = fn(&mut Schedule, &mut Sim) -> Result<()>;
 
 /// With how often each is drawn, in a seed that has it.
-const BLOWS: [(Blow, usize); 20] = [
-    (Storm::change_weather, 2),
-    (Storm::jam, 3),
-    (Storm::crash_between_steps, 6),
-    (Storm::kill, 3),
-    (Storm::pause, 2),
-    (Storm::cut, 3),
-    (Storm::cut_one_way, 2),
-    (Storm::reset_links, 2),
-    (Storm::churn, 3),
-    (Storm::snapshot, 4),
-    (Storm::restore, 3),
-    (Storm::wipe, 2),
-    (Storm::fill_disk, 2),
-    (Storm::break_randomness, 1),
-    (Storm::slow_down, 2),
-    (Storm::change_reader, 3),
-    (Storm::cancel, 5),
-    (Storm::send_with_deadline, 5),
-    (Storm::damage, 1),
-    (Storm::change_roster, 2),
+const FAULTS: [(Fault, usize); 20] = [
+    (Schedule::change_impairment, 2),
+    (Schedule::jam, 3),
+    (Schedule::crash_between_steps, 6),
+    (Schedule::kill, 3),
+    (Schedule::pause, 2),
+    (Schedule::cut, 3),
+    (Schedule::cut_one_way, 2),
+    (Schedule::reset_links, 2),
+    (Schedule::churn, 3),
+    (Schedule::snapshot, 4),
+    (Schedule::restore, 3),
+    (Schedule::wipe, 2),
+    (Schedule::fill_disk, 2),
+    (Schedule::break_randomness, 1),
+    (Schedule::slow_down, 2),
+    (Schedule::change_reader, 3),
+    (Schedule::cancel, 5),
+    (Schedule::send_with_deadline, 5),
+    (Schedule::damage, 1),
+    (Schedule::change_roster, 2),
 ];
 
 /// The races between two disks that go back take many particular steps in a row, so some seeds do nothing else.
-const ROLLBACK_BLOWS: [(Blow, usize); 8] = [
-    (Storm::snapshot, 4),
-    (Storm::restore, 6),
-    (Storm::wipe, 1),
-    (Storm::restart, 3),
-    (Storm::cancel_any, 4),
-    (Storm::send_with_deadline, 1),
-    (Storm::change_reader, 1),
-    (Storm::echo_old_frames, 2),
+const ROLLBACK_FAULTS: [(Fault, usize); 8] = [
+    (Schedule::snapshot, 4),
+    (Schedule::restore, 6),
+    (Schedule::wipe, 1),
+    (Schedule::restart, 3),
+    (Schedule::cancel_any, 4),
+    (Schedule::send_with_deadline, 1),
+    (Schedule::change_reader, 1),
+    (Schedule::echo_old_frames, 2),
 ];
 
 /// Others go back to any of several copies, often while the other office is away, so that a disk's history forks.
-const FORK_BLOWS: [(Blow, usize); 9] = [
-    (Storm::shelve, 5),
-    (Storm::restore_any, 5),
-    (Storm::wipe, 2),
-    (Storm::restart, 2),
-    (Storm::kill, 2),
-    (Storm::send_away, 3),
-    (Storm::cancel_any, 2),
-    (Storm::change_reader, 1),
-    (Storm::change_weather, 1),
+const FORK_FAULTS: [(Fault, usize); 9] = [
+    (Schedule::keep_copy, 5),
+    (Schedule::restore_any, 5),
+    (Schedule::wipe, 2),
+    (Schedule::restart, 2),
+    (Schedule::kill, 2),
+    (Schedule::send_away, 3),
+    (Schedule::cancel_any, 2),
+    (Schedule::change_reader, 1),
+    (Schedule::change_impairment, 1),
 ];
 
 /// How to end a fault that lasts.
-enum Cure {
+enum Undo {
     Act(Action),
     Replace(usize),
-    Ailment(usize, fn(&mut Ailments)),
-    Weather,
+    Machine(usize, fn(&mut MachineFaults)),
+    Impairment,
     HandOver(Box<Update>),
 }
 
-pub struct Storm {
+pub struct Schedule {
     fleet: Fleet,
     random: Rng,
-    blows: Vec<Blow>,
-    cures: Vec<Cure>,
+    faults: Vec<Fault>,
+    undos: Vec<Undo>,
     /// The pair that most traffic and faults go to.
     focus: (usize, usize),
     /// Whether it sometimes waits for minutes, past every back-off and time-out.
@@ -85,29 +85,29 @@ pub struct Storm {
     revoked: BTreeSet<usize>,
     updates: Vec<Update>,
     /// Copies of disks, with their offices.
-    shelf: Vec<(usize, Disk)>,
+    copies: Vec<(usize, Disk)>,
 }
 
-impl Storm {
+impl Schedule {
     pub fn draw(fleet: Fleet, mut random: Rng, seed: u64) -> Self {
         let density = [0.15, 0.3, 0.6][random.usize(..3)];
-        let chosen = BLOWS.into_iter().filter(|_| random.f64() < density).collect();
+        let chosen = FAULTS.into_iter().filter(|_| random.f64() < density).collect();
         let (chosen, steady) = match seed % 12 {
-            0 => (ROLLBACK_BLOWS.to_vec(), true),
-            6 => (FORK_BLOWS.to_vec(), true),
+            0 => (ROLLBACK_FAULTS.to_vec(), true),
+            6 => (FORK_FAULTS.to_vec(), true),
             _ => (chosen, false),
         };
-        let blows = chosen.into_iter().flat_map(|(blow, weight)| std::iter::repeat_n(blow, weight)).collect();
-        let (patient, (cures, revoked, updates, shelf)) = (random.u8(..4) == 0, Default::default());
-        Self { fleet, random, blows, cures, focus: (0, 1), patient, steady, revoked, updates, shelf }
+        let faults = chosen.into_iter().flat_map(|(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
+        let (patient, (undos, revoked, updates, copies)) = (random.u8(..4) == 0, Default::default());
+        Self { fleet, random, faults, undos, focus: (0, 1), patient, steady, revoked, updates, copies }
     }
 
-    pub fn rage(&mut self, sim: &mut Sim) -> Result<()> {
-        let cure_chance = [0.1, 0.3][self.random.usize(..2)];
+    pub fn play(&mut self, sim: &mut Sim) -> Result<()> {
+        let undo_chance = [0.1, 0.3][self.random.usize(..2)];
         for _ in 0..self.random.usize(20..160) {
-            match (self.random.f64(), self.random.choice(self.blows.clone())) {
-                (draw, _) if draw < cure_chance => self.cure_one(sim)?,
-                (draw, Some(blow)) if draw < 0.65 => blow(self, sim)?,
+            match (self.random.f64(), self.random.choice(self.faults.clone())) {
+                (draw, _) if draw < undo_chance => self.undo_one(sim)?,
+                (draw, Some(fault)) if draw < 0.65 => fault(self, sim)?,
                 _ => self.send(sim),
             }
             let longest = match self.random.u8(..40) {
@@ -124,10 +124,10 @@ impl Storm {
     }
 
     /// Ends every fault, but may leave as many jammers as the policy allows. Returns the offices that are members.
-    pub fn calm(&mut self, sim: &mut Sim) -> Result<Vec<usize>> {
-        sim.workload().nodes().for_each(|node| sim.light_fuse(node, None));
-        while !self.cures.is_empty() {
-            self.cure_one(sim)?;
+    pub fn end_faults(&mut self, sim: &mut Sim) -> Result<Vec<usize>> {
+        sim.workload().nodes().for_each(|node| sim.set_crash_point(node, None));
+        while !self.undos.is_empty() {
+            self.undo_one(sim)?;
         }
         sim.workload().nodes().try_for_each(|node| sim.act(Action::Start(Target::Node(node))))?;
         let relay = self.relay(sim);
@@ -136,7 +136,7 @@ impl Storm {
             let (relay, jam) = (self.relay(sim), self.any_jam());
             sim.act(Action::Jam { relay, jam })?;
         }
-        sim.declare_calm();
+        sim.declare_faults_over();
         Ok((0..self.fleet.offices).filter(|office| !self.revoked.contains(office)).collect())
     }
 
@@ -146,16 +146,16 @@ impl Storm {
         Ok((0..self.fleet.offices).collect())
     }
 
-    fn cure_one(&mut self, sim: &mut Sim) -> Result<()> {
-        if self.cures.is_empty() {
+    fn undo_one(&mut self, sim: &mut Sim) -> Result<()> {
+        if self.undos.is_empty() {
             return Ok(());
         }
-        match self.cures.swap_remove(self.random.usize(..self.cures.len())) {
-            Cure::Act(action) => sim.act(action)?,
-            Cure::Replace(relay) => _ = sim.replace(relay)?,
-            Cure::Ailment(office, cure) => sim.ail(office, cure),
-            Cure::Weather => sim.set_weather(Weather::default()),
-            Cure::HandOver(update) => _ = sim.hand_over(self.node(sim), &update),
+        match self.undos.swap_remove(self.random.usize(..self.undos.len())) {
+            Undo::Act(action) => sim.act(action)?,
+            Undo::Replace(relay) => _ = sim.replace(relay)?,
+            Undo::Machine(office, undo) => sim.set_faults(office, undo),
+            Undo::Impairment => sim.set_impairment(Impairment::default()),
+            Undo::HandOver(update) => _ = sim.hand_over(self.node(sim), &update),
         }
         Ok(())
     }
@@ -240,8 +240,8 @@ impl Storm {
     fn echo_old_frames(&mut self, sim: &mut Sim) -> Result<()> {
         let [repeat, put_off] = [(); 2].map(|()| [0.0, 0.3, 0.8][self.random.usize(..3)]);
         let put_off_for = Duration::from_secs(self.random.u64(1..10));
-        sim.set_weather(Weather { repeat, put_off, put_off_for, ..Weather::default() });
-        self.cures.push(Cure::Weather);
+        sim.set_impairment(Impairment { repeat, put_off, put_off_for, ..Impairment::default() });
+        self.undos.push(Undo::Impairment);
         Ok(())
     }
 
@@ -258,16 +258,16 @@ impl Storm {
         Ok(())
     }
 
-    fn change_weather(&mut self, sim: &mut Sim) -> Result<()> {
+    fn change_impairment(&mut self, sim: &mut Sim) -> Result<()> {
         let [lose, repeat, put_off] = [(); 3].map(|()| [0.0, 0.02, 0.15, 0.6][self.random.usize(..4)]);
-        sim.set_weather(Weather {
+        sim.set_impairment(Impairment {
             lose,
             repeat,
             put_off,
             put_off_for: self.time_up_to(120.0),
             jitter: self.time_up_to(1.0),
         });
-        self.cures.push(Cure::Weather);
+        self.undos.push(Undo::Impairment);
         Ok(())
     }
 
@@ -278,8 +278,8 @@ impl Storm {
             [self.random.usize(..6)]
     }
 
-    fn lasting(&mut self, sim: &mut Sim, action: Action, cure: Action) -> Result<()> {
-        self.cures.push(Cure::Act(cure));
+    fn lasting(&mut self, sim: &mut Sim, action: Action, undo: Action) -> Result<()> {
+        self.undos.push(Undo::Act(undo));
         sim.act(action)
     }
 
@@ -291,9 +291,12 @@ impl Storm {
 
     fn crash_between_steps(&mut self, sim: &mut Sim) -> Result<()> {
         let most = [4, 20, 200][self.random.usize(..3)];
-        let fuse =
-            Fuse { steps: self.random.u32(..most), power_cut: self.random.bool(), down_for: self.time_up_to(5.0) };
-        sim.light_fuse(self.node(sim), Some(fuse));
+        let crash = CrashPoint {
+            steps: self.random.u32(..most),
+            power_cut: self.random.bool(),
+            down_for: self.time_up_to(5.0),
+        };
+        sim.set_crash_point(self.node(sim), Some(crash));
         Ok(())
     }
 
@@ -306,7 +309,7 @@ impl Storm {
         if self.random.bool() {
             return sim.act(Action::Start(target));
         }
-        self.cures.push(Cure::Act(Action::Start(target)));
+        self.undos.push(Undo::Act(Action::Start(target)));
         Ok(())
     }
 
@@ -323,7 +326,7 @@ impl Storm {
     fn cut_one_way(&mut self, sim: &mut Sim) -> Result<()> {
         let (node, outward) = (self.node(sim), self.random.bool());
         sim.cut_one_way(node, outward);
-        self.cures.push(Cure::Act(Action::Heal(Target::Node(node))));
+        self.undos.push(Undo::Act(Action::Heal(Target::Node(node))));
         Ok(())
     }
 
@@ -337,7 +340,7 @@ impl Storm {
         for _ in 0..[1, 1, 2, 5][self.random.usize(..4)].min(present_relays(sim).len() - 1) {
             let relay = self.relay(sim);
             sim.act(Action::Leave { relay })?;
-            self.cures.push(Cure::Replace(relay));
+            self.undos.push(Undo::Replace(relay));
         }
         Ok(())
     }
@@ -348,7 +351,7 @@ impl Storm {
 
     fn restore(&mut self, sim: &mut Sim) -> Result<()> {
         self.offices().into_iter().try_for_each(|office| {
-            sim.act(if sim.desk(office).snapshot.is_some() {
+            sim.act(if sim.office_node(office).snapshot.is_some() {
                 Action::Restore { office }
             } else {
                 Action::Snapshot { office }
@@ -356,15 +359,15 @@ impl Storm {
         })
     }
 
-    fn shelve(&mut self, sim: &mut Sim) -> Result<()> {
+    fn keep_copy(&mut self, sim: &mut Sim) -> Result<()> {
         let offices = self.offices();
-        self.shelf.extend(offices.into_iter().map(|office| (office, sim.desk(office).disk.clone())));
+        self.copies.extend(offices.into_iter().map(|office| (office, sim.office_node(office).disk.clone())));
         Ok(())
     }
 
     fn restore_any(&mut self, sim: &mut Sim) -> Result<()> {
-        let Some((office, copy)) = self.random.choice(&self.shelf).cloned() else { return Ok(()) };
-        sim.at_desk(office, |desk, _| desk.snapshot = Some(copy));
+        let Some((office, copy)) = self.random.choice(&self.copies).cloned() else { return Ok(()) };
+        sim.at_office(office, |node, _| node.snapshot = Some(copy));
         sim.act(Action::Restore { office })
     }
 
@@ -377,29 +380,34 @@ impl Storm {
         self.offices().into_iter().try_for_each(|office| sim.act(Action::Wipe { office }))
     }
 
-    fn ail(&mut self, sim: &mut Sim, ailment: impl FnOnce(&mut Ailments), cure: fn(&mut Ailments)) -> Result<()> {
+    fn set_faults(
+        &mut self,
+        sim: &mut Sim,
+        fault: impl FnOnce(&mut MachineFaults),
+        undo: fn(&mut MachineFaults),
+    ) -> Result<()> {
         let office = self.office();
-        sim.ail(office, ailment);
-        self.cures.push(Cure::Ailment(office, cure));
+        sim.set_faults(office, fault);
+        self.undos.push(Undo::Machine(office, undo));
         Ok(())
     }
 
     fn fill_disk(&mut self, sim: &mut Sim) -> Result<()> {
-        self.ail(sim, |office| office.disk_full = true, |office| office.disk_full = false)
+        self.set_faults(sim, |office| office.disk_full = true, |office| office.disk_full = false)
     }
 
     fn break_randomness(&mut self, sim: &mut Sim) -> Result<()> {
-        self.ail(sim, |office| office.no_randomness = true, |office| office.no_randomness = false)
+        self.set_faults(sim, |office| office.no_randomness = true, |office| office.no_randomness = false)
     }
 
     fn slow_down(&mut self, sim: &mut Sim) -> Result<()> {
         let slowness = self.time_up_to(3.0);
-        self.ail(sim, |office| office.slowness = slowness, |office| office.slowness = Duration::ZERO)
+        self.set_faults(sim, |office| office.slowness = slowness, |office| office.slowness = Duration::ZERO)
     }
 
     fn change_reader(&mut self, sim: &mut Sim) -> Result<()> {
         let reader = [Reader::Peeks, Reader::Picks, Reader::Away, Reader::Away][self.random.usize(..4)];
-        self.ail(sim, |office| office.reader = reader, |office| office.reader = Reader::Collects)
+        self.set_faults(sim, |office| office.reader = reader, |office| office.reader = Reader::Collects)
     }
 
     /// The update goes to any node at any later time, so updates also come late and out of order.
@@ -414,7 +422,7 @@ impl Storm {
             _ => self.merge(sim)?,
         };
         self.updates.extend(update.clone());
-        self.cures.extend(update.map(Box::new).map(Cure::HandOver));
+        self.undos.extend(update.map(Box::new).map(Undo::HandOver));
         Ok(())
     }
 
@@ -429,5 +437,5 @@ impl Storm {
 }
 
 fn present_relays(sim: &Sim) -> Vec<usize> {
-    (0..sim.workload().relays.len()).filter(|&relay| sim.post(relay).present).collect()
+    (0..sim.workload().relays.len()).filter(|&relay| sim.relay_node(relay).present).collect()
 }

@@ -1,22 +1,22 @@
 //! Promises 1, 2 and 4 at the recipient, and the `redelivered` mark.
 
-use super::{Reading, Witness};
+use super::{Checker, Reading};
 use crate::check::Promise;
-use crate::sim::desk::content;
 use crate::sim::disk::Known;
+use crate::sim::office::content;
 use splitmesh_protocol::{Content, MessageId};
 
-impl Witness {
+impl Checker {
     pub(super) fn delivered(&mut self, id: MessageId, known: Known) {
-        let Some(story) = self.stories.get(&id) else {
+        let Some(facts) = self.messages.get(&id) else {
             if !self.sender(id).stolen {
                 self.breach(Promise::SameBytes, format_args!("{id} was delivered, and nobody sent it"));
             }
             return;
         };
-        let first_time = !story.delivered;
+        let first_time = !facts.delivered;
         // A revoked office answers to nobody.
-        if story.failed && !self.recipient(id).revoked {
+        if facts.failed && !self.recipient(id).revoked {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
         }
         if known.delivered {
@@ -28,13 +28,13 @@ impl Witness {
         if first_time {
             self.check_first_order(id);
         } else {
-            self.mark("delivered again after a rollback");
+            self.count("delivered again after a rollback");
         }
-        self.stories.entry(id).and_modify(|story| story.delivered = true);
+        self.messages.entry(id).and_modify(|facts| facts.delivered = true);
     }
 
     fn is_before(&self, id: MessageId, other: MessageId) -> bool {
-        let serial = |id| self.stories.get(&id).map(|story| story.serial);
+        let serial = |id| self.messages.get(&id).map(|facts| facts.serial);
         serial(id) < serial(other)
     }
 
@@ -46,8 +46,8 @@ impl Witness {
             self.furthest.insert((id.from.0, id.to.0), id);
             return;
         }
-        if self.stories[&id].resurrected {
-            self.mark("first shown after later ones that both disks forgot");
+        if self.messages[&id].resurrected {
+            self.count("first shown after later ones that both disks forgot");
         } else {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
         }
@@ -55,8 +55,8 @@ impl Witness {
 
     /// A reader lists a message, `marked` as redelivered or not, and takes its bytes.
     pub fn shown(&mut self, id: MessageId, shown: &Content, marked: bool) {
-        let Some(story) = self.stories.get(&id) else { return };
-        let (row, seen_before, repeat) = (story.row, story.shown, story.being_collected);
+        let Some(facts) = self.messages.get(&id) else { return };
+        let (row, seen_before, repeat) = (facts.row, facts.shown, facts.being_collected);
         let intact = *shown == content(&self.requests[row]);
         if !intact {
             self.breach(Promise::SameBytes, format_args!("{id} was read with other bytes than were sent"));
@@ -71,11 +71,11 @@ impl Witness {
             );
         }
         if seen_before {
-            self.mark("shown again, and marked");
+            self.count("shown again, and marked");
         } else if marked {
-            self.mark("marked, though shown for the first time");
+            self.count("marked, though shown for the first time");
         }
-        self.stories.entry(id).and_modify(|story| (story.shown, story.being_collected) = (true, true));
+        self.messages.entry(id).and_modify(|facts| (facts.shown, facts.being_collected) = (true, true));
         if !repeat {
             let wrong_bytes = (!intact).then(|| shown.body.clone());
             self.readings.push(Reading { id, row, wrong_bytes, at: self.now });
@@ -84,9 +84,9 @@ impl Witness {
 
     /// Its collection is durable. With `answered`, the reader has been told so.
     pub fn collected(&mut self, id: MessageId, answered: bool) {
-        self.stories.entry(id).and_modify(|story| {
-            story.collected = true;
-            story.being_collected &= !answered;
+        self.messages.entry(id).and_modify(|facts| {
+            facts.collected = true;
+            facts.being_collected &= !answered;
         });
     }
 }

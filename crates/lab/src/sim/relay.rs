@@ -1,6 +1,6 @@
 //! A relay, inside the jammer and the tap that the lab puts around every one.
 
-use super::local::Local;
+use super::context::Context;
 use crate::jammer::{Jammer, Jamming};
 use crate::record::RelayRef;
 use crate::tap::Tap;
@@ -8,7 +8,7 @@ use splitmesh_flow::Slot;
 use splitmesh_protocol::{Relay, StartError, Time};
 use splitmesh_roster::{Identity, Roster};
 
-pub struct Post {
+pub struct RelayNode {
     slot: Slot,
     in_record: RelayRef,
     observe: u32,
@@ -18,7 +18,7 @@ pub struct Post {
     pub process: Option<Tap<Jammer>>,
 }
 
-impl Post {
+impl RelayNode {
     pub fn new(slot: Slot, in_record: RelayRef, observe: u32, present: bool) -> Self {
         Self {
             slot,
@@ -35,15 +35,15 @@ impl Post {
         Some(self.process.as_ref()?.inner().relay())
     }
 
-    pub fn start(&mut self, local: &mut Local, identity: &Identity, roster: Roster) -> Result<(), StartError> {
-        let relay = Relay::new(identity, roster, local.random.u64(..), Time::ZERO)?;
-        self.process = Some(Tap::new(Jammer::new(relay, local.random.u64(..)), self.observe.into()));
+    pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
+        let relay = Relay::new(identity, roster, context.random.u64(..), Time::ZERO)?;
+        self.process = Some(Tap::new(Jammer::new(relay, context.random.u64(..)), self.observe.into()));
         self.jam(self.jamming);
         Ok(())
     }
 
-    pub fn stop(&mut self, local: &mut Local) {
-        self.read_tap(local);
+    pub fn stop(&mut self, context: &mut Context) {
+        self.read_tap(context);
         self.jammed_in_earlier_runs = self.jammed();
         self.process = None;
     }
@@ -58,10 +58,10 @@ impl Post {
         self.jammed_in_earlier_runs + self.process.as_ref().map_or(0, |tap| tap.inner().jammed())
     }
 
-    pub fn read_tap(&mut self, local: &mut Local) {
+    pub fn read_tap(&mut self, context: &mut Context) {
         let (relay, slot) = (self.in_record, self.slot);
         while let Some(observation) = self.process.as_mut().and_then(Tap::poll_observation) {
-            local.report(move |witness| witness.sighted(relay, slot, &observation));
+            context.report(move |checker| checker.sighted(relay, slot, &observation));
         }
     }
 }

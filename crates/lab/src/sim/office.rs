@@ -4,10 +4,10 @@ mod clients;
 
 pub use clients::{Answer, Reader, Request, content};
 
-use super::agenda::{MICROSECOND, Nanos, nanos};
+use super::checker;
+use super::context::{Context, Event, Step};
 use super::disk::Disk;
-use super::local::{Event, Local, Step};
-use super::witness;
+use super::events::{MICROSECOND, Nanos, nanos};
 use splitmesh_protocol::{
     Content, Corrupt, Done, Keying, MessageId, Office, OfficeConfig, Outgoing, RunId, StartError, Task, Write,
 };
@@ -24,7 +24,7 @@ const JOB_PER_BYTE: Nanos = 1;
 
 /// What can be wrong with an office's own machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Ailments {
+pub struct MachineFaults {
     pub disk_full: bool,
     pub no_randomness: bool,
     /// Each sync and job takes up to this much longer.
@@ -40,16 +40,16 @@ pub enum OfficeEvent {
     Cancel(MessageId),
 }
 
-pub struct Desk {
+pub struct OfficeNode {
     id: OfficeId,
     pub config: OfficeConfig,
     pub disk: Disk,
     pub snapshot: Option<Disk>,
-    pub ailments: Ailments,
+    pub faults: MachineFaults,
     /// By row. The client keeps trying each until it has an answer.
     pub requests: BTreeMap<usize, Request>,
     pub answers: BTreeMap<usize, Answer>,
-    /// Whether the witness is shown every share that leaves.
+    /// Whether the checker is shown every share that leaves.
     thorough: bool,
     process: Option<Process>,
 }
@@ -103,10 +103,10 @@ impl Entropy for Randomness<'_> {
     }
 }
 
-impl Desk {
+impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
-        let (disk, snapshot, ailments, requests, answers, process) = Default::default();
-        Self { id, config, disk, snapshot, ailments, requests, answers, thorough, process }
+        let (disk, snapshot, faults, requests, answers, process) = Default::default();
+        Self { id, config, disk, snapshot, faults, requests, answers, thorough, process }
     }
 
     pub fn office(&self) -> Option<&Office> {
@@ -117,91 +117,90 @@ impl Desk {
         Some(&mut self.process.as_mut()?.office)
     }
 
-    pub fn start(&mut self, local: &mut Local, identity: &Identity, roster: Roster) -> Result<(), StartError> {
-        let (id, disk, run) = (self.id, &self.disk, RunId(local.random.u64(..)));
-        let uptime = local.uptime();
+    pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
+        let (id, disk, run) = (self.id, &self.disk, RunId(context.random.u64(..)));
+        let uptime = context.uptime();
         let office = Office::new(identity, roster, self.config.clone(), run, uptime, disk.stored(), disk.running_time)?;
-        local.clock_at_start = disk.running_time;
-        local.report(witness::report_of_start(id, disk, run, uptime.boot));
-        local.trace(|| format!("Office({}) starts run {:016x}", id.0, run.0));
+        context.clock_at_start = disk.running_time;
+        context.report(checker::report_of_start(id, disk, run, uptime.boot));
+        context.trace(|| format!("Office({}) starts run {:016x}", id.0, run.0));
         let cursors = clients::Cursors::new(disk);
         self.process =
             Some(Process { office, run, queue: VecDeque::new(), syncing: false, durable_writes: 0, cursors });
         Ok(())
     }
 
-    pub fn stop(&mut self, local: &mut Local) {
+    pub fn stop(&mut self, context: &mut Context) {
         let queued = self.process.as_ref().map_or(0, |process| process.queue.len());
-        let kept = if self.ailments.disk_full { 0 } else { local.random.usize(..=queued) };
+        let kept = if self.faults.disk_full { 0 } else { context.random.usize(..=queued) };
         if kept < queued {
-            local.mark("unsynced writes lost");
+            context.count("unsynced writes lost");
         }
-        self.commit(local, kept);
+        self.commit(context, kept);
         self.process = None;
     }
 
-    pub fn handle(&mut self, local: &mut Local, event: OfficeEvent) -> Step {
+    pub fn handle(&mut self, context: &mut Context, event: OfficeEvent) -> Step {
         let Some(Process { office, .. }) = &mut self.process else { return Ok(()) };
         match event {
-            OfficeEvent::Synced(count) => self.synced(local, count)?,
-            OfficeEvent::Done(done) => office.on_done(local.clock(), *done),
-            OfficeEvent::Read => self.read_inbox(local),
+            OfficeEvent::Synced(count) => self.synced(context, count)?,
+            OfficeEvent::Done(done) => office.on_done(context.clock(), *done),
+            OfficeEvent::Read => self.read_inbox(context),
             OfficeEvent::Cancel(id) => {
-                office.cancel(local.clock(), id);
-                local.report(move |witness| witness.cancelled(id));
+                office.cancel(context.clock(), id);
+                context.report(move |checker| checker.cancelled(id));
             }
         }
         Ok(())
     }
 
-    pub fn watch_frame(&self, local: &mut Local, frame: &[u8]) {
+    pub fn watch_frame(&self, context: &mut Context, frame: &[u8]) {
         if let Some(office) = self.office().filter(|_| self.thorough) {
-            witness::report_of_frame(office, frame).into_iter().for_each(|report| local.report(report));
+            checker::report_of_frame(office, frame).into_iter().for_each(|report| context.report(report));
         }
     }
 
     /// Starts the machine's jobs, queues its writes and loads, and commits all that is queued unless a commit is under way.
-    pub fn take_tasks(&mut self, local: &mut Local) -> Step {
-        let (Some(process), ailments) = (&mut self.process, self.ailments) else { return Ok(()) };
+    pub fn take_tasks(&mut self, context: &mut Context) -> Step {
+        let (Some(process), faults) = (&mut self.process, self.faults) else { return Ok(()) };
         while let Some(task) = process.office.poll_task() {
-            local.step()?;
+            context.step()?;
             match task {
                 Task::Write(write) => process.queue.push_back(Operation::Write(Box::new(write))),
                 Task::Load(id) => process.queue.push_back(Operation::Load(id)),
                 Task::Work(job) => {
                     let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;
-                    let done = job.run(&mut Randomness((!ailments.no_randomness).then_some(&mut local.random)));
-                    ailments.after_work(local, work, OfficeEvent::Done(Box::new(done)));
+                    let done = job.run(&mut Randomness((!faults.no_randomness).then_some(&mut context.random)));
+                    faults.after_work(context, work, OfficeEvent::Done(Box::new(done)));
                 }
             }
         }
-        let can_go = |operation: &&Operation| {
-            !process.syncing && (!ailments.disk_full || matches!(operation, Operation::Load(_)))
-        };
+        let can_go =
+            |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
         let batch = process.queue.iter().take_while(can_go);
         let (count, bytes) = batch.fold((0, 0), |(count, bytes), operation| (count + 1, bytes + operation.bytes()));
         if count > 0 {
             process.syncing = true;
-            ailments.after_work(local, SYNC + SYNC_PER_BYTE * bytes as Nanos, OfficeEvent::Synced(count));
+            faults.after_work(context, SYNC + SYNC_PER_BYTE * bytes as Nanos, OfficeEvent::Synced(count));
         }
         Ok(())
     }
 
-    fn synced(&mut self, local: &mut Local, count: usize) -> Step {
-        local.step()?;
-        for outcome in self.commit(local, count) {
-            local.step()?;
-            self.announce(local, outcome);
+    fn synced(&mut self, context: &mut Context, count: usize) -> Step {
+        context.step()?;
+        for outcome in self.commit(context, count) {
+            context.step()?;
+            self.announce(context, outcome);
         }
-        self.call_reader(local);
+        self.call_reader(context);
         Ok(())
     }
 
-    fn commit(&mut self, local: &mut Local, count: usize) -> Vec<Outcome> {
+    fn commit(&mut self, context: &mut Context, count: usize) -> Vec<Outcome> {
         let (Some(process), disk) = (&mut self.process, &mut self.disk) else { return Vec::new() };
         process.syncing = false;
-        if !self.ailments.disk_full {
-            disk.running_time = local.clock();
+        if !self.faults.disk_full {
+            disk.running_time = context.clock();
         }
         let apply = |operation| match operation {
             Operation::Accept(row, outgoing, content) => {
@@ -209,13 +208,13 @@ impl Desk {
                 Outcome::Accepted(row, outgoing, content)
             }
             Operation::Collect(id) => {
-                local.report(move |witness| witness.collected(id, false));
+                context.report(move |checker| checker.collected(id, false));
                 Outcome::Collected(id, disk.collect(id))
             }
             Operation::Write(write) => {
-                local.trace(|| format!("Office({}) stores {}", self.id.0, describe(&write)));
-                let report = witness::report_of_write(disk, local.clock(), process.office.roster(), &write);
-                report.into_iter().for_each(|report| local.report(report));
+                context.trace(|| format!("Office({}) stores {}", self.id.0, describe(&write)));
+                let report = checker::report_of_write(disk, context.clock(), process.office.roster(), &write);
+                report.into_iter().for_each(|report| context.report(report));
                 disk.apply(process.run, *write);
                 Outcome::Written
             }
@@ -224,16 +223,16 @@ impl Desk {
         process.queue.drain(..count).map(apply).collect()
     }
 
-    fn announce(&mut self, local: &mut Local, outcome: Outcome) {
-        let (Some(process), now) = (&mut self.process, local.clock()) else { return };
+    fn announce(&mut self, context: &mut Context, outcome: Outcome) {
+        let (Some(process), now) = (&mut self.process, context.clock()) else { return };
         match outcome {
             Outcome::Accepted(row, outgoing, content) => {
                 process.office.on_accepted(now, outgoing, Some(content));
-                self.answer(local, row, Some(outgoing.id));
+                self.answer(context, row, Some(outgoing.id));
             }
             Outcome::Collected(id, bytes) => {
                 bytes.into_iter().for_each(|bytes| process.office.on_collected(now, id, bytes));
-                local.report(move |witness| witness.collected(id, true));
+                context.report(move |checker| checker.collected(id, true));
             }
             Outcome::Written => {
                 process.durable_writes += 1;
@@ -244,10 +243,10 @@ impl Desk {
     }
 }
 
-impl Ailments {
-    fn after_work(self, local: &mut Local, work: Nanos, event: OfficeEvent) {
-        let extra = local.random.u64(..=nanos(self.slowness));
-        local.agenda.after(work + extra, Event::Office(local.starts, event));
+impl MachineFaults {
+    fn after_work(self, context: &mut Context, work: Nanos, event: OfficeEvent) {
+        let extra = context.random.u64(..=nanos(self.slowness));
+        context.events.after(work + extra, Event::Office(context.starts, event));
     }
 }
 

@@ -1,9 +1,9 @@
 //! Promises 3 and 5: ledgers as they are written, shares as they leave, and what the relays' taps saw.
 
-use super::Witness;
+use super::Checker;
 use crate::check::{Promise, worst_coalition};
 use crate::record::{self, RelayRef, SharingRef};
-use crate::sim::local::Report;
+use crate::sim::context::Report;
 use crate::tap::Observation;
 use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -42,10 +42,10 @@ pub fn report_of_frame(office: &Office, frame: &[u8]) -> Option<Report> {
     let (id, roster) = (MessageId { from: office.id(), to, run: header.run, seq: header.seq }, office.roster().clone());
     // The tag is left out, since it changes when either office gets a new key.
     let hash = FxBuildHasher.hash_one(&body[..body.len() - splitmesh_sharing::TAG_LEN]);
-    Some(Box::new(move |witness| witness.sent(id, &header, hash, roster.rules())))
+    Some(Box::new(move |checker| checker.sent(id, &header, hash, roster.rules())))
 }
 
-impl Witness {
+impl Checker {
     pub(super) fn keyed(&mut self, id: MessageId, keyed: Keyed, rules: &Rules) {
         let Keyed { is_first, sharing: keyed_by, needed, share_len, ledger, claimed } = keyed;
         if !is_first {
@@ -55,11 +55,11 @@ impl Witness {
         if surviving_shares(&ledger, jammers) < needed {
             self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
         }
-        if self.stories.get_mut(&id).is_some_and(|story| story.keyed_at.replace(self.now).is_some()) {
-            self.mark("shared afresh after a restore");
+        if self.messages.get_mut(&id).is_some_and(|facts| facts.keyed_at.replace(self.now).is_some()) {
+            self.count("shared afresh after a restore");
         }
         let wave_bytes = u64::from(ledger.first_wave()) * u64::from(share_len);
-        self.stories.entry(id).and_modify(|story| story.wave_bytes = wave_bytes);
+        self.messages.entry(id).and_modify(|facts| facts.wave_bytes = wave_bytes);
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert((id, keyed_by), sharing);
@@ -82,7 +82,7 @@ impl Witness {
             Some(earlier) if earlier != hash => {
                 self.breach(Promise::Secrecy, format_args!("share {} of {id} changed its bytes", header.index));
             }
-            Some(_) => self.mark("share sent again"),
+            Some(_) => self.count("share sent again"),
             None => {}
         }
     }
@@ -106,7 +106,7 @@ impl Witness {
             return;
         }
         if ledger.share_at(slot) == Some(index) {
-            self.mark("share sent to a copy");
+            self.count("share sent to a copy");
         } else {
             self.breach(Promise::Secrecy, format_args!("slot {slot} saw share {index} of {id}, off its ledger"));
         }

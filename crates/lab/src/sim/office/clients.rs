@@ -1,9 +1,9 @@
 //! An office's two clients: one hands messages over, and one reads and collects them.
 
-use super::{Desk, OfficeEvent, Operation};
-use crate::sim::agenda::{MICROSECOND, Nanos};
+use super::{OfficeEvent, OfficeNode, Operation};
+use crate::sim::context::{Context, Step};
 use crate::sim::disk::Disk;
-use crate::sim::local::{Local, Step};
+use crate::sim::events::{MICROSECOND, Nanos};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::{Content, MessageId, Outgoing, Progress};
 use splitmesh_roster::OfficeId;
@@ -66,73 +66,73 @@ impl Cursors {
     }
 }
 
-impl Desk {
+impl OfficeNode {
     /// The sending client hands over what is due and this run has not had, and the reader looks at the inbox.
-    pub fn serve_clients(&mut self, local: &mut Local) -> Step {
+    pub fn serve_clients(&mut self, context: &mut Context) -> Step {
         while let Some(process) = &mut self.process
             && let Some((&row, &request)) = self.requests.range(process.cursors.next_row..).next()
-            && request.due <= local.now()
+            && request.due <= context.now()
         {
-            local.step()?;
+            context.step()?;
             process.cursors.next_row = row + 1;
             match self.disk.by_row.get(&row) {
-                Some(&id) => self.answer(local, row, Some(id)),
-                None if self.ailments.disk_full => self.answer(local, row, None),
-                None => self.submit(local, row, request),
+                Some(&id) => self.answer(context, row, Some(id)),
+                None if self.faults.disk_full => self.answer(context, row, None),
+                None => self.submit(context, row, request),
             }
         }
-        self.call_reader(local);
+        self.call_reader(context);
         Ok(())
     }
 
-    fn submit(&mut self, local: &mut Local, row: usize, request: Request) {
+    fn submit(&mut self, context: &mut Context, row: usize, request: Request) {
         let Some(process) = &mut self.process else { return };
         let (content, deadline, order) =
-            (content(&request), local.clock() + request.deadline, process.cursors.next_order);
+            (content(&request), context.clock() + request.deadline, process.cursors.next_order);
         let next_seq = process.cursors.next_seq.entry(request.to).or_default();
         let id = MessageId { from: self.id, to: request.to, run: process.run, seq: *next_seq };
         (*next_seq, process.cursors.next_order) = (id.seq + 1, order + 1);
         let payload_len = payload_len(&content.envelope, request.bytes) as u32;
         let outgoing = Outgoing { id, order, payload_len, deadline, keyed: false, progress: Progress::Pending };
         process.queue.push_back(Operation::Accept(row, outgoing, content));
-        local.report(move |witness| witness.submitted(id, row, deadline));
-        local.trace(|| format!("row {row} is {id}"));
+        context.report(move |checker| checker.submitted(id, row, deadline));
+        context.trace(|| format!("row {row} is {id}"));
         if is_planted(Bug::AcceptBeforeSync) {
-            self.answer(local, row, Some(id));
+            self.answer(context, row, Some(id));
         }
     }
 
-    pub(super) fn answer(&mut self, local: &mut Local, row: usize, id: Option<MessageId>) {
+    pub(super) fn answer(&mut self, context: &mut Context, row: usize, id: Option<MessageId>) {
         if self.requests.remove(&row).is_some() {
-            self.answers.insert(row, id.map_or(Answer::Refused, |id| Answer::Accepted(id, local.now())));
-            id.into_iter().for_each(|id| local.report(move |witness| witness.accepted(id)));
+            self.answers.insert(row, id.map_or(Answer::Refused, |id| Answer::Accepted(id, context.now())));
+            id.into_iter().for_each(|id| context.report(move |checker| checker.accepted(id)));
         }
     }
 
-    pub(super) fn call_reader(&mut self, local: &mut Local) {
+    pub(super) fn call_reader(&mut self, context: &mut Context) {
         let last = self.disk.inbox.last_key_value().map(|(position, _)| *position);
         if self.process.as_ref().is_some_and(|process| Some(process.cursors.collected_below) <= last) {
-            self.ailments.after_work(local, READ, OfficeEvent::Read);
+            self.faults.after_work(context, READ, OfficeEvent::Read);
         }
     }
 
-    pub(super) fn read_inbox(&mut self, local: &mut Local) {
-        let Some(process) = self.process.as_mut().filter(|_| self.ailments.reader != Reader::Away) else { return };
+    pub(super) fn read_inbox(&mut self, context: &mut Context) {
+        let Some(process) = self.process.as_mut().filter(|_| self.faults.reader != Reader::Away) else { return };
         let first_new = process.cursors.read_below;
-        for (position, letter) in self.disk.inbox.range(first_new..) {
-            // As the real store does, it marks all that an earlier run stored.
+        for (position, entry) in self.disk.inbox.range(first_new..) {
+            // As the real store does, it counts all that an earlier run stored.
             let (id, content, marked) =
-                (letter.id, letter.content.clone(), letter.redelivered || letter.stored_by != process.run);
-            local.report(move |witness| witness.shown(id, &content, marked));
+                (entry.id, entry.content.clone(), entry.redelivered || entry.stored_by != process.run);
+            context.report(move |checker| checker.shown(id, &content, marked));
             process.cursors.read_below = position + 1;
         }
-        if self.ailments.reader == Reader::Picks {
-            let picked = self.disk.inbox.range(first_new..).filter(|_| local.random.bool());
-            process.queue.extend(picked.map(|(_, letter)| Operation::Collect(letter.id)));
+        if self.faults.reader == Reader::Picks {
+            let picked = self.disk.inbox.range(first_new..).filter(|_| context.random.bool());
+            process.queue.extend(picked.map(|(_, entry)| Operation::Collect(entry.id)));
         }
-        if self.ailments.reader == Reader::Collects {
+        if self.faults.reader == Reader::Collects {
             let read = self.disk.inbox.range(process.cursors.collected_below..);
-            process.queue.extend(read.map(|(_, letter)| Operation::Collect(letter.id)));
+            process.queue.extend(read.map(|(_, entry)| Operation::Collect(entry.id)));
             process.cursors.collected_below = process.cursors.read_below;
         }
     }

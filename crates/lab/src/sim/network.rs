@@ -1,6 +1,6 @@
 //! What lies between the hosts. It changes only while they stand still, so they can all read it at once.
 
-use super::agenda::{MICROSECOND, MILLISECOND, Nanos};
+use super::events::{MICROSECOND, MILLISECOND, Nanos};
 use crate::workload::Node;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
@@ -19,7 +19,7 @@ const LONGEST_RESEND: Nanos = 120_000 * MILLISECOND;
 
 /// What may happen to office-to-office frames at any hop, as if every relay were a little unreliable.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Weather {
+pub struct Impairment {
     pub lose: f64,
     pub repeat: f64,
     /// A frame that is put off comes after later ones, by up to `put_off_for`.
@@ -30,9 +30,9 @@ pub struct Weather {
 }
 
 /// Sees each frame as it reaches a node, and says whether the node gets it.
-pub type Sieve = Box<dyn Fn(Node, &Frame) -> bool + Send + Sync>;
+pub type Filter = Box<dyn Fn(Node, &Frame) -> bool + Send + Sync>;
 
-pub struct Place {
+pub struct Site {
     pub key: PublicKey,
     pub region: usize,
     pub access_delay: Nanos,
@@ -46,19 +46,19 @@ pub struct Place {
 }
 
 #[derive(Default)]
-pub struct Surroundings {
-    pub places: Vec<Place>,
+pub struct Network {
+    pub sites: Vec<Site>,
     pub region_delays: Vec<Vec<Nanos>>,
     pub addresses: FxHashMap<String, Vec<HostIndex>>,
-    pub weather: Weather,
+    pub impairment: Impairment,
     /// What met a cut is resent at ever longer pauses, as real TCP does, and not as soon as the cut heals.
     pub tcp_backs_off: bool,
-    pub sieve: Option<Sieve>,
+    pub filter: Option<Filter>,
 }
 
-impl Surroundings {
+impl Network {
     pub fn delay(&self, from: HostIndex, to: HostIndex) -> Nanos {
-        let (from, to) = (&self.places[from], &self.places[to]);
+        let (from, to) = (&self.sites[from], &self.sites[to]);
         (from.access_delay + self.region_delays[from.region][to.region] + to.access_delay).max(SHORTEST_DELAY)
     }
 
@@ -77,18 +77,18 @@ impl Surroundings {
     }
 
     pub fn is_cut(&self, from: HostIndex, to: HostIndex) -> bool {
-        self.places[from].cut_outward || self.places[to].cut_inward
+        self.sites[from].cut_outward || self.sites[to].cut_inward
     }
 
     /// An address leads to a relay that is present if it can, and otherwise to a closed port.
     pub fn resolve(&self, address: &str, random: &mut fastrand::Rng) -> Option<HostIndex> {
         let listed = self.addresses.get(address)?;
         let (before, from) = listed.split_at(random.usize(..listed.len()));
-        from.iter().chain(before).find(|&&host| self.places[host].present).or(from.first()).copied()
+        from.iter().chain(before).find(|&&host| self.sites[host].present).or(from.first()).copied()
     }
 
     pub fn is_blocked(&self, office: HostIndex, relay: HostIndex) -> bool {
-        let blocked = &self.places[office].blocked_operators;
-        self.places[relay].slot.is_some_and(|slot| blocked.contains(&slot.operator.0.into()))
+        let blocked = &self.sites[office].blocked_operators;
+        self.sites[relay].slot.is_some_and(|slot| blocked.contains(&slot.operator.0.into()))
     }
 }

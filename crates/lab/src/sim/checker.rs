@@ -8,10 +8,10 @@ mod secrecy;
 pub use disks::report_of_start;
 pub use secrecy::report_of_frame;
 
-use super::agenda::{MILLISECOND, Nanos};
-use super::desk::Request;
+use super::context::Report;
 use super::disk::Disk;
-use super::local::Report;
+use super::events::{MILLISECOND, Nanos};
+use super::office::Request;
 use crate::check::{Breach, Promise};
 use crate::record::Observed;
 use bytes::Bytes;
@@ -26,7 +26,7 @@ const MAX_BREACHES: usize = 50;
 
 /// One message under one id. A client that retries across a lost disk can give a row several.
 #[derive(Default)]
-struct Story {
+struct MessageFacts {
     row: usize,
     /// Its place in the order of submission.
     serial: usize,
@@ -55,7 +55,7 @@ struct Story {
 }
 
 #[derive(Clone, Default)]
-struct OfficeStory {
+struct OfficeFacts {
     starts: u32,
     rollbacks: u32,
     /// Until it has a successor.
@@ -75,7 +75,7 @@ pub struct Reading {
 }
 
 #[derive(Default)]
-pub struct Witness {
+pub struct Checker {
     tracing: bool,
     pub now: Nanos,
     /// The workload's time 0.
@@ -83,11 +83,11 @@ pub struct Witness {
     /// By row.
     pub requests: Vec<Request>,
     /// Since when no fault has been at work, but for jammers within the policy.
-    pub calm_since: Option<Nanos>,
+    pub faults_ended_at: Option<Nanos>,
     pub rules_tightened: bool,
-    stories: FxHashMap<MessageId, Story>,
-    offices: Vec<OfficeStory>,
-    runs: FxHashMap<RunId, disks::RunStory>,
+    messages: FxHashMap<MessageId, MessageFacts>,
+    offices: Vec<OfficeFacts>,
+    runs: FxHashMap<RunId, disks::RunFacts>,
     /// What the senders' present disks hold as pending: sender, recipient and serial.
     pending: BTreeSet<(OfficeId, OfficeId, usize)>,
     /// The latest in send order that each pair has ever delivered.
@@ -98,12 +98,12 @@ pub struct Witness {
     pub readings: Vec<Reading>,
     pub breaches: Vec<Breach>,
     /// How often each outcome and rare case came up.
-    pub marks: BTreeMap<&'static str, u64>,
+    pub counts: BTreeMap<&'static str, u64>,
 }
 
-impl Witness {
+impl Checker {
     pub fn new(offices: usize, tracing: bool) -> Self {
-        Self { tracing, offices: vec![OfficeStory::default(); offices], ..Self::default() }
+        Self { tracing, offices: vec![OfficeFacts::default(); offices], ..Self::default() }
     }
 
     pub fn breach(&mut self, promise: Promise, what: impl std::fmt::Display) {
@@ -112,8 +112,8 @@ impl Witness {
         }
     }
 
-    pub fn mark(&mut self, name: &'static str) {
-        *self.marks.entry(name).or_default() += 1;
+    pub fn count(&mut self, name: &'static str) {
+        *self.counts.entry(name).or_default() += 1;
     }
 
     /// In the workload's time.
@@ -128,21 +128,21 @@ impl Witness {
     }
 
     pub fn submitted(&mut self, id: MessageId, row: usize, deadline: Time) {
-        let story = Story { row, serial: self.stories.len(), deadline, ..Story::default() };
-        self.pending.insert((id.from, id.to, story.serial));
-        self.stories.insert(id, story);
+        let facts = MessageFacts { row, serial: self.messages.len(), deadline, ..MessageFacts::default() };
+        self.pending.insert((id.from, id.to, facts.serial));
+        self.messages.insert(id, facts);
     }
 
     pub fn accepted(&mut self, id: MessageId) {
-        self.stories.entry(id).and_modify(|story| story.accepted = true);
+        self.messages.entry(id).and_modify(|facts| facts.accepted = true);
     }
 
     pub fn cancelled(&mut self, id: MessageId) {
-        self.stories.entry(id).and_modify(|story| story.cancelled = true);
+        self.messages.entry(id).and_modify(|facts| facts.cancelled = true);
     }
 
     pub fn damaged(&mut self, id: MessageId) {
-        self.stories.entry(id).and_modify(|story| story.damaged = true);
+        self.messages.entry(id).and_modify(|facts| facts.damaged = true);
     }
 
     pub fn revoked(&mut self, office: usize) {
@@ -160,14 +160,14 @@ impl Witness {
 
     /// Zero until it is keyed.
     pub fn wave_bytes(&self, id: MessageId) -> u64 {
-        self.stories.get(&id).map_or(0, |story| story.wave_bytes)
+        self.messages.get(&id).map_or(0, |facts| facts.wave_bytes)
     }
 
-    fn sender(&self, id: MessageId) -> &OfficeStory {
+    fn sender(&self, id: MessageId) -> &OfficeFacts {
         &self.offices[id.from.0 as usize]
     }
 
-    fn recipient(&self, id: MessageId) -> &OfficeStory {
+    fn recipient(&self, id: MessageId) -> &OfficeFacts {
         &self.offices[id.to.0 as usize]
     }
 }
@@ -188,15 +188,15 @@ pub fn report_of_write(disk: &Disk, clock: Time, roster: &Roster, write: &Write)
                 claimed: exposure.worst_coalition,
             };
             let roster = roster.clone();
-            Box::new(move |witness| witness.keyed(id, keying, roster.rules()))
+            Box::new(move |checker| checker.keyed(id, keying, roster.rules()))
         }
         Write::Progress { id, progress } => {
             let before = disk.progress(id);
-            Box::new(move |witness| witness.progressed(clock, id, before, progress))
+            Box::new(move |checker| checker.progressed(clock, id, before, progress))
         }
         Write::Deliver { id, .. } => {
             let known = disk.history.about(id);
-            Box::new(move |witness| witness.delivered(id, known))
+            Box::new(move |checker| checker.delivered(id, known))
         }
         Write::Record { .. } => return None,
     })

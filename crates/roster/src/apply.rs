@@ -1,10 +1,11 @@
 //! Checking an update, and taking it into the roster.
 
-use crate::cards::{CardClaim, short_hash};
+use crate::claims::{Claims, Content, short_hash};
 use crate::error::require;
 use crate::identity::encode;
 use crate::list::{List, SignedDelta};
-use crate::update::{FORMAT, Kind, Signed};
+use crate::sync::CLAIM_BITS;
+use crate::update::{FORMAT, Kind};
 use crate::{Enrolment, Error, MAX_OFFICES, MAX_UPDATE, NetworkId, OfficeEntry, Proposal, PublicKey};
 use crate::{Roster, Signer, Update};
 use splitmesh_flow::{OperatorId, Slot};
@@ -36,7 +37,8 @@ impl Roster {
             rules: Arc::default(),
             relays: Arc::default(),
             offices: Arc::new(List::new(0)),
-            cards: Arc::default(),
+            cards: Claims::new(),
+            profiles: Claims::new(),
             contested: BTreeSet::new(),
             digest: 0,
         };
@@ -83,7 +85,8 @@ impl Roster {
             Kind::Charter(proposal) => self.judge_charter(proposal),
             Kind::Relays(delta) => self.judge_relays(delta),
             Kind::Offices(delta) => self.judge_offices(delta),
-            Kind::Card(card) => self.judge_card(card),
+            Kind::Card(card) => self.cards.judge(card, self.network, &self.offices),
+            Kind::Profile(profile) => self.profiles.judge(profile, self.network, &self.offices),
         }?;
         let fits = applied == Applied::Known || encode(update).len() <= MAX_UPDATE;
         require!(fits, "an update takes at most {MAX_UPDATE} bytes");
@@ -142,25 +145,6 @@ impl Roster {
         })
     }
 
-    fn judge_card(&self, signed: &Signed<CardClaim>) -> Result<Applied, Error> {
-        let claim = &signed.body;
-        let signer = Signer::Office(claim.office);
-        let office = self.enrolled_office(claim.office).ok_or(Error::Gap(signer))?;
-        if office.key != claim.key && !office.former_keys.contains(&claim.key) {
-            return Err(Error::Gap(signer));
-        }
-        if office.key != claim.key || office.revoked {
-            return Err(Error::Outdated { signer, version: claim.version });
-        }
-        // Cards are compared by the bucket, so a peer in good faith sends some that are older than ours.
-        if self.cards.get(claim.office).is_some_and(|held| held.rank >= claim.rank()) {
-            return Ok(Applied::Known);
-        }
-        claim.card.validate()?;
-        signed.verify(self.network, office.key, signer)?;
-        Ok(Applied::New)
-    }
-
     /// What the lists and their readers rely on, since anyone who edits a file can also mend its checksums.
     fn check_fit(&self, update: &Update) -> Result<(), Error> {
         const MISPLACED: Error = Error::Damaged("an entry has no place under its charter");
@@ -181,7 +165,8 @@ impl Roster {
                 relay.iter().try_for_each(|relay| relay.entry.validate())
             }
             Kind::Offices(signed) => signed.body.validate().and_then(|()| validate_offices(signed)),
-            Kind::Card(signed) => signed.body.card.validate(),
+            Kind::Card(signed) => signed.body.content.validate(),
+            Kind::Profile(signed) => signed.body.content.validate(),
         }
     }
 
@@ -195,12 +180,12 @@ impl Roster {
                 }
             }
             Kind::Offices(delta) => {
-                Arc::make_mut(&mut self.offices).insert(delta);
-                if !self.cards.is_empty() {
-                    self.cards = Arc::new(self.cards.under(&self.offices));
-                }
+                let changed = Arc::make_mut(&mut self.offices).insert(delta);
+                self.cards.refresh(&changed, &self.offices);
+                self.profiles.refresh(&changed, &self.offices);
             }
-            Kind::Card(card) => Arc::make_mut(&mut self.cards).insert(card, &self.offices),
+            Kind::Card(card) => self.cards.insert(card, &self.offices),
+            Kind::Profile(profile) => self.profiles.insert(profile, &self.offices),
         }
     }
 
@@ -230,8 +215,9 @@ impl Roster {
         let suspects = self.contested_keys().chain(suspects);
         self.contested = suspects.filter(|&key| self.slots_of(key).count() > 1).collect();
         let relays: Vec<_> = self.relays.iter().map(|list| list.summary()).collect();
-        let state = (self.network, self.charters.len(), relays, self.offices.summary(), self.cards.sum());
-        self.digest = short_hash(blake3::hash(&encode(&state)).into());
+        let lists = (self.network, self.charters.len(), relays, self.offices.summary());
+        let claims = self.cards.sum() ^ self.profiles.sum();
+        self.digest = short_hash(blake3::hash(&encode(&lists)).into()) & !CLAIM_BITS | claims & CLAIM_BITS;
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the roster says about one relay or one office.
 
+use crate::claims::Content;
 use crate::error::require;
 use crate::identity::{Signature, Statement};
 use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey};
@@ -84,6 +85,25 @@ impl Card {
         let blocked = self.blocked.as_ref().map_or(0, Vec::len);
         require!(blocked <= MAX_OPERATORS, "a card lists at most {MAX_OPERATORS} blocked operators");
         Ok(())
+    }
+}
+
+impl Content for Card {
+    const PURPOSE: &'static str = "splitmesh roster 1 card";
+    type Rank = u32;
+    /// The delegate's entry, with this card in it.
+    type View = OfficeEntry;
+
+    fn validate(&self) -> Result<(), Error> {
+        Card::validate(self)
+    }
+
+    fn rank(&self, version: u32) -> Result<u32, Error> {
+        Ok(version)
+    }
+
+    fn view(&self, enrolled: &OfficeEntry) -> Result<OfficeEntry, Error> {
+        Ok(OfficeEntry { card: self.clone(), ..enrolled.clone() })
     }
 }
 

@@ -1,20 +1,21 @@
 //! The signed membership of a network.
 //!
 //! The root keys sign the [`Charter`], which names a key for each operator and one for the delegate. Each of those
-//! signs one list, of relays or of offices, and an office may sign its own [`Card`]. Every change is an [`Update`],
-//! and nodes that are offered the same updates end with the same [`Roster`], whatever the order.
+//! signs one list, of relays or of offices, and an office may sign its own [`Card`] and [`Epoch`]. Every change is
+//! an [`Update`], and nodes that are offered the same updates end with the same [`Roster`], whatever the order.
 //!
 //! Nothing here reads a clock, and only [`file`] touches a disk.
 
 mod apply;
-mod cards;
 mod charter;
+mod claims;
 mod entry;
 mod error;
 pub mod file;
 pub mod founding;
 mod identity;
 mod list;
+mod profile;
 mod roster;
 mod sign;
 mod sync;
@@ -27,6 +28,7 @@ pub use charter::{Charter, MAX_OPERATORS, MAX_SLOTS, OperatorEntry, Proposal, Ro
 pub use entry::{Card, Enrolment, MAX_OFFICES, Member, OfficeEntry, OfficeId, RelayEntry, check_address, check_name};
 pub use error::{Error, Signer};
 pub use identity::{Identity, NetworkId, PublicKey};
+pub use profile::Epoch;
 pub use roster::Roster;
 pub use sync::Versions;
 pub use update::{MAX_UPDATE, Update};

@@ -212,22 +212,27 @@ impl<T: Item> List<T> {
         if has_twin { Err(Error::Fork { signer, version }) } else { Ok(Applied::New) }
     }
 
-    pub fn insert(&mut self, signed: &SignedDelta<T>) {
+    /// Returns the places that changed.
+    pub fn insert(&mut self, signed: &SignedDelta<T>) -> Vec<u32> {
         let delta = &signed.body;
-        for &(place, _) in &delta.items {
-            if self.is_written_by(place, delta) {
-                self.sum = self.sum - self.weight(self.writer(place)) + self.weight(Some(delta));
-                self.places.resize(self.end().max(place + 1) as usize, None);
-                self.places[place as usize] = Some(signed.clone());
-            }
-        }
+        let places = delta.items.iter().map(|item| item.0);
+        let mut changed: Vec<u32> = places.filter(|&place| self.is_written_by(place, delta)).collect();
+        changed.iter().for_each(|&place| self.write(place, Some(signed.clone())));
         if delta.version > self.head {
             (self.head, self.seal) = (delta.version, delta.seal);
         }
         if self.seal == Some(self.sum) {
             self.whole.version = self.head;
-            self.drop_leftovers();
+            changed.extend(self.drop_leftovers());
         }
+        changed
+    }
+
+    fn write(&mut self, place: u32, writer: Option<SignedDelta<T>>) {
+        let weight = self.weight(writer.as_ref().map(|signed| &signed.body));
+        self.sum = self.sum - self.weight(self.writer(place)) + weight;
+        self.places.resize(self.end().max(place + 1) as usize, None);
+        self.places[place as usize] = writer;
         (self.by_key, self.by_name) = Default::default();
     }
 
@@ -235,13 +240,15 @@ impl<T: Item> List<T> {
         writer.filter(|delta| delta.epoch == self.whole.epoch).map_or(0, |delta| delta.version.into())
     }
 
-    fn drop_leftovers(&mut self) {
-        if std::mem::take(&mut self.has_leftovers) {
-            for place in &mut self.places {
-                place.take_if(|delta| delta.body.epoch != self.whole.epoch);
-            }
-            self.places.truncate(self.places.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+    fn drop_leftovers(&mut self) -> Vec<u32> {
+        if !std::mem::take(&mut self.has_leftovers) {
+            return Vec::new();
         }
+        let is_left_over = |place: &u32| self.writer(*place).is_some_and(|delta| delta.epoch != self.whole.epoch);
+        let leftovers: Vec<u32> = (0..self.end()).filter(is_left_over).collect();
+        leftovers.iter().for_each(|&place| self.write(place, None));
+        self.places.truncate(self.places.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+        leftovers
     }
 
     /// Signs the deltas that write these items on top of this copy.

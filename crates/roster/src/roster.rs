@@ -1,7 +1,9 @@
 //! The roster, and the questions that it answers.
 
-use crate::cards::Cards;
+use crate::claims::Claims;
 use crate::list::List;
+use crate::profile::EncodedProfile;
+use crate::{Card, Epoch};
 use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
 use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::BTreeSet;
@@ -20,7 +22,8 @@ pub struct Roster {
     /// One for each operator, empty once it is removed.
     pub(crate) relays: Arc<Vec<Arc<RelayList>>>,
     pub(crate) offices: Arc<List<OfficeEntry>>,
-    pub(crate) cards: Arc<Cards>,
+    pub(crate) cards: Claims<Card>,
+    pub(crate) profiles: Claims<EncodedProfile>,
     pub(crate) contested: BTreeSet<PublicKey>,
     pub(crate) digest: u64,
 }
@@ -65,7 +68,12 @@ impl Roster {
     }
 
     pub fn office(&self, id: OfficeId) -> Option<&OfficeEntry> {
-        self.cards.get(id).map(|held| &held.entry).or_else(|| self.enrolled_office(id))
+        self.cards.get(id).map(|held| &held.view).or_else(|| self.enrolled_office(id))
+    }
+
+    /// `None` until the office's present key has claimed one.
+    pub fn epoch(&self, office: OfficeId) -> Option<Epoch> {
+        self.profiles.get(office).map(|held| held.view.epoch)
     }
 
     /// The entry as the delegate signed it, without the office's own card.
@@ -127,7 +135,7 @@ impl Roster {
         }
     }
 
-    /// Equal rosters have equal digests.
+    /// Equal rosters have equal digests. The low bits stand for the offices' own claims, and the rest for all else.
     pub fn digest(&self) -> u64 {
         self.digest
     }

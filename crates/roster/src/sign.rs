@@ -1,21 +1,39 @@
 //! Making updates. Each builds on this copy of the roster, and leaves it to the caller to apply them.
 
-use crate::PublicKey;
-use crate::cards::CardClaim;
+use crate::claims::{Claim, Claims, Content, SignedClaim};
 use crate::error::require;
+use crate::profile::Profile;
 use crate::update::{Kind, Signed};
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
+use crate::{Epoch, PublicKey};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Roster {
     /// An office's own word on where it is and what it reaches.
     pub fn sign_card(&self, identity: &Identity, card: Card) -> Result<Update, Error> {
+        self.sign_claim(identity, &self.cards, card).map(Kind::Card).map(Update::new)
+    }
+
+    /// An office's claim of an epoch. It changes nothing in a roster that holds a higher one.
+    pub fn sign_epoch(&self, identity: &Identity, epoch: Epoch) -> Result<Update, Error> {
+        self.sign_claim(identity, &self.profiles, Profile { epoch }.encode()).map(Kind::Profile).map(Update::new)
+    }
+
+    fn sign_claim<T: Content + Eq>(
+        &self,
+        identity: &Identity,
+        claims: &Claims<T>,
+        content: T,
+    ) -> Result<SignedClaim<T>, Error> {
         let key = identity.public();
         let Some(Member::Office(office)) = self.member(&key) else { return Err(Error::NotASigner(key)) };
-        card.validate()?;
-        let version = self.cards.get(office).map_or(0, |held| held.rank.0).saturating_add(1);
-        Ok(Update::new(Kind::Card(Signed::new(identity, self.network, CardClaim { office, key, version, card }))))
+        content.validate()?;
+        // Saying the same again must not send a new update to every node.
+        if let Some(held) = claims.get(office).filter(|held| held.signed.body.content == content) {
+            return Ok(held.signed.clone());
+        }
+        Ok(Signed::new(identity, self.network, Claim { office, key, version: claims.next_version(office), content }))
     }
 
     /// Puts a relay in the slot that it countersigned for, in place of any that is there.

@@ -1,30 +1,67 @@
 //! Finding what another copy of the roster lacks.
 
+use crate::claims::Buckets;
 use crate::list::Mark;
 use crate::update::Kind;
 use crate::{Charter, Roster, Update};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::OperatorId;
-use std::collections::BTreeMap;
 
-/// How far a roster has come with each signer: about 2 bytes an operator, and at most 7 KiB for all cards.
+/// The part of a roster's digest that stands for the offices' own claims.
+pub(crate) const CLAIM_BITS: u64 = u32::MAX as u64;
+
+/// How far a roster has come with each signer: about 2 bytes an operator, and at most 7 KiB for all claims.
 /// The default is that of a roster with nothing in it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     charter: u32,
     offices: Mark,
     relays: Vec<Mark>,
-    cards: BTreeMap<u16, u32>,
+    /// `None` if claims are not to be compared.
+    claims: Option<Buckets>,
+}
+
+impl Default for Versions {
+    fn default() -> Self {
+        Self { charter: 0, offices: Mark::default(), relays: Vec::new(), claims: Some(Buckets::new()) }
+    }
 }
 
 impl Roster {
     pub fn versions(&self) -> Versions {
+        self.versions_with(true)
+    }
+
+    /// For a peer with this digest. Churn changes the digest every few minutes, and then the claims are left out.
+    pub fn versions_for(&self, their_digest: u64) -> Versions {
+        self.versions_with((self.digest ^ their_digest) & CLAIM_BITS != 0)
+    }
+
+    /// In answer to a peer's versions, with the claims only if those have them.
+    pub fn versions_answering(&self, theirs: &Versions) -> Versions {
+        self.versions_with(theirs.claims.is_some())
+    }
+
+    fn versions_with(&self, claims: bool) -> Versions {
         Versions {
             charter: self.charter().version,
             offices: self.offices.mark(),
             relays: self.relays.iter().map(|list| list.mark()).collect(),
-            cards: self.cards.buckets(),
+            claims: claims.then(|| self.buckets()),
         }
+    }
+
+    fn buckets(&self) -> Buckets {
+        let mut buckets = Buckets::new();
+        self.cards.add_to(&mut buckets);
+        self.profiles.add_to(&mut buckets);
+        buckets
+    }
+
+    fn claims_unlike(&self, theirs: &Buckets) -> Vec<Kind> {
+        let ours = self.buckets();
+        let profiles = self.profiles.unlike(&ours, theirs).map(Kind::Profile);
+        profiles.chain(self.cards.unlike(&ours, theirs).map(Kind::Card)).collect()
     }
 
     /// What a roster at those versions may lack, in an order that applies.
@@ -33,8 +70,8 @@ impl Roster {
         let charters = self.charters.iter().skip(theirs.charter as usize).cloned().map(Kind::Charter);
         let offices = self.offices.since(theirs.offices).into_iter().map(Kind::Offices);
         let relays = self.relays.iter().zip(marks).flat_map(|(list, mark)| list.since(mark)).map(Kind::Relays);
-        let cards = self.cards.unlike(&theirs.cards).into_iter().map(Kind::Card);
-        let mut kinds: Vec<_> = charters.chain(offices).chain(relays).chain(cards).collect();
+        let claims = theirs.claims.iter().flat_map(|theirs| self.claims_unlike(theirs));
+        let mut kinds: Vec<_> = charters.chain(offices).chain(relays).chain(claims).collect();
         kinds.retain(|kind| self.last_charter_for(kind) >= theirs.charter.min(self.charter().version));
         kinds.sort_by_key(|kind| self.last_charter_for(kind));
         kinds.into_iter().map(Update::new).collect()
@@ -49,7 +86,7 @@ impl Roster {
                 let operator = charter.operator(OperatorId(delta.body.list));
                 operator.is_some_and(|operator| operator.signer.epoch == delta.body.epoch)
             }
-            Kind::Card(_) => true,
+            Kind::Card(_) | Kind::Profile(_) => true,
         };
         self.charters.iter().rfind(|held| holds(&held.charter)).map_or(0, |held| held.charter.version)
     }

@@ -2,6 +2,7 @@
 
 mod charters;
 mod convergence;
+mod epochs;
 mod files;
 mod keys;
 mod refusals;
@@ -59,5 +60,6 @@ fn assert_same(a: &Roster, b: &Roster) {
     assert_eq!(a.rules(), b.rules());
     assert_eq!(a.relays().collect::<Vec<_>>(), b.relays().collect::<Vec<_>>());
     assert_eq!(a.offices().collect::<Vec<_>>(), b.offices().collect::<Vec<_>>());
+    assert!(a.offices().all(|(id, _)| a.epoch(id) == b.epoch(id)));
     assert_eq!(a.digest(), b.digest());
 }

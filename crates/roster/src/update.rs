@@ -1,9 +1,10 @@
 //! The signed changes that travel between nodes.
 
-use crate::cards::CardClaim;
+use crate::claims::SignedClaim;
 use crate::identity::{Signature, Statement};
 use crate::list::{Item, SignedDelta};
-use crate::{Enrolment, Error, Identity, Member, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
+use crate::profile::EncodedProfile;
+use crate::{Card, Enrolment, Error, Identity, Member, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -24,7 +25,8 @@ pub(crate) enum Kind {
     /// `None` leaves a slot vacant.
     Relays(SignedDelta<Option<Enrolment>>),
     Offices(SignedDelta<OfficeEntry>),
-    Card(Arc<Signed<CardClaim>>),
+    Card(SignedClaim<Card>),
+    Profile(SignedClaim<EncodedProfile>),
 }
 
 impl Update {
@@ -35,7 +37,7 @@ impl Update {
     /// False if [`crate::Roster::member`] is sure to say of `key` what it `was` before. It is far quicker than asking.
     pub fn may_change(&self, key: PublicKey, was: Option<Member>) -> bool {
         match (&self.kind, was) {
-            (Kind::Card(_), _) => false,
+            (Kind::Card(_) | Kind::Profile(_), _) => false,
             (Kind::Charter(_), _) | (_, None) => true,
             (Kind::Offices(_), Some(member)) => matches!(member, Member::Office(_)),
             (Kind::Relays(delta), Some(member)) => {
@@ -49,12 +51,18 @@ impl Update {
         if let Kind::Charter(proposal) = &self.kind { Some(proposal) } else { None }
     }
 
+    /// Whether this is an office's claim of an epoch, which its mail may be waiting for, rather than its card.
+    pub fn claims_epoch(&self) -> bool {
+        matches!(self.kind, Kind::Profile(_))
+    }
+
     pub fn signer(&self) -> Signer {
         match &self.kind {
             Kind::Charter(_) => Signer::Root,
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
             Kind::Offices(_) => Signer::Delegate,
             Kind::Card(card) => Signer::Office(card.body.office),
+            Kind::Profile(profile) => Signer::Office(profile.body.office),
         }
     }
 }

@@ -117,3 +117,14 @@ fn entries_from_an_epoch_that_has_not_begun_are_refused() {
     updates.extend(reissued.iter().cloned().chain([charter]));
     assert!(matches!(file::decode_own(&file::encode_updates(&updates)), Err(Error::Damaged(_))));
 }
+
+/// Version 0.2.0 wrote this file: [`network`], a card from its first office, and the second office revoked.
+#[test]
+fn a_released_roster_and_its_cards_still_verify() {
+    let bytes = include_bytes!("released.roster");
+    let roster = Roster::verified(&file::decode_updates(bytes).unwrap()).unwrap();
+    assert_eq!(roster.office(OfficeId(0)).unwrap().card.site, "Goma");
+    assert!(roster.office(OfficeId(1)).unwrap().revoked);
+    assert_eq!((roster.relays().count(), roster.epoch(OfficeId(0))), (12, None));
+    assert_eq!(file::export(&roster), bytes);
+}

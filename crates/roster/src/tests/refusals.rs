@@ -1,5 +1,5 @@
 use super::*;
-use crate::cards::CardClaim;
+use crate::claims::Claim;
 use crate::update::{Kind, Signed};
 
 #[test]
@@ -101,7 +101,7 @@ fn an_office_signs_only_its_own_card_and_only_until_it_is_revoked() {
     let mut net = network();
     let (thief, network) = (net.offices[0].clone(), net.roster.network());
     for key in [thief.public(), net.offices[1].public()] {
-        let claim = CardClaim { office: OfficeId(1), key, version: 1, card: card_at("nowhere") };
+        let claim = Claim { office: OfficeId(1), key, version: 1, content: card_at("nowhere") };
         refusal(&net.roster, &Update::new(Kind::Card(Signed::new(&thief, network, claim))));
     }
 
@@ -130,6 +130,7 @@ fn no_change_to_a_byte_of_an_update_passes() {
     let before = net.roster.clone();
     let updates = [
         net.roster.sign_card(&net.offices[0], card_at("Goma")).unwrap(),
+        net.roster.sign_epoch(&net.offices[0], Epoch { number: 1, id: 2 }).unwrap(),
         net.enrol_relay(&relay_at(slot(2, 3))).unwrap().1,
         net.revoke(OfficeId(4)).unwrap(),
         net.merge_owners(OperatorId(0), OperatorId(1)).unwrap(),

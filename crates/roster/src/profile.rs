@@ -1,0 +1,66 @@
+//! What an office says of its own store. The fields are tagged, and a node skips and passes on those it does not know.
+
+use crate::claims::Content;
+use crate::error::require;
+use crate::{Error, OfficeEntry};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// Every node keeps every office's profile. This leaves room for a post-quantum public key.
+pub(crate) const MAX_PROFILE: usize = 2048;
+
+/// One life of an office's store. A store that is new, restored or found to be old claims the next number.
+///
+/// The roster keeps the highest claim in this type's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+pub struct Epoch {
+    #[n(0)]
+    pub number: u32,
+    /// Random, since two offline copies of one store take the same number.
+    #[n(1)]
+    pub id: u64,
+}
+
+/// A field that is added must be optional, so that earlier profiles still decode.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Profile {
+    #[n(0)]
+    pub epoch: Epoch,
+}
+
+/// A [`Profile`] in CBOR. The signature covers these bytes, so unknown fields survive being passed on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EncodedProfile(pub Vec<u8>);
+
+impl Profile {
+    pub fn encode(&self) -> EncodedProfile {
+        EncodedProfile(minicbor::to_vec(self).expect("plain data always encodes into memory"))
+    }
+}
+
+impl EncodedProfile {
+    fn decode(&self) -> Result<Profile, Error> {
+        require!(self.0.len() <= MAX_PROFILE, "an office's profile takes at most {MAX_PROFILE} bytes");
+        minicbor::decode(&self.0).map_err(|error| Error::Invalid(format!("an office's profile is malformed: {error}")))
+    }
+}
+
+impl Content for EncodedProfile {
+    const PURPOSE: &'static str = "splitmesh roster 1 profile";
+    /// The epoch comes first, so that nothing an older store signs can displace a later one.
+    type Rank = (Epoch, u32);
+    type View = Profile;
+
+    fn validate(&self) -> Result<(), Error> {
+        self.decode().map(drop)
+    }
+
+    fn rank(&self, version: u32) -> Result<Self::Rank, Error> {
+        Ok((self.decode()?.epoch, version))
+    }
+
+    fn view(&self, _: &OfficeEntry) -> Result<Profile, Error> {
+        self.decode()
+    }
+}

@@ -114,6 +114,7 @@ fn open_store(
 fn explain(error: Error, dir: &Path) -> anyhow::Error {
     let advice = match error {
         Error::Damaged(_) => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
+        Error::Unreadable(_) => " (nothing was deleted; if the disk is sound and this recurs, restore a backup)",
         _ => "",
     };
     anyhow::Error::new(error).context(format!("cannot use the store in {}{advice}", dir.display()))

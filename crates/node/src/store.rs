@@ -63,6 +63,7 @@ pub struct Store {
     packing: prune::Packing,
     /// The number of the last commit before the latest checkpoint.
     checkpointed: u64,
+    doubt: Option<commit::Doubt>,
 }
 
 /// What one recipient has in the outbox.

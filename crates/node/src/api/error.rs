@@ -26,6 +26,7 @@ pub enum Code {
     Corrupt,
     Internal,
     Busy,
+    OutcomeUnknown,
     OutboxFull,
     DiskFull,
 }
@@ -42,7 +43,7 @@ impl Code {
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Busy | Self::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutboxFull | Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
         }
     }
@@ -83,6 +84,12 @@ impl Error {
             Refusal::Disk(cause) => {
                 Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
             }
+            Refusal::OutcomeUnknown(cause) => Self::new(
+                Code::OutcomeUnknown,
+                format!(
+                    "this office's disk failed ({cause}), and the request may have taken effect: try again, under the same idempotency key"
+                ),
+            ),
             Refusal::Damaged(what) => store::Error::Damaged(what).into(),
         }
     }

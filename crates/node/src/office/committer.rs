@@ -59,6 +59,10 @@ pub struct Committer {
     /// Each with the number of the write that it waits for.
     flushes: Vec<(u64, FlushReply)>,
     stall: Option<String>,
+    /// Whether the commit that is in doubt holds a client's request.
+    is_client_in_doubt: bool,
+    /// When a load has met a disk error, loads wait until this.
+    load_at: Option<Instant>,
     write_at: Option<Instant>,
     erase_at: Option<Instant>,
     last_upkeep: Instant,
@@ -83,6 +87,8 @@ impl Committer {
             loads: Vec::new(),
             flushes: Vec::new(),
             stall: None,
+            is_client_in_doubt: false,
+            load_at: None,
             write_at: None,
             erase_at: None,
             last_upkeep: Instant::now(),
@@ -128,7 +134,8 @@ impl Committer {
         if self.erase_at.is_none() && self.store.has_bytes_to_erase() {
             self.erase_at = Some(Instant::now() + ERASE_ROUND);
         }
-        let wake_at = [self.write_at, self.erase_at].into_iter().flatten().fold(self.upkeep_at(), Instant::min);
+        let wake_at =
+            [self.write_at, self.erase_at, self.load_at].into_iter().flatten().fold(self.upkeep_at(), Instant::min);
         let first = match requests.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
             Ok(first) => first,
             Err(error) => return error == RecvTimeoutError::Timeout,
@@ -169,15 +176,30 @@ impl Committer {
 
     /// A load waits only for the write that keys its own message.
     fn load(&mut self) {
+        if self.load_at.is_some_and(|at| at > Instant::now()) {
+            return;
+        }
+        let is_retry = self.load_at.take().is_some();
         for id in mem::take(&mut self.loads) {
             if self.writes.iter().any(|write| matches!(write, Write::Key { id: keyed, .. } if *keyed == id)) {
                 self.loads.push(id);
                 continue;
             }
-            let loaded = self.store.load(id).map_err(|error| {
-                tracing::error!(%id, %error, "cannot read a message from the outbox");
-                Corrupt
-            });
+            let loaded = match self.store.load(id) {
+                Ok(loaded) => Ok(loaded),
+                Err(error @ Error::Damaged(_)) => {
+                    tracing::error!(%id, %error, "a message in the outbox is damaged");
+                    Err(Corrupt)
+                }
+                Err(error) => {
+                    if !is_retry {
+                        tracing::warn!(%id, %error, "cannot read a message from the outbox yet");
+                    }
+                    self.load_at = Some(Instant::now() + RETRY_AFTER);
+                    self.loads.push(id);
+                    continue;
+                }
+            };
             self.driver.post([Event::Loaded(id, Box::new(loaded))]);
         }
     }
@@ -186,13 +208,14 @@ impl Committer {
         let (clients, writes) = (mem::take(&mut self.clients), self.writes_that_fit());
         match self.commit(writes, &clients, None) {
             Ok(outcomes) => {
-                self.set_stall(None);
+                let doubt = self.resolve_doubt();
+                self.set_stall(doubt);
                 self.announce(writes, clients.into_iter().zip(outcomes));
             }
             Err(_) => self.commit_one_by_one(clients)?,
         }
         let pause = if self.stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
-        self.write_at = (!self.writes.is_empty()).then(|| Instant::now() + pause);
+        self.write_at = (!self.writes.is_empty() || self.stall.is_some()).then(|| Instant::now() + pause);
         let is_answered = |(write, _): &mut (u64, FlushReply)| *write <= self.durable_writes || self.stall.is_some();
         for (_, reply) in self.flushes.extract_if(.., is_answered) {
             let _ = reply.send(self.stall.clone().map_or(Ok(()), |stall| Err(Refusal::Disk(stall))));
@@ -218,7 +241,7 @@ impl Committer {
     fn commit_one_by_one(&mut self, clients: Vec<ClientRequest>) -> Result<()> {
         // The log may be what has no room to grow.
         self.store.checkpoint();
-        let mut stall = None;
+        let mut stall = self.resolve_doubt();
         while stall.is_none() && !self.writes.is_empty() {
             match self.commit(1, &[], None) {
                 Ok(_) => self.announce(1, []),
@@ -234,7 +257,15 @@ impl Committer {
             let outcomes = outcomes.unwrap_or_else(|error| vec![Outcome::Refused(error.into())]);
             self.announce(0, [client].into_iter().zip(outcomes));
         }
+        let doubt = self.resolve_doubt();
+        self.set_stall(stall.or(doubt));
         Ok(())
+    }
+
+    fn resolve_doubt(&mut self) -> Option<String> {
+        let doubt = self.store.resolve_doubt().map(str::to_owned);
+        self.is_client_in_doubt &= doubt.is_some();
+        doubt
     }
 
     /// A key that has no room would otherwise hold up for ever the very writes that make room. That a
@@ -258,8 +289,9 @@ impl Committer {
                 ClientRequest::Collect { ids, .. } => Outcome::Collected(commit.collect(ids)?),
             });
         }
-        commit.finish()?;
-        Ok(outcomes)
+        let finished = commit.finish();
+        self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
+        finished.map(|()| outcomes)
     }
 
     /// Tells the driver before the clients, so that a client's next request finds the protocol up to date.
@@ -279,7 +311,13 @@ impl Committer {
     }
 
     /// A client that has hung up misses its answer, and what it asked for stands.
-    fn answer(&self, client: ClientRequest, outcome: Outcome) {
+    fn answer(&mut self, client: ClientRequest, mut outcome: Outcome) {
+        // A later request may be a repeat of the one in doubt, so none is told that it was refused.
+        if let Outcome::Refused(refusal) = &mut outcome
+            && let Some(cause) = self.resolve_doubt().filter(|_| self.is_client_in_doubt)
+        {
+            *refusal = Refusal::OutcomeUnknown(cause);
+        }
         match (client, outcome) {
             (ClientRequest::Accept { drafts, memory, reply }, Outcome::Admitted(admissions)) => {
                 let new = admissions.iter().zip(drafts).filter_map(|(admission, draft)| match admission {

@@ -44,6 +44,8 @@ pub enum Refusal {
     RecipientFull(OfficeId),
     Disk(String),
     Damaged(String),
+    /// No refusal: the disk failed in the commit, and the request may yet prove to have taken effect.
+    OutcomeUnknown(String),
 }
 
 impl From<Error> for Refusal {

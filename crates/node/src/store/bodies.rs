@@ -97,9 +97,10 @@ impl BodyFile {
         let name = ["body", "envelope", "key"][part as usize];
         let len = extent.len as usize;
         let mut bytes = vec![0; len + CHECKSUM_LEN as usize];
-        self.0
-            .read_exact_at(&mut bytes, extent.offset)
-            .map_err(|error| Error::damaged(format!("the {name} of message {id} cannot be read: {error}")))?;
+        self.0.read_exact_at(&mut bytes, extent.offset).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Error::damaged(format!("the {name} of message {id} is cut short")),
+            _ => error.into(),
+        })?;
         if bytes[len..] != checksum(id, part, &bytes[..len]) {
             return Err(Error::damaged(format!("the {name} of message {id} fails its checksum")));
         }

@@ -21,8 +21,40 @@ pub struct Commit<'a> {
     changed: bool,
 }
 
+/// A commit that reported failure and may be in the log all the same, where a start would replay it.
+pub(super) struct Doubt {
+    cause: String,
+    /// Neither erased nor reused, since the commit names them.
+    written: Vec<Extent>,
+}
+
 impl Store {
+    /// While the last commit is in doubt, a new one can read but not finish.
     pub fn begin(&mut self) -> Result<Commit<'_>> {
+        self.resolve_doubt();
+        self.begin_as_is()
+    }
+
+    /// Says why the last commit's outcome is still unknown, if it is.
+    ///
+    /// SQLite writes the next commit where the failed one lies, so an empty one that succeeds undoes it for good.
+    pub fn resolve_doubt(&mut self) -> Option<&str> {
+        let doubt = self.doubt.take()?;
+        let overwritten = self.begin_as_is().and_then(|mut commit| {
+            commit.keep_time();
+            commit.finish()
+        });
+        match overwritten {
+            Ok(()) => doubt.written.into_iter().for_each(|extent| self.bodies.release(extent)),
+            Err(_) => self.doubt = Some(doubt),
+        }
+        self.doubt.as_ref().map(|doubt| &*doubt.cause)
+    }
+
+    fn begin_as_is(&mut self) -> Result<Commit<'_>> {
+        if !self.db.is_autocommit() {
+            self.db.execute_batch("ROLLBACK")?;
+        }
         self.db.prepare_cached("BEGIN")?.execute([])?;
         let (totals, now) = (self.totals, self.clock.now());
         let (written, freed, recipients) = Default::default();
@@ -66,6 +98,9 @@ impl Commit<'_> {
         if !self.changed {
             return Ok(());
         }
+        if let Some(doubt) = &self.store.doubt {
+            return Err(std::io::Error::other(doubt.cause.clone()).into());
+        }
         // Content first, so that no durable row ever names bytes that are not.
         if !self.written.is_empty() {
             self.store.bodies.sync()?;
@@ -74,7 +109,16 @@ impl Commit<'_> {
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;
         self.execute("UPDATE totals SET row = ?", [seal(&self.totals)])?;
-        self.execute("COMMIT", [])?;
+        match self.execute("COMMIT", []) {
+            Ok(_) => {}
+            // The kernel took none of the write, so the log lacks the commit's end.
+            Err(error) if error.is_disk_full() => return Err(error),
+            Err(error) => {
+                let (cause, written) = (error.to_string(), std::mem::take(&mut self.written));
+                self.store.doubt = Some(Doubt { cause: cause.clone(), written });
+                return Err(Error::InDoubt(cause));
+            }
+        }
 
         self.written.clear();
         self.store.witness.note(self.totals.commits);
@@ -185,7 +229,7 @@ pub(super) fn space(extents: &[Extent]) -> u64 {
 impl Drop for Commit<'_> {
     fn drop(&mut self) {
         if !self.store.db.is_autocommit() {
-            // If this fails, so does the next BEGIN, which reports it.
+            // If this fails, the next commit tries again.
             let _ = self.store.db.execute_batch("ROLLBACK");
         }
         self.written.drain(..).for_each(|extent| self.store.bodies.release(extent));

@@ -6,7 +6,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 pub const FILE: &str = "store.db";
@@ -87,6 +87,25 @@ pub fn connect(dir: &Path) -> Result<Connection> {
     db.pragma_update(None, "journal_size_limit", 8 << 20)?;
     db.set_prepared_statement_cache_capacity(64);
     Ok(db)
+}
+
+/// The last run may have left a commit whose sync never came or failed, and this one is about to act on it. After a
+/// failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
+pub fn make_log_durable(dir: &Path) -> io::Result<()> {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    let log = open_private(&dir.join(LOG_FILE))?;
+    let (len, mut chunk) = (log.metadata()?.len(), vec![0; 64 << 10]);
+    for offset in (0..len).step_by(chunk.len()) {
+        chunk.truncate((len - offset) as usize);
+        log.read_exact_at(&mut chunk, offset)?;
+        match log.write_all_at(&chunk, offset) {
+            // An office must start on a full disk, or nobody could collect the mail that fills it.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => break,
+            written => written?,
+        }
+    }
+    log.sync_all()?;
+    File::open(dir)?.sync_all()
 }
 
 pub fn format(db: &Connection) -> Result<u32> {

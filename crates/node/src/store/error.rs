@@ -17,11 +17,20 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error("{0}")]
     Database(rusqlite::Error),
+    /// SQLite reports a read that failed with EIO as a malformed file, so this proves no damage.
+    #[error("the database cannot be read, or is malformed: {0}")]
+    Unreadable(String),
+    #[error("{0}")]
+    InDoubt(String),
 }
 
 impl Error {
     pub(super) fn damaged(what: impl Into<String>) -> Self {
         Self::Damaged(what.into())
+    }
+
+    pub(super) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Database(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull))
     }
 }
 
@@ -32,6 +41,7 @@ impl From<rusqlite::Error> for Error {
             Some(
                 CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | PermissionDenied | ReadOnly | SystemIoFailure,
             ) => Self::Database(error),
+            Some(ErrorCode::DatabaseCorrupt) => Self::Unreadable(error.to_string()),
             // The statements are fixed, so a missing table or a value of the wrong type is damage too.
             _ => Self::Damaged(error.to_string()),
         }

@@ -12,7 +12,6 @@ use serde::de::DeserializeOwned;
 use splitmesh_protocol::{RecordKey, RunId, Stored};
 use splitmesh_roster::{NetworkId, OfficeId};
 use std::collections::HashMap;
-use std::fs::File;
 use std::path::Path;
 
 impl Store {
@@ -26,11 +25,9 @@ impl Store {
         }
         let witness = Witness::open(dir, totals.commits)?;
         let Live { stored, extents, recipients } = Live::read(&db, &totals)?;
+        database::make_log_durable(dir)?;
         upgrade(&db)?;
         let bodies = Bodies::open(dir, extents)?;
-        // The last run may have died between writing a commit and syncing it, and this one is about to act on it.
-        File::open(dir.join(database::LOG_FILE))?.sync_all()?;
-        File::open(dir)?.sync_all()?;
         let clock = Clock::starting_at(totals.running_time);
         let (dir, packing, checkpointed) = (dir.to_owned(), Default::default(), totals.commits);
         Ok((
@@ -47,6 +44,7 @@ impl Store {
                 recipients,
                 packing,
                 checkpointed,
+                doubt: None,
             },
             stored,
         ))
@@ -109,7 +107,7 @@ fn scan<T: DeserializeOwned>(
 ) -> Result<()> {
     let verdict: String = db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
     if verdict != "ok" {
-        return Err(Error::damaged(format!("in the table `{table}`: {}", verdict.replace('\n', " "))));
+        return Err(Error::Unreadable(format!("in the table `{table}`: {}", verdict.replace('\n', " "))));
     }
     let what = format!("a row of the table `{table}`");
     let mut statement = db.prepare(&format!("SELECT row, * FROM {table} ORDER BY 2"))?;

@@ -157,7 +157,7 @@ fn filled(count: u64) -> (TempDir, Store, Vec<MessageId>) {
 fn is_intact(store: &Store, id: MessageId) -> bool {
     let (loaded, keying) = match store.load(id) {
         Ok((loaded, keying)) => (loaded, keying.expect("it was keyed")),
-        Err(Error::Damaged(_)) => return false,
+        Err(Error::Damaged(_) | Error::Unreadable(_)) => return false,
         Err(error) => panic!("{error}"),
     };
     let Write::Key { keying: written, .. } = key(id) else { unreachable!() };

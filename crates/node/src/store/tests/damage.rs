@@ -80,7 +80,7 @@ fn a_cut_database_or_log_is_refused() {
         let len = files[file].len();
         for keep in [0, 1, 100, 4096, len / 2, len - 4096] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
-            assert!(matches!(error, Error::Damaged(_)), "{file} cut to {keep}: {error}");
+            assert!(matches!(error, Error::Damaged(_) | Error::Unreadable(_)), "{file} cut to {keep}: {error}");
         }
     }
 }

@@ -1,0 +1,102 @@
+//! Single faults that once lost mail or gave a wrong answer.
+
+use crate::disk::{Call, Disk, Kind, Verdict};
+use crate::harness::{Network, SAFE_FLEET, eventually, ids, noise, text};
+use crate::on_faulty_disk;
+
+const BODIES: &str = "bodies";
+const LOG: &str = "store.db-wal";
+
+/// The sync of the log fails for the first commit that has a body, and from then on the log takes nothing.
+fn fail_the_log_after_a_body(disk: &Disk, verdict: Verdict) {
+    let (mut has_body, mut has_failed) = (false, false);
+    disk.follow(move |call| {
+        has_body |= call.is(Kind::Sync, BODIES);
+        if has_failed && call.file == LOG && call.kind != Kind::Read {
+            return Verdict::Fail;
+        }
+        has_failed |= has_body && call.is(Kind::Sync, LOG);
+        if has_failed && call.is(Kind::Sync, LOG) { verdict } else { Verdict::Succeed }
+    });
+}
+
+fn fail_once(disk: &Disk, is_target: impl Fn(&Call) -> bool + Send + 'static) {
+    let mut verdict = Verdict::Fail;
+    disk.follow(
+        move |call| if is_target(call) { std::mem::replace(&mut verdict, Verdict::Succeed) } else { Verdict::Succeed },
+    );
+}
+
+#[test]
+fn a_delivery_whose_sync_failed_keeps_its_body_across_a_crash() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, (mut recipient, disk)) = (network.office(0), on_faulty_disk(&network, 1));
+    fail_the_log_after_a_body(&disk, Verdict::FailWithEffect);
+    let id = sender.send("office-1", &noise(1, 50_000));
+    eventually("the sync has failed", || disk.failures() > 0);
+    recipient.stop();
+    disk.mend();
+    recipient.start().unwrap();
+
+    sender.await_state(&id, "delivered");
+    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+}
+
+#[test]
+fn a_commit_that_a_start_finds_only_in_the_kernels_cache_is_made_durable() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, (mut recipient, disk)) = (network.office(0), on_faulty_disk(&network, 1));
+    fail_the_log_after_a_body(&disk, Verdict::Fail);
+    let id = sender.send("office-1", &noise(1, 50_000));
+    eventually("the sync has failed", || disk.failures() > 0);
+    recipient.stop();
+    disk.mend();
+    recipient.start().unwrap();
+    sender.await_state(&id, "delivered");
+
+    drop(sender);
+    recipient.stop();
+    disk.lose_power();
+    recipient.start().unwrap();
+    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+}
+
+#[test]
+fn a_send_that_may_have_taken_effect_is_not_called_refused() {
+    let network = Network::start(SAFE_FLEET);
+    let ((mut sender, disk), recipient) = (on_faulty_disk(&network, 0), network.office(1));
+    let (path, key) = ("/v1/messages?to=office-1", &[("Idempotency-Key", "once")]);
+    fail_the_log_after_a_body(&disk, Verdict::FailWithEffect);
+    for _ in 0..2 {
+        sender.post(path, key, &noise(1, 50_000)).error(503, "outcome_unknown");
+    }
+    sender.stop();
+    disk.mend();
+    sender.start().unwrap();
+
+    let kept = ids(&sender.list("/v1/messages"));
+    let id = text(&sender.post(path, key, &noise(1, 50_000)).json(202)["id"]);
+    assert_eq!(kept, [id.as_str()]);
+    assert_eq!(ids(&recipient.await_inbox(1)), kept);
+    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+}
+
+#[test]
+fn a_failed_read_of_a_queued_message_is_tried_again() {
+    for file in [BODIES, "store.db"] {
+        let network = Network::start(SAFE_FLEET);
+        let (mut sender, disk) = on_faulty_disk(&network, 0);
+        let id = sender.send("office-1", &noise(1, 50_000));
+        // Enough to push the first one's row out of the log, and out of SQLite's cache.
+        for _ in 0..60 {
+            sender.batch("?to=office-2", &crate::harness::multipart((0..60).map(|_| ("", vec![1])))).json(202);
+        }
+        sender.restart();
+        fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("store"));
+        let recipient = network.office(1);
+
+        let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);
+        assert_eq!((text(&outcome["state"]), disk.failures()), ("delivered".into(), 1), "{file}");
+        assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+    }
+}

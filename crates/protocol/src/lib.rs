@@ -4,18 +4,23 @@
 
 mod fair_queue;
 mod ids;
+mod link_manager;
 mod links;
 mod machine;
 mod office;
+mod pacer;
 mod relay;
+mod tuning;
 pub mod wire;
 
 pub use ids::{BadMessageId, MessageId, RunId};
+pub use link_manager::{OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time, Warning};
+pub use office::Office;
 pub use office::driver::{
     Activity, Content, Corrupt, Keying, OfficeConfig, Outgoing, Progress, Reason, RecordKey, Stored, Task, Write,
 };
 pub use office::job::{Done, Job};
-pub use office::status::{BytesByPurpose, OfficeCounters, OfficeStatus, OperatorStatus};
-pub use office::{Office, links_per_operator};
+pub use office::status::{BytesByPurpose, OfficeCounters, OfficeStatus};
 pub use relay::{Relay, RelayStats};
+pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};

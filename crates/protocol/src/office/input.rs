@@ -3,11 +3,11 @@
 use super::Office;
 use super::driver::{Activity, Content, Corrupt, Keying, Outgoing, Reason, Task};
 use super::job::{Done, Output};
-use crate::links::LinkEvent;
-use crate::wire::{Body, Frame};
+use crate::link_manager::Delivery;
+use crate::wire::Body;
 use crate::{LinkAction, LinkId, Machine, MessageId, Notice, Time};
 use splitmesh_flow::{Lane, Slot};
-use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Update};
+use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
 
 impl Office {
     /// The message is durable. `content` saves reading it back if it can go at once.
@@ -76,37 +76,9 @@ impl Office {
 
     /// Applies a roster update, and hands it to relays.
     pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
-        let applied = self.shared.links.apply(update, None);
-        self.handle_link_events(now);
+        let applied = self.shared.links.submit_update(now, update);
+        self.apply_link_changes(now);
         applied
-    }
-
-    fn handle_link_events(&mut self, now: Time) {
-        let mut roster_changed = false;
-        while let Some(event) = self.shared.links.events.pop_front() {
-            let shared = &mut self.shared;
-            match event {
-                LinkEvent::Up(link, member) => shared.reach.on_up(now, &mut shared.links, link, member),
-                LinkEvent::Down(link, _) => shared.reach.on_down(now, link),
-                LinkEvent::RosterChanged(update, from) => {
-                    roster_changed = true;
-                    // More relays than there are jammers. What a relay told us, the others learn without us.
-                    let count =
-                        if from.is_none() { usize::from(shared.links.roster().rules().policy.jammers) + 2 } else { 0 };
-                    let frame = Frame::Update(update);
-                    for end in shared.rng.choose_multiple(shared.reach.ends().iter(), count) {
-                        shared
-                            .reach
-                            .live_link(end.slot)
-                            .into_iter()
-                            .for_each(|link| shared.links.send_upkeep(link, &frame));
-                    }
-                }
-            }
-        }
-        if roster_changed {
-            self.on_roster_changed(now);
-        }
     }
 
     fn on_body(&mut self, now: Time, from: OfficeId, back: Lane, bytes: &[u8]) {
@@ -136,7 +108,7 @@ impl Office {
 
     fn count_bad_frame(&mut self, slot: Slot) {
         self.shared.counters.dropped_frames += 1;
-        self.shared.reach.count_bad_frame(slot);
+        self.shared.links.count_bad_frame(slot);
     }
 }
 
@@ -147,22 +119,17 @@ impl Machine for Office {
 
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
         self.shared.links.on_connected(now, link, key);
-        self.handle_link_events(now);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        if let Some((Member::Relay(slot), frame)) = self.shared.links.on_frame(now, link, frame) {
-            self.shared.reach.on_frame(now, link, slot, &frame);
-            if let Frame::Deliver { from, via, body } = frame {
-                self.on_body(now, from, Lane { first: slot, second: via }, body);
-            }
+        if let Some(Delivery { from, back, body }) = self.shared.links.on_frame(now, link, frame) {
+            self.on_body(now, from, back, body);
         }
-        self.handle_link_events(now);
+        self.apply_link_changes(now);
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
-        self.shared.links.on_closed(link);
-        self.handle_link_events(now);
+        self.shared.links.on_closed(now, link);
     }
 
     fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
@@ -171,25 +138,21 @@ impl Machine for Office {
 
     fn advance(&mut self, now: Time) -> Time {
         self.now = now;
-        self.advance_reach(now);
+        self.shared.links.advance(now);
+        self.apply_link_changes(now);
         let deadline = self.expire_deadlines(now);
         self.slim_peers(now);
         self.step_peers(now);
         let uplink_due = self.fill_uplink(now);
-        self.shared.links.space_while_busy(now, || self.shared.reach.report().farthest() / 2);
-        let links_due = self.shared.links.advance(now);
-        let unfinished = !self.shared.links.events.is_empty();
-        self.handle_link_events(now);
         let timer = self.timers.first().map_or(Time::MAX, |(at, _)| *at);
-        let due = self.shared.reach.due().min(deadline).min(uplink_due).min(links_due).min(timer);
-        if unfinished { now } else { due.max(now) }
+        self.shared.links.advance(now).min(deadline).min(uplink_due).min(timer).max(now)
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
-        self.shared.links.actions.pop_front()
+        self.shared.links.poll_link()
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {
-        self.shared.links.notices.pop_front()
+        self.shared.links.poll_notice()
     }
 }

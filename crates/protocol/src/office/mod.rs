@@ -1,7 +1,6 @@
 //! An office: routes each input to its conversation, and shares time, memory and the uplink between them.
 
 mod budget;
-mod card;
 mod contact;
 pub(crate) mod driver;
 mod inbound;
@@ -13,16 +12,13 @@ mod lineage;
 mod outbound;
 mod peer;
 mod pipe;
-mod reach;
 mod routes;
 mod shared;
 mod slim;
 pub(crate) mod status;
 mod view;
 
-pub use reach::links_per_operator;
-
-use crate::links::Links;
+use crate::link_manager::{LinkConfig, LinkManager};
 use crate::wire::Uptime;
 use crate::{RunId, StartError, Time};
 use budget::Budget;
@@ -31,8 +27,6 @@ use inbound::Buffers;
 use keys::Keys;
 use lineage::Lineage;
 use peer::Peer;
-use pipe::Pipe;
-use reach::Reach;
 use rustc_hash::FxHashMap;
 use shared::{ALLOWANCE, Shared};
 use splitmesh_flow::{Planner, Request, Rules};
@@ -66,8 +60,6 @@ pub struct Office {
     can_plan: OnceCell<bool>,
     now: Time,
     next_slimming: Time,
-    next_card_check: Time,
-    card_published_at: Time,
 }
 
 impl Office {
@@ -93,10 +85,20 @@ impl Office {
             id,
             run,
             lineage,
-            reach: Reach::new(id, &roster, &config, rng.u64(..)),
-            links: Links::new(identity.public(), roster),
+            links: LinkManager::new(
+                now,
+                id,
+                identity,
+                roster,
+                LinkConfig {
+                    links: config.links,
+                    uplink_kbit_s: config.uplink_kbit_s,
+                    downlink_kbit_s: config.downlink_kbit_s,
+                },
+                Default::default(),
+                rng.u64(..),
+            ),
             planner: Planner::default(),
-            uplink: Pipe::new(config.uplink_kbit_s),
             sending: Budget::new(percent(7), percent(24)),
             // Slow senders hold a grant for seconds, so this sets how fast a hub can take in large messages.
             grants: Budget::new(percent(4).min(downlink_bytes / 4), percent(50).min(downlink_bytes)),
@@ -125,8 +127,6 @@ impl Office {
             can_plan: OnceCell::new(),
             now,
             next_slimming: now,
-            next_card_check: now,
-            card_published_at: now,
         };
         office.shared.write(office.shared.lineage.record());
         office.restore(now, stored)?;
@@ -163,8 +163,13 @@ impl Office {
 
     /// The conversation with `id`, with its keys if the roster gives any.
     fn peer(&mut self, id: OfficeId) -> (&mut Peer, &mut Shared) {
-        let new =
-            || Box::new(Peer::with_keys(id, Keys::agree(&self.identity, &self.shared, id), self.shared.uplink.kbit_s));
+        let new = || {
+            Box::new(Peer::with_keys(
+                id,
+                Keys::agree(&self.identity, &self.shared, id),
+                self.shared.links.uplink().kbit_s(),
+            ))
+        };
         (self.peers.entry(id).or_insert_with(new), &mut self.shared)
     }
 
@@ -174,13 +179,10 @@ impl Office {
         self.peer(id)
     }
 
-    fn on_roster_changed(&mut self, now: Time) {
-        self.shared.reach.on_roster_changed(now, self.shared.links.roster());
+    fn on_roster_changed(&mut self) {
         if self.rules != *self.roster().rules() {
             self.rules = self.roster().rules().clone();
             self.peers.values_mut().for_each(|peer| peer.outbound.ground(&mut self.shared));
-            // Shares that wait for a slow link were cleared under the old rules.
-            self.shared.links.drop_queued();
         }
         self.review_keys();
         self.stirred.extend(self.peers.iter().filter(|(_, peer)| peer.outbound.has_work()).map(|(id, _)| *id));
@@ -207,9 +209,11 @@ impl Office {
         self.can_plan.take();
     }
 
-    fn advance_reach(&mut self, now: Time) {
-        self.shared.reach.advance(now, &mut self.shared.links);
-        let changes = self.shared.reach.take_changes();
+    fn apply_link_changes(&mut self, now: Time) {
+        let changes = self.shared.links.take_changes();
+        if changes.roster {
+            self.on_roster_changed();
+        }
         if changes.links {
             self.on_links_changed();
         }
@@ -221,15 +225,6 @@ impl Office {
                     peer.report_loss(now)
                 }
                 self.stirred.insert(*id);
-            }
-        }
-        if now >= self.next_card_check && self.shared.reach.is_settled() {
-            self.next_card_check = now + card::CARD_CHECK;
-            let card = card::correction(now, &self.shared, self.card_published_at);
-            if let Some(update) = card.and_then(|card| self.roster().sign_card(&self.identity, card).ok())
-                && self.submit_update(now, &update).is_ok()
-            {
-                self.card_published_at = now;
             }
         }
     }
@@ -287,8 +282,8 @@ impl Office {
     fn fill_uplink(&mut self, now: Time) -> Time {
         let mut left = TURN_BYTES;
         while let Some(&(_, id)) = self.uplink_queue.first() {
-            if self.shared.uplink.is_full(now) {
-                return self.shared.uplink.refill_at();
+            if self.shared.links.uplink().is_full(now) {
+                return self.shared.links.uplink().refill_at();
             }
             if left == 0 {
                 return now;
@@ -328,7 +323,7 @@ impl Office {
 
     /// Why this office could not send even to one with the same links.
     fn why_no_plan(&self) -> Option<String> {
-        let (ends, rules) = (self.shared.reach.ends(), self.roster().rules());
+        let (ends, rules) = (self.shared.links.ends(), self.roster().rules());
         let request = Request { rules, sender: ends, recipient: ends, payload_len: 4096, kbit_s: None, seed: 0 };
         Planner::default().plan(&request).err().map(|no_plan| no_plan.to_string())
     }

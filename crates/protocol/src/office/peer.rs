@@ -183,7 +183,7 @@ impl Peer {
             let is_news = report.version > self.view.report.version;
             self.view.take_report(report);
             if is_news {
-                shared.reach.compare(now, &mut shared.links, self.id, &self.view.report);
+                shared.links.compare(now, self.id, &self.view.report);
                 self.outbound.top_up(shared, &self.view);
             }
             self.outbound.downlink.kbit_s = self.view.report.downlink_kbit_s.map(|rate| rate.max(8));
@@ -200,7 +200,7 @@ impl Peer {
                 (asking.retry_at, asking.tries) = (asking.retry_at.max(now + HEARTBEAT * 2), 1);
                 if now >= asking.since + HEARTBEAT * 2 && account.arriving_kbit_s > 0 {
                     // Lost links look like a queue too, so two declared rates are believed to within a factor.
-                    let declared = shared.uplink.kbit_s.min(self.outbound.downlink.kbit_s).unwrap_or(0);
+                    let declared = shared.links.uplink().kbit_s().min(self.outbound.downlink.kbit_s).unwrap_or(0);
                     let slowest = SLOWEST_KBIT_S.max(declared / MOST_SLOWDOWN);
                     self.outbound.downlink.measured_kbit_s = Some((account.arriving_kbit_s / 8 * 7).max(slowest));
                 }
@@ -213,7 +213,7 @@ impl Peer {
         if let Some((_, asked_at)) =
             self.timed_ask.take_if(|(count, _)| echoed >= *count).filter(|(count, _)| echoed == *count)
         {
-            let round_trip = Routes { reach: &shared.reach, theirs: &self.view.report }.delay(lane) * 2;
+            let round_trip = Routes { reach: &shared.links, theirs: &self.view.report }.delay(lane) * 2;
             shared.lateness.note_answer(now, self.id, (now - asked_at).saturating_sub(round_trip));
             // One late answer may only mean a pause or a cut, so it takes several to be believed.
             self.lag = (now - asked_at).min(self.lag * 2 + HEARTBEAT).min(LONGEST_LAG);
@@ -255,7 +255,7 @@ impl Peer {
     /// Does all that is due, and returns when to be called again.
     pub fn step(&mut self, now: Time, shared: &mut Shared) -> Time {
         let inbound_due = self.inbound.step(now, shared);
-        if self.keys.is_none() || !shared.reach.is_settled() {
+        if self.keys.is_none() || !shared.links.is_settled() {
             self.outbound.ground(shared);
             return inbound_due;
         }
@@ -307,7 +307,7 @@ impl Peer {
             echo: Some(stamp),
             ask: owed.lanes,
             report_held: 0,
-            report: Some(shared.reach.report().clone()),
+            report: Some(shared.links.report().clone()),
             offer: None,
             account: None,
         };
@@ -339,7 +339,7 @@ impl Peer {
         // A probe of an absent peer carries nothing, and a peer's first answer is a challenge that reads nothing.
         let echo = self.contact.adopted();
         let is_read = echo.is_some() && tries.is_none_or(|tries| tries < TRIES);
-        let own_report = shared.reach.report();
+        let own_report = shared.links.report();
         let report = (is_read && self.report_sent != own_report.version).then(|| own_report.clone());
         self.report_sent = report.as_ref().map_or(self.report_sent, |report| report.version);
         let offer = (is_read && ask > 0 && !self.outbound.is_empty()).then(|| self.outbound.offer(shared));
@@ -348,7 +348,7 @@ impl Peer {
             if owed.is_some() || has_receipt { self.inbound.account(now, shared, owed.is_some()) } else { None };
         let is_stalled = |account: &Account| account.partials.iter().flatten().any(|partial| partial.is_stalled());
         if account.as_ref().is_some_and(is_stalled) {
-            shared.reach.sweep(now, &mut shared.links);
+            shared.links.sweep(now);
         }
         let durable_at = account.as_ref().map_or(0, |_| self.inbound.last_write());
         let durable_at = durable_at.max(offer.as_ref().map_or(0, |_| self.outbound.last_write()));
@@ -371,10 +371,10 @@ impl Peer {
     fn note_ask(&mut self, now: Time, shared: &mut Shared, count: u64, tries: u32, lanes: &[Lane]) {
         let (first_count, since) =
             self.asking.as_ref().map_or((count, now), |asking| (asking.first_count, asking.since));
-        let routes = Routes { reach: &shared.reach, theirs: &self.view.report };
+        let routes = Routes { reach: &shared.links, theirs: &self.view.report };
         let slowest = lanes.iter().map(|lane| routes.delay(*lane)).max().unwrap_or_default();
         let unknown = if self.view.report.version == 0 { UNKNOWN_DISTANCE } else { Time::ZERO };
-        let queues = shared.uplink.free_at().saturating_sub(now) + shared.lateness.at(now) * 3 / 2;
+        let queues = shared.links.uplink().free_at().saturating_sub(now) + shared.lateness.at(now) * 3 / 2;
         let answer_time = slowest * 5 / 2 + unknown + ANSWER_GRACE + queues;
         let pause = if tries < TRIES {
             backoff(answer_time, tries.saturating_sub(1), Time::from_secs(5)).max(self.lag * 5 / 4)
@@ -398,8 +398,8 @@ impl Peer {
         let usual = self.usual_lanes.take().filter(|(picked_with, _)| is_routine && *picked_with == versions);
         let usual = usual.map(|(_, lanes)| lanes).unwrap_or_default();
         let mut lanes: Vec<Lane> = owed.map(|owed| owed.lane).into_iter().collect();
-        lanes.retain(|lane| shared.reach.live_link(lane.first).is_some());
-        let routes = Routes { reach: &shared.reach, theirs: &self.view.report };
+        lanes.retain(|lane| shared.links.is_live(lane.first));
+        let routes = Routes { reach: &shared.links, theirs: &self.view.report };
         let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
         let reused: Vec<Lane> = usual.iter().filter(is_apart).take(usize::from(count) - lanes.len()).copied().collect();
         lanes.extend(reused);

@@ -1,7 +1,7 @@
 //! Picks lanes to a peer: for talks, and for shares whose own lane has failed.
 
-use super::reach::{Reach, find_end};
 use crate::Time;
+use crate::link_manager::{LinkManager, find_end};
 use crate::wire::LinkReport;
 use splitmesh_flow::{Clearance, End, Lane, Permit, Slot};
 use splitmesh_planted::{Bug, is_planted};
@@ -12,7 +12,7 @@ const NEARLY_AS_FAST_MS: u32 = 12;
 const FAR_MS: u16 = 200;
 
 pub(super) struct Routes<'a> {
-    pub reach: &'a Reach,
+    pub reach: &'a LinkManager,
     pub theirs: &'a LinkReport,
 }
 
@@ -41,7 +41,7 @@ impl Routes<'_> {
     }
 
     pub fn is_open(&self, lane: Lane) -> bool {
-        self.reach.live_link(lane.first).is_some() && self.theirs.has(lane.last())
+        self.reach.is_live(lane.first) && self.theirs.has(lane.last())
     }
 
     /// Adds lanes that share no relay until there are `count`, over as many operators as possible.
@@ -93,7 +93,7 @@ impl Routes<'_> {
     }
 
     fn talk_lane(&self, target: End, used: &[Slot], rng: &mut fastrand::Rng) -> Option<Lane> {
-        if self.reach.live_link(target.slot).is_some() {
+        if self.reach.is_live(target.slot) {
             return Some(Lane { first: target.slot, second: None });
         }
         let free = self.reach.ends().iter().filter(|end| !used.contains(&end.slot));
@@ -121,7 +121,7 @@ impl Routes<'_> {
         rng.shuffle(&mut holders);
         let direct = holders.iter().map(|&first| Lane { first, second: None }).find(|lane| self.is_open(*lane));
         let paired = || {
-            let first = *holders.iter().find(|slot| self.reach.live_link(**slot).is_some())?;
+            let first = *holders.iter().find(|slot| self.reach.is_live(**slot))?;
             let lasts = holders.iter().filter(|slot| self.theirs.has(**slot));
             Some(Lane { first, second: Some(*lasts.min_by_key(|slot| self.reach.is_known_dead(**slot))?) })
         };
@@ -134,7 +134,7 @@ impl Routes<'_> {
         holders.retain(|slot| self.reach.fleet().end(*slot).is_some());
         rng.shuffle(&mut holders);
         holders.sort_by_key(|slot| self.reach.is_known_dead(*slot));
-        let own = holders.iter().any(|slot| self.reach.live_link(*slot).is_some());
+        let own = holders.iter().any(|slot| self.reach.is_live(*slot));
         let theirs = holders.iter().any(|slot| self.theirs.has(*slot));
         let pick = holders.first().copied();
         (pick.filter(|_| !own), pick.filter(|_| !theirs))

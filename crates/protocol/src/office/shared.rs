@@ -6,11 +6,9 @@ use super::inbound::{Buffers, OwnNeed};
 use super::job::{Input, Job, Ticket};
 use super::lateness::Lateness;
 use super::lineage::Lineage;
-use super::pipe::Pipe;
-use super::reach::Reach;
 use super::status::OfficeCounters;
-use crate::links::Links;
-use crate::wire::{PART_LEN, cost_on_link};
+use crate::link_manager::LinkManager;
+use crate::wire::PART_LEN;
 use crate::{MessageId, RunId, Time};
 use splitmesh_flow::{Planner, Slot};
 use splitmesh_roster::OfficeId;
@@ -48,10 +46,8 @@ pub(super) struct Shared {
     pub run: RunId,
     pub lineage: Lineage,
     pub config: OfficeConfig,
-    pub links: Links,
-    pub reach: Reach,
+    pub links: LinkManager,
     pub planner: Planner,
-    pub uplink: Pipe,
     /// Memory for shares that are being sent.
     pub sending: Budget,
     /// Memory promised to senders.
@@ -82,7 +78,7 @@ impl Shared {
     /// Grants take idle memory if the downlink needs it. They give way to shares that came without one, which they
     /// would otherwise evict just short of their end.
     pub fn fit_grants(&mut self) {
-        let useful = self.config.downlink_kbit_s.map_or(0, |rate| rate as usize * 125 * GRANT_HELD_SECONDS);
+        let useful = self.links.downlink_kbit_s().map_or(0, |rate| rate as usize * 125 * GRANT_HELD_SECONDS);
         let others = self.sending.used() + self.buffers.outside_grants();
         self.grants.fit((self.config.memory_bytes / 10 * 9).saturating_sub(others), useful);
     }
@@ -103,10 +99,6 @@ impl Shared {
 
     /// Returns what it cost on the uplink.
     pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
-        let cost = cost_on_link(frame.len());
-        let Some(link) = self.reach.load_link(now, first, cost) else { return 0 };
-        self.uplink.charge(now, cost);
-        self.links.send(link, (link, peer), frame);
-        cost
+        self.links.send(now, first, peer, frame)
     }
 }

@@ -1,8 +1,8 @@
 //! What an office reports about itself.
 
 use super::Office;
-use crate::Time;
 use crate::wire::Refusal;
+use crate::{OperatorStatus, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,18 +25,6 @@ pub struct OfficeStatus {
     pub memory_bytes: usize,
     pub memory_budget_bytes: usize,
     pub counters: OfficeCounters,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OperatorStatus {
-    pub name: String,
-    /// In the roster.
-    pub relays: usize,
-    pub links_up: usize,
-    /// Tried, and dead or silent.
-    pub links_down: usize,
-    /// Frames from its relays that were malformed or failed their tag.
-    pub bad_shares: u64,
 }
 
 /// Since the start.
@@ -65,28 +53,28 @@ pub struct BytesByPurpose {
 
 impl Office {
     pub fn status(&self, now: Time) -> OfficeStatus {
-        let (links, reach) = (&self.shared.links, &self.shared.reach);
-        let ends = reach.ends();
+        let links = &self.shared.links;
+        let ends = links.ends();
         let why_not = if !links.is_member() {
             Some("this office's key has been revoked".to_owned())
-        } else if !reach.is_settled() && !ends.is_empty() {
+        } else if !links.is_settled() && !ends.is_empty() {
             Some("still linking to relays".to_owned())
         } else {
             self.why_no_plan()
         };
         let mut counters = self.shared.counters.clone();
-        counters.sent_bytes.upkeep = links.counters.upkeep_bytes;
-        counters.sent_frames = links.counters.sent_frames;
-        counters.dropped_frames += links.counters.malformed + links.counters.overflowed;
+        counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
+        counters.sent_frames = links.counters().sent_frames;
+        counters.dropped_frames += links.counters().malformed + links.counters().overflowed;
         let oldest = self.peers.values().filter_map(|peer| peer.outbound.waiting_since()).min();
         OfficeStatus {
             can_send: why_not.is_none(),
             why_not,
-            links_settled: reach.is_settled(),
+            links_settled: links.is_settled(),
             links_up: ends.len(),
-            refused: reach.refused(),
+            refused: links.refused(),
             revoked: !links.is_member(),
-            operators: reach.operator_status(links.roster()),
+            operators: links.operator_status(),
             undelivered: self.peers.values().map(|peer| peer.outbound.undelivered()).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
             memory_bytes: self.shared.memory_used(),

@@ -1,8 +1,8 @@
 //! What an office knows of a peer's links, and how far it can rely on that.
 
-use super::reach::site_number;
 use super::shared::Shared;
 use crate::Time;
+use crate::link_manager::site_number;
 use crate::wire::LinkReport;
 use splitmesh_roster::OfficeId;
 
@@ -32,7 +32,7 @@ pub(super) struct View {
 impl View {
     /// Planning again is pointless until one of these changes.
     pub fn versions(&self, shared: &Shared) -> [u64; 3] {
-        [self.report.version.into(), shared.reach.report().version.into(), shared.links.roster().digest()]
+        [self.report.version.into(), shared.links.report().version.into(), shared.links.roster().digest()]
     }
 
     pub fn take_report(&mut self, report: LinkReport) {
@@ -46,15 +46,15 @@ impl View {
         let roster = shared.links.roster();
         let is_current = self.report.version > 0 || self.derived_from == Some(roster.digest());
         let Some(office) = roster.office(peer).filter(|_| !is_current) else { return };
-        self.report = shared.reach.fleet().standing(peer, &office.card);
+        self.report = shared.links.fleet().standing(peer, &office.card);
         self.derived_from = Some(roster.digest());
 
         // Its delays are taken to be ours if it is at our site. Otherwise only its own site is taken to be near it.
-        let (own, their_site) = (shared.reach.report(), site_number(&office.card.site));
+        let (own, their_site) = (shared.links.report(), site_number(&office.card.site));
         let nearest = own.site_delays.iter().map(|(_, delay)| *delay).min().unwrap_or(0);
         let between = own.delay_to(their_site).unwrap_or(nearest);
         let guess = |&(site, delay): &(u16, u16)| match site {
-            _ if their_site == shared.reach.site() => (site, delay),
+            _ if their_site == shared.links.site() => (site, delay),
             _ if site == their_site => (site, nearest),
             _ => (site, delay.max(between)),
         };

@@ -1,13 +1,15 @@
 //! The frames on a link. Office-to-office bodies are opaque here, as they are to relays.
 
 mod body;
+mod report;
 mod sets;
 mod talk;
 mod uptime;
 
 pub use body::{Body, PART_LEN, ShareHeader, tag_key};
+pub use report::LinkReport;
 pub use sets::{Bits, Seqs};
-pub use talk::{Account, LinkReport, Offer, PartialAccount, RunAccount, RunOffer, Stamp, Tail, Talk};
+pub use talk::{Account, Offer, PartialAccount, RunAccount, RunOffer, Stamp, Tail, Talk};
 pub use uptime::{LatestRun, Uptime};
 
 use serde::{Deserialize, Serialize};

@@ -75,8 +75,9 @@ impl TryFrom<Vec<(u64, u64)>> for Seqs {
 }
 
 /// Small indices, as a bitmap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bits(Vec<u8>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, minicbor::Encode, minicbor::Decode)]
+#[cbor(transparent)]
+pub struct Bits(#[cbor(n(0), with = "minicbor::bytes")] Vec<u8>);
 
 impl Bits {
     pub fn insert(&mut self, index: u16) {

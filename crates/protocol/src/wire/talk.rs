@@ -1,9 +1,9 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
 
-use super::{Bits, LatestRun, Seqs, Uptime};
+use super::{Bits, LatestRun, LinkReport, Seqs, Uptime};
 use crate::RunId;
 use serde::{Deserialize, Serialize};
-use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_flow::Slot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
@@ -24,16 +24,6 @@ pub struct Talk {
     pub report: Option<LinkReport>,
     pub offer: Option<Offer>,
     pub account: Option<Account>,
-}
-
-/// Where an office can be reached.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkReport {
-    pub version: u32,
-    pub slots: Vec<(OperatorId, Bits)>,
-    /// One-way delay in milliseconds to the relays of each site.
-    pub site_delays: Vec<(u16, u16)>,
-    pub downlink_kbit_s: Option<u32>,
 }
 
 /// What a sender holds for the recipient.
@@ -165,42 +155,9 @@ impl Talk {
             account.runs.len() <= Self::MAX_RUNS
                 && account.partials.as_ref().is_none_or(|partials| partials.len() <= Self::MAX_PARTIALS)
         };
-        let report_fits = |report: &LinkReport| {
-            report.site_delays.len() <= LinkReport::MAX_SITES && report.slots.is_sorted_by(|a, b| a.0 < b.0)
-        };
         self.ask <= Self::MAX_LANES
             && self.offer.as_ref().is_none_or(offer_fits)
             && self.account.as_ref().is_none_or(account_fits)
-            && self.report.as_ref().is_none_or(report_fits)
-    }
-}
-
-impl LinkReport {
-    pub const MAX_SITES: usize = 64;
-
-    /// The delay to the farthest site.
-    pub fn farthest(&self) -> crate::Time {
-        crate::Time::from_millis(self.site_delays.iter().map(|(_, delay)| u64::from(*delay)).max().unwrap_or(0))
-    }
-
-    /// `slots` must be in order.
-    pub fn listing(slots: impl Iterator<Item = Slot>) -> Vec<(OperatorId, Bits)> {
-        let mut listing: Vec<(OperatorId, Bits)> = Vec::new();
-        for slot in slots {
-            match listing.last_mut() {
-                Some((operator, bits)) if *operator == slot.operator => bits.insert(slot.index),
-                _ => listing.push((slot.operator, Bits::from_iter([slot.index]))),
-            }
-        }
-        listing
-    }
-
-    pub fn has(&self, slot: Slot) -> bool {
-        let found = self.slots.binary_search_by_key(&slot.operator, |(operator, _)| *operator);
-        found.is_ok_and(|at| self.slots[at].1.contains(slot.index))
-    }
-
-    pub fn delay_to(&self, site: u16) -> Option<u16> {
-        self.site_delays.iter().find(|(listed, _)| *listed == site).map(|(_, delay)| *delay)
+            && self.report.as_ref().is_none_or(LinkReport::is_within_limits)
     }
 }

@@ -18,11 +18,11 @@ const PATIENCE: Time = Time::from_secs(600);
 pub(in crate::office) struct OwnNeed(Option<((u32, u64), usize)>);
 
 fn own_need(shared: &mut Shared) -> usize {
-    let versions = (shared.reach.report().version, shared.links.roster().digest());
+    let versions = (shared.links.report().version, shared.links.roster().digest());
     if let Some((_, need)) = shared.own_need.0.filter(|(known_for, _)| *known_for == versions) {
         return need;
     }
-    let (rules, ends) = (shared.links.roster().rules(), shared.reach.ends());
+    let (rules, ends) = (shared.links.roster().rules(), shared.links.ends());
     let request = Request { rules, sender: ends, recipient: ends, payload_len: MAX_BODY, kbit_s: None, seed: 0 };
     let ledger = shared.planner.plan(&request).ok();
     let shape = ledger.and_then(|ledger| Shape::new(ledger.n(), ledger.z(), ledger.k(), MAX_BODY).ok());
@@ -44,7 +44,7 @@ pub(super) struct Ceiling {
 impl Ceiling {
     pub fn allows(&mut self, shared: &mut Shared, bytes: usize) -> bool {
         let is_allowed = bytes <= SURE_GRANT.max(self.allowed).max(shared.config.memory_bytes / 4 * 3).min(MAX_CHARGE)
-            || shared.reach.is_settled() && bytes <= (own_need(shared) / 2 * 3).min(MAX_CHARGE);
+            || shared.links.is_settled() && bytes <= (own_need(shared) / 2 * 3).min(MAX_CHARGE);
         if is_allowed {
             self.allowed = self.allowed.max(bytes);
         }

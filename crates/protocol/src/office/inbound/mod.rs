@@ -219,7 +219,7 @@ impl Inbound {
             _ => {}
         }
         self.places.on_offer(&offer, run);
-        shared.reach.request(now, self.peer, std::mem::take(&mut offer.please_link));
+        shared.links.request(now, self.peer, std::mem::take(&mut offer.please_link));
         let least = self.ceiling.least_grant(now, shared, self.peer, &offer).max(self.evicted_charge);
         self.grant.ask(&mut shared.grants, least, usize::try_from(offer.full_grant).unwrap_or(usize::MAX));
         self.ceiling.strike_out(now, &mut offer, |run| self.places.next(run));

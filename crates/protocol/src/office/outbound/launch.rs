@@ -5,10 +5,10 @@ use super::backlog::Message;
 use super::flight::{Flight, Plan, Stage, Wave};
 use crate::office::driver::{Content, Corrupt, Keying, Reason, Task, Write};
 use crate::office::job::{Input, Ticket};
-use crate::office::pipe::time_to_send;
 use crate::office::routes::Routes;
 use crate::office::shared::{ALLOWANCE, MAX_CHARGE, SURE_GRANT, Shared, charge};
 use crate::office::view::{Basis, View};
+use crate::pacer::time_to_send;
 use crate::{MessageId, Time, Warning};
 use splitmesh_flow::{End, Request};
 use splitmesh_sharing::{Error, Key, Shape, Shares};
@@ -27,7 +27,7 @@ const RANDOMNESS_RETRY: Time = Time::from_secs(1);
 
 /// The place in the uplink's queue of `bytes` that are ready now.
 pub(super) fn urgency(now: Time, shared: &Shared, bytes: usize) -> Time {
-    now + time_to_send(bytes, shared.uplink.kbit_s.unwrap_or(NOMINAL_KBIT_S)) * PATIENCE
+    now + time_to_send(bytes, shared.links.uplink().kbit_s().unwrap_or(NOMINAL_KBIT_S)) * PATIENCE
 }
 
 /// The bytes of all its shares, and how many that is for each hundred of payload.
@@ -38,7 +38,7 @@ fn expansion(shape: &Shape, payload_len: u32) -> (usize, usize) {
 
 impl Outbound {
     pub(super) fn kbit_s(&self, shared: &Shared) -> Option<u32> {
-        [shared.uplink.kbit_s, self.downlink.kbit_s].into_iter().flatten().min()
+        [shared.links.uplink().kbit_s(), self.downlink.kbit_s].into_iter().flatten().min()
     }
 
     pub(super) fn launch(&mut self, now: Time, shared: &mut Shared, view: &View) {
@@ -102,7 +102,7 @@ impl Outbound {
     /// recipient's links afresh, and waits for as long as it would take to send.
     fn awaits_links(&mut self, now: Time, shared: &Shared, plan: &Plan, message: Message) -> bool {
         let (bytes, percent) = expansion(&plan.shape, message.payload_len);
-        let could_be_wider = usize::from(plan.shape.n) < shared.reach.fleet().ends().len();
+        let could_be_wider = usize::from(plan.shape.n) < shared.links.fleet().ends().len();
         if percent < WASTEFUL_PERCENT || !could_be_wider {
             self.starved_since = None;
             return false;
@@ -119,17 +119,17 @@ impl Outbound {
     }
 
     pub(super) fn plan(&self, now: Time, shared: &mut Shared, view: &View, payload_len: u32) -> Option<Plan> {
-        let theirs = Routes { reach: &shared.reach, theirs: &view.report }.their_ends();
+        let theirs = Routes { reach: &shared.links, theirs: &view.report }.their_ends();
         // The peer may not have noticed yet what this office has.
-        let trusted = |end: &End| !shared.reach.is_known_dead(end.slot) && shared.reach.has_operator(end.slot.operator);
+        let trusted = |end: &End| !shared.links.is_known_dead(end.slot) && shared.links.has_operator(end.slot.operator);
         let sure: Vec<End> = theirs.iter().copied().filter(trusted).collect();
         let on_card = view.basis == Basis::Card;
-        let choices = match shared.reach.lost_operators().count() {
+        let choices = match shared.links.lost_operators().count() {
             _ if on_card || sure.len() == theirs.len() => vec![&sure],
             0..=2 => vec![&sure, &theirs],
             _ => vec![&theirs],
         };
-        let (rules, sender) = (shared.links.roster().rules(), shared.reach.ends());
+        let (rules, sender) = (shared.links.roster().rules(), shared.links.ends());
         let (payload_len, kbit_s, seed) = (payload_len as usize, self.kbit_s(shared), shared.rng.u64(..));
         let ledger = choices.into_iter().find_map(|recipient| {
             shared.planner.plan(&Request { rules, sender, recipient, payload_len, kbit_s, seed }).ok()
@@ -141,7 +141,7 @@ impl Outbound {
         });
         let plan = plan.filter(|plan| charge(&plan.shape) <= MAX_CHARGE);
         if plan.is_none() && !on_card {
-            shared.reach.be_eager(now);
+            shared.links.be_eager(now);
         }
         plan
     }

@@ -98,7 +98,7 @@ impl Outbound {
             allowance: ALLOWANCE,
             grant_asked_for: None,
             please_link: Vec::new(),
-            downlink: Pipe::default(),
+            downlink: Pipe::new(None),
             receipt_time: Time::ZERO,
             progress_at: Time::ZERO,
             polled_at: Time::ZERO,
@@ -319,10 +319,14 @@ impl Outbound {
         let Some((order, limit)) = self.next_sender() else { return 0 };
         let Some(Flight { stage: Stage::Flying(permit, wave), .. }) = self.flights.get_mut(&order) else { return 0 };
         let mut sent = 0;
-        while sent < most && wave.sent_bytes < limit && !shared.uplink.is_full(now) && !self.downlink.is_full(now) {
-            let routes = Routes { reach: &shared.reach, theirs: &view.report };
+        while sent < most
+            && wave.sent_bytes < limit
+            && !shared.links.uplink().is_full(now)
+            && !self.downlink.is_full(now)
+        {
+            let routes = Routes { reach: &shared.links, theirs: &view.report };
             let Some((first, frame)) = wave.next_frame(permit, &routes, (self.to, key), &mut shared.rng) else {
-                wave.sent_at = shared.uplink.free_at().max(self.downlink.free_at()).max(now);
+                wave.sent_at = shared.links.uplink().free_at().max(self.downlink.free_at()).max(now);
                 let grace = RECEIPT_GRACE + shared.lateness.at(now) * 3 / 2;
                 let round_trip = (wave.slowest_lane * 2 + grace).max(self.receipt_time * 3 / 2);
                 wave.awaiting = Some((wave.sent_at + round_trip, count));

@@ -25,7 +25,7 @@ pub(super) struct Stall {
 impl Outbound {
     /// The recipient's report has changed. Waiting for its account to say the same would cost a round trip.
     pub fn top_up(&mut self, shared: &Shared, view: &View) {
-        let routes = Routes { reach: &shared.reach, theirs: &view.report };
+        let routes = Routes { reach: &shared.links, theirs: &view.report };
         for flight in self.flights.values_mut() {
             if let Stage::Flying(permit, wave) = &mut flight.stage {
                 wave.top_up(permit, &routes);
@@ -67,7 +67,7 @@ impl Outbound {
                 flight.granted = false;
                 self.grant_asked_for = None;
             } else {
-                shared.reach.probe(now, &mut shared.links, wave.failed_slots(permit, have));
+                shared.links.probe(now, wave.failed_slots(permit, have));
             }
             wave.repair(have, (jammers + 2) << wave.repairs.min(8));
             // It queues afresh, or a recipient that denied everything would stay ahead of all others for ever.
@@ -90,7 +90,7 @@ impl Outbound {
             return self.note_progress(now);
         };
         let stalled_for = now - stall.since;
-        shared.reach.be_eager(now);
+        shared.links.be_eager(now);
         let payload_len = self.backlog.get(id).map_or(0, |message| message.payload_len);
         if stalled_for >= STRANDED_AFTER {
             if self.plan(now, shared, view, payload_len).is_some() {
@@ -114,11 +114,11 @@ pub(super) fn ask_for_links(
     let mut unroutable = std::mem::take(&mut wave.unroutable);
     if wave.is_short() {
         shared.rng.shuffle(&mut unroutable);
-        let routes = Routes { reach: &shared.reach, theirs: &view.report };
+        let routes = Routes { reach: &shared.links, theirs: &view.report };
         let needed: Vec<_> =
             unroutable.into_iter().map(|index| routes.links_needed(permit, index, &mut shared.rng)).collect();
         please_link.extend(needed.iter().filter_map(|(_, theirs)| *theirs));
         please_link.truncate(Talk::MAX_PLEASE_LINK);
-        shared.reach.demand(now, peer, needed.iter().filter_map(|(own, _)| *own).collect());
+        shared.links.demand(now, peer, needed.iter().filter_map(|(own, _)| *own).collect());
     }
 }

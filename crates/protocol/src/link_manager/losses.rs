@@ -1,8 +1,8 @@
 //! Links seldom fail alone. After a loss the office looks for more, and tells its peers, who look for themselves.
 
-use super::{Reach, jammers};
+use super::LinkManager;
 use crate::Time;
-use crate::links::{Links, backoff};
+use crate::links::backoff;
 use crate::wire::LinkReport;
 use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
@@ -56,7 +56,7 @@ impl Losses {
     }
 }
 
-impl Reach {
+impl LinkManager {
     pub(super) fn on_lost(&mut self, now: Time, slot: Slot, pinged_at: Option<Time>) {
         self.losses.recent.insert(slot, Loss { at: now, pinged_at });
         self.losses.fresh.push(slot);
@@ -65,7 +65,7 @@ impl Reach {
         self.dial_soon(now);
     }
 
-    pub(super) fn look_for_more_losses(&mut self, now: Time, links: &mut Links) {
+    pub(super) fn look_for_more_losses(&mut self, now: Time) {
         let fresh = std::mem::take(&mut self.losses.fresh);
         if fresh.is_empty() {
             return;
@@ -75,29 +75,31 @@ impl Reach {
         let found: BTreeMap<_, _> = found.collect();
         let Some(&since) = found.values().min() else {
             // Relays that die close their own links. Those that lose power close each one only when it is used.
-            if self.losses.recent.len() > jammers(links) {
-                self.sweep(now, links);
+            if self.losses.recent.len() > self.jammers() {
+                self.sweep(now);
             }
             return;
         };
-        let is_widespread = self.is_widespread(now, links);
+        let is_widespread = self.is_widespread(now);
         let slots = self.ends.iter().map(|end| end.slot);
         let suspects: Vec<Slot> = slots.filter(|slot| is_widespread || found.contains_key(&slot.operator)).collect();
-        self.probe_unheard(now, links, suspects, since);
+        self.probe_unheard(now, suspects, since);
     }
 
     /// Whether the recent losses are too many for chance, and are not just one operator's outage.
-    fn is_widespread(&mut self, now: Time, links: &Links) -> bool {
+    fn is_widespread(&mut self, now: Time) -> bool {
         let recent = &self.losses.recent;
         let Some((&Slot { operator, .. }, loss)) = recent.first_key_value() else { return false };
         let has_survivor = || {
             let since = loss.pinged_at.unwrap_or(loss.at);
-            self.ties.iter().any(|(slot, tie)| slot.operator == operator && tie.is_live() && tie.heard_at > since)
+            self.slots
+                .iter()
+                .any(|(slot, entry)| slot.operator == operator && entry.is_live() && entry.heard_at > since)
         };
         if recent.len() < SUSPICIOUS_LOSSES || recent.keys().all(|slot| slot.operator == operator) && !has_survivor() {
             return false;
         }
-        let may_be_faked = recent.len() <= jammers(links);
+        let may_be_faked = recent.len() <= self.jammers();
         if may_be_faked && now < self.losses.next_census {
             return false;
         }
@@ -106,9 +108,9 @@ impl Reach {
     }
 
     /// Tells the office to send its report round, once more links have left it than a first wave can spare.
-    pub(super) fn announce_losses(&mut self, now: Time, links: &Links) {
-        let losses = &mut self.losses;
-        if losses.unannounced.len() > jammers(links) && now >= losses.next_announcement && self.settled {
+    pub(super) fn announce_losses(&mut self, now: Time) {
+        let (jammers, losses) = (self.jammers(), &mut self.losses);
+        if losses.unannounced.len() > jammers && now >= losses.next_announcement && self.settled {
             if now >= losses.next_announcement + CALM {
                 losses.announcements = 0;
             }
@@ -120,8 +122,8 @@ impl Reach {
     }
 
     /// Pings the links that `peer` should have too, and has not. Its word alone counts for nothing.
-    pub fn compare(&mut self, now: Time, links: &mut Links, peer: OfficeId, theirs: &LinkReport) {
-        let Some(office) = links.roster().office(peer) else { return };
+    pub fn compare(&mut self, now: Time, peer: OfficeId, theirs: &LinkReport) {
+        let Some(office) = self.links.roster().office(peer) else { return };
         let standing = self.fleet.standing(peer, &office.card);
         let mut doubted = Vec::new();
         for ends in self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator) {
@@ -129,14 +131,14 @@ impl Reach {
             let has_operator = theirs.slots.iter().any(|(operator, _)| *operator == ends[0].slot.operator);
             let missing = ends.iter().map(|end| end.slot).filter(|slot| standing.has(*slot) && !theirs.has(*slot));
             for slot in missing.take(if has_operator { usize::MAX } else { 1 }) {
-                if let Some(tie) =
-                    self.ties.get_mut(&slot).filter(|tie| now >= tie.next_doubt.max(tie.heard_at + QUIET))
+                if let Some(entry) =
+                    self.slots.get_mut(&slot).filter(|entry| now >= entry.next_doubt.max(entry.heard_at + QUIET))
                 {
-                    tie.next_doubt = now + DOUBT_PAUSE;
+                    entry.next_doubt = now + DOUBT_PAUSE;
                     doubted.push(slot);
                 }
             }
         }
-        self.probe(now, links, doubted);
+        self.probe(now, doubted);
     }
 }

@@ -1,29 +1,35 @@
 //! An office's links to relays: which it wants, which are alive, and how far away they are.
 
+mod card;
+mod confirmation;
 mod dialling;
+mod facade;
 mod fleet;
 mod lateness;
 mod liveness;
 mod losses;
 mod revival;
+mod slot_link;
 mod spares;
-mod tie;
 
+pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
-pub(super) use fleet::{Fleet, find_end, site_number};
+pub(crate) use fleet::{Fleet, find_end, site_number};
 
-use super::status::OperatorStatus;
 use crate::links::{Links, jitter};
+use crate::pacer::Pacer;
 use crate::wire::{Frame, LinkReport, Refusal};
-use crate::{LinkId, Time, Warning};
+use crate::{LinkId, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
-use splitmesh_flow::{End, OperatorId, Slot};
-use splitmesh_roster::{Member, OfficeId, Roster};
+use serde::{Deserialize, Serialize};
+use slot_link::{SlotLink, State};
+use splitmesh_flow::{End, OperatorId, Rules, Slot};
+use splitmesh_roster::{Identity, Member, OfficeId, Roster};
 use std::collections::{BTreeMap, BTreeSet};
-use tie::{State, Tie};
+use std::sync::Arc;
 
 #[derive(Default)]
-struct OperatorTies {
+struct OperatorLinks {
     ranked: Vec<u16>,
     live: usize,
     was_live: bool,
@@ -34,9 +40,34 @@ struct OperatorTies {
     bad_frames: u64,
 }
 
+/// An office's settings for its links.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LinkConfig {
+    /// How many standing links to keep. `None` links to every slot.
+    pub links: Option<u16>,
+    pub uplink_kbit_s: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OperatorStatus {
+    pub name: String,
+    /// In the roster.
+    pub relays: usize,
+    pub links_up: usize,
+    /// Tried, and dead or silent.
+    pub links_down: usize,
+    /// Frames from its relays that were malformed or failed their tag.
+    pub bad_shares: u64,
+}
+
 /// What has changed since the last look.
-#[derive(Default)]
-pub(super) struct Changes {
+#[derive(Default, PartialEq, Eq)]
+pub(crate) struct Changes {
+    pub roster: bool,
+    /// What [`LinkManager::confirm_roster`] asked for has come true.
+    pub roster_confirmed: bool,
+    /// The live links or the report.
     pub links: bool,
     /// Enough that peers should be told.
     pub lost_links: bool,
@@ -44,14 +75,22 @@ pub(super) struct Changes {
     pub back_online: bool,
 }
 
-pub(super) struct Reach {
+pub(crate) struct LinkManager {
     office: OfficeId,
     site: u16,
-    standing_links: Option<u16>,
-    uplink_kbit_s: Option<u32>,
+    identity: Identity,
+    config: LinkConfig,
+    tuning: Arc<Tuning>,
+    links: Links,
+    uplink: Pacer,
+    /// What the queued shares were cleared under.
+    rules: Rules,
+    confirming: Option<confirmation::Confirming>,
+    next_card_check: Time,
+    card_published_at: Time,
     fleet: Fleet,
-    operators: BTreeMap<OperatorId, OperatorTies>,
-    ties: FxHashMap<Slot, Tie>,
+    operators: BTreeMap<OperatorId, OperatorLinks>,
+    slots: FxHashMap<Slot, SlotLink>,
     slot_on: FxHashMap<LinkId, Slot>,
     /// Links wanted for repairs, by the peer that they are for.
     demanded: BTreeMap<OfficeId, (Vec<Slot>, Time)>,
@@ -82,16 +121,29 @@ pub(super) struct Reach {
     rng: fastrand::Rng,
 }
 
-impl Reach {
-    pub fn new(office: OfficeId, roster: &Roster, config: &super::driver::OfficeConfig, seed: u64) -> Self {
-        let mut reach = Self {
+impl LinkManager {
+    pub fn new(
+        now: Time,
+        office: OfficeId,
+        identity: &Identity,
+        roster: Roster,
+        config: LinkConfig,
+        tuning: Arc<Tuning>,
+        seed: u64,
+    ) -> Self {
+        let mut manager = Self {
             office,
             site: 0,
-            standing_links: config.links,
-            uplink_kbit_s: config.uplink_kbit_s,
-            fleet: Fleet::new(roster),
+            identity: identity.clone(),
+            uplink: Pacer::new(config.uplink_kbit_s, tuning.links.pace_ahead),
+            rules: roster.rules().clone(),
+            confirming: None,
+            next_card_check: now,
+            card_published_at: now,
+            fleet: Fleet::new(&roster),
+            links: Links::new(identity.public(), roster),
             operators: BTreeMap::new(),
-            ties: FxHashMap::default(),
+            slots: FxHashMap::default(),
             slot_on: FxHashMap::default(),
             demanded: BTreeMap::new(),
             requested: BTreeMap::new(),
@@ -116,33 +168,43 @@ impl Reach {
             changes: Changes::default(),
             refused: None,
             rng: fastrand::Rng::with_seed(seed),
+            config,
+            tuning,
         };
-        reach.rank(roster);
-        reach
+        manager.rank();
+        manager.confirm_roster(now);
+        manager
     }
 
-    fn rank(&mut self, roster: &Roster) {
-        self.site = roster.office(self.office).map_or(0, |office| site_number(&office.card.site));
+    fn rank(&mut self) {
+        self.site = self.roster().office(self.office).map_or(0, |office| site_number(&office.card.site));
         let mut before = std::mem::take(&mut self.operators);
         for (operator, ranked) in self.fleet.ranked(self.office, self.site) {
-            self.operators.insert(operator, OperatorTies { ranked, ..before.remove(&operator).unwrap_or_default() });
+            self.operators.insert(operator, OperatorLinks { ranked, ..before.remove(&operator).unwrap_or_default() });
         }
     }
 
-    pub fn on_roster_changed(&mut self, now: Time, roster: &Roster) {
-        self.fleet = Fleet::new(roster);
-        self.rank(roster);
+    fn on_roster_changed(&mut self, now: Time) {
+        self.fleet = Fleet::new(self.roster());
+        self.rank();
+        self.changes.roster = true;
+        if self.rules != *self.roster().rules() {
+            self.rules = self.roster().rules().clone();
+            self.links.drop_queued();
+        }
         (self.outdated, self.has_new_roster) = (true, true);
         self.dial_soon(now);
     }
 
     /// A slot's new holder starts with a clean record.
-    fn forget_former_holders(&mut self, links: &mut Links) {
-        let has_left = |slot: Slot, tie: &Tie| links.roster().relay(slot).is_none_or(|relay| relay.key != tie.holder);
+    fn forget_former_holders(&mut self) {
+        let has_left = |slot: Slot, entry: &SlotLink| {
+            self.links.roster().relay(slot).is_none_or(|relay| relay.key != entry.holder)
+        };
         let left: BTreeSet<Slot> =
-            self.ties.iter().filter(|(slot, tie)| has_left(**slot, tie)).map(|(slot, _)| *slot).collect();
+            self.slots.iter().filter(|(slot, entry)| has_left(**slot, entry)).map(|(slot, _)| *slot).collect();
         for slot in left {
-            self.forget(links, slot);
+            self.forget(slot);
             self.operators.entry(slot.operator).and_modify(|operator| operator.scouted_at = Time::ZERO);
         }
     }
@@ -173,33 +235,44 @@ impl Reach {
         self.refused.filter(|_| self.ends.is_empty())
     }
 
-    pub fn live_link(&self, slot: Slot) -> Option<LinkId> {
-        match self.ties.get(&slot)?.state {
+    fn jammers(&self) -> usize {
+        self.rules.policy.jammers.into()
+    }
+
+    pub fn is_live(&self, slot: Slot) -> bool {
+        self.live_link(slot).is_some()
+    }
+
+    fn live_link(&self, slot: Slot) -> Option<LinkId> {
+        match self.slots.get(&slot)?.state {
             State::Live(link) => Some(link),
             _ => None,
         }
     }
 
     /// The same, for `bytes` that are about to be sent on it.
-    pub fn load_link(&mut self, now: Time, slot: Slot, bytes: usize) -> Option<LinkId> {
-        let tie = self.ties.get_mut(&slot).filter(|tie| tie.is_live())?;
-        if self.uplink_kbit_s.is_none() {
-            tie.load(now, bytes);
+    fn load_link(&mut self, now: Time, slot: Slot, bytes: usize) -> Option<LinkId> {
+        let entry = self.slots.get_mut(&slot).filter(|entry| entry.is_live())?;
+        if self.uplink.kbit_s().is_none() {
+            entry.load(now, bytes);
         }
-        tie.link()
+        entry.link()
     }
 
     pub fn is_known_dead(&self, slot: Slot) -> bool {
-        self.ties.get(&slot).is_some_and(|tie| tie.lost_at.is_some())
+        self.slots.get(&slot).is_some_and(|entry| entry.lost_at.is_some())
     }
 
     pub fn has_operator(&self, operator: OperatorId) -> bool {
-        self.operators.get(&operator).is_some_and(|ties| ties.live > 0)
+        self.operators.get(&operator).is_some_and(|of_operator| of_operator.live > 0)
     }
 
     /// The operators with no live link, and since when.
     pub fn lost_operators(&self) -> impl Iterator<Item = (OperatorId, Time)> {
-        self.operators.iter().filter(|(_, ties)| ties.live == 0).map(|(id, ties)| (*id, ties.lost_at))
+        self.operators
+            .iter()
+            .filter(|(_, of_operator)| of_operator.live == 0)
+            .map(|(id, of_operator)| (*id, of_operator.lost_at))
     }
 
     pub fn count_bad_frame(&mut self, slot: Slot) {
@@ -208,62 +281,69 @@ impl Reach {
         }
     }
 
-    pub fn operator_status(&self, roster: &Roster) -> Vec<OperatorStatus> {
-        let status = |(&operator, ties): (&OperatorId, &OperatorTies)| OperatorStatus {
-            name: roster.operator_name(operator).unwrap_or_default().to_owned(),
-            relays: ties.ranked.len(),
-            links_up: ties.live,
-            links_down: ties.ranked.iter().filter(|&&index| self.is_known_dead(Slot { operator, index })).count(),
-            bad_shares: ties.bad_frames,
+    pub fn operator_status(&self) -> Vec<OperatorStatus> {
+        let status = |(&operator, of_operator): (&OperatorId, &OperatorLinks)| OperatorStatus {
+            name: self.roster().operator_name(operator).unwrap_or_default().to_owned(),
+            relays: of_operator.ranked.len(),
+            links_up: of_operator.live,
+            links_down: of_operator
+                .ranked
+                .iter()
+                .filter(|&&index| self.is_known_dead(Slot { operator, index }))
+                .count(),
+            bad_shares: of_operator.bad_frames,
         };
         self.operators.iter().map(status).collect()
     }
 
-    pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, member: Member) {
+    fn on_up(&mut self, now: Time, link: LinkId, member: Member) {
         match self.slot_on.get(&link).copied() {
-            Some(slot) if member == Member::Relay(slot) => _ = self.ping(now, links, slot),
+            Some(slot) if member == Member::Relay(slot) => _ = self.ping(now, slot),
             // Whoever it is, it is in the roster and may have a newer one.
-            None if self.seed_link == Some(link) => links.send_upkeep(link, &Frame::Ping),
+            None if self.seed_link == Some(link) => self.links.send_upkeep(link, &Frame::Ping),
             wrong => {
-                wrong.into_iter().for_each(|slot| links.warn_sparingly(now, Warning::WrongRelay(slot)));
-                links.close(link);
+                wrong.into_iter().for_each(|slot| self.links.warn_sparingly(now, Warning::WrongRelay(slot)));
+                self.links.close(link);
             }
         }
     }
 
-    pub fn on_down(&mut self, now: Time, link: LinkId) {
+    fn on_down(&mut self, now: Time, link: LinkId) {
         self.seed_link.take_if(|seed| *seed == link);
         let Some(slot) = self.slot_on.remove(&link) else { return };
-        let Some(tie) = self.ties.get_mut(&slot) else { return };
-        let (was_live, pinged_at) = (tie.is_live(), tie.ping.map(|ping| ping.sent_at));
-        tie.enter(now, State::Down);
+        let Some(entry) = self.slots.get_mut(&slot) else { return };
+        let (was_live, pinged_at) = (entry.is_live(), entry.ping.map(|ping| ping.sent_at));
+        entry.enter(now, State::Down);
         if was_live { self.on_lost(now, slot, pinged_at) } else { self.dial_soon(now) }
     }
 
     fn on_live(&mut self, now: Time, slot: Slot, link: LinkId) {
-        let Some(tie) = self.ties.get_mut(&slot) else { return };
-        if tie.state == State::Dialling(link) {
+        let Some(entry) = self.slots.get_mut(&slot) else { return };
+        if entry.state == State::Dialling(link) {
             // One that waited for a cut to heal says nothing of how long the next will take.
-            if tie.lost_at.is_none_or(|_| !tie.was_live) {
-                self.dial_times.note(now, slot, now - tie.since);
+            if entry.lost_at.is_none_or(|_| !entry.was_live) {
+                self.dial_times.note(now, slot, now - entry.since);
             }
         }
-        if tie.replaces_silent && tie.state == State::Dialling(link) || self.ends.is_empty() {
+        if entry.replaces_silent && entry.state == State::Dialling(link) || self.ends.is_empty() {
             self.revival.reopened_at = now;
         }
-        let is_return = tie.lost_at.is_some();
+        let is_return = entry.lost_at.is_some();
         if is_return {
             self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
         }
-        self.losses.relist(now, slot, tie.was_live);
-        tie.enter(now, State::Live(link));
+        self.losses.relist(now, slot, entry.was_live);
+        entry.enter(now, State::Live(link));
         (self.outdated, self.refused, self.link_gained_at) = (true, None, now);
         let is_awaited = is_return || !self.settled || self.is_eager(now);
         let pause = if is_awaited { Time::from_millis(5) } else { dialling::CALM_PAUSE };
         self.next_dialling = self.next_dialling.min(now + pause);
     }
 
-    pub fn on_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
+    fn on_relay_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
+        if let (Frame::Pong { roster_digest, .. }, Some(entry)) = (frame, self.slots.get_mut(&slot)) {
+            entry.roster_digest = Some(*roster_digest);
+        }
         if let Frame::Refused(refusal) = frame {
             self.refused = Some(*refusal);
         } else {
@@ -277,26 +357,26 @@ impl Reach {
         self.next_dialling = self.next_dialling.min(now + Time::from_millis(pause));
     }
 
-    pub fn advance(&mut self, now: Time, links: &mut Links) {
+    fn maintain(&mut self, now: Time) {
         if now >= self.watch.next {
-            self.keep_watch(now, links);
+            self.keep_watch(now);
         }
-        self.look_for_more_losses(now, links);
+        self.look_for_more_losses(now);
         if std::mem::take(&mut self.has_new_roster) {
-            self.forget_former_holders(links);
+            self.forget_former_holders();
         }
         // While links are coming up by the hundred, once for each round of dialling is enough.
         if self.outdated && (self.settled || now >= self.next_dialling) {
             self.refresh(now);
         }
-        self.announce_losses(now, links);
+        self.announce_losses(now);
         if now >= self.next_dialling {
-            let pause = self.dial(now, links);
+            let pause = self.dial(now);
             self.next_dialling = now + jitter(&mut self.rng, pause);
         }
     }
 
-    pub fn due(&self) -> Time {
+    fn due(&self) -> Time {
         if self.outdated && self.settled { Time::ZERO } else { self.watch.next.min(self.next_dialling) }
     }
 
@@ -306,9 +386,9 @@ impl Reach {
 
     fn refresh(&mut self, now: Time) {
         self.outdated = false;
-        let timed: Vec<(End, Time)> = (self.ties.iter())
-            .filter(|(_, tie)| tie.is_live() && !tie.retired)
-            .filter_map(|(slot, tie)| Some((self.fleet.end(*slot)?, tie.round_trip?)))
+        let timed: Vec<(End, Time)> = (self.slots.iter())
+            .filter(|(_, entry)| entry.is_live() && !entry.retired)
+            .filter_map(|(slot, entry)| Some((self.fleet.end(*slot)?, entry.round_trip?)))
             .collect();
         let delays = site_delays(&timed);
         self.ends = timed.iter().map(|(end, _)| End { delay_ms: delays[&end.site], ..*end }).collect();
@@ -344,17 +424,13 @@ impl Reach {
         }
         // What failed while all else did has had no fair try.
         if !regained.is_empty() {
-            self.ties.retain(|slot, tie| tie.state != State::Down || !regained.contains(&slot.operator));
+            self.slots.retain(|slot, entry| entry.state != State::Down || !regained.contains(&slot.operator));
         }
         self.online_since = (!live.is_empty()).then(|| self.online_since.unwrap_or(now));
         if live.is_empty() {
             (self.settled, self.was_starved, self.eager_until) = (false, false, now);
         }
     }
-}
-
-fn jammers(links: &Links) -> usize {
-    links.roster().rules().policy.jammers.into()
 }
 
 /// Half the shortest round trip to each site, since queues only ever add to it.

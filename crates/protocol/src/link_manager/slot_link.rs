@@ -35,7 +35,7 @@ pub(super) struct Ping {
     pub witness_lag: Option<Time>,
 }
 
-pub(super) struct Tie {
+pub(super) struct SlotLink {
     pub holder: PublicKey,
     pub state: State,
     pub since: Time,
@@ -48,6 +48,8 @@ pub(super) struct Tie {
     loaded_until: Time,
     pub ping: Option<Ping>,
     pub round_trip: Option<Time>,
+    /// From its last pong.
+    pub roster_digest: Option<u64>,
     /// When it first failed, unless it has been live since.
     pub lost_at: Option<Time>,
     pub was_live: bool,
@@ -60,7 +62,7 @@ pub(super) struct Tie {
     pub next_doubt: Time,
 }
 
-impl Tie {
+impl SlotLink {
     pub fn new(now: Time, holder: PublicKey) -> Self {
         Self {
             holder,
@@ -72,6 +74,7 @@ impl Tie {
             loaded_until: now,
             ping: None,
             round_trip: None,
+            roster_digest: None,
             lost_at: None,
             was_live: false,
             replaces_silent: false,

@@ -1,0 +1,132 @@
+//! What an office passes through to its links: the driver's inputs and polls, frames, the roster and warnings.
+
+use super::LinkManager;
+use crate::links::{LinkCounters, LinkEvent};
+use crate::pacer::Pacer;
+use crate::wire::{Frame, cost_on_link};
+use crate::{LinkAction, LinkId, Notice, Time, Warning};
+use splitmesh_flow::{Lane, Slot};
+use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Update};
+
+/// An office-to-office body. Only the relay vouches for any of it.
+pub(crate) struct Delivery<'a> {
+    pub from: OfficeId,
+    /// The lane that it came by, reversed.
+    pub back: Lane,
+    pub body: &'a [u8],
+}
+
+impl LinkManager {
+    pub fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
+        self.links.on_connected(now, link, key);
+        self.handle_events(now);
+    }
+
+    /// The frame may have changed the roster, so look at [`Self::take_changes`] before trusting a later delivery.
+    pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, frame: &'a [u8]) -> Option<Delivery<'a>> {
+        let mut delivery = None;
+        if let Some((Member::Relay(slot), frame)) = self.links.on_frame(now, link, frame) {
+            self.on_relay_frame(now, link, slot, &frame);
+            if let Frame::Deliver { from, via, body } = frame {
+                delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
+            }
+        }
+        self.handle_events(now);
+        delivery
+    }
+
+    pub fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.links.on_closed(link);
+        self.handle_events(now);
+    }
+
+    pub fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+        self.links.on_pressure(now, link, blocked);
+    }
+
+    /// Call before stepping conversations, and again after they have sent. Returns when to be called next.
+    pub fn advance(&mut self, now: Time) -> Time {
+        self.maintain(now);
+        self.keep_card_true(now);
+        let confirmation_due = self.seek_confirmation(now);
+        self.links.space_while_busy(now, || self.report.farthest() / 2);
+        let due = self.links.advance(now).min(confirmation_due);
+        let is_unfinished = !self.links.events.is_empty() || self.changes != Default::default();
+        self.handle_events(now);
+        if is_unfinished { now } else { due.min(self.due()).max(now) }
+    }
+
+    pub fn poll_link(&mut self) -> Option<LinkAction> {
+        self.links.actions.pop_front()
+    }
+
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.links.notices.pop_front()
+    }
+
+    /// Sends an encoded [`Frame::Forward`] for `peer`. Returns its cost on the uplink, or 0 if `first` has no live link.
+    pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
+        let cost = cost_on_link(frame.len());
+        let Some(link) = self.load_link(now, first, cost) else { return 0 };
+        self.uplink.charge(now, cost);
+        self.links.send(link, (link, peer), frame);
+        cost
+    }
+
+    pub fn uplink(&self) -> &Pacer {
+        &self.uplink
+    }
+
+    pub fn downlink_kbit_s(&self) -> Option<u32> {
+        self.report.downlink_kbit_s
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.links.roster()
+    }
+
+    /// Whether the roster still lists this office's key.
+    pub fn is_member(&self) -> bool {
+        self.links.is_member()
+    }
+
+    pub fn counters(&self) -> &LinkCounters {
+        &self.links.counters
+    }
+
+    /// Applies a roster update, and hands it to relays.
+    pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
+        let applied = self.links.apply(update, None);
+        self.handle_events(now);
+        applied
+    }
+
+    pub fn warn(&mut self, warning: Warning) {
+        self.links.warn(warning);
+    }
+
+    /// For warnings that a peer can provoke at will.
+    pub fn warn_sparingly(&mut self, now: Time, warning: Warning) {
+        self.links.warn_sparingly(now, warning);
+    }
+
+    fn handle_events(&mut self, now: Time) {
+        let mut has_new_roster = false;
+        while let Some(event) = self.links.events.pop_front() {
+            match event {
+                LinkEvent::Up(link, member) => self.on_up(now, link, member),
+                LinkEvent::Down(link, _) => self.on_down(now, link),
+                LinkEvent::RosterChanged(update, from) => {
+                    has_new_roster = true;
+                    // What one relay told this office, the others learn without it.
+                    if from.is_none() {
+                        self.publish(now, update);
+                    }
+                }
+            }
+        }
+        if has_new_roster {
+            self.on_roster_changed(now);
+        }
+    }
+}

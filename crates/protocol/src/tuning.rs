@@ -1,0 +1,17 @@
+//! Every timeout, limit and threshold of the protocol, with the reason for its value.
+
+mod links;
+mod office;
+mod relay;
+
+pub use links::LinkTuning;
+pub use office::OfficeTuning;
+pub use relay::RelayTuning;
+
+/// Nodes need not agree on any of it, and no promise rests on it.
+#[derive(Clone, Debug, Default)]
+pub struct Tuning {
+    pub links: LinkTuning,
+    pub relay: RelayTuning,
+    pub office: OfficeTuning,
+}

@@ -1,0 +1,3 @@
+/// An office's conversations.
+#[derive(Clone, Debug, Default)]
+pub struct OfficeTuning {}

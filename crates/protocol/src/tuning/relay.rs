@@ -1,0 +1,3 @@
+/// Relays, and the table of links that offices share with them.
+#[derive(Clone, Debug, Default)]
+pub struct RelayTuning {}

@@ -146,6 +146,7 @@ test("text and a file go from one page to another, and the sender sees what beca
   assert.deepEqual(await save(reader, rows.nth(1)), { name: file.name, bytes: file.buffer });
   await photograph(reader, "inbox");
   await press(rows.nth(1), "Remove");
+  await reader.mouse.move(0, 0);
   await rows.nth(1).waitFor({ state: "detached" });
   await press(rows.first(), "Remove");
   await reader.getByText("No new messages").waitFor();
@@ -209,7 +210,7 @@ test("mistakes in a draft are explained, and a lost answer does not send twice",
   await page.getByText("the most is 8 MB").waitFor();
   await press(page, "Leave out");
 
-  await page.route(/messages\?to=/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.route(/batch\?to=/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
   await press(page, "Send");
   await page.getByText("is not answering").waitFor();
   await press(page, "Send");

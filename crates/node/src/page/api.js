@@ -18,27 +18,37 @@
 
 export const MAX_BYTES = 8 * 1024 * 1024;
 
+const ANSWER_MS = 10_000;
+
 export class Locked extends Error {}
+export class KeyUsed extends Error {}
+
+/**
+ * @param {unknown} cause
+ * @returns {never}
+ */
+function notAnswering(cause) {
+  throw new Error("The splitmesh program of this office is not answering. Is it running?", { cause });
+}
 
 /** Moves the token from the link to this tab's storage, so that it is not left in the address bar. */
 export function takeTokenFromLink() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const token = /^#token=(.+)/.exec(location.hash)?.[1];
   if (!token) return;
-  sessionStorage.setItem("token", token);
+  sessionStorage.setItem("token", decodeURIComponent(token));
   history.replaceState(null, "", location.pathname);
 }
 
 /**
  * @param {string} path
- * @param {{ method?: string, body?: Blob, headers?: Record<string, string> }} options
+ * @param {RequestInit} options
  */
 async function call(path, options = {}) {
   const token = sessionStorage.getItem("token");
   if (!token || /[^!-~]/.test(token)) throw new Locked("This page needs its link.");
   const headers = { ...options.headers, Authorization: `Bearer ${token}` };
-  const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch((cause) => {
-    throw new Error("The splitmesh program of this office is not answering. Is it running?", { cause });
-  });
+  const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch(notAnswering);
+  if (response.status === 409 && options.method === "POST") throw new KeyUsed();
   if (response.status === 401) throw new Locked("This link is not the right one for this office.");
   if (!response.ok) throw new Error(`The office refused: ${(await response.json()).message}`);
   return response;
@@ -46,7 +56,7 @@ async function call(path, options = {}) {
 
 /** @param {string} path */
 async function getJson(path) {
-  return (await call(path)).json();
+  return (await call(path, { signal: AbortSignal.timeout(ANSWER_MS) })).json().catch(notAnswering);
 }
 
 /** @returns {Promise<Status>} */
@@ -69,7 +79,7 @@ export async function inbox(limit) {
 
 /** @param {string} id */
 export async function content(id) {
-  return (await call(`inbox/${encodeURIComponent(id)}`)).arrayBuffer();
+  return (await call(`inbox/${encodeURIComponent(id)}`)).arrayBuffer().catch(notAnswering);
 }
 
 /** @param {string} id */
@@ -88,13 +98,13 @@ export async function newestSent(limit, onlyFailed) {
 
 /**
  * @param {string} to
- * @param {Blob} body
+ * @param {Blob[]} parts They are accepted all or none.
  * @param {string} key The same key again sends nothing twice.
  */
-export async function send(to, body, key) {
-  const query = new URLSearchParams({ to });
-  if (body instanceof File) query.set("filename", body.name);
-  await call(`messages?${query}`, { method: "POST", body, headers: { "Idempotency-Key": key } });
+export async function send(to, parts, key) {
+  const body = new FormData();
+  for (const part of parts) body.append("message", part, part instanceof File ? part.name : "");
+  await call(`batch?${new URLSearchParams({ to })}`, { method: "POST", body, headers: { "Idempotency-Key": key } });
 }
 
 /** @param {string} id */

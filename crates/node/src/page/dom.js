@@ -85,6 +85,11 @@ export function keyedList(list, makeRow) {
   return (items) => {
     const wanted = new Set(items.map((item) => item.id));
     for (const [id, row] of rows) {
+      row.element.inert = !wanted.has(id);
+    }
+    // A row that moved under a resting pointer would take the click that was meant for another.
+    if (list.matches(":hover") && [...rows.keys()].some((id) => !wanted.has(id))) return;
+    for (const [id, row] of rows) {
       if (wanted.has(id)) continue;
       row.element.remove();
       rows.delete(id);

@@ -55,7 +55,10 @@ function makeRow(message) {
   const name = el("bdi", "", message.filename ? plainName(message.filename) : "Message");
   const title = el("div", "", el("h2", "", `From ${message.from}`), el("p", "hint", name, ` · ${size(message.bytes)}`));
   if (message.redelivered) title.append(el("p", "hint slow", "You may have seen this one before."));
-  const saveButton = actionButton("Save", problem, () => save(message));
+  const saveButton = actionButton("Save", problem, () => {
+    remove.disabled = true;
+    return save(message).finally(() => (remove.disabled = false));
+  });
   return { element: el("li", "card", el("div", "row", title, read, saveButton, remove), letter, problem) };
 }
 

@@ -51,6 +51,9 @@ export function stateInWords({ state, reason, maybe_delivered }) {
         detail: `${stopped} The other office may have it all the same. This will change when that office answers.`,
       };
     case "delivered":
+      if (reason === "lost_by_recipient") {
+        return { label: "Lost by the other office", tone: "bad", detail: "It arrived, but is gone. Send it again." };
+      }
       return { label: "Delivered", tone: "good", detail: "It is in the other office's inbox." };
     case "collected":
       return { label: "Picked up", tone: "good", detail: "The other office has taken it from its inbox." };

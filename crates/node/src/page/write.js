@@ -15,8 +15,10 @@ const clearFile = byId("clear-file", HTMLButtonElement);
 
 /** @type {Office[]} */
 let recipients = [];
-// If an answer is lost and Send is pressed again, the same key keeps the message from going twice.
-let draftKey = freshKey();
+/** @type {{ to: string, text: string, key: string }} The key keeps a second Send from making a second copy. */
+const draft = JSON.parse(sessionStorage.getItem("draft") ?? "null") ?? { to: "", text: "", key: freshKey() };
+to.value = draft.to;
+text.value = draft.text;
 
 function freshKey() {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
@@ -64,17 +66,24 @@ async function sendDraft() {
   if (parts.length === 0) throw new Error("Write a message, or choose a file.");
   const tooLarge = parts.find((part) => part.size > api.MAX_BYTES);
   if (tooLarge) throw new Error(`That is ${size(tooLarge.size)}, and the most is 8 MB. Nothing was sent.`);
-  for (const part of parts) {
-    await api.send(recipient.name, part, `page-${draftKey}-${part instanceof File ? "file" : "text"}`);
-    // What has gone leaves the form, in case the next part is refused.
-    (part instanceof File ? file : text).value = "";
+  const words = text.value;
+  try {
+    await api.send(recipient.name, parts, `page-${draft.key}`);
+  } catch (cause) {
+    if (!(cause instanceof api.KeyUsed)) throw cause;
+    draft.key = freshKey();
+    draftChanged();
+    throw new Error("It had been sent before you changed it. Press Send to send this version too.", { cause });
   }
-  to.value = "";
+  draft.key = freshKey();
+  if (text.value.startsWith(words)) text.value = text.value.slice(words.length);
+  if (parts.some((part) => part === file.files?.[0])) file.value = "";
+  if (!text.value && !file.value) to.value = "";
   draftChanged();
 }
 
 function draftChanged() {
-  draftKey = freshKey();
+  sessionStorage.setItem("draft", JSON.stringify({ to: to.value, text: text.value, key: draft.key }));
   clearFile.hidden = !file.value;
 }
 
@@ -88,12 +97,13 @@ export async function loadRecipients(ownName) {
 /** @param {() => void} onSent */
 export function setUpWrite(onSent) {
   to.addEventListener("input", showMatches);
-  // Enter in the search box picks the first match, and never sends.
+  // Enter in the search box picks the only match, and never sends.
   to.addEventListener("keydown", (event) => {
     if (event.key !== "Enter") return;
     event.preventDefault();
+    const matches = byId("matches", HTMLElement).querySelectorAll("button");
     if (chosen()) text.focus();
-    else byId("matches", HTMLElement).querySelector("button")?.click();
+    else if (to.value.trim() && matches.length === 1) matches[0]?.click();
   });
   form.addEventListener("input", draftChanged);
   clearFile.addEventListener("click", () => {
@@ -102,6 +112,8 @@ export function setUpWrite(onSent) {
   });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    attempt(byId("send", HTMLButtonElement), byId("draft-problem", HTMLElement), () => sendDraft().then(onSent));
+    attempt(byId("send", HTMLButtonElement), byId("draft-problem", HTMLElement), () =>
+      sendDraft().then(() => void (text.value || onSent())),
+    );
   });
 }

@@ -1,0 +1,108 @@
+// A real network for the tests, run by `splitmesh up`. SPLITMESH is the binary.
+
+/** @typedef {{ name: string, dir: string, pid: number, api: string, token: string }} Office */
+/** @typedef {{ offices: Office[], relays: { pid: number }[] }} Nodes */
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 60_000);
+const binary = process.env.SPLITMESH ?? "target/debug/splitmesh";
+
+/**
+ * Waits until `probe` gives something truthy, and returns that.
+ * @template T
+ * @param {() => T | Promise<T>} probe
+ * @returns {Promise<NonNullable<T>>}
+ */
+export async function until(probe, patience = PATIENCE_MS) {
+  for (const end = Date.now() + patience; Date.now() < end; await sleep(50)) {
+    const found = await probe();
+    if (found) return found;
+  }
+  assert.fail(`never came true: ${probe}`);
+}
+
+/**
+ * @param {Office} office
+ * @param {string[]} args
+ * @param {string | Buffer} input
+ */
+export function splitmesh(office, args, input = "") {
+  const options = { input, stdio: /** @type {const} */ ("pipe"), timeout: 90_000 };
+  return execFileSync(binary, [...args, "--dir", office.dir], options)
+    .toString()
+    .trim();
+}
+
+/**
+ * Calls an office's API as a program would.
+ * @param {Office} office
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export async function call(office, path, options = {}) {
+  const headers = { ...options.headers, Authorization: `Bearer ${office.token}` };
+  const response = await fetch(`${office.api}/v1/${path}`, { ...options, headers });
+  assert.ok(response.ok, `${path}: ${response.status} ${response.ok || (await response.text())}`);
+  return response;
+}
+
+/**
+ * @param {Office} office
+ * @param {string} path
+ * @returns {Promise<Record<string, any>[]>}
+ */
+export async function list(office, path) {
+  return (await (await call(office, path)).json()).messages;
+}
+
+export class Network {
+  dir = mkdtempSync(join(tmpdir(), "splitmesh-page-"));
+  /** @type {Nodes} */
+  nodes = { offices: [], relays: [] };
+  /** @type {{ process: import("node:child_process").ChildProcess, ended: Promise<unknown> }[]} */
+  children = [];
+
+  /** @param {string[]} args */
+  spawn(args) {
+    const process = spawn(binary, args, { stdio: "ignore" });
+    this.children.push({ process, ended: once(process, "exit") });
+    return process;
+  }
+
+  async start() {
+    const up = this.spawn(["up", "--dir", this.dir, "--relays", "48"]);
+    const listing = join(this.dir, "nodes.json");
+    await until(() => existsSync(listing) || up.exitCode !== null, 120_000);
+    this.nodes = JSON.parse(readFileSync(listing, "utf8"));
+  }
+
+  /** @param {number} number */
+  office(number) {
+    return this.nodes.offices[number - 1] ?? assert.fail(`there is no office ${number}`);
+  }
+
+  /**
+   * Stops an office, does something to its folder, and starts it again.
+   * @param {Office} office
+   * @param {() => unknown} meanwhile
+   */
+  async restart(office, meanwhile) {
+    process.kill(office.pid);
+    await until(() => !existsSync(`/proc/${office.pid}/fd/0`));
+    await meanwhile();
+    office.pid = this.spawn(["office", "--dir", office.dir]).pid ?? assert.fail("the office did not start");
+    await until(() => fetch(`${office.api}/healthz`).catch(() => null));
+  }
+
+  async stop() {
+    for (const { process } of this.children) process.kill();
+    await Promise.all(this.children.map(({ ended }) => ended));
+    rmSync(this.dir, { recursive: true });
+  }
+}

@@ -10,6 +10,8 @@ pub enum Bug {
     RelayReroutes,
     ReleaseOutOfOrder,
     TooFewRelays,
+    /// Once a recipient has restarted, all its later mail is marked `redelivered`.
+    FalseMarks,
 }
 
 #[cfg(feature = "armed")]

@@ -43,6 +43,10 @@ struct MessageFacts {
     failed: bool,
     /// Its sender started from a disk that held it, and had seen no delivery to its recipient.
     restarted_before_contact: bool,
+    /// The start of its recipient that its sender had had a receipt from when it was submitted.
+    recipient_met: Option<u32>,
+    /// The start of its recipient that first stored it.
+    first_stored_by: Option<u32>,
     /// Its sender has stopped offering it.
     let_go: bool,
     /// It was forgotten or let go, and then a restore brought it back.
@@ -90,6 +94,8 @@ pub struct Checker {
     runs: FxHashMap<RunId, disks::RunFacts>,
     /// What the senders' present disks hold as pending: sender, recipient and serial.
     pending: BTreeSet<(OfficeId, OfficeId, usize)>,
+    /// By sender and recipient: the recipient's last start that the sender's present disk has a receipt from.
+    met: BTreeMap<(OfficeId, OfficeId), u32>,
     /// The latest in send order that each pair has ever delivered.
     furthest: FxHashMap<(u32, u32), MessageId>,
     sharings: FxHashMap<(MessageId, RunId), secrecy::Sharing>,
@@ -128,7 +134,9 @@ impl Checker {
     }
 
     pub fn submitted(&mut self, id: MessageId, row: usize, deadline: Time) {
-        let facts = MessageFacts { row, serial: self.messages.len(), deadline, ..MessageFacts::default() };
+        let recipient_met = self.met.get(&(id.from, id.to)).copied();
+        let facts =
+            MessageFacts { row, serial: self.messages.len(), deadline, recipient_met, ..MessageFacts::default() };
         self.pending.insert((id.from, id.to, facts.serial));
         self.messages.insert(id, facts);
     }

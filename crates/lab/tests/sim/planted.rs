@@ -43,3 +43,8 @@ fn release_out_of_order_is_caught() {
 fn a_plan_with_too_few_relays_is_caught() {
     assert_caught(Bug::TooFewRelays, Promise::NeverWeaker);
 }
+
+#[test]
+fn marking_new_mail_long_after_a_restart_is_caught() {
+    assert_caught(Bug::FalseMarks, Promise::ExactlyOnce);
+}

@@ -30,7 +30,11 @@ impl Checker {
         } else {
             self.count("delivered again after a rollback");
         }
-        self.messages.entry(id).and_modify(|facts| facts.delivered = true);
+        let start = self.recipient(id).starts;
+        self.messages.entry(id).and_modify(|facts| {
+            facts.delivered = true;
+            facts.first_stored_by.get_or_insert(start);
+        });
     }
 
     fn is_before(&self, id: MessageId, other: MessageId) -> bool {

@@ -28,6 +28,7 @@ pub fn report_of_start(office: OfficeId, disk: &Disk, run: RunId, boot: u64) -> 
 impl Checker {
     pub fn rolled_back(&mut self, office: usize, to: &Disk) {
         self.offices[office].rollbacks += 1;
+        self.met.retain(|(from, _), _| from.0 as usize != office);
         for (id, facts) in self.messages.iter_mut().filter(|(id, _)| id.from.0 as usize == office) {
             let was = to.progress(*id);
             facts.forgotten |= was.is_none();
@@ -57,7 +58,8 @@ impl Checker {
 
     /// Whether its sender cannot rule out that a run of its recipient has shown it and forgotten.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
-        self.recipient(id).starts > 1 || self.messages[&id].restarted_before_contact
+        let (facts, starts) = (&self.messages[&id], self.recipient(id).starts);
+        facts.recipient_met != Some(starts) && (starts > 1 || facts.restarted_before_contact)
     }
 
     /// Its run has ended, and the recipient may have begun an earlier one that neither the disk nor the boot ties to it.

@@ -21,6 +21,10 @@ impl Checker {
             self.breach(Promise::ExactlyOnce, format_args!("{id} went from {before:?} to {progress:?}, {fault}"));
         }
         self.check_known_order(id, progress);
+        let start = self.recipient(id).starts;
+        if tells_of_delivery(progress) && self.messages[&id].first_stored_by == Some(start) {
+            self.met.insert((id.from, id.to), start);
+        }
         self.messages.entry(id).and_modify(|facts| {
             facts.failed = matches!(progress, Progress::Failed { .. });
             facts.let_go |= !matches!(progress, Progress::Pending | Progress::Delivered);

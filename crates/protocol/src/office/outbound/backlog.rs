@@ -229,7 +229,8 @@ impl Backlog {
                 // This disk may be older than what that run went on to send.
                 run.doubt_below = run.end;
             } else if !is_same && self.has_met {
-                run.doubt_below = run.keyed_below;
+                let is_planted = splitmesh_planted::is_planted(splitmesh_planted::Bug::FalseMarks);
+                run.doubt_below = if is_planted { u64::MAX } else { run.keyed_below };
             }
         }
         let doubts = self.runs.iter().filter(|run| run.doubt_below > 0).map(|run| (run.id, run.doubt_below)).collect();

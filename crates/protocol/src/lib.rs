@@ -11,11 +11,12 @@ mod office;
 mod pacer;
 mod relay;
 mod tuning;
+mod warning;
 pub mod wire;
 
 pub use ids::{BadMessageId, MessageId, RunId};
 pub use link_manager::{OperatorStatus, links_per_operator};
-pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time, Warning};
+pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time};
 pub use office::Office;
 pub use office::driver::{
     Activity, Content, Corrupt, Keying, OfficeConfig, Outgoing, Progress, Reason, RecordKey, Stored, Task, Write,
@@ -24,3 +25,4 @@ pub use office::job::{Done, Job};
 pub use office::status::{BytesByPurpose, OfficeCounters, OfficeStatus};
 pub use relay::{Relay, RelayStats};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
+pub use warning::{OfficeName, Warning};

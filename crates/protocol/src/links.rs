@@ -4,7 +4,7 @@ mod spacing;
 mod updates;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
-use crate::wire::{Frame, Refusal, cost_on_link};
+use crate::wire::{Frame, FrameError, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, Time, Warning};
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
@@ -291,17 +291,16 @@ impl Links {
     }
 
     fn send_pong(&mut self, link: LinkId) {
-        self.send_upkeep(link, &Frame::Pong { roster_digest: self.roster.digest() });
+        self.send_upkeep(link, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms: None });
     }
 
     /// Deals with upkeep, and returns a member's frame if the owner has anything to do with it.
     pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, bytes: &'a [u8]) -> Option<(Member, Frame<'a>)> {
         let state = self.table.get_mut(&link)?;
         self.counters.received_frames += 1;
-        let Ok(frame) = Frame::parse(bytes) else {
-            self.counters.malformed += 1;
-            return None;
-        };
+        let frame = Frame::parse(bytes);
+        self.counters.malformed += u64::from(matches!(frame, Err(FrameError::Malformed)));
+        let frame = frame.ok()?;
         match (state.member, frame) {
             (_, Frame::Update(update)) => self.on_update(now, link, &update),
             (None, Frame::Ping) => state.owed_pong = true,
@@ -312,7 +311,7 @@ impl Links {
             }
             (Some(member), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, member, &versions, mutual),
             (Some(member), frame) => {
-                if matches!(frame, Frame::Pong { roster_digest } if roster_digest != self.roster.digest()) {
+                if matches!(frame, Frame::Pong { roster_digest, .. } if roster_digest != self.roster.digest()) {
                     self.sync(now, link, member);
                 }
                 self.weigh_refusal(now, member, &frame);

@@ -1,8 +1,6 @@
 //! What a link driver sees of an office or a relay.
 
-use crate::MessageId;
-use crate::wire::Refusal;
-use splitmesh_flow::Slot;
+use crate::warning::Warning;
 use splitmesh_roster::{OfficeId, PublicKey, Update};
 
 /// Monotonic. For an office it is running time, which goes on from where the last run stopped.
@@ -51,47 +49,6 @@ pub enum Notice {
     /// Append it to the roster file.
     RosterUpdated(Update),
     Warning(Warning),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Warning {
-    #[error("refused a roster update: {0}")]
-    RosterRefused(String),
-    #[error("a relay refused this node: {0}")]
-    Refused(Refusal),
-    #[error("the relay at slot {0} proved a key that the roster does not give that slot")]
-    WrongRelay(Slot),
-    #[error("office {} holds messages from this one that this disk has no record of: it was rolled back", .0.0)]
-    OutboxRolledBack(OfficeId),
-    #[error("office {} had delivered messages that this disk has no record of: it was lost or rolled back", .0.0)]
-    InboxRolledBack(OfficeId),
-    #[error("office {} has lost messages that it had stored; those not yet collected are being sent again", .0.0)]
-    RecipientRolledBack(OfficeId),
-    #[error("message {0} did not decode to its digest, and was dropped")]
-    Undecodable(MessageId),
-    #[error("office {} has so few links that its next message needs {mb} MB, which is more than memory_mb allows", .from.0)]
-    TooLarge { from: OfficeId, mb: u64 },
-    #[error("message {0} could not be keyed, and waits: {1}")]
-    KeyingFailed(MessageId, String),
-    #[error("message {0} is damaged in the store, and will not be sent")]
-    Damaged(MessageId),
-}
-
-impl Warning {
-    pub fn kind(&self) -> &'static str {
-        match self {
-            Self::RosterRefused(_) => "roster_refused",
-            Self::Refused(_) => "refused",
-            Self::WrongRelay(_) => "wrong_relay",
-            Self::OutboxRolledBack(_) => "outbox_rolled_back",
-            Self::InboxRolledBack(_) => "inbox_rolled_back",
-            Self::RecipientRolledBack(_) => "recipient_rolled_back",
-            Self::Undecodable(_) => "undecodable",
-            Self::TooLarge { .. } => "too_large",
-            Self::KeyingFailed(..) => "keying_failed",
-            Self::Damaged(_) => "damaged",
-        }
-    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -19,7 +19,7 @@ use splitmesh_roster::{Identity, PublicKey};
 use std::sync::Arc;
 use std::time::Duration;
 
-const ALPN: &[u8] = b"splitmesh/1";
+const ALPN: &[u8] = b"splitmesh/2";
 /// The DER that comes before the 32 bytes of an Ed25519 public key (RFC 8410).
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 

@@ -1,6 +1,6 @@
 //! What offices say to each other: a header, for a share its bytes, and a tag over both.
 
-use super::{Frame, LatestRun, Malformed, Talk, append};
+use super::{LatestRun, Malformed, Talk, append, forward_header};
 use crate::RunId;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Clearance;
@@ -127,8 +127,7 @@ impl ShareHeader {
     pub(crate) fn frame(&self, clearance: &Clearance, to: OfficeId, share: &[u8], key: &TagKey) -> Vec<u8> {
         let header = Self { index: clearance.index(), ..*self }.compact();
         let data = &share[self.part_range()];
-        let forward = Frame::Forward { to, via: clearance.lane().second, body: &[] };
-        seal(append(&forward, Vec::with_capacity(data.len() + 80)), &header, data, key)
+        seal(forward_header(to, clearance.lane().second, data.len() + 64), &header, data, key)
     }
 
     fn compact(&self) -> Header {

@@ -18,7 +18,7 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
     let (mut world, mut network) = (field_office(), NETWORK.clone());
     network.revoke(STOLEN).unwrap();
     world.roster = network.roster;
-    keep_up(&mut world, 10, &mut |world| world.jam(&Frame::Pong { roster_digest: 0 }.encode()));
+    keep_up(&mut world, 10, &mut |world| world.jam(&Frame::Pong { roster_digest: 0, clock_ms: None }.encode()));
     assert!(world.victim.office.roster().office(STOLEN).unwrap().revoked);
 }
 

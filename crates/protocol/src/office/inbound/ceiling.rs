@@ -68,7 +68,10 @@ impl Ceiling {
             return bytes;
         }
         self.refused_since.get_or_insert(now);
-        shared.links.warn_sparingly(now, Warning::TooLarge { from: peer, mb: offer.least_grant >> 20 });
+        shared.links.warn_sparingly(
+            now,
+            Warning::TooLarge { from: crate::OfficeName::of(shared.links.roster(), peer), mb: offer.least_grant >> 20 },
+        );
         0
     }
 

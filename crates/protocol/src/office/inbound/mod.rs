@@ -214,7 +214,10 @@ impl Inbound {
         match &self.offer {
             Some((_, newest)) if *newest >= count => return,
             None if offer.runs.iter().any(|run| run.delivered_below > self.places.next(run.run)) => {
-                shared.links.warn_sparingly(now, Warning::InboxRolledBack(self.peer));
+                shared.links.warn_sparingly(
+                    now,
+                    Warning::InboxRolledBack(crate::OfficeName::of(shared.links.roster(), self.peer)),
+                );
             }
             _ => {}
         }

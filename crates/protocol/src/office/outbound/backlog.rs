@@ -361,7 +361,10 @@ impl Backlog {
         let Some(at) = self.position(account.run).filter(is_next) else { return false };
         let run = &mut self.runs[at];
         if account.next < run.delivered_below && run.from == 0 && !account.closed {
-            shared.links.warn_sparingly(now, Warning::RecipientRolledBack(self.to));
+            shared.links.warn_sparingly(
+                now,
+                Warning::RecipientRolledBack(crate::OfficeName::of(shared.links.roster(), self.to)),
+            );
         }
         let reached = if account.closed { run.end } else { account.next.min(run.end) }.max(run.from);
         let judged: Vec<(u64, Message)> =
@@ -374,7 +377,10 @@ impl Backlog {
                 _ => !message.keyed && message.progress == Progress::Pending,
             };
             if is_surprise {
-                shared.links.warn_sparingly(now, Warning::OutboxRolledBack(self.to));
+                shared.links.warn_sparingly(
+                    now,
+                    Warning::OutboxRolledBack(crate::OfficeName::of(shared.links.roster(), self.to)),
+                );
             }
             self.set(shared, at, seq, progress);
         }

@@ -150,7 +150,7 @@ impl<'a> Draw<'a> {
             3 | 4 => Frame::Pass { from: self.office(), to: self.office(), body },
             5 => Frame::Deliver { from: self.office(), via: self.maybe(Self::slot), body },
             6 => Frame::Ping,
-            7 => Frame::Pong { roster_digest: self.number() },
+            7 => Frame::Pong { roster_digest: self.number(), clock_ms: self.maybe(Self::number) },
             8 => Frame::Sync { versions: Versions::default(), mutual: self.any() },
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),

@@ -1,0 +1,215 @@
+//! The frames on a link. Each is one CBOR array of its kind and its fields, and a forwarded body follows that.
+//!
+//! A field's number is its place in the array. A node skips the kinds and the fields that it does not know, so a new
+//! field takes the next number and is an `Option`. Bodies are opaque here, as they are to relays.
+
+use super::cbor::{number, optional_number, postcard_bytes};
+use minicbor::{Decode, Decoder, Encode};
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::Slot;
+use splitmesh_roster::{OfficeId, Update, Versions};
+
+/// The longest header of a forwarding frame, and the length prefix that the link puts before it.
+const HEADER_ROOM: usize = 16;
+
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub enum Frame<'a> {
+    /// Office to relay. `via` is the lane's second relay.
+    #[n(0)]
+    Forward {
+        #[cbor(n(0), with = "number")]
+        to: OfficeId,
+        #[cbor(n(1), with = "optional_number", has_nil)]
+        via: Option<Slot>,
+        #[cbor(skip)]
+        body: &'a [u8],
+    },
+    /// Relay to relay.
+    #[n(1)]
+    Pass {
+        #[cbor(n(0), with = "number")]
+        from: OfficeId,
+        #[cbor(n(1), with = "number")]
+        to: OfficeId,
+        #[cbor(skip)]
+        body: &'a [u8],
+    },
+    /// Relay to office. `via` is the lane's first relay, if it had two.
+    #[n(2)]
+    Deliver {
+        #[cbor(n(0), with = "number")]
+        from: OfficeId,
+        #[cbor(n(1), with = "optional_number", has_nil)]
+        via: Option<Slot>,
+        #[cbor(skip)]
+        body: &'a [u8],
+    },
+    #[n(3)]
+    Ping,
+    #[n(4)]
+    Pong {
+        #[n(0)]
+        roster_digest: u64,
+        /// A relay's wall clock, in milliseconds since the Unix epoch.
+        #[n(1)]
+        clock_ms: Option<u64>,
+    },
+    /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
+    #[n(5)]
+    Sync {
+        #[cbor(n(0), with = "postcard_bytes")]
+        versions: Versions,
+        #[n(1)]
+        mutual: bool,
+    },
+    #[n(6)]
+    Update(#[cbor(n(0), with = "postcard_bytes")] Box<Update>),
+    #[n(7)]
+    Refused(#[n(0)] Refusal),
+    /// Office to relay: leave this long between writes to me.
+    #[n(8)]
+    Space {
+        #[n(0)]
+        millis: u8,
+    },
+    /// Office to relay: drop what `target` sends me, for this long.
+    #[n(9)]
+    Mute {
+        #[n(0)]
+        target: MuteTarget,
+        #[n(1)]
+        seconds: u16,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(flat)]
+pub enum MuteTarget {
+    /// One office, by whatever lane.
+    #[n(0)]
+    Office(#[cbor(n(0), with = "number")] OfficeId),
+    /// One office, when it comes through this first relay, or with `None` through no other.
+    #[n(1)]
+    Lane(#[cbor(n(0), with = "number")] OfficeId, #[cbor(n(1), with = "optional_number", has_nil)] Option<Slot>),
+    /// Every office, when it comes through this first relay.
+    #[n(2)]
+    Relay(#[cbor(n(0), with = "number")] Slot),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, thiserror::Error)]
+#[cbor(index_only)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[n(0)]
+    #[error("its key is not in the relay's roster")]
+    Unknown,
+    #[n(1)]
+    #[error("its key has been revoked")]
+    Revoked,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed frame")]
+pub struct Malformed;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of a kind that a later version added")]
+    UnknownKind,
+    #[error("malformed frame")]
+    Malformed,
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, FrameError> {
+        let mut decoder = Decoder::new(bytes);
+        let mut frame = decoder.decode::<Self>().map_err(|error| match error.is_unknown_variant() {
+            true => FrameError::UnknownKind,
+            false => FrameError::Malformed,
+        })?;
+        if let Self::Forward { body, .. } | Self::Pass { body, .. } | Self::Deliver { body, .. } = &mut frame {
+            *body = &bytes[decoder.position()..];
+        }
+        Ok(frame)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let body = match self {
+            Self::Forward { body, .. } | Self::Pass { body, .. } | Self::Deliver { body, .. } => *body,
+            _ => &[],
+        };
+        let mut bytes = self.header(body.len());
+        bytes.extend_from_slice(body);
+        bytes
+    }
+
+    fn header(&self, body_len: usize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(HEADER_ROOM + body_len);
+        minicbor::encode(self, &mut bytes).expect("plain data always encodes into memory");
+        bytes
+    }
+}
+
+/// The start of a [`Frame::Forward`], with room for `body_len` more bytes. Appending the body completes the frame.
+pub fn forward_header(to: OfficeId, via: Option<Slot>, body_len: usize) -> Vec<u8> {
+    Frame::Forward { to, via, body: &[] }.header(body_len)
+}
+
+/// What a frame costs on a link: its length prefix, a TLS record and TCP/IP headers.
+pub(crate) fn cost_on_link(frame_len: usize) -> usize {
+    let record = frame_len + 2 + 22;
+    record + 52 * record.div_ceil(1448)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use splitmesh_flow::OperatorId;
+
+    const OFFICE: OfficeId = OfficeId(2999);
+    const SLOT: Slot = Slot { operator: OperatorId(11), index: 49 };
+
+    /// The examples in docs/relays.md.
+    #[test]
+    fn frames_have_their_documented_bytes() {
+        let layouts: [(Frame, &[u8]); 7] = [
+            (Frame::Forward { to: OFFICE, via: None, body: b"B" }, b"\x82\x00\x19\x0b\xb7B"),
+            (Frame::Forward { to: OFFICE, via: Some(SLOT), body: b"B" }, b"\x83\x00\x19\x0b\xb7\x19\xb0\x31B"),
+            (Frame::Pass { from: OfficeId(7), to: OFFICE, body: b"B" }, b"\x83\x01\x07\x19\x0b\xb7B"),
+            (Frame::Deliver { from: OfficeId(7), via: None, body: b"B" }, b"\x82\x02\x07B"),
+            (Frame::Ping, b"\x81\x03"),
+            (Frame::Refused(Refusal::Revoked), b"\x82\x07\x01"),
+            (Frame::Mute { target: MuteTarget::Office(OfficeId(7)), seconds: 10 }, b"\x83\x09\x82\x00\x07\x0a"),
+        ];
+        for (frame, bytes) in layouts {
+            assert_eq!(frame.encode(), bytes, "{frame:?}");
+            assert_eq!(format!("{:?}", Frame::parse(bytes).unwrap()), format!("{frame:?}"));
+        }
+    }
+
+    #[test]
+    fn fields_that_a_later_version_added_are_skipped() {
+        // After `to` and a null `via`: a number, a byte string and an array.
+        let forward = Frame::parse(b"\x86\x00\x07\xf6\x03\x42hi\x82\x01\x02body");
+        assert!(matches!(forward, Ok(Frame::Forward { to: OfficeId(7), via: None, body: b"body" })), "{forward:?}");
+        assert!(matches!(Frame::parse(b"\x82\x03\x01"), Ok(Frame::Ping)));
+    }
+
+    #[test]
+    fn a_kind_that_a_later_version_added_is_not_malformed() {
+        assert_eq!(Frame::parse(b"\x82\x18\x63\x01body").unwrap_err(), FrameError::UnknownKind);
+        for broken in [&b""[..], b"\x80", b"\x81\x00", b"\x82\x00\x19\x0b", b"\x00\x07\x00"] {
+            assert_eq!(Frame::parse(broken).unwrap_err(), FrameError::Malformed, "{broken:?}");
+        }
+    }
+
+    #[test]
+    fn a_header_and_its_body_make_a_frame_without_a_second_allocation() {
+        let mut frame = forward_header(OfficeId(249_999), Some(Slot { operator: OperatorId(255), index: 4095 }), 300);
+        let room = frame.capacity();
+        frame.extend_from_slice(&[7; 300]);
+        assert!(frame.len() + 2 <= room);
+        assert!(matches!(Frame::parse(&frame), Ok(Frame::Forward { body, .. }) if body == [7; 300]));
+    }
+}

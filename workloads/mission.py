@@ -35,8 +35,8 @@ Row = tuple[Any, ...]
 class Office:
     name: str
     region: str
-    up: int
-    down: int
+    up: float
+    down: float
     delay: int
     activity: float
     parent: int

@@ -16,6 +16,9 @@ STRAGGLE_MS = 600_000
 REJOIN_MS = 20_000
 RESTARTS = 12
 RESTART_MS = 4_000
+FILE_BYTES = 2_097_152
+# (share of the field offices, up Mbit/s, down Mbit/s, one-way delay in ms)
+SLOW_LINKS = [(0.1, 0.384, 1, 300), (0.2, 1, 4, 150), (0.3, 3, 10, 40), (0.4, 8, 30, 25)]
 
 
 @dataclass
@@ -44,6 +47,13 @@ class Draft:
         """Does the first action to each of `names`, and undoes it with the second."""
         for at, action in zip([at_s, at_s + for_s], actions, strict=True):
             self.faults += [(at * 1000, action, name, "") for name in names]
+
+    def pair(self, mbit_s: float, delay_ms: int) -> tuple[str, str]:
+        """Keeps only a sender on this link and headquarters, in one region, and the six jammers."""
+        hq = self.offices[0]
+        self.offices = [hq, replace(hq, name="field", up=mbit_s, down=mbit_s, delay=delay_ms)]
+        self.traffic, self.faults = [], [fault for fault in self.faults if fault[0] == 0]
+        return "field", hq.name
 
     def size(self) -> int:
         return min(max(round(self.rng.lognormvariate(math.log(32_768), 1.5)), 4_096), 2_097_152)
@@ -166,17 +176,118 @@ def thin_links(draft: Draft) -> None:
             office.up, office.down = math.ceil(office.up / 5), math.ceil(office.down / 5)
 
 
+def field_links(draft: Draft) -> None:
+    """Field links from 384 kbit/s to 8 Mbit/s. Each office sends in proportion to its uplink, as in the mission."""
+    for office in (office for office in draft.offices if office.name.startswith("field-")):
+        _, up, office.down, office.delay = draft.rng.choices(SLOW_LINKS, [link[0] for link in SLOW_LINKS])[0]
+        office.activity, office.up = office.activity * up / min(office.up, 10), up
+    draft.traffic = mission.make_traffic(draft.rng, draft.offices, draft.args.seconds, draft.args.load)
+
+
+def long_bursts(draft: Draft) -> None:
+    """The mission's rate, in bursts of 20 messages on average for one recipient, 20 ms apart."""
+    rows: list[Row] = []
+    for at, sender, recipient, _ in draft.rng.sample(draft.traffic, len(draft.traffic) // 20):
+        rows += [(at + 20 * i, sender, recipient, draft.size()) for i in range(draft.rng.randint(1, 39))]
+    draft.traffic = rows
+
+
+def bulletins(draft: Draft) -> None:
+    """On top of the mission, each country office writes --bytes to all its field offices once a minute."""
+    period = min(60_000, draft.end_ms)
+    phases = [draft.rng.randrange(period) for _ in draft.offices]
+    for office in (office for office in draft.offices if office.name.startswith("field-")):
+        times = range(phases[office.parent], draft.end_ms, period)
+        draft.traffic += [(at, draft.offices[office.parent].name, office.name, draft.args.bytes) for at in times]
+
+
+def large_operator(draft: Draft) -> None:
+    """One operator runs half the relays."""
+    moved = {relay[0] for relay in draft.rng.sample(draft.untouched_relays(), len(draft.relays) * 5 // 11)}
+    draft.relays = [(name, "op-00" if name in moved else operator, *rest) for name, operator, *rest in draft.relays]
+
+
+def outages(draft: Draft) -> None:
+    """A tenth of the offices crash or go dark for 5 to 20 s. One operator goes dark, and later another crashes."""
+    seconds = draft.end_ms // 1000
+    for office in draft.rng.sample(draft.offices[1:], len(draft.offices) // 10):
+        actions = draft.rng.choice([("kill", "start"), ("cut", "heal")])
+        draft.interrupt(actions, [office.name], draft.rng.randrange(seconds), draft.rng.randint(5, 20))
+    draft.interrupt(("cut", "heal"), ["op-03"], seconds // 5, seconds // 4)
+    draft.interrupt(("kill", "start"), ["op-07"], seconds * 3 // 5, seconds // 4)
+
+
+def queued_notes(draft: Draft) -> None:
+    """700 notes of 4 to 6 KB fall due at once on 3 Mbit/s."""
+    sender, recipient = draft.pair(3, 30)
+    draft.traffic = [(0, sender, recipient, draft.rng.randint(4_096, 6_144)) for _ in range(700)]
+
+
+def regular_files(draft: Draft) -> None:
+    """2 MB every 15 s on 4 Mbit/s, always to the same office."""
+    sender, recipient = draft.pair(4, 30)
+    draft.traffic = [(at, sender, recipient, FILE_BYTES) for at in range(0, draft.end_ms, 15_000)]
+
+
+def pair_bursts(draft: Draft) -> None:
+    """600 messages of mixed sizes at once every 15 s, on 200 Mbit/s and 80 ms one way."""
+    sender, recipient = draft.pair(200, 75)
+    draft.traffic = [(at, sender, recipient, draft.size()) for at in range(0, draft.end_ms, 15_000) for _ in range(600)]
+
+
+def cold_start(draft: Draft) -> None:
+    """An office on 384 kbit/s starts, and is at once given 4 KB."""
+    sender, recipient = draft.pair(0.384, 150)
+    draft.interrupt(("kill", "start"), [sender], 0, 1)
+    draft.traffic = [(1_000, sender, recipient, 4_096)]
+
+
+def urgent(draft: Draft) -> None:
+    """Fifty 2 MB files on --mbit-s, and five urgent notes behind them. With --restart the sender crashes between."""
+    slowness = max(1.0, 1 / draft.args.mbit_s)
+    sender, recipient = draft.pair(draft.args.mbit_s, round(20 * slowness))
+    draft.traffic = [(0, sender, recipient, FILE_BYTES) for _ in range(50)]
+    first_ms = 5_000
+    if draft.args.restart:
+        draft.interrupt(("kill", "start"), [sender], 5, 1)
+        first_ms += round(12_000 * slowness)  # Making its links again is not the wait that this measures.
+    gap_ms = round(2_000 * slowness)
+    draft.traffic += [(first_ms + gap_ms * i, sender, recipient, 4_096, "", "urgent") for i in range(5)]
+
+
+def fan_in(draft: Draft) -> None:
+    """All others write --bytes to headquarters, whose link has --mbit-s, at --rate in all. Only the jammers fail."""
+    draft.offices = [replace(office, up=draft.args.mbit_s, down=draft.args.mbit_s) for office in draft.offices]
+    hq, *others = (office.name for office in draft.offices)
+    draft.traffic = [(at, draft.rng.choice(others), hq, draft.args.bytes) for at in draft.arrivals(draft.args.rate)]
+    draft.faults = [fault for fault in draft.faults if fault[0] == 0]
+
+
+def cunning_jammers(draft: Draft) -> None:
+    """One pair writes every 2 s. Six jammers, each alone in a site that it named, pass for the nearest and stall it."""
+    sender, recipient = draft.pair(10, 20)
+    draft.traffic = [(at, sender, recipient, draft.size()) for at in range(0, draft.end_ms, 2_000)]
+    tricks = [("early-pong", ""), ("pick", f"{sender} {recipient}"), ("drop-control", "0.5"), ("stall", "")]
+    draft.faults = []
+    for place in range(6):
+        name = draft.relays[place][0]
+        draft.relays[place] = (name, draft.relays[place][1], "europe", 1000, f"site-of-{name}", 100_000)
+        draft.faults += [(0, action, name, arg) for action, arg in tricks]
+
+
 VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
         *(plain, mass_loss, silent_tenth, power_cuts, partitions, retries, headquarters, stragglers, roll_call),
         *(hub_part, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
+        *(field_links, long_bursts, bulletins, large_operator, outages, queued_notes, regular_files, pair_bursts),
+        *(cold_start, urgent, fan_in, cunning_jammers),
     )
 }
 
 
 def parse_args() -> argparse.Namespace:
-    listing = "\n".join(f"  {name:<14}{variant.__doc__}" for name, variant in VARIANTS.items())
+    listing = "\n".join(f"  {name:<17}{variant.__doc__}" for name, variant in VARIANTS.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=f"variants:\n{listing}", formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -191,13 +302,21 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--churn", type=float, default=0.05, help="fraction of relays that leave each hour")
     parser.add_argument("--bytes", type=int, default=32_768, help="default: %(default)s")
     parser.add_argument("--rate", type=float, default=556, help="default: %(default)s")
+    parser.add_argument("--mbit-s", type=float, default=8, help="default: %(default)s")
+    parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")
     args = parser.parse_args()
-    if min(args.seconds, args.load, args.rate, args.links) <= 0:
-        parser.error("--seconds, --load, --rate and --links must be above 0")
+    if min(args.seconds, args.load, args.rate, args.links, args.mbit_s) <= 0:
+        parser.error("--seconds, --load, --rate, --links and --mbit-s must be above 0")
     if min(args.bytes, args.churn) < 0 or args.relays < 12:
         parser.error("--bytes and --churn must be 0 or more, and --relays 12 or more")
     return args
+
+
+def write_padded(path: Path, header: str, rows: list[Row], required: int) -> None:
+    """Has the optional columns only if some row uses them."""
+    width = max([required, *map(len, rows)])
+    mission.write(path, ",".join(header.split(",")[:width]), (row + ("",) * (width - len(row)) for row in rows))
 
 
 def main() -> None:
@@ -211,16 +330,17 @@ def main() -> None:
     if args.no_faults:
         draft.faults = [draft.last_action()]
 
-    relays = [(name, operator, region, rate * args.links) for name, operator, region, rate in draft.relays]
+    relays = [(*relay[:3], relay[3] * args.links, *relay[4:]) for relay in draft.relays]
     args.out.mkdir(parents=True, exist_ok=True)
     mission.write(args.out / "regions.csv", "a,b,delay_ms", mission.make_regions())
-    mission.write(args.out / "relays.csv", "name,operator,region,mbit_s", relays)
+    write_padded(args.out / "relays.csv", "name,operator,region,mbit_s,claimed_site,claimed_mbit_s", relays, 4)
     mission.write(
         args.out / "offices.csv",
         "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators",
         [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices],
     )
-    mission.write(args.out / "traffic.csv", "at_ms,from,to,bytes", sorted(draft.traffic, key=lambda row: row[0]))
+    traffic = sorted(draft.traffic, key=lambda row: row[0])
+    write_padded(args.out / "traffic.csv", "at_ms,from,to,bytes,channel,priority", traffic, 4)
     mission.write(args.out / "faults.csv", "at_ms,action,target,arg", sorted(draft.faults, key=lambda row: row[0]))
 
 

@@ -3,8 +3,10 @@
 mod delivery;
 mod exposure;
 mod history;
+mod marks;
 
 pub use exposure::worst_coalition;
+pub use marks::Marks;
 
 use crate::record::Record;
 use crate::workload::Workload;
@@ -63,6 +65,7 @@ pub struct Excused {
     pub lost: usize,
     pub repeated: usize,
     pub shared_again: usize,
+    pub failed_yet_read: usize,
 }
 
 /// How close the worst coalition came to one sharing's cap.
@@ -78,6 +81,7 @@ pub struct Verdict {
     pub breaches: Vec<Breach>,
     pub breach_counts: BTreeMap<Promise, usize>,
     pub excused: Excused,
+    pub marks: Marks,
     /// When each traffic row was first read, if it was.
     pub read_ms: Vec<Option<f64>>,
     /// One for each sharing that the taps kept.
@@ -102,9 +106,10 @@ impl Verdict {
 
 pub fn check(workload: &Workload, record: &Record) -> Verdict {
     let mut verdict = Verdict { read_ms: vec![None; workload.traffic.len()], ..Verdict::default() };
-    let history = history::History::of(workload);
+    let history = history::History::of(workload, &record.run);
     if let Some(rows) = delivery::Rows::index(workload, record, &mut verdict) {
         delivery::check(&rows, &record.received, &history, &mut verdict);
+        marks::check(&rows, &record.received, &history, &mut verdict);
         exposure::check(&rows, record, &history, &mut verdict);
     }
     verdict

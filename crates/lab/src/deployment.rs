@@ -22,13 +22,16 @@ pub struct Options {
     /// Leave the operators that an office reaches out of its card, so that senders ask first
     #[arg(long)]
     pub unknown_reach: bool,
+    /// Leave the links' rates out of the offices' settings, as a default install does
+    #[arg(long)]
+    pub unknown_rates: bool,
     #[arg(skip)]
     pub policy: Policy,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { office_links: 240, unknown_reach: false, policy: Policy::default() }
+        Self { office_links: 240, unknown_reach: false, unknown_rates: false, policy: Policy::default() }
     }
 }
 
@@ -36,8 +39,8 @@ impl Default for Options {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OfficeSetup {
     pub links: Option<u16>,
-    pub uplink_kbit_s: u32,
-    pub downlink_kbit_s: u32,
+    pub uplink_kbit_s: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
     pub memory_mb: u32,
     pub threads: u16,
 }
@@ -96,17 +99,18 @@ fn relay_spec(workload: &Workload, relay: &Relay, address: String) -> RelaySpec 
         name: relay.name.clone(),
         slot: Slot { operator: operator_id(relay.operator), index: relay.slot },
         address,
-        site: workload.regions[relay.region].clone(),
-        mbit_s: relay.mbit_s.ceil() as u32,
+        site: relay.claims.site.as_ref().unwrap_or(&workload.regions[relay.region]).clone(),
+        mbit_s: relay.claims.mbit_s.unwrap_or(relay.mbit_s).ceil() as u32,
     }
 }
 
 fn office_setup(office: &Office, is_hub: bool, options: &Options) -> OfficeSetup {
     let hub_threads = (office.up_mbit_s / MBIT_S_PER_HUB_THREAD).ceil().min(MOST_HUB_THREADS) as u16;
+    let declared = |mbit_s: f64| (!options.unknown_rates).then_some((mbit_s * 1e3).round() as u32);
     OfficeSetup {
         links: Some(if is_hub { MOST_HUB_LINKS } else { options.office_links }),
-        uplink_kbit_s: (office.up_mbit_s * 1e3).round() as u32,
-        downlink_kbit_s: (office.down_mbit_s * 1e3).round() as u32,
+        uplink_kbit_s: declared(office.up_mbit_s),
+        downlink_kbit_s: declared(office.down_mbit_s),
         memory_mb: if is_hub { HUB_MEMORY_MB } else { FIELD_MEMORY_MB },
         threads: if is_hub { hub_threads } else { 0 },
     }
@@ -115,6 +119,7 @@ fn office_setup(office: &Office, is_hub: bool, options: &Options) -> OfficeSetup
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workload::Claims;
     use crate::workload::tests::parse;
     use splitmesh_roster::Member;
 
@@ -131,6 +136,20 @@ mod tests {
         let slot = |index| Some(Member::Relay(Slot { operator: OperatorId(1), index }));
         assert_eq!(keys.map(|key| network.roster.member(&key)), [slot(1), slot(2)]);
         assert_eq!(network.roster.member(&network.relays[13].public()), None);
+    }
+
+    #[test]
+    fn nodes_know_the_rates_unless_told_not_to_and_a_relay_can_lie_about_its_own() {
+        let mut workload = parse(24, "", "").unwrap();
+        workload.relays[0].claims = Claims { site: Some("nowhere".into()), mbit_s: Some(1e5) };
+        let found = |unknown_rates| {
+            Deployment::found(&workload, 7, &Options { unknown_rates, ..Options::default() }, address).unwrap()
+        };
+        let rates = |setup: OfficeSetup| (setup.uplink_kbit_s, setup.downlink_kbit_s);
+        assert_eq!(rates(found(false).offices[1]), (Some(256), Some(8_000)));
+        assert_eq!(rates(found(true).offices[1]), (None, None));
+        let liar = relay_spec(&workload, &workload.relays[0], address(0));
+        assert_eq!((liar.site.as_str(), liar.mbit_s), ("nowhere", 100_000));
     }
 
     #[test]

@@ -1,7 +1,8 @@
-//! A relay that misbehaves on request. It tampers with what an honest relay inside it would forward, and leaves
-//! pings and roster frames alone. It is seeded and does no I/O, so the simulator uses it too.
+//! A relay that misbehaves on request. It tampers with what an honest relay inside it would forward, can lie in
+//! pings, and leaves roster frames alone. It is seeded and does no I/O, so the simulator uses it too.
 
 mod memory;
+mod stall;
 mod tamper;
 #[cfg(test)]
 mod tests;
@@ -11,9 +12,11 @@ use crate::workload::Jam;
 use memory::Memory;
 use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Relay, Time};
-use splitmesh_roster::{Member, PublicKey};
+use splitmesh_roster::{Member, OfficeId, PublicKey};
+use stall::Stall;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
+use tamper::Forwarded;
 
 /// Past this, what should be held is dropped.
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -27,6 +30,11 @@ pub struct Jamming {
     pub replay: bool,
     pub forge: bool,
     pub misroute: bool,
+    pub early_pong: bool,
+    pub drop_control: f64,
+    pub stall: bool,
+    /// The only two offices whose frames it touches.
+    pub pick: Option<[OfficeId; 2]>,
 }
 
 impl Jamming {
@@ -38,6 +46,10 @@ impl Jamming {
             Jam::Replay => Self { replay: true, ..self },
             Jam::Forge => Self { forge: true, ..self },
             Jam::Misroute => Self { misroute: true, ..self },
+            Jam::EarlyPong => Self { early_pong: true, ..self },
+            Jam::DropControl { fraction } => Self { drop_control: fraction, ..self },
+            Jam::Stall => Self { stall: true, ..self },
+            Jam::Pick { offices } => Self { pick: Some(offices.map(|office| OfficeId(office as u32))), ..self },
         }
     }
 }
@@ -61,6 +73,7 @@ pub struct Jammer {
     /// With the time at which each was taken.
     held: VecDeque<(Time, Parcel)>,
     held_bytes: usize,
+    stall: Stall,
     memory: Memory,
     actions: VecDeque<LinkAction>,
 }
@@ -78,6 +91,7 @@ impl Jammer {
             pressured: BTreeSet::new(),
             held: VecDeque::new(),
             held_bytes: 0,
+            stall: Stall::default(),
             memory: Memory::default(),
             actions: VecDeque::new(),
         }
@@ -103,19 +117,24 @@ impl Jammer {
 
     fn take_from_relay(&mut self) -> Option<()> {
         match self.relay.poll_link()? {
-            LinkAction::Send { link, frame } => match self.members.get(&link) {
-                Some(&to) if tamper::is_forwarded(&frame) => self.jam(link, Parcel { to, frame }),
-                _ => self.actions.push_back(LinkAction::Send { link, frame }),
-            },
+            LinkAction::Send { link, frame } => {
+                let target = self.members.get(&link).and_then(|&to| Some((to, Forwarded::of(&frame, to)?)));
+                match target.filter(|(_, forwarded)| self.jamming.pick.is_none_or(|pair| forwarded.is_between(pair))) {
+                    Some((to, forwarded)) => self.jam(link, Parcel { to, frame }, forwarded),
+                    None => self.actions.push_back(LinkAction::Send { link, frame }),
+                }
+            }
             action => self.actions.push_back(action),
         }
         Some(())
     }
 
-    fn jam(&mut self, link: LinkId, parcel: Parcel) {
-        let Jamming { drop, alter, hold, replay, forge, misroute } = self.jamming;
+    fn jam(&mut self, link: LinkId, parcel: Parcel, forwarded: Forwarded) {
+        let Jamming { drop, alter, hold, replay, forge, misroute, .. } = self.jamming;
+        let drop = if forwarded.is_control { drop.max(self.jamming.drop_control) } else { drop };
+        let stalled = forwarded.is_control && self.jamming.stall;
         let (dropped, altered) = (self.rng.f64() < drop, self.rng.f64() < alter);
-        self.jammed += u64::from(dropped || altered || misroute || replay || forge || !hold.is_zero());
+        self.jammed += u64::from(dropped || altered || misroute || replay || forge || stalled || !hold.is_zero());
 
         if forge {
             let forged = tamper::forge(&parcel.frame, self.relay.roster(), &mut self.rng);
@@ -132,7 +151,9 @@ impl Jammer {
             return;
         }
         let Some(parcel) = self.tampered(parcel, altered, misroute) else { return };
-        if !hold.is_zero() {
+        if stalled {
+            self.stall.hold(self.now, [forwarded.from, forwarded.to], parcel);
+        } else if !hold.is_zero() {
             self.hold(parcel);
         } else if misroute {
             self.send(parcel);
@@ -170,6 +191,18 @@ impl Jammer {
         while let Some((_, parcel)) = self.held.pop_front_if(|(taken, _)| *taken + self.jamming.hold <= self.now) {
             self.held_bytes -= parcel.frame.len();
             self.send(parcel);
+        }
+        let until = if self.jamming.stall { self.now } else { Time::MAX };
+        while let Some(parcel) = self.stall.release(until) {
+            self.send(parcel);
+        }
+    }
+
+    /// An office that times a ping by the next answer on its link takes this one for it.
+    fn answer_unasked(&mut self, now: Time, link: LinkId) {
+        if self.jamming.early_pong && matches!(self.members.get(&link), Some(Member::Office(_))) {
+            self.jammed += 1;
+            self.relay.on_frame(now, link, &Frame::Ping.encode());
         }
     }
 
@@ -212,10 +245,12 @@ impl Machine for Jammer {
             self.links.insert(member, link);
         }
         self.relay.on_connected(now, link, key);
+        self.answer_unasked(now, link);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
         self.relay.on_frame(now, link, frame);
+        self.answer_unasked(now, link);
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
@@ -235,11 +270,12 @@ impl Machine for Jammer {
     fn advance(&mut self, now: Time) -> Time {
         self.now = now;
         let due = self.relay.advance(now);
-        if !self.jamming.hold.is_zero() {
+        if self.jamming.stall || !self.jamming.hold.is_zero() {
             // Taken now, so that the time returned covers them.
             while self.take_from_relay().is_some() {}
         }
         self.release_held();
+        let due = due.min(self.stall.next_release());
         self.held.front().map_or(due, |(taken, _)| due.min(*taken + self.jamming.hold))
     }
 

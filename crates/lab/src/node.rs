@@ -38,7 +38,9 @@ pub fn run(args: &Args) -> Result<()> {
     match spec.role {
         Role::Office => office::run_with(&args.dir, shape(Tcp::for_process(None)?)?),
         Role::Relay => relay::run_with(&args.dir, shape, |relay| {
-            let machine = Tap::new(Jammer::new(relay, spec.seed), spec.observe);
+            let mut jammer = Jammer::new(relay, spec.seed);
+            jammer.set(panel.jamming());
+            let machine = Tap::new(jammer, spec.observe);
             Ok(Rigged { machine, file: TapFile::open(&rig.tap_path())?, panel: panel.clone(), counted: 0 })
         }),
     }

@@ -30,6 +30,15 @@ pub struct Sent {
     pub sha256: Sha256,
     pub accepted_ms: Option<f64>,
     pub state: State,
+    /// It failed, and its office cannot rule out that it arrived.
+    pub maybe_delivered: bool,
+}
+
+impl Sent {
+    /// A row that its office has not accepted.
+    pub fn unaccepted(row: usize, sha256: Sha256, state: State) -> Self {
+        Self { row, id: String::new(), sha256, accepted_ms: None, state, maybe_delivered: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +63,8 @@ pub struct Received {
     pub id: String,
     pub sha256: Sha256,
     pub at_ms: f64,
+    /// The inbox marked it as one that may have been shown before.
+    pub redelivered: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -92,4 +103,6 @@ pub struct RunFacts {
     pub reasons: BTreeMap<String, usize>,
     /// Nodes that ended without being told to.
     pub crashes: Vec<String>,
+    /// Offices that started again after a crash that the workload does not list, and when.
+    pub unplanned_starts: Vec<(String, f64)>,
 }

@@ -144,6 +144,9 @@ impl Run<'_> {
         let setup_s = began.elapsed().as_secs_f64();
         eprintln!("the network came up in {setup_s:.1} s, of which {folders_s:.1} s went on making its folders");
 
+        if let Some(clock) = shared_clock.filter(|_| self.args.hosts.resume) {
+            self.journal.note(Event::Resumed(clock.now_ms()))?;
+        }
         let bytes_before = client::bytes_by_purpose(&apis).await;
         if let Some(clock) = shared_clock {
             sleep_until(clock.zero - LEAD).await;
@@ -167,6 +170,7 @@ impl Run<'_> {
             setup_s,
             lab_cpu_s: usage::of(std::process::id())?.cpu_s - lab_cpu_before,
             bytes_by_purpose: client::bytes_since(&bytes_before, &client::bytes_by_purpose(&apis).await),
+            unplanned_starts: self.unplanned_starts(),
             ..RunFacts::default()
         };
         let mut record = Record { run, ..Record::default() };
@@ -176,6 +180,12 @@ impl Run<'_> {
         network.fleet.gather(notes.counters_at_zero.as_deref().unwrap_or_default(), &mut record)?;
         network.fleet.keep_logs(&self.args.out.join(format!("nodes{}.log", self.args.hosts.suffix())), workload)?;
         Ok(record)
+    }
+
+    fn unplanned_starts(&self) -> Vec<(String, f64)> {
+        let resumed_ms = &self.journal.lock().resumed_ms;
+        let names = self.layout.offices(&self.workload).map(|office| &self.workload.offices[office].name);
+        names.flat_map(|name| resumed_ms.iter().map(|&at_ms| (name.clone(), at_ms))).collect()
     }
 
     fn apis(&self, network: &Network) -> Result<client::Apis> {

@@ -37,6 +37,7 @@ pub fn uniform_workload(operators: usize, relays: usize, offices: usize) -> Work
         mbit_s: 1000.0,
         slot: (n / operators) as u16,
         joins_later: false,
+        claims: Default::default(),
     };
     let office = |n| Office {
         name: format!("office-{n}"),

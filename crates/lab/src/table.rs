@@ -1,6 +1,8 @@
 //! CSV files with a header row, and errors that name the file and the line.
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+use serde::de::value::StrDeserializer;
 use std::fmt::Display;
 use std::fs::File;
 use std::path::Path;
@@ -14,17 +16,27 @@ pub fn read<const N: usize>(
     columns: [&str; N],
     mut each: impl FnMut([&str; N]) -> Result<()>,
 ) -> Result<()> {
+    read_with(path, columns, [], |fields, []| each(fields))
+}
+
+/// As [`read`], with `optional` columns too. The fields of one that the file lacks are empty.
+pub fn read_with<const N: usize, const M: usize>(
+    path: &Path,
+    columns: [&str; N],
+    optional: [&str; M],
+    mut each: impl FnMut([&str; N], [&str; M]) -> Result<()>,
+) -> Result<()> {
     let file = || path.display().to_string();
     let mut reader = csv::ReaderBuilder::new().buffer_capacity(BUFFER_BYTES).from_path(path).with_context(file)?;
     let header = reader.headers().with_context(file)?;
-    let mut places = [0; N];
+    let find = |column| header.iter().position(|name| name == column);
+    let (mut places, optional) = ([0; N], optional.map(find));
     for (place, column) in places.iter_mut().zip(columns) {
-        let found = header.iter().position(|name| name == column);
-        *place = found.with_context(|| format!("{} has no column `{column}`", file()))?;
+        *place = find(column).with_context(|| format!("{} has no column `{column}`", file()))?;
     }
     let mut row = csv::StringRecord::new();
     while reader.read_record(&mut row).with_context(file)? {
-        each(places.map(|place| &row[place]))
+        each(places.map(|place| &row[place]), optional.map(|place| place.map_or("", |place| &row[place])))
             .with_context(|| format!("{}, line {}", file(), row.position().map_or(0, csv::Position::line)))?;
     }
     Ok(())
@@ -52,6 +64,16 @@ pub fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Result<T> {
         Ok(value) => Ok(value),
         Err(error) => bail!("{what} is {text:?}: {error}"),
     }
+}
+
+/// One of the words that serde gives an enum's variants.
+pub fn word<T: DeserializeOwned>(what: &str, text: &str) -> Result<T> {
+    T::deserialize(StrDeserializer::<serde::de::value::Error>::new(text)).with_context(|| format!("{what} is {text:?}"))
+}
+
+/// An empty field is false.
+pub fn flag(what: &str, text: &str) -> Result<bool> {
+    Ok(!text.is_empty() && parse(what, text)?)
 }
 
 /// A finite number that is not negative.

@@ -20,6 +20,8 @@ pub struct Workload {
     /// Those of `relays.csv`, and then those that join.
     pub relays: Vec<Relay>,
     pub offices: Vec<Office>,
+    /// The names of those that the traffic uses.
+    pub channels: Vec<String>,
     pub traffic: Vec<Message>,
     pub faults: Vec<Fault>,
 }
@@ -40,6 +42,14 @@ pub struct Relay {
     /// Its slot at its operator. One that joins takes over from one that has left, if there is one.
     pub slot: u16,
     pub joins_later: bool,
+    pub claims: Claims,
+}
+
+/// What a relay says of itself when it enrols, in place of the truth.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Claims {
+    pub site: Option<String>,
+    pub mbit_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -52,12 +62,43 @@ pub struct Office {
     pub blocked_operators: Vec<usize>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Message {
     pub at_ms: f64,
     pub from: usize,
     pub to: usize,
     pub bytes: usize,
+    /// `None` is the default channel.
+    pub channel: Option<usize>,
+    pub priority: Priority,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    Urgent,
+    #[default]
+    Normal,
+    Bulk,
+}
+
+impl Priority {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Urgent => "urgent",
+            Self::Normal => "normal",
+            Self::Bulk => "bulk",
+        }
+    }
+}
+
+/// Sender, recipient, channel and priority: messages that agree in all four are delivered in send order.
+pub type Stream = (usize, usize, Option<usize>, Priority);
+
+impl Message {
+    pub fn stream(&self) -> Stream {
+        (self.from, self.to, self.channel, self.priority)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,31 +109,69 @@ pub struct Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    Jam { relay: usize, jam: Jam },
-    Honest { relay: usize },
-    Leave { relay: usize },
-    Join { relay: usize },
+    Jam {
+        relay: usize,
+        jam: Jam,
+    },
+    Honest {
+        relay: usize,
+    },
+    Leave {
+        relay: usize,
+    },
+    Join {
+        relay: usize,
+    },
     Kill(Target),
+    /// A clean stop, as by SIGTERM.
+    Stop(Target),
     Start(Target),
     Pause(Target),
     Resume(Target),
     Cut(Target),
     Heal(Target),
-    Snapshot { office: usize },
-    Restore { office: usize },
-    Wipe { office: usize },
-    Skew { office: usize, ms: i64 },
+    Snapshot {
+        office: usize,
+    },
+    Restore {
+        office: usize,
+    },
+    Wipe {
+        office: usize,
+    },
+    Skew {
+        office: usize,
+        ms: i64,
+    },
 }
 
 /// One way for a relay to misbehave.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Jam {
-    Drop { fraction: f64 },
-    Alter { fraction: f64 },
-    Hold { ms: u64 },
+    Drop {
+        fraction: f64,
+    },
+    Alter {
+        fraction: f64,
+    },
+    Hold {
+        ms: u64,
+    },
     Replay,
     Forge,
     Misroute,
+    /// Answers pings before they come, to pass for the nearest relay.
+    EarlyPong,
+    /// Drops this fraction of control frames, and no share.
+    DropControl {
+        fraction: f64,
+    },
+    /// Holds control frames for as long as it can without their being sent again.
+    Stall,
+    /// Confines what it does to frames to those between these two offices.
+    Pick {
+        offices: [usize; 2],
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +206,10 @@ impl Workload {
             Node::Relay(relay) => &self.relays[relay].name,
             Node::Office(office) => &self.offices[office].name,
         }
+    }
+
+    pub fn channel_of(&self, message: &Message) -> Option<&str> {
+        message.channel.map(|channel| self.channels[channel].as_str())
     }
 
     /// The nodes that a target stands for, with relays that have left or are yet to join.

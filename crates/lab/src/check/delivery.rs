@@ -3,7 +3,7 @@
 use super::history::History;
 use super::{Promise, Verdict};
 use crate::record::{Received, Record, Sent, Sha256, State};
-use crate::workload::{Message, Workload};
+use crate::workload::{Message, Stream, Workload};
 use rustc_hash::FxHashMap;
 
 /// Each traffic row with what its client recorded.
@@ -80,10 +80,10 @@ struct Reads<'a> {
     history: &'a History,
     verdict: &'a mut Verdict,
     repeats: FxHashMap<usize, usize>,
-    /// The highest row that each pair has read.
-    latest: FxHashMap<(usize, usize), usize>,
-    /// The row that each pair read last, and when.
-    previous: FxHashMap<(usize, usize), (usize, f64)>,
+    /// The highest row that has been read of each stream.
+    latest: FxHashMap<Stream, usize>,
+    /// The row of each stream that was read last, and when.
+    previous: FxHashMap<Stream, (usize, f64)>,
 }
 
 impl Reads<'_> {
@@ -100,9 +100,9 @@ impl Reads<'_> {
             return self.breach(Promise::SameBytes, row, &format!("was read at {} as from {}", read.office, read.from));
         }
         let message = self.rows.message(row);
-        let previous = self.previous.insert((message.from, message.to), (row, read.at_ms));
+        let previous = self.previous.insert(message.stream(), (row, read.at_ms));
         match self.verdict.read_ms[row] {
-            Some(first_ms) => self.check_repeat(row, first_ms, read.at_ms, previous),
+            Some(first_ms) => self.check_repeat(row, first_ms, read, previous),
             None => {
                 self.verdict.read_ms[row] = Some(read.at_ms);
                 self.check_order(row);
@@ -130,8 +130,8 @@ impl Reads<'_> {
         row
     }
 
-    fn check_repeat(&mut self, row: usize, first_ms: f64, again_ms: f64, previous: Option<(usize, f64)>) {
-        let message = self.rows.message(row);
+    fn check_repeat(&mut self, row: usize, first_ms: f64, again: &Received, previous: Option<(usize, f64)>) {
+        let (message, again_ms) = (self.rows.message(row), again.at_ms);
         let accepted_ms = self.rows.sent[row].accepted_ms.unwrap_or(again_ms);
         let other_ids = self.history.disks_lost_between(message.from, message.at_ms, accepted_ms);
         let allowed = self.history.disks_lost_between(message.to, first_ms, again_ms) + other_ids;
@@ -142,6 +142,10 @@ impl Reads<'_> {
             return self.breach(Promise::ExactlyOnce, row, &what);
         }
         self.verdict.excused.repeated += 1;
+        // Only the sender can tell a recipient that has forgotten a message that it may have shown it.
+        if !again.redelivered && self.history.disks_lost_between(message.from, message.at_ms, again_ms) == 0 {
+            self.breach(Promise::ExactlyOnce, row, "was read again, and not marked `redelivered`");
+        }
         // One disk of the recipient keeps send order, for repeats too. Under another id a row is a new message.
         if let Some((later, later_ms)) = previous.filter(|(later, _)| *later > row && other_ids == 0)
             && self.history.disks_lost_between(message.to, later_ms, again_ms) == 0
@@ -152,7 +156,7 @@ impl Reads<'_> {
 
     fn check_order(&mut self, row: usize) {
         let message = self.rows.message(row);
-        let latest = self.latest.entry((message.from, message.to)).or_insert(row);
+        let latest = self.latest.entry(message.stream()).or_insert(row);
         if *latest > row {
             let what = format!("was read after row {latest}");
             self.breach(Promise::Order, row, &what);
@@ -161,12 +165,22 @@ impl Reads<'_> {
         }
     }
 
+    /// Whether a message that was read may fail. Its recipient must have lost the record of delivering it, and its
+    /// sender must admit the doubt, unless it has itself forgotten what it did with the message.
+    fn nobody_could_know(&self, row: usize, read_ms: f64) -> bool {
+        let message = self.rows.message(row);
+        let forgot = |office| self.history.may_have_forgotten(office, message.at_ms, read_ms);
+        forgot(message.to) && (self.rows.sent[row].maybe_delivered || forgot(message.from))
+    }
+
     /// A message that is still on its way when the run ends is late, which breaks no promise.
     fn check_outcome(&mut self, row: usize) {
         let (message, sent, history) = (self.rows.message(row), self.rows.sent[row], self.history);
         let forgot_since_due = |office| history.may_have_forgotten(office, message.at_ms, f64::INFINITY);
         match (sent.state, self.verdict.read_ms[row]) {
-            (State::Failed, Some(_)) if forgot_since_due(message.to) || forgot_since_due(message.from) => {}
+            (State::Failed, Some(read_ms)) if self.nobody_could_know(row, read_ms) => {
+                self.verdict.excused.failed_yet_read += 1;
+            }
             (State::Failed | State::Refused, Some(_)) => {
                 self.breach(Promise::ExactlyOnce, row, &format!("was reported {:?}, and was read", sent.state));
             }
@@ -186,7 +200,7 @@ impl Reads<'_> {
                 }
             }
             (State::Waiting | State::Sending, None) if !history.ends_down(message.from) => {
-                if let Some(later) = self.latest.get(&(message.from, message.to)).filter(|&&latest| latest > row) {
+                if let Some(later) = self.latest.get(&message.stream()).filter(|&&latest| latest > row) {
                     self.breach(Promise::Order, row, &format!("is still on its way, and row {later} has been read"));
                 }
             }

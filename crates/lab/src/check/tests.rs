@@ -3,6 +3,7 @@
 use super::*;
 use crate::record::{Observed, Received, Sent, Sharing, State};
 use crate::workload::tests::parse;
+use crate::workload::{Message, Priority};
 
 const TRAFFIC: &str = "10000,a,b,100\n11000,a,b,100\n12000,a,b,100\n";
 
@@ -27,6 +28,7 @@ impl Case {
                 sha256,
                 accepted_ms: Some(at_ms),
                 state: State::Collected,
+                maybe_delivered: false,
             });
             case.record.received.push(Received {
                 office: "b".into(),
@@ -34,6 +36,7 @@ impl Case {
                 id,
                 sha256,
                 at_ms: at_ms + 90.0,
+                redelivered: false,
             });
             case.spread(&sharing(row, "first"), 72);
         }
@@ -58,7 +61,7 @@ impl Case {
     }
 
     fn read_again(&mut self, row: usize, at_ms: f64) {
-        self.record.received.push(Received { at_ms, ..self.record.received[row].clone() });
+        self.record.received.push(Received { at_ms, redelivered: true, ..self.record.received[row].clone() });
     }
 
     fn never_read_last(&mut self, state: State) {
@@ -135,9 +138,73 @@ fn only_a_senders_disk_that_alone_held_a_message_excuses_its_loss() {
 }
 
 #[test]
+fn a_failed_message_may_have_been_read_only_if_its_recipient_forgot_that_and_the_doubt_is_admitted() {
+    let fail = |maybe_delivered| {
+        move |case: &mut Case| {
+            (case.record.sent[1].state, case.record.sent[1].maybe_delivered) = (State::Failed, maybe_delivered);
+        }
+    };
+    let verdict = expect(&[], "20000,wipe,b,\n", fail(true));
+    assert_eq!((verdict.excused.failed_yet_read, verdict.marks.maybe_delivered), (1, 1));
+    expect(&[], "11001,snapshot,a,\n20000,wipe,b,\n20000,restore,a,\n", fail(false));
+    expect(&[Promise::ExactlyOnce], "20000,wipe,b,\n", fail(false));
+    for faults in ["20000,wipe,a,\n", "20000,kill,b,\n21000,start,b,\n", "18000,snapshot,b,\n20000,restore,b,\n"] {
+        expect(&[Promise::ExactlyOnce], faults, fail(true));
+    }
+}
+
+#[test]
+fn a_repeat_may_lack_its_mark_only_if_both_disks_went_back() {
+    let unmarked = |case: &mut Case| {
+        case.read_again(0, 30_000.0);
+        case.record.received[3].redelivered = false;
+    };
+    expect(&[Promise::ExactlyOnce], "20000,wipe,b,\n", unmarked);
+    expect(&[], "10001,snapshot,a,\n20000,wipe,b,\n20000,restore,a,\n", unmarked);
+}
+
+#[test]
+fn only_a_crash_while_a_message_was_under_way_excuses_marking_it() {
+    let mark = |row: usize| move |case: &mut Case| case.record.received[row].redelivered = true;
+    let (crash, clean_stop) = ("1000,kill,b,\n5000,start,b,\n", "1000,kill,b,clean\n5000,start,b,\n");
+    // The sender may have keyed the first before it met the new start, and had met it by the time that was read.
+    assert_eq!(expect(&[], crash, mark(0)).marks.redelivered_unseen, 1);
+    expect(&[Promise::ExactlyOnce], crash, mark(2));
+    expect(&[], "10020,kill,a,\n10050,start,a,\n", mark(0));
+    for faults in [
+        "",
+        clean_stop,
+        "20000,kill,b,\n21000,start,b,\n",
+        "1000,kill,a,\n5000,start,a,\n",
+        "10020,kill,a,clean\n10050,start,a,\n",
+    ] {
+        expect(&[Promise::ExactlyOnce], faults, mark(0));
+    }
+    // It can have been in the inbox at the start.
+    expect(&[], "10050,kill,b,clean\n10060,start,b,\n", mark(0));
+    expect(&[], "", |case| {
+        mark(0)(case);
+        case.record.run.unplanned_starts.push(("b".into(), 5_000.0));
+    });
+}
+
+#[test]
+fn maybe_delivered_needs_a_crash_as_well() {
+    let doubt = |case: &mut Case| {
+        case.never_read_last(State::Failed);
+        case.record.sent[2].maybe_delivered = true;
+    };
+    assert_eq!(expect(&[], "20000,kill,b,\n21000,start,b,\n", doubt).marks.maybe_delivered_unseen, 1);
+    for faults in ["", "20000,kill,b,clean\n21000,start,b,\n", "1000,kill,b,\n5000,start,b,\n"] {
+        expect(&[Promise::ExactlyOnce], faults, doubt);
+    }
+}
+
+#[test]
 fn a_client_that_retried_across_a_wipe_may_be_read_under_two_ids() {
     let twin = |case: &mut Case| {
         case.read_again(2, 13_000.0);
+        case.record.received[3].redelivered = false;
         case.record.received[2].id = "unanswered".into();
         case.spread(&Sharing { id: "unanswered".into(), ..sharing(2, "first") }, 72);
     };
@@ -195,6 +262,25 @@ fn overtaking_breaks_promise_4() {
         case.record.received.remove(1);
         case.record.sent[1].state = State::Sending;
     });
+}
+
+#[test]
+fn only_another_channel_or_priority_may_overtake() {
+    let overtake = |change: fn(&mut [Message])| {
+        move |case: &mut Case| {
+            case.workload.channels = vec!["payroll".into()];
+            change(&mut case.workload.traffic);
+            case.record.received.swap(0, 1);
+        }
+    };
+    expect(&[], "", overtake(|rows| rows[1].channel = Some(0)));
+    expect(&[], "", overtake(|rows| rows[0].priority = Priority::Urgent));
+    expect(&[Promise::Order], "", overtake(|rows| rows[2].channel = Some(0)));
+    expect(
+        &[Promise::Order],
+        "",
+        overtake(|rows| (0..2).for_each(|row| (rows[row].channel, rows[row].priority) = (Some(0), Priority::Bulk))),
+    );
 }
 
 #[test]

@@ -3,15 +3,40 @@
 use fastrand::Rng;
 use splitmesh_protocol::RunId;
 use splitmesh_protocol::wire::{Body, Frame, Refusal, ShareHeader, Talk};
-use splitmesh_roster::{Member, Roster};
+use splitmesh_roster::{Member, OfficeId, Roster};
 use splitmesh_sharing::TagKey;
 
 /// About the length of the headers, which would otherwise hardly ever be hit.
 const HEADERS: usize = 24;
 const ONE_REFUSAL_IN: u8 = 32;
 
-pub fn is_forwarded(frame: &[u8]) -> bool {
-    matches!(Frame::parse(frame), Ok(Frame::Pass { .. } | Frame::Deliver { .. }))
+/// What a relay can tell of a frame between two offices.
+#[derive(Clone, Copy)]
+pub struct Forwarded {
+    pub from: OfficeId,
+    pub to: OfficeId,
+    pub is_control: bool,
+}
+
+impl Forwarded {
+    /// `None` for a frame of the relay's own.
+    pub fn of(frame: &[u8], next_hop: Member) -> Option<Self> {
+        let (from, to, body) = route(frame, next_hop)?;
+        Some(Self { from, to, is_control: ShareHeader::peek(body).is_none() })
+    }
+
+    pub fn is_between(&self, offices: [OfficeId; 2]) -> bool {
+        [[self.from, self.to], [self.to, self.from]].contains(&offices)
+    }
+}
+
+fn route(frame: &[u8], next_hop: Member) -> Option<(OfficeId, OfficeId, &[u8])> {
+    match (Frame::parse(frame).ok()?, next_hop) {
+        (Frame::Pass { from, to, body }, _) | (Frame::Deliver { from, body, .. }, Member::Office(to)) => {
+            Some((from, to, body))
+        }
+        _ => None,
+    }
 }
 
 pub fn alter(frame: &mut [u8], rng: &mut Rng) {
@@ -21,12 +46,7 @@ pub fn alter(frame: &mut [u8], rng: &mut Rng) {
 
 /// The frame that was meant for `right`, in the form that `wrong` expects.
 pub fn readdress(frame: &[u8], right: Member, wrong: Member) -> Option<Vec<u8>> {
-    let (from, to, body) = match (Frame::parse(frame).ok()?, right) {
-        (Frame::Pass { from, to, body }, _) | (Frame::Deliver { from, body, .. }, Member::Office(to)) => {
-            (from, to, body)
-        }
-        _ => return None,
-    };
+    let (from, to, body) = route(frame, right)?;
     Some(match wrong {
         Member::Relay(_) => Frame::Pass { from, to, body }.encode(),
         Member::Office(_) => Frame::Deliver { from, via: None, body }.encode(),

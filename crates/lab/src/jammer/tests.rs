@@ -173,6 +173,34 @@ fn misrouted_frames_reach_everyone_else_and_are_not_observed() {
 }
 
 #[test]
+fn one_that_picks_a_conversation_leaves_the_others_alone() {
+    let passed =
+        |pick| Bench::new(Jamming { drop: 1.0, pick: Some(pick), ..Jamming::default() }).forward_all(false).len();
+    assert_eq!([[SENDER, RECIPIENT], [RECIPIENT, SENDER], [SENDER, OfficeId(2)]].map(passed), [0, 0, SHARES.into()]);
+}
+
+#[test]
+fn control_frames_can_be_dropped_or_stalled_while_shares_pass() {
+    for jam in [Jam::DropControl { fraction: 1.0 }, Jam::Stall] {
+        let mut bench = Bench::new(Jamming::default().with(jam));
+        assert_eq!(bench.forward_all(false).len(), usize::from(SHARES));
+        let frame = Frame::Forward { to: RECIPIENT, via: None, body: &[0xfe; 60] }.encode();
+        bench.first.on_frame(Time::ZERO, bench.links[0], &frame);
+        assert_eq!(bench.output(), []);
+        bench.now = bench.first.advance(Time::ZERO).min(Duration::from_secs(1));
+        assert_eq!(bench.output().len(), usize::from(jam == Jam::Stall));
+    }
+}
+
+#[test]
+fn an_early_answer_goes_out_before_any_ping_has_come() {
+    let mut bench = Bench::new(Jamming::default().with(Jam::EarlyPong));
+    let answers =
+        bench.forward_all(false).into_iter().filter(|(_, frame)| matches!(Frame::parse(frame), Ok(Frame::Pong { .. })));
+    assert_eq!(answers.map(|(link, _)| link).collect::<BTreeSet<_>>(), BTreeSet::from([bench.links[0]]));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let jamming = Jamming { drop: 0.2, alter: 0.5, replay: true, forge: true, misroute: true, ..Jamming::default() };
     assert_eq!(Bench::new(jamming).forward_all(true), Bench::new(jamming).forward_all(true));

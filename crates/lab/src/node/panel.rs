@@ -3,16 +3,20 @@
 
 use crate::jammer::Jamming;
 use memmap2::MmapRaw;
+use splitmesh_roster::OfficeId;
 use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 const REPLAY: u64 = 1;
 const FORGE: u64 = 2;
 const MISROUTE: u64 = 4;
+const EARLY_PONG: u64 = 8;
+const STALL: u64 = 16;
+const PICK: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
@@ -21,7 +25,7 @@ pub struct Counters {
     pub jammed: u64,
 }
 
-/// One cache line. All zeros is an honest node with no faults.
+/// All zeros is an honest node with no faults.
 #[repr(C)]
 struct Cells {
     up_bytes: AtomicU64,
@@ -32,6 +36,9 @@ struct Cells {
     /// Two `f32`s.
     drop_and_alter: AtomicU64,
     hold_ms: AtomicU64,
+    /// An `f64`.
+    drop_control: AtomicU64,
+    picked: [AtomicU32; 2],
     behaviours: AtomicU64,
 }
 
@@ -75,7 +82,18 @@ impl Panel {
         let flag = |on: bool, flag: u64| if on { flag } else { 0 };
         cells.drop_and_alter.store(bits(jamming.drop) << 32 | bits(jamming.alter), Relaxed);
         cells.hold_ms.store(jamming.hold.as_millis() as u64, Relaxed);
-        let behaviours = flag(jamming.replay, REPLAY) | flag(jamming.forge, FORGE) | flag(jamming.misroute, MISROUTE);
+        cells.drop_control.store(jamming.drop_control.to_bits(), Relaxed);
+        cells
+            .picked
+            .iter()
+            .zip(jamming.pick.into_iter().flatten())
+            .for_each(|(cell, office)| cell.store(office.0, Relaxed));
+        let behaviours = flag(jamming.replay, REPLAY)
+            | flag(jamming.forge, FORGE)
+            | flag(jamming.misroute, MISROUTE)
+            | flag(jamming.early_pong, EARLY_PONG)
+            | flag(jamming.stall, STALL)
+            | flag(jamming.pick.is_some(), PICK);
         cells.behaviours.store(behaviours, Relaxed);
     }
 
@@ -89,6 +107,10 @@ impl Panel {
             replay: behaviours & REPLAY != 0,
             forge: behaviours & FORGE != 0,
             misroute: behaviours & MISROUTE != 0,
+            early_pong: behaviours & EARLY_PONG != 0,
+            drop_control: f64::from_bits(cells.drop_control.load(Relaxed)),
+            stall: behaviours & STALL != 0,
+            pick: (behaviours & PICK != 0).then(|| cells.picked.each_ref().map(|cell| OfficeId(cell.load(Relaxed)))),
         }
     }
 

@@ -1,17 +1,17 @@
 //! A record as a folder of CSV files.
 
-use super::{NodeUse, Observed, Received, Record, Sent, Sha256, Sharing, State};
-use crate::table::{self, amount, parse};
+use super::{NodeUse, Observed, Received, Record, Sent, Sha256, Sharing};
+use crate::table::{self, amount, flag, parse, word};
 use anyhow::{Context, Result};
 use hex::FromHex;
-use serde::Deserialize;
-use serde::de::value::StrDeserializer;
 use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
 const SENT: [&str; 5] = ["row", "id", "sha256", "accepted_ms", "state"];
 const RECEIVED: [&str; 5] = ["office", "from", "id", "sha256", "at_ms"];
+const MAYBE_DELIVERED: [&str; 1] = ["maybe_delivered"];
+const REDELIVERED: [&str; 1] = ["redelivered"];
 const OBSERVED: [&str; 6] = ["relay", "id", "sharing", "index", "z", "k"];
 const SHARINGS: [&str; 3] = ["id", "sharing", "n"];
 const NODES: [&str; 6] = ["name", "cpu_s", "peak_rss_mb", "up_bytes", "down_bytes", "jammed"];
@@ -20,10 +20,16 @@ impl Record {
     pub fn write(&self, dir: &Path) -> Result<()> {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let ms = |ms: f64| format!("{ms:.3}");
-        let sent = self.sent.iter().map(|s| (s.row, &s.id, hex::encode(s.sha256), s.accepted_ms.map(ms), s.state));
-        table::write(&dir.join("sent.csv"), &SENT, sent)?;
-        let received = self.received.iter().map(|r| (&r.office, &r.from, &r.id, hex::encode(r.sha256), ms(r.at_ms)));
-        table::write(&dir.join("received.csv"), &RECEIVED, received)?;
+        let sent = self
+            .sent
+            .iter()
+            .map(|s| (s.row, &s.id, hex::encode(s.sha256), s.accepted_ms.map(ms), s.state, s.maybe_delivered));
+        table::write(&dir.join("sent.csv"), &[&SENT[..], &MAYBE_DELIVERED].concat(), sent)?;
+        let received = self
+            .received
+            .iter()
+            .map(|r| (&r.office, &r.from, &r.id, hex::encode(r.sha256), ms(r.at_ms), r.redelivered));
+        table::write(&dir.join("received.csv"), &[&RECEIVED[..], &REDELIVERED].concat(), received)?;
         table::write(&dir.join("nodes.csv"), &NODES, &self.nodes)?;
         write_observed(&self.observed, dir)?;
         Ok(fs::write(dir.join("run.json"), serde_json::to_string_pretty(&self.run)?)?)
@@ -31,27 +37,39 @@ impl Record {
 
     pub fn read(dir: &Path) -> Result<Self> {
         let mut record = Self { observed: read_observed(dir)?, ..Self::default() };
-        table::read(&dir.join("sent.csv"), SENT, |[row, id, sha256, accepted_ms, state]| {
-            record.sent.push(Sent {
-                row: parse("row", row)?,
-                id: id.to_owned(),
-                sha256: digest(sha256)?,
-                accepted_ms: (!accepted_ms.is_empty()).then(|| amount("accepted_ms", accepted_ms)).transpose()?,
-                state: State::deserialize(StrDeserializer::<serde::de::value::Error>::new(state))?,
-            });
-            Ok(())
-        })?;
-        table::read(&dir.join("received.csv"), RECEIVED, |[office, from, id, sha256, at_ms]| {
-            let [office, from, id] = [office, from, id].map(str::to_owned);
-            record.received.push(Received {
-                office,
-                from,
-                id,
-                sha256: digest(sha256)?,
-                at_ms: amount("at_ms", at_ms)?,
-            });
-            Ok(())
-        })?;
+        table::read_with(
+            &dir.join("sent.csv"),
+            SENT,
+            MAYBE_DELIVERED,
+            |[row, id, sha256, accepted_ms, state], [mark]| {
+                record.sent.push(Sent {
+                    row: parse("row", row)?,
+                    id: id.to_owned(),
+                    sha256: digest(sha256)?,
+                    accepted_ms: (!accepted_ms.is_empty()).then(|| amount("accepted_ms", accepted_ms)).transpose()?,
+                    state: word("state", state)?,
+                    maybe_delivered: flag("maybe_delivered", mark)?,
+                });
+                Ok(())
+            },
+        )?;
+        table::read_with(
+            &dir.join("received.csv"),
+            RECEIVED,
+            REDELIVERED,
+            |[office, from, id, sha256, at_ms], [mark]| {
+                let [office, from, id] = [office, from, id].map(str::to_owned);
+                record.received.push(Received {
+                    office,
+                    from,
+                    id,
+                    sha256: digest(sha256)?,
+                    at_ms: amount("at_ms", at_ms)?,
+                    redelivered: flag("redelivered", mark)?,
+                });
+                Ok(())
+            },
+        )?;
         table::read(&dir.join("nodes.csv"), NODES, |[name, cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed]| {
             record.nodes.push(NodeUse {
                 name: name.to_owned(),

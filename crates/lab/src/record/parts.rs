@@ -89,6 +89,7 @@ fn add_facts(merged: &mut RunFacts, part: &RunFacts) {
     merged.lab_lag_ms = merged.lab_lag_ms.max(part.lab_lag_ms);
     merged.longest_inbox = merged.longest_inbox.max(part.longest_inbox);
     merged.crashes.extend_from_slice(&part.crashes);
+    merged.unplanned_starts.extend_from_slice(&part.unplanned_starts);
     for (reason, count) in &part.reasons {
         *merged.reasons.entry(reason.clone()).or_default() += count;
     }

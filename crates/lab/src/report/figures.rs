@@ -1,7 +1,7 @@
 //! The numbers of `report.json`. JSON has no infinity, so an infinitely late percentile is `null` there.
 
 use super::floor;
-use crate::check::{Breach, Excused, Exposure, Promise, Verdict};
+use crate::check::{Breach, Excused, Exposure, Marks, Promise, Verdict};
 use crate::record::{NodeUse, Record, RunFacts, State};
 use crate::workload::{Fault, Office, Workload};
 use serde::Serialize;
@@ -28,6 +28,7 @@ pub struct Figures {
     pub breach_counts: BTreeMap<Promise, usize>,
     pub breaches: Vec<Breach>,
     pub excused: Excused,
+    pub marks: Marks,
     /// From due to read. A message that was never read is infinitely late.
     pub wait_ms: Percentiles,
     pub floor_ms: Percentiles,
@@ -43,6 +44,9 @@ pub struct Figures {
     pub nodes: BTreeMap<&'static str, KindUse>,
     pub by_sender_link: Vec<Group>,
     pub by_size: Vec<Group>,
+    pub by_priority: Vec<Group>,
+    /// By whether both of a message's offices were up from when it was due until a direct copy would have arrived.
+    pub by_outage: Vec<Group>,
     pub step_ms: f64,
     /// By when they were due, one group for each `step_ms`, labelled with its start.
     pub over_time: Vec<Group<f64>>,
@@ -159,7 +163,8 @@ impl Figures {
         let traffic = &workload.traffic;
         let since_due = |row: usize, ms: Option<f64>| ms.map_or(f64::INFINITY, |ms| ms - traffic[row].at_ms);
         let actual = verdict.read_ms.iter().enumerate().map(|(row, &ms)| since_due(row, ms)).collect();
-        let waits = Waits { actual, floor: floor::waits(workload) };
+        let outages = floor::Outages::of(workload);
+        let waits = Waits { actual, floor: floor::waits(workload, &outages) };
         let [wait_ms, floor_ms] = [&waits.actual, &waits.floor].map(|waits| Percentiles::of(waits.iter().copied()));
         let sent = record.sent.iter().filter(|sent| sent.row < traffic.len());
 
@@ -182,6 +187,7 @@ impl Figures {
             breach_counts: verdict.breach_counts.clone(),
             breaches: verdict.breaches.clone(),
             excused: verdict.excused,
+            marks: verdict.marks,
             wait_ms,
             floor_ms,
             wait_over_floor: wait_ms.over(floor_ms),
@@ -197,6 +203,11 @@ impl Figures {
             by_size: waits.grouped(
                 |row| SIZE_CLASSES.partition_point(|&(most, _)| most < traffic[row].bytes),
                 |&class| SIZE_CLASSES[class].1.to_owned(),
+            ),
+            by_priority: waits.grouped(|row| traffic[row].priority, |priority| priority.name().to_owned()),
+            by_outage: waits.grouped(
+                |row| outages.touch(&traffic[row], waits.floor[row]),
+                |&touched| if touched { "an office was down" } else { "both offices were up" }.to_owned(),
             ),
             step_ms,
             over_time: waits.grouped(|row| (traffic[row].at_ms / step_ms) as u64, |&step| step as f64 * step_ms),
@@ -234,9 +245,22 @@ impl Figures {
             let ([lag, cpu], inbox) = ([self.run.lab_lag_ms, self.run.lab_cpu_s].map(number), self.run.longest_inbox);
             lines.push(("the lab's clients", format!("p99 {lag} ms late, {cpu} s of CPU, at most {inbox} unread")));
         }
-        let Excused { lost, repeated, shared_again } = self.excused;
+        let Excused { lost, repeated, shared_again, failed_yet_read } = self.excused;
         if self.excused != Excused::default() {
-            lines.push(("due to lost disks", format!("{lost} lost, {repeated} repeated, {shared_again} shared again")));
+            lines.push((
+                "due to lost disks",
+                format!(
+                    "{lost} lost, {repeated} repeated, {shared_again} shared again, {failed_yet_read} failed yet read"
+                ),
+            ));
+        }
+        let Marks { redelivered, redelivered_unseen, maybe_delivered, maybe_delivered_unseen } = self.marks;
+        if self.marks != Marks::default() {
+            let first = format!("{redelivered} redelivered ({redelivered_unseen} not read before)");
+            lines.push((
+                "marks",
+                format!("{first}, {maybe_delivered} maybe_delivered ({maybe_delivered_unseen} never read)"),
+            ));
         }
         if !self.run.reasons.is_empty() {
             let reasons: Vec<_> = self.run.reasons.iter().map(|(reason, count)| format!("{count} {reason}")).collect();

@@ -16,6 +16,8 @@ pub fn page(figures: &Figures) -> String {
         section("The promises", "Judged from the clients' records and the relays' taps.", &promises(figures)),
         section("Waits by the sender's link", bars, &waits(&figures.by_sender_link)),
         section("Waits by message size", bars, &waits(&figures.by_size)),
+        section("Waits by priority", bars, &waits(&figures.by_priority)),
+        section("Waits with and without an outage", bars, &waits(&figures.by_outage)),
         section(
             "p99 over time",
             "By when messages were due, with the floor in grey and faults dashed (faintly for churn). Red is infinitely late.",

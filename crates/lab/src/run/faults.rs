@@ -6,7 +6,7 @@ use super::{Clock, LEAD, Run, scratch};
 use crate::deployment::Deployment;
 use crate::jammer::Jamming;
 use crate::node::Rig;
-use crate::workload::{Action, Node, Target};
+use crate::workload::{Action, Fault, Jam, Node, Target};
 use anyhow::{Context, Result};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -43,6 +43,10 @@ impl<'a> Network<'a> {
         let played = run.journal.lock().faults_played;
         workload.faults.iter().take(played).try_for_each(|fault| network.apply(fault.action))?;
         network.recalling = false;
+        // Offices time their links as they make them, which is before time 0.
+        let lies_at_once =
+            |fault: &&Fault| fault.at_ms == 0.0 && matches!(fault.action, Action::Jam { jam: Jam::EarlyPong, .. });
+        workload.faults.iter().skip(played).filter(lies_at_once).try_for_each(|fault| network.apply(fault.action))?;
         Ok(network)
     }
 
@@ -66,13 +70,18 @@ impl<'a> Network<'a> {
             Action::Cut(target) => self.switch(target, |rig| rig.set_cut(true)),
             Action::Heal(target) => self.switch(target, |rig| rig.set_cut(false)),
             Action::Skew { office, ms } => self.switch(Target::Node(Node::Office(office)), |rig| rig.set_skew_ms(ms)),
-            Action::Leave { relay } => {
-                self.shift(relay_of(relay), &[Life::Running, Life::Paused, Life::Stopped], Life::Absent)?
-            }
+            Action::Leave { relay } => self.shift(
+                relay_of(relay),
+                &[Life::Running, Life::Paused, Life::Stopped, Life::ShutDown],
+                Life::Absent,
+            )?,
             Action::Join { relay } => self.join(relay)?,
             Action::Kill(target) => self.shift(target, &[Life::Running, Life::Paused], Life::Stopped)?,
+            Action::Stop(target) => self.shift(target, &[Life::Running, Life::Paused], Life::ShutDown)?,
             // Starting a running node brings back one that has crashed.
-            Action::Start(target) => self.shift(target, &[Life::Stopped, Life::Running], Life::Running)?,
+            Action::Start(target) => {
+                self.shift(target, &[Life::Stopped, Life::ShutDown, Life::Running], Life::Running)?
+            }
             Action::Pause(target) => self.shift(target, &[Life::Running], Life::Paused)?,
             Action::Resume(target) => self.shift(target, &[Life::Paused], Life::Running)?,
             Action::Snapshot { office } => self.snapshot(Node::Office(office))?,
@@ -128,7 +137,7 @@ impl<'a> Network<'a> {
     }
 
     fn replace_data(&mut self, office: Node, from_snapshot: bool) -> Result<()> {
-        self.shift(Target::Node(office), &[Life::Running, Life::Paused], Life::Stopped)?;
+        self.shift(Target::Node(office), &[Life::Running, Life::Paused, Life::ShutDown], Life::Stopped)?;
         if self.owns_disk_of(office) {
             let data = self.run.folder(office).data_path();
             remove(&data)?;

@@ -22,7 +22,10 @@ const LOG_BYTES_IN_AN_ERROR: usize = 2_000;
 pub enum Life {
     /// It has left, or is yet to join, and nothing that is done to its operator starts it.
     Absent,
+    /// By SIGKILL.
     Stopped,
+    /// By SIGTERM.
+    ShutDown,
     Running,
     Paused,
 }
@@ -103,14 +106,15 @@ impl Fleet {
                 (Life::Running, None) => member.spawn()?,
                 (Life::Paused, Some(_)) => member.pause()?,
                 (Life::Paused, None) => member.spawn().and_then(|()| member.pause())?,
-                (Life::Absent | Life::Stopped, Some(child)) => {
+                (Life::Absent | Life::Stopped | Life::ShutDown, Some(child)) => {
                     let last = usage::of(child.id())?;
                     member.used.cpu_s += last.cpu_s;
                     member.used.peak_rss_mb = member.used.peak_rss_mb.max(last.peak_rss_mb);
-                    member.signal(Signal::KILL)?;
+                    member.signal(if member.life == Life::ShutDown { Signal::TERM } else { Signal::KILL })?;
+                    member.signal(Signal::CONT)?;
                     dying.extend(member.process.take());
                 }
-                (Life::Absent | Life::Stopped, None) => {}
+                (Life::Absent | Life::Stopped | Life::ShutDown, None) => {}
             }
         }
         dying.iter_mut().try_for_each(|child| child.wait().map(drop)).context("cannot wait for a node")

@@ -18,6 +18,8 @@ pub enum Event {
     Began(String),
     CountersAtZero(Vec<[u64; 3]>),
     FaultsPlayed(usize),
+    /// The host started all its nodes again at this time.
+    Resumed(f64),
     Sent(Sent),
     Read(Received),
     Collected(Vec<String>),
@@ -29,6 +31,7 @@ pub struct Notes {
     began: Option<String>,
     pub counters_at_zero: Option<Vec<[u64; 3]>>,
     pub faults_played: usize,
+    pub resumed_ms: Vec<f64>,
     /// By row, once it has been offered.
     pub sent: FxHashMap<usize, Sent>,
     /// By row, why its office last said that it was waiting, overdue or failed.
@@ -95,6 +98,7 @@ impl Notes {
             Event::Began(run) => self.began = Some(run),
             Event::CountersAtZero(counters) => self.counters_at_zero = Some(counters),
             Event::FaultsPlayed(count) => self.faults_played = count,
+            Event::Resumed(at_ms) => self.resumed_ms.push(at_ms),
             Event::Sent(sent) => drop(self.sent.insert(sent.row, sent)),
             Event::Read(read) => {
                 self.collected.insert(read.id.clone(), None);
@@ -109,8 +113,7 @@ impl Notes {
     }
 
     pub fn move_into(&mut self, record: &mut Record, rows: impl Iterator<Item = usize>) {
-        let never_offered =
-            |row| Sent { row, id: String::new(), sha256: [0; 32], accepted_ms: None, state: State::Unknown };
+        let never_offered = |row| Sent::unaccepted(row, [0; 32], State::Unknown);
         record.sent = rows.map(|row| self.sent.remove(&row).unwrap_or_else(|| never_offered(row))).collect();
         record.received = std::mem::take(&mut self.received);
         record.run.longest_inbox = self.longest_inbox;

@@ -29,7 +29,7 @@ impl Run<'_> {
             Node::Office(office) => {
                 let setup = deployment.offices[office];
                 // Without shaping the link is the machine's own, and its rate is unknown.
-                let rate = |kbit_s| (!self.args.no_shaping).then_some(kbit_s);
+                let rate = |kbit_s: Option<u32>| kbit_s.filter(|_| !self.args.no_shaping);
                 let settings = OfficeSettings {
                     api: self.layout.api(&self.workload, office),
                     links: setup.links,

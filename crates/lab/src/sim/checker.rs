@@ -76,6 +76,7 @@ pub struct Reading {
     /// Kept only if they differ from those sent.
     pub wrong_bytes: Option<Bytes>,
     pub at: Nanos,
+    pub marked: bool,
 }
 
 #[derive(Default)]

@@ -24,7 +24,7 @@ impl Sim {
             Action::Honest { relay } => self.at_relay(relay, |node| node.jam(Jamming::default())),
             Action::Leave { relay } => self.set_present(relay, false),
             Action::Join { relay } => self.join(relay)?,
-            Action::Kill(target) => {
+            Action::Kill(target) | Action::Stop(target) => {
                 let power_cut = self.kills_cut_power;
                 self.each(target, |host, network| host.stop(network, power_cut));
             }

@@ -126,6 +126,7 @@ impl Sim {
             id: reading.id.to_string(),
             sha256: reading.wrong_bytes.as_ref().map_or(sent[reading.row].sha256, |bytes| Sha256::digest(bytes).into()),
             at_ms: self.checker.ms(reading.at),
+            redelivered: reading.marked,
         });
         let received = received.collect();
         let mut observed = self.checker.observed.clone();
@@ -157,7 +158,8 @@ impl Sim {
             Some(Progress::Collected) => State::Collected,
             Some(Progress::Failed { .. }) => State::Failed,
         };
-        Sent { row, id, sha256, accepted_ms: accepted.map(|at| self.checker.ms(at)), state }
+        let maybe_delivered = matches!(self.progress(row), Some(Progress::Failed { maybe_delivered: true, .. }));
+        Sent { row, id, sha256, accepted_ms: accepted.map(|at| self.checker.ms(at)), state, maybe_delivered }
     }
 
     fn node_use(&self, node: Node) -> NodeUse {

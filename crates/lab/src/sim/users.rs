@@ -63,7 +63,7 @@ impl Sim {
     /// Rows must be given in the order that they are due.
     pub(super) fn send_at(&mut self, due: Nanos, from: usize, to: usize, bytes: usize, deadline: Duration) -> usize {
         let row = self.workload.traffic.len();
-        self.workload.traffic.push(Message { at_ms: self.checker.ms(due), from, to, bytes });
+        self.workload.traffic.push(Message { at_ms: self.checker.ms(due), from, to, bytes, ..Message::default() });
         let request = Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline };
         self.checker.requests.push(request);
         self.at_office(from, |node, context| {

@@ -94,8 +94,8 @@ impl Sim {
         let (office, setup) = (self.workload.offices[index].clone(), self.deployment.offices[index]);
         let config = OfficeConfig {
             links: setup.links,
-            uplink_kbit_s: Some(setup.uplink_kbit_s),
-            downlink_kbit_s: Some(setup.downlink_kbit_s),
+            uplink_kbit_s: setup.uplink_kbit_s,
+            downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
         };
         let role = Role::Office(Box::new(OfficeNode::new(OfficeId(index as u32), config, self.options.thorough)));

@@ -1,16 +1,18 @@
 //! Reads a workload's folder, and refuses whatever could not be played as written.
 
-use super::{Action, Fault, Jam, Message, Node, Office, Operator, Relay, Target, Workload};
-use crate::table::{self, amount, parse};
+use super::{Action, Claims, Fault, Jam, Message, Node, Office, Operator, Priority, Relay, Target, Workload};
+use crate::table::{self, amount, parse, word};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::Path;
 
 pub(super) const REGIONS: [&str; 3] = ["a", "b", "delay_ms"];
 pub(super) const RELAYS: [&str; 4] = ["name", "operator", "region", "mbit_s"];
+pub(super) const CLAIMS: [&str; 2] = ["claimed_site", "claimed_mbit_s"];
 pub(super) const OWNERS: [&str; 2] = ["operator", "owner"];
 pub(super) const OFFICES: [&str; 6] = ["name", "region", "up_mbit_s", "down_mbit_s", "delay_ms", "blocked_operators"];
 pub(super) const TRAFFIC: [&str; 4] = ["at_ms", "from", "to", "bytes"];
+pub(super) const STREAM: [&str; 2] = ["channel", "priority"];
 pub(super) const FAULTS: [&str; 4] = ["at_ms", "action", "target", "arg"];
 
 /// Eight times what an office accepts: room to try a refusal, and none to exhaust the lab's memory.
@@ -22,9 +24,9 @@ impl Workload {
     pub fn read(dir: &Path) -> Result<Self> {
         let mut reader = Reader::default();
         reader.read_regions(&dir.join("regions.csv"))?;
-        table::read(&dir.join("relays.csv"), RELAYS, |row| reader.add_relay(row, false).map(drop))?;
+        table::read_with(&dir.join("relays.csv"), RELAYS, CLAIMS, |row, claims| reader.add_first_relay(row, claims))?;
         table::read(&dir.join("offices.csv"), OFFICES, |row| reader.add_office(row))?;
-        table::read(&dir.join("traffic.csv"), TRAFFIC, |row| reader.add_message(row))?;
+        table::read_with(&dir.join("traffic.csv"), TRAFFIC, STREAM, |row, stream| reader.add_message(row, stream))?;
         table::read(&dir.join("faults.csv"), FAULTS, |row| reader.add_fault(row))?;
         if dir.join("owners.csv").exists() {
             table::read(&dir.join("owners.csv"), OWNERS, |row| reader.set_owner(row))?;
@@ -37,6 +39,7 @@ impl Workload {
 struct Reader {
     workload: Workload,
     names: HashMap<String, Target>,
+    channels: HashMap<String, usize>,
     slots: HashMap<usize, Slots>,
     left: HashSet<usize>,
     snapshots: HashSet<usize>,
@@ -80,6 +83,13 @@ impl Reader {
         Ok(name.to_owned())
     }
 
+    fn add_first_relay(&mut self, row: [&str; 4], [site, mbit_s]: [&str; 2]) -> Result<()> {
+        let relay = self.add_relay(row, false)?;
+        let mbit_s = (!mbit_s.is_empty()).then(|| rate("claimed_mbit_s", mbit_s)).transpose()?;
+        self.workload.relays[relay].claims = Claims { site: (!site.is_empty()).then(|| site.to_owned()), mbit_s };
+        Ok(())
+    }
+
     fn add_relay(&mut self, [name, operator, region, mbit_s]: [&str; 4], joins_later: bool) -> Result<usize> {
         if !self.names.contains_key(operator) {
             let owner = self.workload.operators.len();
@@ -93,7 +103,15 @@ impl Reader {
         let place = self.workload.relays.len();
         let name = self.name(name, Target::Node(Node::Relay(place)))?;
         let (region, mbit_s) = (self.region(region)?, rate("mbit_s", mbit_s)?);
-        self.workload.relays.push(Relay { name, operator, region, mbit_s, slot, joins_later });
+        self.workload.relays.push(Relay {
+            name,
+            operator,
+            region,
+            mbit_s,
+            slot,
+            joins_later,
+            claims: Claims::default(),
+        });
         Ok(place)
     }
 
@@ -117,17 +135,28 @@ impl Reader {
         Ok(())
     }
 
-    fn add_message(&mut self, [at_ms, from, to, bytes]: [&str; 4]) -> Result<()> {
+    fn add_message(&mut self, [at_ms, from, to, bytes]: [&str; 4], [channel, priority]: [&str; 2]) -> Result<()> {
         let at_ms = time_after(at_ms, self.workload.last_due_ms())?;
         let bytes = parse("bytes", bytes)?;
         ensure!(bytes <= MAX_MESSAGE_BYTES, "the lab makes no message of over {MAX_MESSAGE_BYTES} bytes");
-        self.workload.traffic.push(Message { at_ms, from: self.office(from)?, to: self.office(to)?, bytes });
+        let (from, to) = (self.office(from)?, self.office(to)?);
+        let channel = (!channel.is_empty()).then(|| self.channel(channel));
+        let priority = if priority.is_empty() { Priority::default() } else { word("priority", priority)? };
+        self.workload.traffic.push(Message { at_ms, from, to, bytes, channel, priority });
         Ok(())
+    }
+
+    fn channel(&mut self, name: &str) -> usize {
+        *self.channels.entry(name.to_owned()).or_insert_with(|| {
+            self.workload.channels.push(name.to_owned());
+            self.workload.channels.len() - 1
+        })
     }
 
     fn add_fault(&mut self, [at_ms, action, target, arg]: [&str; 4]) -> Result<()> {
         let at_ms = time_after(at_ms, self.workload.faults.last().map_or(0.0, |fault| fault.at_ms))?;
-        let takes_arg = matches!(action, "drop" | "alter" | "hold" | "join" | "skew");
+        let takes_arg =
+            matches!(action, "drop" | "alter" | "hold" | "drop-control" | "pick" | "kill" | "join" | "skew");
         let parsed = self.action(action, target, arg)?;
         ensure!(takes_arg || arg.is_empty(), "`{action}` takes no arg");
         self.workload.faults.push(Fault { at_ms, action: parsed });
@@ -143,10 +172,19 @@ impl Reader {
             "replay" => jam(Jam::Replay)?,
             "forge" => jam(Jam::Forge)?,
             "misroute" => jam(Jam::Misroute)?,
+            "early-pong" => jam(Jam::EarlyPong)?,
+            "drop-control" => jam(Jam::DropControl { fraction: fraction(arg)? })?,
+            "stall" => jam(Jam::Stall)?,
+            "pick" => {
+                let (one, other) = arg.split_once(' ').context("`pick` takes two offices, with a space between")?;
+                jam(Jam::Pick { offices: [self.office(one)?, self.office(other)?] })?
+            }
             "honest" => Action::Honest { relay: self.relay(target)? },
             "leave" => self.leave(target)?,
             "join" => self.join(target, arg)?,
-            "kill" => Action::Kill(self.target(target)?),
+            "kill" if arg.is_empty() => Action::Kill(self.target(target)?),
+            "kill" if arg == "clean" => Action::Stop(self.target(target)?),
+            "kill" => bail!("`kill` takes no arg but `clean`"),
             "start" => Action::Start(self.target(target)?),
             "pause" => Action::Pause(self.target(target)?),
             "resume" => Action::Resume(self.target(target)?),

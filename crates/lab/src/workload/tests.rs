@@ -22,10 +22,14 @@ pub fn parse(relays: usize, traffic: &str, faults: &str) -> Result<Workload> {
 fn every_action_survives_writing_and_reading() {
     let faults = "0,drop,r0,0.5\n0,alter,r1,\n0,hold,r2,200\n0,replay,r3,\n0,forge,r4,\n0,misroute,r5,\n1,honest,r0,\n\
         2,leave,r6,\n3,join,new,op6 south 200\n4,kill,op1,\n5,start,op1,\n6,pause,a,\n7,resume,a,\n8,cut,new,\n\
-        9,heal,new,\n10,snapshot,b,\n11,restore,b,\n12,wipe,c,\n13,skew,a,-46800000\n";
+        9,heal,new,\n10,snapshot,b,\n11,restore,b,\n12,wipe,c,\n13,skew,a,-46800000\n\
+        14,early-pong,r0,\n14,drop-control,r0,0.5\n14,stall,r0,\n14,pick,r0,a c\n15,kill,a,clean\n";
     let mut workload = parse(24, "0,a,b,4096\n1.5,b,c,0\n", faults).unwrap();
+    workload.channels = vec!["security, urgent".into()];
+    (workload.traffic[1].channel, workload.traffic[1].priority) = (Some(0), Priority::Bulk);
+    workload.relays[2].claims = Claims { site: Some("nowhere".into()), mbit_s: Some(1e5) };
     workload.operators[3].owner = 4;
-    assert_eq!(workload.faults.len(), 19);
+    assert_eq!(workload.faults.len(), 24);
     let dir = tempfile::tempdir().unwrap();
     workload.write(dir.path()).unwrap();
     assert_eq!(Workload::read(dir.path()).unwrap(), workload);

@@ -1,6 +1,6 @@
 //! Writes a workload in the form that it is read in.
 
-use super::read::{FAULTS, OFFICES, OWNERS, REGIONS, RELAYS, TRAFFIC};
+use super::read::{CLAIMS, FAULTS, OFFICES, OWNERS, REGIONS, RELAYS, STREAM, TRAFFIC};
 use super::{Action, Jam, Node, Target, Workload};
 use crate::table;
 use anyhow::Result;
@@ -18,8 +18,11 @@ impl Workload {
         table::write(&dir.join("regions.csv"), &REGIONS, delays)?;
 
         let relays = self.relays.iter().filter(|relay| !relay.joins_later);
-        let relays = relays.map(|r| (&r.name, operator(r.operator), &regions[r.region], r.mbit_s.to_string()));
-        table::write(&dir.join("relays.csv"), &RELAYS, relays)?;
+        let relays = relays.map(|r| {
+            let claims = (&r.claims.site, r.claims.mbit_s);
+            (&r.name, operator(r.operator), &regions[r.region], r.mbit_s.to_string(), claims)
+        });
+        table::write(&dir.join("relays.csv"), &[&RELAYS[..], &CLAIMS].concat(), relays)?;
 
         let owned = self.operators.iter().filter(|each| each.name != operator(each.owner));
         table::write(&dir.join("owners.csv"), &OWNERS, owned.map(|each| (&each.name, operator(each.owner))))?;
@@ -31,8 +34,11 @@ impl Workload {
         });
         table::write(&dir.join("offices.csv"), &OFFICES, offices)?;
 
-        let traffic = self.traffic.iter().map(|m| (m.at_ms.to_string(), office(m.from), office(m.to), m.bytes));
-        table::write(&dir.join("traffic.csv"), &TRAFFIC, traffic)?;
+        let traffic = self
+            .traffic
+            .iter()
+            .map(|m| (m.at_ms.to_string(), office(m.from), office(m.to), m.bytes, self.channel_of(m), m.priority));
+        table::write(&dir.join("traffic.csv"), &[&TRAFFIC[..], &STREAM].concat(), traffic)?;
 
         let faults = self.faults.iter().map(|fault| (fault.at_ms.to_string(), self.describe(fault.action)));
         table::write(&dir.join("faults.csv"), &FAULTS, faults)
@@ -51,6 +57,10 @@ impl Workload {
                 Jam::Replay => ("replay", relay(r), none),
                 Jam::Forge => ("forge", relay(r), none),
                 Jam::Misroute => ("misroute", relay(r), none),
+                Jam::EarlyPong => ("early-pong", relay(r), none),
+                Jam::DropControl { fraction } => ("drop-control", relay(r), fraction.to_string()),
+                Jam::Stall => ("stall", relay(r), none),
+                Jam::Pick { offices } => ("pick", relay(r), offices.map(|o| self.offices[o].name.as_str()).join(" ")),
             },
             Action::Honest { relay: r } => ("honest", relay(r), none),
             Action::Leave { relay: r } => ("leave", relay(r), none),
@@ -60,6 +70,7 @@ impl Workload {
                 ("join", relay(r), format!("{operator} {region} {}", new.mbit_s))
             }
             Action::Kill(target) => ("kill", target, none),
+            Action::Stop(target) => ("kill", target, "clean".to_owned()),
             Action::Start(target) => ("start", target, none),
             Action::Pause(target) => ("pause", target, none),
             Action::Resume(target) => ("resume", target, none),

@@ -13,7 +13,13 @@ fn two_offices(messages: u32, gap_ms: f64) -> Workload {
     workload.faults.clear();
     let message = |i: u32| {
         let from = i as usize % 2;
-        Message { at_ms: f64::from(i) * gap_ms, from, to: 1 - from, bytes: 500 * (i as usize % 40) }
+        Message {
+            at_ms: f64::from(i) * gap_ms,
+            from,
+            to: 1 - from,
+            bytes: 500 * (i as usize % 40),
+            ..Message::default()
+        }
     };
     workload.traffic = (0..messages).map(message).collect();
     workload

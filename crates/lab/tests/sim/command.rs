@@ -36,8 +36,13 @@ fn lab(arguments: &[&str], dir: &Path) -> Output {
 fn sim_plays_every_action_leaves_a_record_that_check_passes_and_replays_exactly_on_any_threads() {
     let dir = tempfile::tempdir().unwrap();
     let mut workload = uniform_workload(12, 72, 3);
-    let message =
-        |row: usize| Message { at_ms: row as f64 * 250.0, from: row % 3, to: (row + 1) % 3, bytes: row * 500 };
+    let message = |row: usize| Message {
+        at_ms: row as f64 * 250.0,
+        from: row % 3,
+        to: (row + 1) % 3,
+        bytes: row * 500,
+        ..Message::default()
+    };
     workload.traffic = (0..64).map(message).collect();
     workload.write(&dir.path().join("workload")).unwrap();
     fs::write(dir.path().join("workload/faults.csv"), EVERY_ACTION).unwrap();

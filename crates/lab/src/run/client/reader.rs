@@ -81,10 +81,17 @@ impl Reader {
             let Ok((sighting, sha256)) = fetched? else { return Ok(false) };
             // An office that restarts may list a message again while it is being fetched.
             let sha256 = sha256.filter(|_| !sighting.was_read(&desk));
-            let Listed { id, from, cursor, .. } = sighting.listed;
+            let Listed { id, from, cursor, redelivered } = sighting.listed;
             if let Some(sha256) = sha256 {
                 let (office, at_ms) = (desk.workload.offices[desk.office].name.clone(), desk.clock.now_ms());
-                desk.journal.note(Event::Read(Received { office, from, id: id.clone(), sha256, at_ms }))?;
+                desk.journal.note(Event::Read(Received {
+                    office,
+                    from,
+                    id: id.clone(),
+                    sha256,
+                    at_ms,
+                    redelivered,
+                }))?;
             }
             self.to_collect.send(id)?;
             self.cursor = Some(cursor);

@@ -7,6 +7,7 @@ use super::api::{Page, escape};
 use super::{Desk, RETRY};
 use crate::record::{Sent, Sha256, State};
 use crate::run::journal::Event;
+use crate::workload::Priority;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hyper::header::CONTENT_TYPE;
@@ -111,7 +112,8 @@ async fn offer(desk: &Desk, batch: &[Prepared]) -> Result<()> {
     }
     // A batch is refused whole, so only this tells which of its messages the office will not take.
     for message in batch {
-        let path = format!("/v1/messages?to={}", escape(recipient(desk, message)));
+        let options = options(desk, message).map(|(name, value)| format!("&{name}={}", escape(value)));
+        let path = format!("/v1/messages?to={}{}", escape(recipient(desk, message)), String::from_iter(options));
         let request = || desk.api.request(Method::POST, &path).header("idempotency-key", key(message));
         let (status, answer) = insist(desk, request, message.body.clone()).await;
         if status == StatusCode::ACCEPTED {
@@ -139,11 +141,25 @@ async fn insist(desk: &Desk, request: impl Fn() -> Builder, body: Bytes) -> (Sta
 
 fn note(desk: &Desk, message: &Prepared, id: String, state: State) -> Result<()> {
     let accepted_ms = (!id.is_empty()).then(|| desk.clock.now_ms());
-    desk.journal.note(Event::Sent(Sent { row: message.row, id, sha256: message.sha256, accepted_ms, state }))
+    desk.journal.note(Event::Sent(Sent {
+        row: message.row,
+        id,
+        sha256: message.sha256,
+        accepted_ms,
+        state,
+        maybe_delivered: false,
+    }))
 }
 
 fn recipient<'a>(desk: &'a Desk, message: &Prepared) -> &'a str {
     &desk.workload.offices[desk.workload.traffic[message.row].to].name
+}
+
+/// Those that differ from the default, by the name that both a query and a part's header give them.
+fn options<'a>(desk: &'a Desk, message: &Prepared) -> impl Iterator<Item = (&'static str, &'a str)> + use<'a> {
+    let message = &desk.workload.traffic[message.row];
+    let priority = (message.priority != Priority::default()).then(|| ("priority", message.priority.name()));
+    desk.workload.channel_of(message).map(|channel| ("channel", channel)).into_iter().chain(priority)
 }
 
 fn key(message: &Prepared) -> String {
@@ -153,8 +169,9 @@ fn key(message: &Prepared) -> String {
 fn multipart(desk: &Desk, batch: &[Prepared]) -> Bytes {
     let head = |message| {
         let (to, key) = (recipient(desk, message), key(message));
+        let options: String = options(desk, message).map(|(name, value)| format!("{name}: {value}\r\n")).collect();
         format!(
-            "--{BOUNDARY}\r\nContent-Disposition: form-data; name=\"m\"\r\nTo: {to}\r\nIdempotency-Key: {key}\r\n\r\n"
+            "--{BOUNDARY}\r\nContent-Disposition: form-data; name=\"m\"\r\nTo: {to}\r\nIdempotency-Key: {key}\r\n{options}\r\n"
         )
     };
     let (heads, end): (Vec<_>, _) = (batch.iter().map(head).collect(), format!("--{BOUNDARY}--\r\n"));

@@ -20,6 +20,8 @@ struct Reported {
     id: String,
     state: State,
     reason: Option<String>,
+    #[serde(default)]
+    maybe_delivered: bool,
     cursor: String,
 }
 
@@ -36,9 +38,10 @@ pub async fn refresh(desk: &Desk) -> Result<bool> {
             Some(reported) => Some(reported),
             None => ask(desk, &id).await?,
         };
-        let (state, reason) = reported.map_or((State::Unknown, None), |reported| (reported.state, reported.reason));
+        let (outcome, reason) =
+            reported.map_or(((State::Unknown, false), None), |it| ((it.state, it.maybe_delivered), it.reason));
         let mut notes = desk.journal.lock();
-        notes.sent.entry(row).and_modify(|sent| sent.state = state);
+        notes.sent.entry(row).and_modify(|sent| (sent.state, sent.maybe_delivered) = outcome);
         match reason {
             Some(reason) => notes.reasons.insert(row, reason),
             None => notes.reasons.remove(&row),

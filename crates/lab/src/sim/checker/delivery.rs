@@ -82,7 +82,7 @@ impl Checker {
         self.messages.entry(id).and_modify(|facts| (facts.shown, facts.being_collected) = (true, true));
         if !repeat {
             let wrong_bytes = (!intact).then(|| shown.body.clone());
-            self.readings.push(Reading { id, row, wrong_bytes, at: self.now });
+            self.readings.push(Reading { id, row, wrong_bytes, at: self.now, marked });
         }
     }
 

@@ -1,0 +1,193 @@
+#!/usr/bin/env python3
+"""Play one case on real processes, and print its figures, the headline last.
+
+The figures come from the record and floor.py, so the lab of any version can be measured. Other options go to
+variants.py, and override the case's: `--offices 300 --seconds 60` makes the large cases fit a small machine.
+"""
+
+import argparse
+import re
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from math import inf
+from pathlib import Path
+
+import floor
+
+HERE = Path(__file__).resolve().parent
+Figures = dict[str, float]
+
+
+class Run:
+    """One workload and its record. A message that was never read is infinitely late."""
+
+    def __init__(self, workload: Path, record: Path) -> None:
+        self.offices = [row["name"] for row in floor.table(workload, "offices")]
+        self.outages = floor.outages(workload)
+        self.traffic = floor.table(workload, "traffic")
+        self.due = [float(row["at_ms"]) for row in self.traffic]
+        first_read = {row["id"]: float(row["at_ms"]) for row in reversed(floor.table(record, "received"))}
+        self.read = [first_read.get(row["id"], inf) for row in floor.table(record, "sent")]
+        self.waits = [read - due for read, due in zip(self.read, self.due, strict=True)]
+        self.floor = floor.floor_waits(workload)
+        self.nodes = {row["name"]: row for row in floor.table(record, "nodes")}
+        self.rows = range(len(self.traffic))
+
+    def over_floor(self, rows: Iterable[int], label: str = "") -> Figures:
+        waits, floors = zip(*((self.waits[row], self.floor[row]) for row in rows), strict=True)
+        figures: Figures = {}
+        for name, fraction in (("p50", 0.5), ("p99", 0.99)):
+            wait = floor.percentile(list(waits), fraction)
+            figures[f"{label}{name}_ms"] = wait
+            figures[f"{label}{name}_over_floor"] = wait / floor.percentile(list(floors), fraction)
+        return figures
+
+    def costs(self) -> Figures:
+        up_bytes = sum(int(self.nodes[office]["up_bytes"]) for office in self.offices)
+        return {
+            "unread": self.read.count(inf),
+            "cpu_ms_a_message": 1e3 * sum(float(node["cpu_s"]) for node in self.nodes.values()) / len(self.rows),
+            "uplink_bytes_a_byte": up_bytes / sum(int(row["bytes"]) for row in self.traffic),
+        }
+
+
+@dataclass(frozen=True)
+class Bench:
+    lab: Path
+    seed: int
+    scratch: Path
+    variant: list[str]
+    options: list[str]
+
+    def play(self, *more: str) -> Run:
+        with tempfile.TemporaryDirectory(dir=self.scratch, prefix="measure-") as folder:
+            workload, record = Path(folder, "workload"), Path(folder, "record")
+            kind, *options = self.variant
+            generate = [sys.executable, str(HERE / "variants.py"), kind, str(workload), f"--seed={self.seed}"]
+            for command in (generate + options + [*more], [self.lab, "run", workload, "--out", record, *self.options]):
+                if status := subprocess.run(list(map(str, command)), stdout=sys.stderr).returncode:
+                    sys.exit(status)
+            return Run(workload, record)
+
+
+def waits(bench: Bench) -> Figures:
+    run = bench.play()
+    return run.costs() | run.over_floor(run.rows)
+
+
+def second_half(bench: Bench) -> Figures:
+    run = bench.play()
+    return run.costs() | run.over_floor(row for row in run.rows if 2 * run.due[row] >= run.due[-1])
+
+
+def cpu(bench: Bench) -> Figures:
+    costs = bench.play().costs()
+    return {name: costs[name] for name in ("unread", "cpu_ms_a_message")}
+
+
+def roll_call(bench: Bench) -> Figures:
+    run = bench.play()
+    size, _ = Counter(row["bytes"] for row in run.traffic if row["bytes"] != "4096").most_common(1)[0]
+    return run.costs() | run.over_floor(row for row in run.rows if run.traffic[row]["bytes"] == size)
+
+
+def around_outages(bench: Bench) -> Figures:
+    run = bench.play()
+
+    def both_up(row: int) -> bool:
+        spans = run.outages[run.traffic[row]["from"]] + run.outages[run.traffic[row]["to"]]
+        return not any(run.due[row] < end and begin <= run.due[row] + run.floor[row] for begin, end in spans)
+
+    return run.costs() | run.over_floor(run.rows) | run.over_floor(filter(both_up, run.rows), "both_up_")
+
+
+def cold_start(bench: Bench) -> Figures:
+    run = bench.play()
+    return {"uplink_mb": int(run.nodes["field"]["up_bytes"]) / 1e6, "wait_ms": run.waits[0]}
+
+
+def urgent(bench: Bench) -> Figures:
+    run = bench.play()
+    notes = [run.waits[row] for row in run.rows if run.traffic[row]["priority"] == "urgent"]
+    return {"urgent_p50_ms": floor.percentile(notes, 0.5), "urgent_longest_ms": max(notes)}
+
+
+def jammed(bench: Bench) -> Figures:
+    honest, cunning = (floor.percentile(bench.play(*more).waits, 0.9) for more in (["--no-faults"], []))
+    return {"honest_p90_ms": honest, "jammed_p90_ms": cunning, "added_p90_ms": cunning - honest}
+
+
+def overload(bench: Bench) -> Figures:
+    """Raises the rate until headquarters falls behind. The most that it delivered is its limit."""
+
+    def deliver(rate: float) -> tuple[float, float]:
+        """Messages read a second after the first third of the traffic, and headquarters' peak memory."""
+        run = bench.play(f"--rate={rate}")
+        begin, end = run.due[-1] / 3, run.due[-1]
+        return 1e3 * sum(begin <= at < end for at in run.read) / (end - begin), float(run.nodes["hq"]["peak_rss_mb"])
+
+    rate = float([option for option in bench.variant if option.startswith("--rate=")][-1].partition("=")[2])
+    best = 0.0
+    while (best := max(best, deliver(rate)[0])) > 0.9 * rate:
+        rate *= 1.4
+    (twice, twice_mb), (five, five_mb) = deliver(2 * best), deliver(5 * best)
+    figures = {"limit_a_second": best, "at_twice_a_second": twice, "at_five_times_a_second": five}
+    return figures | {"peak_rss_mb": max(twice_mb, five_mb), "worst_over_limit": min(twice, five) / best}
+
+
+LARGE = "--observe 10"
+# What to compute, the arguments of variants.py, and those of `splitmesh-lab run`.
+CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
+    "mission": (second_half, "plain --seconds 900", LARGE),
+    "unknown-rates": (second_half, "plain --seconds 900", f"{LARGE} --unknown-rates"),
+    "cpu": (cpu, "plain --seconds 60", f"{LARGE} --no-shaping"),
+    "regular-files": (second_half, "regular-files --seconds 240", ""),
+    "queued-notes": (waits, "queued-notes", ""),
+    "pair-bursts": (waits, "pair-bursts --seconds 45", ""),
+    "roll-call": (roll_call, "roll-call --seconds 40 --bytes 204800", LARGE),
+    "cold-start": (cold_start, "cold-start", ""),
+    "field-links": (waits, "field-links --seconds 120", f"{LARGE} --drain-s 300"),
+    "long-bursts": (waits, "long-bursts --seconds 120", LARGE),
+    "bulletins": (waits, "bulletins --seconds 120 --bytes 204800", LARGE),
+    "large-operator": (waits, "large-operator --seconds 120", LARGE),
+    "outages": (around_outages, "outages --seconds 120", LARGE),
+    "urgent": (urgent, "urgent --mbit-s 8", "--drain-s 15"),
+    "urgent-restart": (urgent, "urgent --mbit-s 8 --restart", "--drain-s 15"),
+    "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),
+    "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
+    "cunning-jammers": (jammed, "cunning-jammers --seconds 120", ""),
+    "overload-link": (overload, "fan-in --offices 41 --seconds 24 --mbit-s 100 --rate=150", f"{LARGE} --drain-s 0"),
+    "overload-cpu": (
+        overload,
+        "fan-in --offices 21 --relays 120 --seconds 12 --mbit-s 1000 --bytes 4096 --rate=2000",
+        "--observe 100 --drain-s 0 --no-shaping",
+    ),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("--seed", type=int, required=True, help="use a new one for each measurement")
+    parser.add_argument("--lab", type=Path, default=HERE.parent / "target/release/splitmesh-lab")
+    parser.add_argument("--scratch", type=Path, default=Path(tempfile.gettempdir()), help="a folder on a real disk")
+    parser.add_argument("--drain-s", type=int, help="how long to wait for the last messages, in place of the case's")
+    args, overrides = parser.parse_known_args()
+    if not args.lab.is_file():
+        parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
+    compute, variant, options = CASES[args.case]
+    if args.drain_s is not None:
+        options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
+    figures = compute(Bench(args.lab, args.seed, args.scratch, variant.split() + overrides, options.split()))
+    for name, value in figures.items():
+        print(f"{args.case} {name} {value:.3f}")
+
+
+if __name__ == "__main__":
+    main()

@@ -23,7 +23,7 @@ fn damage(draw: &mut Draw, shape: &mut Shape, shares: &mut Vec<(u16, Vec<u8>)>) 
 
 libfuzzer_sys::fuzz_target!(|script: &[u8]| {
     let mut draw = Draw(Unstructured::new(script));
-    let envelope = Envelope { filename: draw.maybe(|draw| "é".repeat(draw.below(128).into())), content_type: None };
+    let envelope = Envelope { filename: draw.maybe(|draw| "é".repeat(draw.below(128).into())), ..Envelope::default() };
     let body = draw.bytes().repeat(draw.below(64).into());
     let scale = draw.pick(&[1, 1, 1, 3]);
     let [z, k, spare] = [1, 1, 0].map(|least| least + scale * u16::from(draw.any::<u8>()) / 2);

@@ -1,22 +1,53 @@
-//! Names for runs and messages.
+//! Names for incarnations, messages and the queues that order them.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Envelope, Priority};
 use std::fmt;
 use std::str::FromStr;
 
 /// One start of an office. It is random, because a counter would repeat after a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A channel at one priority: the unit of order. The low two bits are the priority, and the rest a hash of the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Stream(pub u64);
+
+impl Stream {
+    /// Mail that names neither channel nor priority.
+    pub const DEFAULT: Self = Self(Priority::Normal as u64);
+
+    pub fn of(envelope: &Envelope) -> Self {
+        let hash = |name: &String| short_hash(name.as_bytes());
+        Self(envelope.channel.as_ref().map_or(0, hash) << 2 | envelope.priority as u64)
+    }
+
+    pub fn priority(self) -> Priority {
+        Priority::ALL.get(self.0 as usize % 4).copied().unwrap_or(Priority::Bulk)
+    }
+}
+
+/// The messages that one incarnation of a sender accepted for one stream. Each has a position in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RunId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct QueueId {
+    /// The other office.
+    pub peer: OfficeId,
+    pub stream: Stream,
+    pub incarnation: Incarnation,
+}
 
 /// It names the sender, so that no office can collide with another's ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MessageId {
     pub from: OfficeId,
     pub to: OfficeId,
-    /// The sender's run that accepted it.
-    pub run: RunId,
-    /// Counts from 0 for each run and recipient.
+    /// The sender's incarnation that accepted it.
+    pub run: Incarnation,
+    /// Counts from 0 for each incarnation and recipient.
     pub seq: u64,
 }
 
@@ -39,7 +70,7 @@ impl FromStr for MessageId {
             Some(Self {
                 from: OfficeId(parts.next()?.parse().ok()?),
                 to: OfficeId(parts.next()?.parse().ok()?),
-                run: RunId(u64::from_str_radix(parts.next()?, 16).ok()?),
+                run: Incarnation(u64::from_str_radix(parts.next()?, 16).ok()?),
                 seq: parts.next()?.parse().ok()?,
             })
         };
@@ -48,13 +79,18 @@ impl FromStr for MessageId {
     }
 }
 
+pub(crate) fn short_hash(bytes: &[u8]) -> u64 {
+    let hash = blake3::hash(bytes);
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn an_id_has_exactly_one_spelling() {
-        let id = MessageId { from: OfficeId(3), to: OfficeId(17), run: RunId(0xab), seq: 9 };
+        let id = MessageId { from: OfficeId(3), to: OfficeId(17), run: Incarnation(0xab), seq: 9 };
         assert_eq!("3-17-00000000000000ab-9".parse(), Ok(id));
         for other in ["", "3-17-ab-9", "+3-17-00000000000000ab-9", "3-17-00000000000000ab-9-1", "../x"] {
             assert_eq!(other.parse::<MessageId>(), Err(BadMessageId));

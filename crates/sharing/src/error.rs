@@ -29,6 +29,8 @@ pub enum Error {
     TooFewShares { have: usize, needed: usize },
     #[error("the rebuilt payload fails its digest: the shares are altered, or come from more than one sharing")]
     DigestMismatch,
+    #[error("these sharings cannot travel as one train")]
+    BadTrain,
     #[error("the sender's envelope is malformed")]
     MalformedEnvelope,
 }

@@ -18,17 +18,21 @@
 
 mod codec;
 mod crew;
+mod envelope;
 mod error;
 mod key;
 mod payload;
 mod ramp;
 mod shape;
 mod tag;
+mod train;
 
 pub use crew::Crew;
+pub use envelope::{Envelope, Priority};
 pub use error::Error;
 pub use key::{Entropy, Key, OsEntropy};
-pub use payload::{Envelope, MAX_BODY, payload_len};
+pub use payload::{MAX_BODY, payload_len};
 pub use ramp::{Shares, join, split};
 pub use shape::{MAX_SHARES, Shape};
 pub use tag::{TAG_LEN, TagKey};
+pub use train::{STRIPE_LEN, Train};

@@ -4,11 +4,9 @@
 //! digest: 32 | body length: u32 LE | envelope length: u16 LE | envelope | body | zeros
 //! ```
 //!
-//! The digest is BLAKE3 of the two lengths, the envelope and the body. The envelope is a list of fields,
-//! `kind: u8 | length: u8 | value`, and a reader skips the kinds that it does not know.
+//! The digest is BLAKE3 of the two lengths, the envelope and the body.
 
-use crate::{Crew, Error, Shape};
-use serde::{Deserialize, Serialize};
+use crate::{Crew, Envelope, Error, Shape};
 use splitmesh_planted::{Bug, is_planted};
 
 pub const MAX_BODY: usize = 8 << 20;
@@ -20,60 +18,10 @@ pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_BODY;
 const MAX_ENVELOPE: usize = 4096;
 const DIGEST_LEN: usize = blake3::OUT_LEN;
 const HEADER_LEN: usize = DIGEST_LEN + size_of::<u32>() + size_of::<u16>();
-const FIELD_HEADER_LEN: usize = 2;
-const FILENAME: u8 = 1;
-const CONTENT_TYPE: u8 = 2;
-
-/// What the sender says about a body. The recipient must treat it as untrusted text.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Envelope {
-    pub filename: Option<String>,
-    pub content_type: Option<String>,
-}
-
-impl Envelope {
-    pub fn validate(&self) -> Result<(), Error> {
-        self.encode().map(drop)
-    }
-
-    fn fields(&self) -> impl Iterator<Item = (u8, &'static str, &str)> {
-        [(FILENAME, "file name", &self.filename), (CONTENT_TYPE, "content type", &self.content_type)]
-            .into_iter()
-            .filter_map(|(kind, name, value)| Some((kind, name, value.as_deref()?)))
-    }
-
-    fn encode(&self) -> Result<Vec<u8>, Error> {
-        let mut bytes = Vec::new();
-        for (kind, field, value) in self.fields() {
-            let len = u8::try_from(value.len()).map_err(|_| Error::FieldTooLong { field, len: value.len() })?;
-            bytes.extend([kind, len]);
-            bytes.extend(value.as_bytes());
-        }
-        Ok(bytes)
-    }
-
-    fn decode(mut bytes: &[u8]) -> Option<Envelope> {
-        let mut envelope = Envelope::default();
-        while let [kind, len, rest @ ..] = bytes {
-            let value;
-            (value, bytes) = rest.split_at_checked(usize::from(*len))?;
-            let field = match *kind {
-                FILENAME => &mut envelope.filename,
-                CONTENT_TYPE => &mut envelope.content_type,
-                _ => continue,
-            };
-            if field.replace(str::from_utf8(value).ok()?.to_owned()).is_some() {
-                return None;
-            }
-        }
-        bytes.is_empty().then_some(envelope)
-    }
-}
 
 /// How many bytes must be shared to carry this envelope and a body of `body_len` bytes.
 pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {
-    let envelope_len: usize = envelope.fields().map(|(_, _, value)| FIELD_HEADER_LEN + value.len()).sum();
-    (HEADER_LEN + envelope_len).saturating_add(body_len).max(MIN_PAYLOAD)
+    (HEADER_LEN + envelope.encoded_len()).saturating_add(body_len).max(MIN_PAYLOAD)
 }
 
 /// A payload, in which most of the body is not copied.

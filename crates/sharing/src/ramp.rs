@@ -7,8 +7,8 @@ use std::fmt;
 /// All `n` shares of one sharing.
 #[derive(Clone)]
 pub struct Shares {
-    bytes: Vec<u8>,
-    share_len: usize,
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) share_len: usize,
 }
 
 impl Shares {
@@ -56,7 +56,7 @@ impl Crew<'_> {
 }
 
 /// Checks all the shares, and keeps the `z + k` with the lowest indices, in order.
-fn choose<'a>(shape: &Shape, shares: &[Share<'a>]) -> Result<Vec<Share<'a>>, Error> {
+pub(crate) fn choose<'a>(shape: &Shape, shares: &[Share<'a>]) -> Result<Vec<Share<'a>>, Error> {
     let mut by_index = vec![None; shape.n.into()];
     for &(index, bytes) in shares {
         let place = by_index.get_mut(usize::from(index)).ok_or(Error::IndexOutOfRange { index, n: shape.n })?;

@@ -27,6 +27,21 @@ impl TagKey {
         tag.expect("an empty plaintext is never too long").as_ref().try_into().expect("this mode's tags have 16 bytes")
     }
 
+    /// Encrypts `bytes[start..]` in place, and appends its tag. Equal texts under one `header` look equal, and no more
+    /// than that leaks.
+    pub fn seal(&self, header: &[u8], bytes: &mut Vec<u8>, start: usize) {
+        let tag = self.0.seal_in_place_separate_tag(fixed_nonce(), Aad::from(header), &mut bytes[start..]);
+        bytes.extend_from_slice(tag.expect("a frame is never too long").as_ref());
+    }
+
+    /// Undoes [`Self::seal`]. `None` if the tag is wrong.
+    pub fn open(&self, header: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        let mut bytes = sealed.to_vec();
+        let len = self.0.open_in_place(fixed_nonce(), Aad::from(header), &mut bytes).ok()?.len();
+        bytes.truncate(len);
+        Some(bytes)
+    }
+
     /// Compares in constant time.
     #[must_use]
     pub fn verify(&self, bytes: &[u8], tag: &[u8; TAG_LEN]) -> bool {

@@ -133,7 +133,7 @@ fn a_message_that_does_not_fit_is_refused() {
     assert_eq!(refusal(&plain, MAX_BODY + 1), Some(Error::BodyTooLarge(MAX_BODY + 1)));
     assert_eq!(Shape::new(76, 33, 31, usize::MAX), Err(Error::BodyTooLarge(usize::MAX)));
 
-    let wordy = Envelope { filename: Some("é".repeat(128)), content_type: None };
+    let wordy = Envelope { filename: Some("é".repeat(128)), ..Envelope::default() };
     assert_eq!(wordy.validate(), Err(Error::FieldTooLong { field: "file name", len: 256 }));
     assert_eq!(refusal(&wordy, 0), wordy.validate().err());
 }

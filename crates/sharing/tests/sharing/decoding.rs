@@ -49,7 +49,8 @@ fn random_shapes_and_lengths_decode() {
 #[test]
 fn the_largest_message_decodes_with_its_envelope() {
     let mut random = Seeded::new("largest");
-    let envelope = Envelope { filename: Some("é".repeat(127) + "x"), content_type: Some("t".repeat(255)) };
+    let envelope =
+        Envelope { filename: Some("é".repeat(127) + "x"), content_type: Some("t".repeat(255)), ..Envelope::default() };
     let body = random.bytes(MAX_BODY);
     for (n, z, k) in [(240, 46, 168), (MAX_SHARES, 200, 1700)] {
         let shape = Shape::new(n, z, k, payload_len(&envelope, body.len())).unwrap();
@@ -62,7 +63,7 @@ fn the_largest_message_decodes_with_its_envelope() {
 #[test]
 fn true_length_survives_padding_and_short_messages_look_alike() {
     let mut random = Seeded::new("padding");
-    let envelope = Envelope { filename: Some(String::new()), content_type: None };
+    let envelope = Envelope { filename: Some(String::new()), ..Envelope::default() };
     for body_len in (0..3).chain(4050..4100) {
         let len = payload_len(&envelope, body_len);
         assert_eq!(len, (body_len + 40).max(4096));

@@ -22,7 +22,8 @@ const GOLDEN: [(u8, Counts, usize, &str); 11] = [
 
 #[test]
 fn share_bytes_never_change() {
-    let envelope = Envelope { filename: Some("list.csv".into()), content_type: Some("text/csv".into()) };
+    let envelope =
+        Envelope { filename: Some("list.csv".into()), content_type: Some("text/csv".into()), ..Envelope::default() };
     let found = GOLDEN.map(|(codec, (n, z, k), body_len, _)| {
         let mut random = Seeded::new("golden");
         let shape = with_codec(codec, Shape::new(n, z, k, payload_len(&envelope, body_len)).unwrap());
@@ -101,7 +102,7 @@ fn read_envelope(fields: &[u8]) -> Result<Envelope, Error> {
 
 #[test]
 fn envelope_fields_from_a_later_version_are_skipped() {
-    let expected = Envelope { filename: Some("a".into()), content_type: Some("b/c".into()) };
+    let expected = Envelope { filename: Some("a".into()), content_type: Some("b/c".into()), ..Envelope::default() };
     assert_eq!(read_envelope(b"\x09\x02\xff\xff\x01\x01a\x40\x00\x02\x03b/c"), Ok(expected));
 }
 

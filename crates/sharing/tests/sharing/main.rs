@@ -7,3 +7,4 @@ mod format;
 mod secrecy;
 mod support;
 mod tags;
+mod trains;

@@ -1,0 +1,111 @@
+//! Takes new messages into the outbox: idempotency keys, limits and numbering.
+
+use super::{Admission, Change, Context, Deadline, Draft, MAX_CHANNELS, Outgoing, Progress, Refusal, Tables};
+use crate::{MessageId, Stream};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Priority;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) -> Result<Change, T::Error> {
+    // For each draft: the stored message that it repeats, or else the first draft of this batch with its key.
+    let (mut originals, mut in_batch) = (Vec::with_capacity(drafts.len()), BTreeMap::new());
+    for (index, draft) in drafts.iter().enumerate() {
+        let Some(retry) = draft.retry else {
+            originals.push(Err(index));
+            continue;
+        };
+        let first = *in_batch.entry(retry.key).or_insert(index);
+        let stored = tables.first_use(retry.key)?;
+        let is_same = match stored {
+            Some((id, fingerprint)) => (id.to, fingerprint) == (draft.to, retry.fingerprint),
+            None => (drafts[first].to, drafts[first].retry) == (draft.to, draft.retry),
+        };
+        if !is_same {
+            return Ok(Change::Refused(Refusal::KeyConflict(index)));
+        }
+        originals.push(stored.map(|(id, _)| id).ok_or(first));
+    }
+    let new: Vec<&Draft> = (0..drafts.len()).filter(|index| originals[*index] == Err(*index)).map(|index| &drafts[index]).collect();
+    if !new.is_empty()
+        && let Some(refusal) = refusal(tables, context, &new)?
+    {
+        return Ok(Change::Refused(refusal));
+    }
+    let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
+    for (index, original) in originals.into_iter().enumerate() {
+        admissions.push(match original {
+            Ok(id) => Admission::Repeat(id),
+            Err(first) if first < index => Admission::Repeat(admissions[first].id()),
+            Err(_) => admit(tables, context, drafts[index].clone())?,
+        });
+    }
+    Ok(Change::Accepted(admissions))
+}
+
+fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[&Draft]) -> Result<Option<Refusal>, T::Error> {
+    let is_urgent = new.iter().all(|draft| draft.content.envelope.priority == Priority::Urgent);
+    let exceeds = |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
+    let mut by_recipient = BTreeMap::<OfficeId, (u64, u64, BTreeSet<Stream>)>::new();
+    for draft in new {
+        let (messages, bytes, streams) = by_recipient.entry(draft.to).or_default();
+        (*messages, *bytes) = (*messages + 1, *bytes + draft.content.body.len() as u64);
+        streams.insert(Stream::of(&draft.content.envelope));
+    }
+    let (header, limits) = (*tables.header(), context.limits);
+    let all_bytes: u64 = by_recipient.values().map(|(_, bytes, _)| bytes).sum();
+    if exceeds(header.outbox_messages + new.len() as u64, limits.messages) || exceeds(header.outbox_bytes + all_bytes, limits.bytes) {
+        return Ok(Some(Refusal::OutboxFull));
+    }
+    for (to, (messages, bytes, mut streams)) in by_recipient {
+        let backlog = tables.backlog(to);
+        if exceeds(backlog.messages + messages, limits.messages_per_recipient)
+            || exceeds(backlog.bytes + bytes, limits.bytes_per_recipient)
+        {
+            return Ok(Some(Refusal::RecipientFull(to)));
+        }
+        streams.extend(backlog.streams.iter().filter(|(_, (messages, _))| *messages > 0).map(|(stream, _)| *stream));
+        let channels = |priority| streams.iter().filter(|stream| stream.priority() == priority).count();
+        if Priority::ALL.into_iter().any(|priority| channels(priority) > MAX_CHANNELS) {
+            return Ok(Some(Refusal::TooManyChannels(to)));
+        }
+    }
+    Ok(tables.lacks_room(all_bytes)?.map(Refusal::NoRoom))
+}
+
+fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft) -> Result<Admission, T::Error> {
+    let body_len = draft.content.body.len() as u32;
+    let header = tables.header();
+    header.accepted += 1;
+    header.outbox_messages += 1;
+    header.outbox_bytes += u64::from(body_len);
+    header.start.iter_mut().for_each(|start| start.had_mail = true);
+    let (order, network_time) = (header.accepted, header.network_time(context.now));
+
+    let (stream, backlog) = (Stream::of(&draft.content.envelope), tables.backlog(draft.to));
+    if backlog.streams.len() > MAX_CHANNELS && !backlog.streams.contains_key(&stream) {
+        backlog.streams.retain(|_, (messages, _)| *messages > 0);
+    }
+    let (seq, (_, next_position)) = (backlog.next_seq, backlog.streams.entry(stream).or_default());
+    // No position is above its message's number, so a stream that has been forgotten can safely go on from there.
+    let position = next_position.unwrap_or(seq);
+    (backlog.next_seq, *next_position) = (seq + 1, Some(position + 1));
+    let message = Outgoing {
+        id: MessageId { from: context.office, to: draft.to, run: context.incarnation, seq },
+        order,
+        stream,
+        position,
+        body_len,
+        sent_at_ms: network_time.unwrap_or(context.wall_clock).as_millis() as u64,
+        deadline: match network_time {
+            Some(time) => Deadline::Network(time.saturating_add(draft.deadline)),
+            None => Deadline::Running(context.now.saturating_add(draft.deadline)),
+        },
+        keyed: false,
+        progress: Progress::Pending,
+    };
+    backlog.add(&message);
+    let envelope = &mut draft.content.envelope;
+    (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
+    tables.insert_outgoing(&message, &draft)?;
+    Ok(Admission::New(message, draft.content))
+}

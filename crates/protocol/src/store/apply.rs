@@ -1,0 +1,67 @@
+//! Carries out one command.
+
+use super::{Change, Command, Context, Era, Standing, Start, Tables, accept, inbox, outbox};
+
+/// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
+const IDLE_STARTS_KEPT: u64 = 256;
+
+/// The same tables, context and command always give the same tables and changes.
+pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) -> Result<Vec<Change>, T::Error> {
+    match command {
+        Command::Accept(drafts) => return Ok(vec![accept::accept(tables, context, drafts)?]),
+        Command::Cancel(id) => return outbox::cancel(tables, context, *id),
+        Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
+        Command::Withdraw { queue, positions, reason } => return outbox::withdraw(tables, context, *queue, positions, *reason),
+        Command::Collect(ids) => return inbox::collect(tables, ids),
+        Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
+
+        Command::Start { key } => start(tables, context, *key)?,
+        Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
+        Command::SetStanding(standing) => set_standing(tables, *standing),
+        Command::SetClock(offset) => tables.header().clock_offset = Some((*offset, true)),
+        Command::Key { keyings, exposure } => outbox::key(tables, keyings, exposure)?,
+        Command::Settle { queue, positions, verdict } => outbox::settle(tables, *queue, positions, *verdict)?,
+        Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
+        Command::Deliver { id, content, in_doubt, rank, era } => {
+            inbox::deliver(tables, context, (*id, content), *in_doubt, (*rank, *era))?;
+        }
+        Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
+        Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,
+        Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,
+    }
+    Ok(Vec::new())
+}
+
+fn start<T: Tables>(tables: &mut T, context: &Context, key: u64) -> Result<(), T::Error> {
+    let header = tables.header();
+    let last = header.start;
+    let start = Start::after(last, context.incarnation, key);
+    header.start = Some(start);
+    header.clock_offset = header.clock_offset.map(|(offset, _)| (offset, false));
+    if let Some(last) = last {
+        tables.put_start(last.number, Some(last))?;
+    }
+    if let Some(number) = start.number.checked_sub(IDLE_STARTS_KEPT)
+        && tables.start(number)?.is_some_and(|old| !old.had_mail)
+    {
+        tables.put_start(number, None)?;
+    }
+    Ok(())
+}
+
+fn set_standing<T: Tables>(tables: &mut T, standing: Standing) {
+    let header = tables.header();
+    header.standing = standing;
+    if let (Standing::Holding(epoch), Some(start)) = (standing, &mut header.start) {
+        start.era.epoch = epoch.number;
+    }
+}
+
+impl Start {
+    /// A plain restart stays within its epoch. A new key begins afresh.
+    pub(crate) fn after(last: Option<Start>, incarnation: crate::Incarnation, key: u64) -> Start {
+        let era = last.map(|last| last.era).filter(|era| era.key == key).unwrap_or(Era { key, epoch: 0 });
+        let number = last.map_or(0, |last| last.number + 1);
+        Start { number, incarnation, era, had_mail: false, stopped_cleanly: false }
+    }
+}

@@ -1,0 +1,135 @@
+//! What can be asked of a store, and what it answers.
+
+use super::{Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
+use splitmesh_flow::Exposure;
+use splitmesh_roster::OfficeId;
+
+/// For one recipient and priority, with unsettled mail at once.
+pub const MAX_CHANNELS: usize = 100;
+
+#[derive(Clone, Debug)]
+pub enum Command {
+    /// From a client: all of the drafts, or none.
+    Accept(Vec<Draft>),
+    /// From a client. It changes only a pending message.
+    Cancel(MessageId),
+    /// From a client.
+    Collect(Vec<MessageId>),
+    /// From whoever read an inbox message and found its checksum wrong.
+    MarkDamaged(MessageId),
+
+    /// An incarnation's first command, before any client's. `key` is the hash in its [`Era`].
+    Start { key: u64 },
+    /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
+    Stop,
+    SetStanding(Standing),
+    /// Network time, less running time.
+    SetClock(Time),
+    /// Gives up on some of the messages that are past their deadlines.
+    Expire { revoked: Vec<OfficeId> },
+    /// The messages of one train. One that has settled meanwhile is left out.
+    Key { keyings: Vec<(MessageId, Keying)>, exposure: Exposure },
+    /// Gives up on those of the messages that are pending.
+    Withdraw { queue: QueueId, positions: Ranges, reason: Reason },
+    /// Records the recipient's word.
+    Settle { queue: QueueId, positions: Ranges, verdict: Verdict },
+    SetContact(OfficeId, Contact),
+
+    /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
+    Deliver { id: MessageId, content: Content, in_doubt: bool, rank: u64, era: Era },
+    /// Replaces the content of a damaged inbox message.
+    Heal { id: MessageId, content: Content },
+    /// Moves a cursor on to a position, past messages that are never to be delivered.
+    Skip(QueueId, u64),
+    ForgetCursor(QueueId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Delivered,
+    Collected,
+    /// The recipient will never deliver it. With `in_doubt`, it may have done so and forgotten.
+    Skipped { in_doubt: bool },
+    /// The recipient is revoked, so nobody is left to say.
+    Unknowable,
+}
+
+/// What a command did that the office or a client must hear of, once it is durable and in this order.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// One for each draft. The store has filled in a new message's envelope.
+    Accepted(Vec<Admission>),
+    Refused(Refusal),
+    /// It is now overdue, or has failed.
+    Withdrawn(Outgoing),
+    Collected(Incoming),
+    Damaged(Incoming),
+    /// After `Expire`: the earliest deadline of each kind that is left.
+    Deadlines(Vec<Deadline>),
+}
+
+/// All that a command's effect depends on, besides the tables.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    pub office: OfficeId,
+    pub incarnation: Incarnation,
+    /// Running time.
+    pub now: Time,
+    /// The machine's own clock, since 1970. It dates mail until network time is known, and decides nothing.
+    pub wall_clock: Time,
+    pub limits: Limits,
+}
+
+/// On the outbox. Urgent mail may go an eighth past each, so that other mail cannot shut it out.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub messages: u64,
+    pub bytes: u64,
+    pub messages_per_recipient: u64,
+    pub bytes_per_recipient: u64,
+}
+
+/// A message that a client has handed over.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub to: OfficeId,
+    pub content: Content,
+    /// From now.
+    pub deadline: Time,
+    pub retry: Option<RetryKey>,
+}
+
+/// An idempotency key's hash, and a hash of the message under that key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RetryKey {
+    pub key: [u8; 16],
+    pub fingerprint: [u8; 16],
+}
+
+#[derive(Clone, Debug)]
+pub enum Admission {
+    New(Outgoing, Content),
+    /// Its idempotency key belongs to this earlier message.
+    Repeat(MessageId),
+}
+
+impl Admission {
+    pub fn id(&self) -> MessageId {
+        match self {
+            Self::New(message, _) => message.id,
+            Self::Repeat(id) => *id,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The draft at this index reuses a key with other bytes or another recipient.
+    KeyConflict(usize),
+    OutboxFull,
+    RecipientFull(OfficeId),
+    TooManyChannels(OfficeId),
+    /// With the tables' own words.
+    NoRoom(String),
+}

@@ -1,0 +1,57 @@
+//! Reads queued messages back. An office keeps only their positions in memory.
+
+use super::{Content, Keying, Tables};
+use crate::{QueueId, Ranges};
+use std::borrow::Borrow;
+
+/// Rows looked up at once. Most loads end at their limit in bytes long before their last position.
+const BATCH: usize = 64;
+
+/// Asks for the first messages at `positions` that fit in `bytes`.
+#[derive(Clone, Debug)]
+pub struct Load {
+    /// Tells its answer from another's.
+    pub ticket: u64,
+    pub queue: QueueId,
+    pub positions: Ranges,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Message {
+    pub seq: u64,
+    pub position: u64,
+    pub content: Content,
+    pub keying: Option<Keying>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Loaded {
+    /// By position.
+    pub messages: Vec<Message>,
+    /// The positions and numbers of those whose checksums are wrong.
+    pub damaged: Vec<(u64, u64)>,
+    /// The position and size of the first that did not fit.
+    pub next: Option<(u64, usize)>,
+}
+
+/// Changes nothing. After an error the office asks again later.
+pub fn load<T: Tables>(tables: &mut T, request: &Load) -> Result<Loaded, T::Error> {
+    let (mut loaded, mut room) = (Loaded::default(), request.bytes);
+    for mut range in request.positions.iter() {
+        while !range.is_empty() {
+            let rows = tables.queued(request.queue, range.clone(), BATCH)?;
+            range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
+            for row in rows {
+                let (seq, position, len) = (row.borrow().id.seq, row.borrow().position, tables.stored_len(&row));
+                let Some(left) = room.checked_sub(len) else { return Ok(Loaded { next: Some((position, len)), ..loaded }) };
+                room = left;
+                match tables.read_outgoing(&row)? {
+                    Some((content, keying)) => loaded.messages.push(Message { seq, position, content, keying }),
+                    None => loaded.damaged.push((position, seq)),
+                }
+            }
+        }
+    }
+    Ok(loaded)
+}

@@ -1,0 +1,193 @@
+//! Tables in memory, for simulations and tests. A clone is a snapshot of the disk.
+
+use super::{
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Outgoing, Progress, Start, Stored, Tables,
+};
+use crate::{MessageId, QueueId};
+use splitmesh_flow::Exposure;
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+
+type Result<T> = std::result::Result<T, Inconsistent>;
+
+#[derive(Clone, Debug)]
+pub struct Sent {
+    pub message: Outgoing,
+    /// `None` once it is settled. Taking it away before then makes the message damaged.
+    pub content: Option<Content>,
+    pub keying: Option<Keying>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Received {
+    pub message: Incoming,
+    /// Taking it away makes the message damaged.
+    pub content: Option<Content>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct MemoryTables {
+    pub header: Header,
+    /// Settled messages too.
+    pub sent: BTreeMap<MessageId, Sent>,
+    /// By order.
+    pub inbox: BTreeMap<u64, Received>,
+    /// What `lacks_room` answers.
+    pub is_full: bool,
+    by_position: BTreeMap<(QueueId, u64), MessageId>,
+    by_deadline: BTreeSet<(Deadline, MessageId)>,
+    by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
+    inbox_orders: BTreeMap<MessageId, u64>,
+    backlogs: BTreeMap<OfficeId, Backlog>,
+    cursors: BTreeMap<QueueId, Cursor>,
+    contacts: BTreeMap<OfficeId, Contact>,
+    starts: BTreeMap<u64, Start>,
+}
+
+impl MemoryTables {
+    /// Call at each start, before any command.
+    pub fn open(&mut self) -> Stored {
+        let mut stored = Stored {
+            header: self.header,
+            starts: self.starts.values().copied().collect(),
+            contacts: self.contacts.clone().into_iter().collect(),
+            cursors: self.cursors.clone().into_iter().collect(),
+            ..Stored::default()
+        };
+        self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
+        self.inbox.values().for_each(|received| stored.add_incoming(&received.message));
+        self.backlogs = std::mem::take(&mut stored.backlogs);
+        stored
+    }
+
+    fn index(&mut self, message: &Outgoing) {
+        if message.progress == Progress::Pending {
+            self.by_deadline.insert((message.deadline, message.id));
+        }
+        put(&mut self.by_position, (message.queue(), message.position), (!message.progress.is_settled()).then_some(message.id));
+    }
+}
+
+fn put<K: Ord, V>(table: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => table.insert(key, value),
+        None => table.remove(&key),
+    };
+}
+
+impl Tables for MemoryTables {
+    type Error = Inconsistent;
+    type OutboxRow = Outgoing;
+    type InboxRow = Incoming;
+
+    fn header(&mut self) -> &mut Header {
+        &mut self.header
+    }
+
+    fn backlog(&mut self, to: OfficeId) -> &mut Backlog {
+        self.backlogs.entry(to).or_default()
+    }
+
+    fn lacks_room(&mut self, _: u64) -> Result<Option<String>> {
+        Ok(self.is_full.then(|| "the disk is full".to_owned()))
+    }
+
+    fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
+        Ok(self.by_retry_key.get(&key).copied())
+    }
+
+    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
+        self.sent.insert(message.id, Sent { message: *message, content: Some(draft.content.clone()), keying: None });
+        self.by_retry_key.extend(draft.retry.map(|retry| (retry.key, (message.id, retry.fingerprint))));
+        self.index(message);
+        Ok(())
+    }
+
+    fn outgoing(&mut self, id: MessageId) -> Result<Option<Outgoing>> {
+        Ok(self.sent.get(&id).map(|sent| sent.message).filter(|message| !message.progress.is_settled()))
+    }
+
+    fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<Outgoing>> {
+        let ids = self.by_position.range((queue, positions.start)..(queue, positions.end));
+        Ok(ids.take(limit).map(|(_, id)| self.sent[id].message).collect())
+    }
+
+    fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Outgoing>> {
+        let lowest = MessageId { from: OfficeId(0), to: OfficeId(0), run: crate::Incarnation(0), seq: 0 };
+        let due = self.by_deadline.range((*deadlines.start(), lowest)..).take_while(|(at, _)| at <= deadlines.end());
+        Ok(due.take(limit).map(|(_, id)| self.sent[id].message).collect())
+    }
+
+    fn update_outgoing(&mut self, row: Outgoing) -> Result<()> {
+        let sent = self.sent.get_mut(&row.id).ok_or_else(|| Inconsistent(format!("message {} is missing", row.id)))?;
+        self.by_deadline.remove(&(std::mem::replace(&mut sent.message, row).deadline, row.id));
+        if row.progress.is_settled() {
+            (sent.content, sent.keying) = (None, None);
+        }
+        self.index(&row);
+        Ok(())
+    }
+
+    fn insert_keyings(&mut self, keyed: Vec<(Outgoing, &Keying)>, _: &Exposure) -> Result<()> {
+        keyed.into_iter().try_for_each(|(row, keying)| {
+            self.sent.entry(row.id).and_modify(|sent| sent.keying = Some(keying.clone()));
+            self.update_outgoing(row)
+        })
+    }
+
+    fn stored_len(&self, row: &Outgoing) -> usize {
+        row.body_len as usize + self.sent[&row.id].keying.as_ref().map_or(0, |keying| keying.key.as_bytes().len())
+    }
+
+    fn read_outgoing(&mut self, row: &Outgoing) -> Result<Option<(Content, Option<Keying>)>> {
+        let sent = &self.sent[&row.id];
+        Ok(sent.content.clone().map(|content| (content, sent.keying.clone())))
+    }
+
+    fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
+        self.inbox_orders.insert(message.id, message.order);
+        self.inbox.insert(message.order, Received { message: *message, content: Some(content.clone()) });
+        Ok(())
+    }
+
+    fn incoming(&mut self, id: MessageId) -> Result<Option<Incoming>> {
+        Ok(self.inbox_orders.get(&id).map(|order| self.inbox[order].message))
+    }
+
+    fn update_incoming(&mut self, row: Incoming, content: Option<&Content>) -> Result<()> {
+        self.inbox.entry(row.order).and_modify(|received| {
+            *received = Received { message: row, content: content.cloned().or(received.content.take()) };
+        });
+        Ok(())
+    }
+
+    fn remove_incoming(&mut self, row: Incoming) -> Result<()> {
+        self.inbox_orders.remove(&row.id);
+        self.inbox.remove(&row.order);
+        Ok(())
+    }
+
+    fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>> {
+        Ok(self.cursors.get(&queue).cloned())
+    }
+
+    fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<()> {
+        put(&mut self.cursors, queue, cursor);
+        Ok(())
+    }
+
+    fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {
+        self.contacts.insert(peer, contact.clone());
+        Ok(())
+    }
+
+    fn start(&mut self, number: u64) -> Result<Option<Start>> {
+        Ok(self.starts.get(&number).copied())
+    }
+
+    fn put_start(&mut self, number: u64, start: Option<Start>) -> Result<()> {
+        put(&mut self.starts, number, start);
+        Ok(())
+    }
+}

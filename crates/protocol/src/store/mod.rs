@@ -1,0 +1,28 @@
+//! What an office keeps durably, and the one function that changes it.
+//!
+//! Clients and the office issue [`Command`]s. [`apply`] carries each out on some [`Tables`], with no clock or randomness
+//! of its own, and says what changed. The node's tables are on disk, and the simulator's are [`MemoryTables`].
+
+mod accept;
+mod apply;
+mod command;
+mod inbox;
+mod load;
+mod memory;
+mod outbox;
+mod rows;
+mod stored;
+mod tables;
+#[cfg(test)]
+mod tests;
+
+pub use apply::apply;
+pub use command::{Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Verdict};
+pub use load::{Load, Loaded, Message, load};
+pub use memory::{MemoryTables, Received, Sent};
+pub use rows::{
+    Backlog, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Outgoing, Progress, Reason, Standing,
+    Start,
+};
+pub use stored::{Stored, StoredInbox, StoredQueue};
+pub use tables::{Inconsistent, Tables};

@@ -1,0 +1,124 @@
+//! What becomes of an accepted message: it is keyed, given up on, or settled by the recipient's word.
+
+use super::{Change, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Tables, Verdict};
+use crate::{MessageId, QueueId, Ranges, Time};
+use splitmesh_flow::Exposure;
+use splitmesh_roster::OfficeId;
+use std::borrow::{Borrow, BorrowMut};
+
+/// Rows in memory at once, and deadlines handled by one command.
+const BATCH: usize = 1024;
+
+pub fn key<T: Tables>(tables: &mut T, keyings: &[(MessageId, Keying)], exposure: &Exposure) -> Result<(), T::Error> {
+    let mut keyed = Vec::with_capacity(keyings.len());
+    for (id, keying) in keyings {
+        let Some(mut row) = tables.outgoing(*id)? else { continue };
+        if std::mem::replace(&mut row.borrow_mut().keyed, true) {
+            return Err(Inconsistent(format!("message {id} already has a ledger")).into());
+        }
+        keyed.push((row, keying));
+    }
+    if keyed.is_empty() { Ok(()) } else { tables.insert_keyings(keyed, exposure) }
+}
+
+pub fn cancel<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Result<Vec<Change>, T::Error> {
+    let Some(row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
+    Ok(give_up(tables, context, row, Reason::Cancelled)?.into_iter().collect())
+}
+
+pub fn withdraw<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    queue: QueueId,
+    positions: &Ranges,
+    reason: Reason,
+) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for_each(tables, queue, positions, |tables, row| give_up(tables, context, row, reason).map(|change| changes.extend(change)))?;
+    Ok(changes)
+}
+
+/// It fails at once only if no share of it can exist. An earlier incarnation may have keyed it on a later disk.
+fn give_up<T: Tables>(tables: &mut T, context: &Context, row: T::OutboxRow, reason: Reason) -> Result<Option<Change>, T::Error> {
+    let message: Outgoing = *row.borrow();
+    if message.progress != Progress::Pending {
+        return Ok(None);
+    }
+    let may_be_out = message.keyed || message.id.run != context.incarnation;
+    let progress = if may_be_out { Progress::Overdue(reason) } else { Progress::Failed { reason, maybe_delivered: false } };
+    set_progress(tables, row, progress)?;
+    Ok(Some(Change::Withdrawn(Outgoing { progress, ..message })))
+}
+
+pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]) -> Result<Vec<Change>, T::Error> {
+    let (now, header) = (context.now, *tables.header());
+    let running = |until| Deadline::Running(Time::ZERO)..=Deadline::Running(until);
+    let network = |until| Deadline::Network(Time::ZERO)..=Deadline::Network(until);
+    if let Some(network_time) = header.network_time(now) {
+        for mut row in tables.due(running(Time::MAX), BATCH)? {
+            let deadline = &mut row.borrow_mut().deadline;
+            if let Deadline::Running(at) = *deadline {
+                *deadline = Deadline::Network(network_time.saturating_add(at.saturating_sub(now)));
+            }
+            tables.update_outgoing(row)?;
+        }
+    }
+    // An offset from an earlier incarnation leaves out the time since, so it can make a deadline late but never early.
+    let least_network_time = header.clock_offset.map(|(offset, _)| now + offset);
+    let mut changes = Vec::new();
+    for due in std::iter::once(running(now)).chain(least_network_time.map(network)) {
+        for row in tables.due(due, BATCH)? {
+            let reason = if revoked.contains(&row.borrow().id.to) { Reason::RecipientRevoked } else { Reason::Deadline };
+            changes.extend(give_up(tables, context, row, reason)?);
+        }
+    }
+    let earliest = tables.due(running(Time::MAX), 1)?.into_iter().chain(tables.due(network(Time::MAX), 1)?);
+    changes.push(Change::Deadlines(earliest.map(|row| row.borrow().deadline).collect()));
+    Ok(changes)
+}
+
+pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, verdict: Verdict) -> Result<(), T::Error> {
+    for_each(tables, queue, positions, |tables, row| {
+        let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
+        let progress = match (verdict, row.borrow().progress) {
+            (Verdict::Delivered, _) => Progress::Delivered,
+            (Verdict::Collected, _) => Progress::Collected,
+            (Verdict::Skipped { .. }, Progress::Delivered) => Progress::DeliveredButLost,
+            (Verdict::Skipped { in_doubt }, Progress::Overdue(reason)) => failed(reason, in_doubt),
+            (Verdict::Skipped { in_doubt }, _) => failed(Reason::Superseded, in_doubt),
+            (Verdict::Unknowable, Progress::Overdue(_)) => failed(Reason::RecipientRevoked, true),
+            (Verdict::Unknowable, unchanged) => unchanged,
+        };
+        set_progress(tables, row, progress)
+    })
+}
+
+fn set_progress<T: Tables>(tables: &mut T, mut row: T::OutboxRow, progress: Progress) -> Result<(), T::Error> {
+    let message: &mut Outgoing = row.borrow_mut();
+    if std::mem::replace(&mut message.progress, progress) == progress {
+        return Ok(());
+    }
+    if progress.is_settled() {
+        tables.backlog(message.id.to).remove(message);
+        let header = tables.header();
+        header.outbox_messages -= 1;
+        header.outbox_bytes -= u64::from(message.body_len);
+    }
+    tables.update_outgoing(row)
+}
+
+fn for_each<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    positions: &Ranges,
+    mut visit: impl FnMut(&mut T, T::OutboxRow) -> Result<(), T::Error>,
+) -> Result<(), T::Error> {
+    for mut range in positions.iter() {
+        while !range.is_empty() {
+            let rows = tables.queued(queue, range.clone(), BATCH)?;
+            range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
+            rows.into_iter().try_for_each(|row| visit(tables, row))?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,284 @@
+//! What the tables hold. Enums are stored by position, so new variants go at the end.
+
+use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::Ledger;
+pub use splitmesh_roster::Epoch;
+use splitmesh_sharing::{Envelope, Key, Shape};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// The one row that describes the store itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Messages accepted and delivered, in the life of the store.
+    pub accepted: u64,
+    pub received: u64,
+    pub outbox_messages: u64,
+    pub outbox_bytes: u64,
+    pub inbox_messages: u64,
+    pub inbox_bytes: u64,
+    /// The present incarnation, or the last.
+    pub start: Option<Start>,
+    pub standing: Standing,
+    /// Network time less running time, when it was last known, and whether this incarnation has known it.
+    pub clock_offset: Option<(Time, bool)>,
+}
+
+impl Header {
+    /// The time since 1970, if this incarnation has heard it from the relays.
+    pub fn network_time(&self, now: Time) -> Option<Time> {
+        self.clock_offset.and_then(|(offset, is_fresh)| is_fresh.then_some(now + offset))
+    }
+}
+
+/// How a store stands to the epoch in the office's card.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The first store of its key, which needs no claim.
+    #[default]
+    First,
+    /// It takes the place of one that was lost, and has yet to claim an epoch.
+    New,
+    /// It was restored, or found to be old, and has yet to claim an epoch.
+    Old,
+    /// The relays may not all have the claim yet.
+    Claiming(Epoch),
+    Holding(Epoch),
+}
+
+/// Orders incarnations whose stores know nothing of each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct Era {
+    /// A hash of the office's key. Zero for an incarnation from before protocol 2.
+    #[n(0)]
+    pub key: u64,
+    #[n(1)]
+    pub epoch: u32,
+}
+
+/// One incarnation that this store has been through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// Counts the store's starts.
+    pub number: u64,
+    pub incarnation: Incarnation,
+    pub era: Era,
+    pub had_mail: bool,
+    /// Its last command was `Stop`, so this store holds all that it did.
+    pub stopped_cleanly: bool,
+}
+
+/// A message that this office accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub id: MessageId,
+    /// Rises with each acceptance, across incarnations.
+    pub order: u64,
+    pub stream: Stream,
+    pub position: u64,
+    pub body_len: u32,
+    /// For people to read, in milliseconds since 1970.
+    pub sent_at_ms: u64,
+    pub deadline: Deadline,
+    pub keyed: bool,
+    pub progress: Progress,
+}
+
+impl Outgoing {
+    pub fn queue(&self) -> QueueId {
+        QueueId { peer: self.id.to, stream: self.stream, incarnation: self.id.run }
+    }
+}
+
+/// All of the first kind sort before all of the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Deadline {
+    /// In running time, until network time is known.
+    Running(Time),
+    Network(Time),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    Pending,
+    /// Given up on, but the recipient may have it.
+    Overdue(Reason),
+    Delivered,
+    Collected,
+    /// The recipient lost it, and it cannot be sent again.
+    DeliveredButLost,
+    Failed { reason: Reason, maybe_delivered: bool },
+}
+
+impl Progress {
+    /// A settled message's body and key can be erased.
+    pub fn is_settled(self) -> bool {
+        matches!(self, Self::Collected | Self::DeliveredButLost | Self::Failed { .. })
+    }
+}
+
+/// Why a message waits, or was given up on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    Queued,
+    NoSafePlan,
+    RecipientUnreachable,
+    Deadline,
+    Cancelled,
+    Corrupt,
+    RecipientRevoked,
+    /// The slots in its ledger could not finish it, though a new plan would work.
+    Stranded,
+    /// Its ledger no longer passes the policy.
+    PolicyTightened,
+    /// The recipient has mail that may be later, from an incarnation that this store has no record of.
+    Superseded,
+    NoRandomness,
+    /// The recipient has no room on its disk for more from this office.
+    RecipientFull,
+    /// Its shares have stopped arriving, though the recipient answers.
+    Stalled,
+}
+
+impl Reason {
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Queued => "queued",
+            Self::NoSafePlan => "no_safe_plan",
+            Self::RecipientUnreachable => "recipient_unreachable",
+            Self::Deadline => "deadline",
+            Self::Cancelled => "cancelled",
+            Self::Corrupt => "corrupt",
+            Self::RecipientRevoked => "recipient_revoked",
+            Self::Stranded => "stranded",
+            Self::PolicyTightened => "policy_tightened",
+            Self::Superseded => "superseded",
+            Self::NoRandomness => "no_randomness",
+            Self::RecipientFull => "recipient_full",
+            Self::Stalled => "stalled",
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Content {
+    pub envelope: Envelope,
+    pub body: Bytes,
+}
+
+impl std::fmt::Debug for Content {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Content({} bytes)", self.body.len())
+    }
+}
+
+/// All that fixes a message's shares and who may see them. It is written once.
+#[derive(Clone, Debug)]
+pub struct Keying {
+    /// The incarnation that keyed it, which tells one sharing of a message from another.
+    pub sharing: Incarnation,
+    pub shape: Shape,
+    /// The messages of a train have the same one.
+    pub ledger: Arc<Ledger>,
+    pub key: Key,
+}
+
+/// What one recipient has in the outbox. It is not stored: a start works it out from the rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Backlog {
+    pub messages: u64,
+    pub bytes: u64,
+    pub(super) next_seq: u64,
+    /// Each stream's unsettled messages, and its next position if this incarnation has used it.
+    pub(super) streams: BTreeMap<Stream, (u64, Option<u64>)>,
+}
+
+impl Backlog {
+    pub(super) fn add(&mut self, message: &Outgoing) {
+        (self.messages, self.bytes) = (self.messages + 1, self.bytes + u64::from(message.body_len));
+        self.streams.entry(message.stream).or_default().0 += 1;
+    }
+
+    pub(super) fn remove(&mut self, message: &Outgoing) {
+        (self.messages, self.bytes) = (self.messages - 1, self.bytes - u64::from(message.body_len));
+        self.streams.entry(message.stream).and_modify(|(messages, _)| *messages -= 1);
+    }
+}
+
+/// What a sender remembers of a recipient, so that it can tell which messages that one may have shown and forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contact {
+    /// The last of the recipient's incarnations that was offered mail.
+    pub incarnation: Option<Incarnation>,
+    /// In each queue, an earlier incarnation may have shown the positions below this.
+    pub doubts: Vec<(Stream, Incarnation, u64)>,
+}
+
+/// A message in the inbox.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub id: MessageId,
+    /// Rises with each delivery, across incarnations.
+    pub order: u64,
+    pub stream: Stream,
+    pub position: u64,
+    pub body_len: u32,
+    /// For people to read, in milliseconds since 1970. `None` for mail from before protocol 2.
+    pub received_at_ms: Option<u64>,
+    pub stored_by: Incarnation,
+    /// Its sender said that an earlier incarnation may have shown it.
+    pub in_doubt: bool,
+    /// Its content failed its checksum, and is being fetched again.
+    pub damaged: bool,
+}
+
+impl Incoming {
+    pub fn queue(&self) -> QueueId {
+        QueueId { peer: self.id.from, stream: self.stream, incarnation: self.id.run }
+    }
+
+    /// Whether an incarnation before `living` may have shown it.
+    pub fn is_redelivered(&self, living: Incarnation) -> bool {
+        self.in_doubt || self.stored_by != living
+    }
+}
+
+/// How far a recipient has got in one of a sender's queues. It alone decides what is delivered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Every position below this is delivered, or is in `skipped`.
+    pub next: u64,
+    /// Never to be delivered from this store, or lost from it.
+    pub skipped: Ranges,
+    /// Below this, it no longer knows what it skipped.
+    pub known_from: u64,
+    /// Rises with each of the sender's queues that first delivers. Zero until then.
+    pub rank: u64,
+    /// The sender's era when this queue last delivered. The queue's incarnation began no later.
+    pub era: Era,
+    /// The number in the id of its last delivery.
+    pub last_seq: u64,
+}
+
+impl Cursor {
+    const SKIPPED_RANGES_KEPT: usize = 2048;
+
+    /// Moves on to `position`, past all that lies before it.
+    pub(crate) fn skip_to(&mut self, position: u64) {
+        let from = self.next;
+        self.next = position.max(from);
+        self.write_off(from..position);
+    }
+
+    pub(crate) fn write_off(&mut self, positions: std::ops::Range<u64>) {
+        self.skipped.insert(positions);
+        self.known_from = self.known_from.max(self.skipped.keep_highest(Self::SKIPPED_RANGES_KEPT).unwrap_or(0));
+    }
+
+    pub(crate) fn deliver(&mut self, seq: u64, rank: u64, era: Era) {
+        (self.next, self.last_seq, self.rank, self.era) = (self.next + 1, seq, rank, era);
+    }
+}

@@ -1,0 +1,85 @@
+//! What an office needs of its store at a start. Rows are added one at a time, and leave only ranges behind.
+
+use super::{Backlog, Contact, Cursor, Header, Incoming, Outgoing, Progress, Start};
+use crate::{QueueId, Ranges};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default)]
+pub struct Stored {
+    /// As it was before this incarnation's `Start`.
+    pub header: Header,
+    /// The ended incarnations, by number, without the header's own.
+    pub starts: Vec<Start>,
+    pub contacts: Vec<(OfficeId, Contact)>,
+    pub cursors: Vec<(QueueId, Cursor)>,
+    pub outbox: BTreeMap<QueueId, StoredQueue>,
+    pub inbox: BTreeMap<QueueId, StoredInbox>,
+    /// For the tables to keep.
+    pub backlogs: BTreeMap<OfficeId, Backlog>,
+}
+
+/// The positions of a queue's unsettled messages.
+#[derive(Clone, Debug, Default)]
+pub struct StoredQueue {
+    pub unsettled: Ranges,
+    /// Those that are pending or delivered, and can so be sent if the recipient lacks them.
+    pub offered: Ranges,
+    pub delivered: Ranges,
+    pub keyed_below: u64,
+    /// The order of one of its messages, which places it among the other queues of its stream.
+    pub order: u64,
+}
+
+/// The positions of a queue's uncollected messages.
+#[derive(Clone, Debug, Default)]
+pub struct StoredInbox {
+    pub uncollected: Ranges,
+    pub damaged: Ranges,
+    /// The disk that they take.
+    pub bytes: u64,
+}
+
+impl Stored {
+    /// For each unsettled message, in any order.
+    pub fn add_outgoing(&mut self, message: &Outgoing) {
+        self.backlogs.entry(message.id.to).or_default().add(message);
+        self.outbox.entry(message.queue()).or_default().add(message);
+    }
+
+    /// For each message in the inbox, in any order.
+    pub fn add_incoming(&mut self, message: &Incoming) {
+        let inbox = self.inbox.entry(message.queue()).or_default();
+        inbox.add(message.position, message.body_len as usize);
+        if message.damaged {
+            inbox.damaged.insert(message.position..message.position + 1);
+        }
+    }
+}
+
+impl StoredQueue {
+    pub(crate) fn add(&mut self, message: &Outgoing) {
+        let position = message.position..message.position + 1;
+        self.order = message.order;
+        self.keyed_below = self.keyed_below.max(if message.keyed { position.end } else { 0 });
+        self.unsettled.insert(position.clone());
+        if message.progress == Progress::Delivered {
+            self.delivered.insert(position.clone());
+        }
+        if matches!(message.progress, Progress::Pending | Progress::Delivered) {
+            self.offered.insert(position);
+        }
+    }
+}
+
+impl StoredInbox {
+    /// Even an empty message takes a page.
+    pub(crate) fn disk_for(body_len: usize) -> u64 {
+        body_len.max(4096) as u64
+    }
+
+    pub(crate) fn add(&mut self, position: u64, body_len: usize) {
+        self.uncollected.insert(position..position + 1);
+        self.bytes += Self::disk_for(body_len);
+    }
+}

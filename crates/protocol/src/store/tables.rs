@@ -1,0 +1,61 @@
+//! The rows beneath the commands. Tables only store and find: they decide nothing.
+
+use super::{Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Outgoing, Start};
+use crate::{MessageId, QueueId};
+use splitmesh_flow::Exposure;
+use splitmesh_roster::OfficeId;
+use std::borrow::BorrowMut;
+use std::ops::{Range, RangeInclusive};
+
+/// A command contradicts the tables, so one of them is damaged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Inconsistent(pub String);
+
+/// After an error, all changes since the last commit must be undone, those to the header and backlogs too.
+pub trait Tables {
+    type Error: From<Inconsistent>;
+    /// An [`Outgoing`], and whatever the tables need to find its content and write it back.
+    type OutboxRow: BorrowMut<Outgoing>;
+    type InboxRow: BorrowMut<Incoming>;
+
+    fn header(&mut self) -> &mut Header;
+    fn backlog(&mut self, to: OfficeId) -> &mut Backlog;
+    /// Why new messages of so many bytes cannot be stored, if they cannot.
+    fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>, Self::Error>;
+    /// The message that was accepted under an idempotency key, and its fingerprint.
+    fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>, Self::Error>;
+
+    /// Stores the draft's content and idempotency key too.
+    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<(), Self::Error>;
+    /// This and the next two find only unsettled messages.
+    fn outgoing(&mut self, id: MessageId) -> Result<Option<Self::OutboxRow>, Self::Error>;
+    /// The first `limit`, by position.
+    fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
+    /// The first `limit` of those that are pending, by deadline.
+    fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
+    /// A row that is now settled becomes history, and its content and key are erased.
+    fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
+    /// Updates the rows too. They have one ledger between them.
+    fn insert_keyings(&mut self, keyed: Vec<(Self::OutboxRow, &Keying)>, exposure: &Exposure) -> Result<(), Self::Error>;
+    /// The bytes that [`Self::read_outgoing`] would bring into memory.
+    fn stored_len(&self, row: &Self::OutboxRow) -> usize;
+    /// `None` only if a checksum is wrong. A read that fails is an error.
+    fn read_outgoing(&mut self, row: &Self::OutboxRow) -> Result<Option<(Content, Option<Keying>)>, Self::Error>;
+
+    fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<(), Self::Error>;
+    fn incoming(&mut self, id: MessageId) -> Result<Option<Self::InboxRow>, Self::Error>;
+    /// With `content`, that takes the place of the row's own, which is erased.
+    fn update_incoming(&mut self, row: Self::InboxRow, content: Option<&Content>) -> Result<(), Self::Error>;
+    /// Erases its content too.
+    fn remove_incoming(&mut self, row: Self::InboxRow) -> Result<(), Self::Error>;
+
+    fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>, Self::Error>;
+    /// `None` deletes.
+    fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<(), Self::Error>;
+    fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
+    /// An incarnation that has ended, by its number.
+    fn start(&mut self, number: u64) -> Result<Option<Start>, Self::Error>;
+    /// `None` deletes.
+    fn put_start(&mut self, number: u64, start: Option<Start>) -> Result<(), Self::Error>;
+}

@@ -1,0 +1,112 @@
+//! What travels secretly beside a body: a list of fields, `kind: u8 | length: u8 | value`.
+//!
+//! A reader skips the kinds that it does not know. A field that has its default is left out.
+
+use crate::Error;
+use serde::{Deserialize, Serialize};
+
+const FIELD_HEADER_LEN: usize = 2;
+const FILENAME: u8 = 1;
+const CONTENT_TYPE: u8 = 2;
+const SUBJECT: u8 = 3;
+const CHANNEL: u8 = 4;
+const PRIORITY: u8 = 5;
+const POSITION: u8 = 6;
+const SENT_AT: u8 = 7;
+
+/// Orders turns on a link. The most pressing sorts first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    Urgent,
+    #[default]
+    Normal,
+    Bulk,
+}
+
+impl Priority {
+    /// In order, so that `priority as usize` is an index into it.
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::Normal, Self::Bulk];
+}
+
+/// What the sender says about a body. The recipient must treat it as untrusted text.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Envelope {
+    pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub subject: Option<String>,
+    /// `None` is the default channel.
+    pub channel: Option<String>,
+    pub priority: Priority,
+    /// Its place among the messages of its channel and priority, unless that is the number in its id.
+    pub position: Option<u64>,
+    /// When its office accepted it, in milliseconds since 1970.
+    pub sent_at_ms: Option<u64>,
+}
+
+impl Envelope {
+    pub fn validate(&self) -> Result<(), Error> {
+        self.encode().map(drop)
+    }
+
+    fn for_each_field(&self, mut visit: impl FnMut(u8, &'static str, &[u8])) {
+        let texts = [
+            (FILENAME, "file name", &self.filename),
+            (CONTENT_TYPE, "content type", &self.content_type),
+            (SUBJECT, "subject", &self.subject),
+            (CHANNEL, "channel", &self.channel),
+        ];
+        for (kind, name, text) in texts {
+            text.iter().for_each(|text| visit(kind, name, text.as_bytes()));
+        }
+        if self.priority != Priority::default() {
+            visit(PRIORITY, "priority", &[self.priority as u8]);
+        }
+        for (kind, name, number) in [(POSITION, "position", self.position), (SENT_AT, "time", self.sent_at_ms)] {
+            number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
+        }
+    }
+
+    pub(crate) fn encoded_len(&self) -> usize {
+        let mut len = 0;
+        self.for_each_field(|_, _, value| len += FIELD_HEADER_LEN + value.len());
+        len
+    }
+
+    /// These bytes are shared, so they never change for a stored message.
+    pub fn encode(&self) -> Result<Vec<u8>, Error> {
+        let (mut bytes, mut too_long) = (Vec::new(), None);
+        self.for_each_field(|kind, field, value| match u8::try_from(value.len()) {
+            Ok(len) => bytes.extend([kind, len].iter().chain(value)),
+            Err(_) => too_long = Some(Error::FieldTooLong { field, len: value.len() }),
+        });
+        too_long.map_or(Ok(bytes), Err)
+    }
+
+    /// `None` if a field is cut short, malformed or given twice.
+    pub fn decode(mut bytes: &[u8]) -> Option<Envelope> {
+        let (mut envelope, mut seen) = (Envelope::default(), 0u8);
+        while let [kind, len, rest @ ..] = bytes {
+            let value;
+            (value, bytes) = rest.split_at_checked(usize::from(*len))?;
+            let text = || str::from_utf8(value).ok().map(str::to_owned);
+            let number = || value.try_into().ok().map(u64::from_le_bytes);
+            match (*kind, value) {
+                (FILENAME, _) => envelope.filename = Some(text()?),
+                (CONTENT_TYPE, _) => envelope.content_type = Some(text()?),
+                (SUBJECT, _) => envelope.subject = Some(text()?),
+                (CHANNEL, _) => envelope.channel = Some(text()?),
+                (PRIORITY, [priority]) => envelope.priority = *Priority::ALL.get(usize::from(*priority))?,
+                (PRIORITY, _) => return None,
+                (POSITION, _) => envelope.position = Some(number()?),
+                (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
+                _ => continue,
+            }
+            if seen & 1 << kind != 0 {
+                return None;
+            }
+            seen |= 1 << kind;
+        }
+        bytes.is_empty().then_some(envelope)
+    }
+}

@@ -1,0 +1,126 @@
+//! Sharings that travel together. Share `i` of a train is share `i` of each of its messages, end to end.
+//!
+//! The codes treat each column of bytes on its own, so a whole train is coded in one pass, and any stripe of columns
+//! decodes without the others. Each message keeps its own key, and the shares that it would have alone.
+
+use crate::codec::Codec;
+use crate::ramp::choose;
+use crate::{Crew, Envelope, Error, Key, Shape, Shares, payload};
+use std::ops::Range;
+
+/// The columns in a stripe. One frame carries one share's part of one stripe.
+pub const STRIPE_LEN: usize = 32 << 10;
+
+/// The shapes of one or more messages, which differ only in their shares' length.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Train {
+    shapes: Vec<Shape>,
+    codec: Codec,
+    width: usize,
+}
+
+impl Train {
+    /// Several messages must fit one stripe, and use the code whose columns can be moved.
+    pub fn new(shapes: Vec<Shape>) -> Result<Train, Error> {
+        let first = *shapes.first().ok_or(Error::BadTrain)?;
+        let codec = first.checked_codec()?;
+        for shape in &shapes[1..] {
+            if *shape != (Shape { share_len: shape.share_len, ..first }) {
+                return Err(Error::BadTrain);
+            }
+            shape.validate()?;
+        }
+        let width = shapes.iter().map(Shape::piece_len).sum();
+        if shapes.len() > 1 && width > Self::widest(&first) {
+            return Err(Error::BadTrain);
+        }
+        Ok(Train { shapes, codec, width })
+    }
+
+    /// The most that the shares' lengths may add up to, in a train of several messages like `shape`.
+    pub fn widest(shape: &Shape) -> usize {
+        if shape.codec == Codec::Narrow as u8 { STRIPE_LEN } else { 0 }
+    }
+
+    pub fn shapes(&self) -> &[Shape] {
+        &self.shapes
+    }
+
+    /// The first message's shape, whose counts are those of all.
+    pub fn shape(&self) -> &Shape {
+        &self.shapes[0]
+    }
+
+    /// The length of one of its shares.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    pub fn stripes(&self) -> usize {
+        self.width.div_ceil(STRIPE_LEN)
+    }
+
+    /// Empty past the last stripe.
+    pub fn columns(&self, stripe: usize) -> Range<usize> {
+        (stripe * STRIPE_LEN).min(self.width)..((stripe + 1) * STRIPE_LEN).min(self.width)
+    }
+
+    /// Makes every share, from each message's key, envelope and body.
+    pub fn split(&self, crew: Crew, messages: &[(&Key, &Envelope, &[u8])]) -> Result<Shares, Error> {
+        if messages.len() != self.shapes.len() {
+            return Err(Error::BadTrain);
+        }
+        if let [(key, envelope, body)] = messages {
+            return crew.split(self.shape(), key, envelope, body);
+        }
+        let (mut matrix, mut column) = (vec![0; self.shape().needed() * self.width], 0);
+        for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
+            let (key, len) = (key.as_bytes(), shape.piece_len());
+            if key.len() != shape.key_len() {
+                return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
+            }
+            let payload = payload::pack(Crew::Alone, shape, envelope, body)?;
+            for (row, piece) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.pieces(len))) {
+                row[column..][..piece.len()].copy_from_slice(piece);
+            }
+            column += len;
+        }
+        let pieces: Vec<&[u8]> = matrix.chunks(self.width).collect();
+        Ok(Shares { bytes: self.codec.encode(crew, &self.with_len(self.width), &pieces), share_len: self.width })
+    }
+
+    /// Turns at least `z + k` shares' parts of one stripe into that stripe of the `k` payload pieces.
+    pub fn decode(&self, crew: Crew, stripe: usize, shares: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
+        if stripe >= self.stripes() {
+            return Err(Error::BadTrain);
+        }
+        let shape = self.with_len(self.columns(stripe).len());
+        Ok(self.codec.decode(crew, &shape, &choose(&shape, shares)?))
+    }
+
+    /// Rebuilds each message from all that [`Self::decode`] gave, in order, and checks its digest.
+    pub fn unpack(&self, crew: Crew, mut stripes: Vec<Vec<u8>>) -> Vec<Result<(Envelope, Vec<u8>), Error>> {
+        let pieces = usize::from(self.shape().k);
+        let mut column = 0;
+        let payload_of = |shape: &Shape| {
+            let mut payload = Vec::new();
+            if let ([_], [whole]) = (&self.shapes[..], &mut stripes[..]) {
+                return std::mem::take(whole);
+            }
+            payload.reserve_exact(shape.capacity());
+            for piece in 0..pieces {
+                for stripe in &stripes {
+                    let row = &stripe[piece * (stripe.len() / pieces)..][column..stripe.len() / pieces];
+                    payload.extend_from_slice(&row[..row.len().min(shape.piece_len())]);
+                }
+            }
+            column += shape.piece_len();
+            payload
+        };
+        self.shapes.iter().map(payload_of).map(|payload| payload::unpack(crew, payload)).collect()
+    }
+
+    fn with_len(&self, len: usize) -> Shape {
+        Shape { share_len: len as u32, ..*self.shape() }
+    }
+}

@@ -13,6 +13,8 @@ const CHANNEL: u8 = 4;
 const PRIORITY: u8 = 5;
 const POSITION: u8 = 6;
 const SENT_AT: u8 = 7;
+const PART: u8 = 8;
+const PIECE: u8 = 9;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +44,26 @@ pub struct Envelope {
     pub position: Option<u64>,
     /// When its office accepted it, in milliseconds since 1970.
     pub sent_at_ms: Option<u64>,
+    pub part: Option<Part>,
+    pub piece: Option<Piece>,
+}
+
+/// Marks one of several messages that a person wrote as one letter: its text, or one of its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Random, and the same for all of the letter's parts.
+    pub letter: u64,
+    pub index: u16,
+    pub count: u16,
+}
+
+/// Marks a body as a stretch of a file that is too large for one message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The same for all of the file's pieces.
+    pub file: u64,
+    pub offset: u64,
+    pub file_len: u64,
 }
 
 impl Envelope {
@@ -65,6 +87,8 @@ impl Envelope {
         for (kind, name, number) in [(POSITION, "position", self.position), (SENT_AT, "time", self.sent_at_ms)] {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
         }
+        self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
+        self.piece.iter().for_each(|piece| visit(PIECE, "piece", &to_varints(piece)));
     }
 
     pub(crate) fn encoded_len(&self) -> usize {
@@ -85,7 +109,7 @@ impl Envelope {
 
     /// `None` if a field is cut short, malformed or given twice.
     pub fn decode(mut bytes: &[u8]) -> Option<Envelope> {
-        let (mut envelope, mut seen) = (Envelope::default(), 0u8);
+        let (mut envelope, mut seen) = (Envelope::default(), 0u16);
         while let [kind, len, rest @ ..] = bytes {
             let value;
             (value, bytes) = rest.split_at_checked(usize::from(*len))?;
@@ -100,6 +124,8 @@ impl Envelope {
                 (PRIORITY, _) => return None,
                 (POSITION, _) => envelope.position = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
+                (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
+                (PIECE, _) => envelope.piece = Some(postcard::from_bytes(value).ok()?),
                 _ => continue,
             }
             if seen & 1 << kind != 0 {
@@ -109,4 +135,8 @@ impl Envelope {
         }
         bytes.is_empty().then_some(envelope)
     }
+}
+
+fn to_varints(numbers: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(numbers).expect("numbers always encode")
 }

@@ -28,7 +28,7 @@ mod tag;
 mod train;
 
 pub use crew::Crew;
-pub use envelope::{Envelope, Priority};
+pub use envelope::{Envelope, Part, Piece, Priority};
 pub use error::Error;
 pub use key::{Entropy, Key, OsEntropy};
 pub use payload::{MAX_BODY, payload_len};

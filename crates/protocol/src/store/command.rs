@@ -19,7 +19,7 @@ pub enum Command {
     /// From whoever read an inbox message and found its checksum wrong.
     MarkDamaged(MessageId),
 
-    /// An incarnation's first command, before any client's. `key` is the hash in its [`Era`].
+    /// An incarnation's first command, which must come before any `Accept`. `key` is the hash in its [`Era`].
     Start { key: u64 },
     /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
     Stop,

@@ -1,0 +1,37 @@
+//! What an office asks of its driver.
+
+use crate::job::Job;
+use crate::store::{Command, Load, Reason};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OfficeConfig {
+    /// How many standing links to keep. `None` links to every slot.
+    pub links: Option<u16>,
+    /// Rates that are not given are measured.
+    pub uplink_kbit_s: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
+    /// For messages in flight, both ways.
+    pub memory_bytes: usize,
+}
+
+impl Default for OfficeConfig {
+    fn default() -> Self {
+        Self { links: Some(240), uplink_kbit_s: None, downlink_kbit_s: None, memory_bytes: 40 << 20 }
+    }
+}
+
+#[derive(Debug)]
+pub enum Task {
+    /// Commands are numbered from 1 as they are polled, and must become durable in that order.
+    Apply(Command),
+    /// It need not wait for any command.
+    Load(Load),
+    Work(Job),
+}
+
+/// The live view of a pending message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    Sending,
+    Waiting(Reason),
+}

@@ -1,0 +1,245 @@
+//! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
+
+use super::{Bits, LinkReport, TransferId};
+use crate::store::Era;
+use crate::{Incarnation, Ranges, Stream};
+use minicbor::{Decode, Encode};
+use splitmesh_flow::{OperatorId, Slot};
+use std::collections::BTreeSet;
+
+/// Names one control frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Serial {
+    #[n(0)]
+    pub incarnation: Incarnation,
+    /// Rises with each frame that the incarnation sends to this peer.
+    #[n(1)]
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Control {
+    #[n(0)]
+    pub serial: Serial,
+    /// The newest frame heard from the peer: the answer to its challenge.
+    #[n(1)]
+    pub echo: Option<Serial>,
+    /// Asks for an answer on this many lanes. Zero asks for none.
+    #[n(2)]
+    pub ask: u8,
+    /// The version of the peer's link report that the speaker holds.
+    #[n(3)]
+    pub report_held: u32,
+    #[n(4)]
+    pub report: Option<LinkReport>,
+    #[n(5)]
+    pub greeting: Option<Greeting>,
+    #[n(6)]
+    pub offer: Option<Offer>,
+    #[n(7)]
+    pub ack: Option<Ack>,
+}
+
+/// What each side remembers of the other from before the session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Greeting {
+    /// The last of the hearer's incarnations that the speaker offered mail to.
+    #[n(0)]
+    pub knew: Option<Incarnation>,
+    /// Answers `knew`: that incarnation stopped cleanly, and the speaker's store holds all that it did.
+    #[n(1)]
+    pub vouches_for: Option<Incarnation>,
+    /// The last message that the speaker had from the hearer.
+    #[n(2)]
+    pub last_received: Option<Latest>,
+}
+
+/// The last delivery from a sender, in one stream or in all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Latest {
+    #[n(0)]
+    pub incarnation: Incarnation,
+    #[n(1)]
+    pub seq: u64,
+    #[n(2)]
+    pub era: Era,
+}
+
+/// What a sender holds for the recipient.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Offer {
+    /// By stream, and within one in the order of delivery.
+    #[n(0)]
+    pub queues: Vec<QueueOffer>,
+    /// The highest epoch that the sender knows its office to have had. `None` until its relays agree on the roster.
+    #[n(1)]
+    pub epoch: Option<u32>,
+    /// No share of the living incarnation's messages below this number is on its way.
+    #[n(2)]
+    pub settled_below: u64,
+    #[n(3)]
+    pub demand: Option<Demand>,
+    /// Slots that hold missing shares, as operator and index.
+    #[n(4)]
+    pub please_link: Option<Vec<(u16, u16)>>,
+}
+
+/// The credit that a sender could use, in bytes of shares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Demand {
+    /// For its next transfer, and for all that it has ready.
+    #[n(0)]
+    pub next: u32,
+    #[n(1)]
+    pub all: u32,
+    #[n(2)]
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct QueueOffer {
+    #[n(0)]
+    pub stream: Stream,
+    /// Left out for the living one.
+    #[n(1)]
+    pub ended: Option<Incarnation>,
+    /// The recipient skips every position below `end` that it has yet to deliver and that is not among these.
+    #[n(2)]
+    pub owed: Ranges,
+    #[n(3)]
+    pub end: u64,
+    /// More follows `end` than fits in this offer. Otherwise all that follows is owed if the queue is the living
+    /// incarnation's, and nothing if it has ended.
+    #[n(4)]
+    pub is_cut: bool,
+    /// The sender asks what became of the positions from this one on,
+    #[n(5)]
+    pub ask_from: u64,
+    /// and whether those from this one on have been collected.
+    #[n(6)]
+    pub audit_from: Option<u64>,
+    /// An earlier incarnation of the recipient may have shown the positions below this.
+    #[n(7)]
+    pub doubt_below: Option<u64>,
+    /// Some incarnation of the recipient has stored the position just below this.
+    #[n(8)]
+    pub delivered_below: Option<u64>,
+    /// The sender has proof that this queue is later than that incarnation's.
+    #[n(9)]
+    pub after: Option<Incarnation>,
+}
+
+/// What a recipient has done with an offer. All in `queues` is durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Ack {
+    /// In the answer to an ask, the count of the frame that brought the newest offer. That answer lists every queue
+    /// offered. A receipt has no count, and lists only the queues with news.
+    #[n(0)]
+    pub answers: Option<u64>,
+    #[n(1)]
+    pub queues: Vec<QueueAck>,
+    /// Bytes of shares that may be on their way, beyond those that `transfers` lists.
+    #[n(2)]
+    pub credit: u32,
+    /// Those that have begun to arrive, oldest first.
+    #[n(3)]
+    pub transfers: Vec<TransferAck>,
+    /// Useful shares from this sender are still arriving, at the pace of those before.
+    #[n(4)]
+    pub is_receiving: bool,
+    /// The recipient's disk has no room for the sender's mail of this priority or a lower one.
+    #[n(5)]
+    pub full_from: Option<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct QueueAck {
+    #[n(0)]
+    pub stream: Stream,
+    /// Left out for the living one.
+    #[n(1)]
+    pub ended: Option<Incarnation>,
+    /// Every position below this is delivered or skipped. The next three say which, for some of them.
+    #[n(2)]
+    pub next: u64,
+    #[n(3)]
+    pub uncollected: Ranges,
+    #[n(4)]
+    pub collected: Ranges,
+    #[n(5)]
+    pub skipped: Ranges,
+    /// Below this, a position that is said to be skipped may have been collected.
+    #[n(6)]
+    pub known_from: Option<u64>,
+    /// Where the audit stopped for lack of room.
+    #[n(7)]
+    pub audit_cut_at: Option<u64>,
+    /// In the inbox, but unreadable. The sender sends them again.
+    #[n(8)]
+    pub damaged: Ranges,
+    /// For an ended queue: the stream's last delivery, if that was from another.
+    #[n(9)]
+    pub latest: Option<Latest>,
+    /// `latest` came after a delivery from this queue.
+    #[n(10)]
+    pub is_overtaken: Option<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TransferAck {
+    #[n(0)]
+    pub id: TransferId,
+    /// Its shares have stopped arriving.
+    #[n(1)]
+    pub is_stalled: bool,
+    /// The stripes of which enough shares have come.
+    #[n(2)]
+    pub complete: Bits,
+    /// The shares that have come, for stripes that lack some.
+    #[n(3)]
+    pub incomplete: Vec<(u16, Bits)>,
+}
+
+impl Offer {
+    pub fn slots_to_link(&self) -> Vec<Slot> {
+        self.please_link.iter().flatten().map(|&(operator, index)| Slot { operator: OperatorId(operator), index }).collect()
+    }
+}
+
+/// These limits keep a frame within a link's largest.
+impl Control {
+    pub const MAX_LANES: u8 = 8;
+    pub const MAX_QUEUES: usize = 320;
+    /// For each kind of range, over all queues.
+    pub const MAX_RANGES: usize = 512;
+    pub const MAX_TRANSFERS: usize = 32;
+    /// Incomplete stripes, over all transfers.
+    pub const MAX_STRIPES: usize = 48;
+    pub const MAX_PLEASE_LINK: usize = 64;
+
+    pub fn bare(serial: Serial, echo: Option<Serial>) -> Self {
+        Self { serial, echo, ask: 0, report_held: 0, report: None, greeting: None, offer: None, ack: None }
+    }
+
+    pub(super) fn is_within_limits(&self) -> bool {
+        let offer_fits = |offer: &Offer| {
+            let name = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(self.serial.incarnation));
+            offer.queues.len() <= Self::MAX_QUEUES
+                && offer.queues.iter().map(name).collect::<BTreeSet<_>>().len() == offer.queues.len()
+                && offer.queues.is_sorted_by_key(|queue| (queue.stream, queue.ended.is_none()))
+                && offer.queues.iter().map(|queue| queue.owed.range_count()).sum::<usize>() <= Self::MAX_RANGES
+                && offer.please_link.as_ref().is_none_or(|slots| slots.len() <= Self::MAX_PLEASE_LINK)
+        };
+        let ack_fits = |ack: &Ack| ack.queues.len() <= Self::MAX_QUEUES && ack.transfers.len() <= Self::MAX_TRANSFERS;
+        self.ask <= Self::MAX_LANES
+            && self.offer.as_ref().is_none_or(offer_fits)
+            && self.ack.as_ref().is_none_or(ack_fits)
+            && self.report.as_ref().is_none_or(LinkReport::is_within_limits)
+    }
+}

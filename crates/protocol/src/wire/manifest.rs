@@ -1,0 +1,103 @@
+//! Says which messages a transfer carries, and how they are shared.
+
+use super::Malformed;
+use super::body::append;
+use crate::Incarnation;
+use crate::ids::short_hash;
+use minicbor::{Decode, Encode};
+use splitmesh_sharing::{Shape, Train};
+
+/// A hash of a manifest. The same messages under the same keys make the same transfer, also after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct TransferId(pub u64);
+
+impl TransferId {
+    pub fn of(manifest: &[u8]) -> Self {
+        Self(short_hash(manifest))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    /// The sender's incarnation that accepted the messages, and the one that keyed them.
+    pub incarnation: Incarnation,
+    pub sharing: Incarnation,
+    /// The numbers in the messages' ids, rising, with one for each of the train's shapes.
+    pub seqs: Vec<u64>,
+    pub train: Train,
+}
+
+#[derive(Encode, Decode)]
+struct Fields {
+    #[n(0)]
+    incarnation: Incarnation,
+    #[n(1)]
+    first_seq: u64,
+    #[n(2)]
+    first_share_len: u32,
+    #[n(3)]
+    codec: u8,
+    #[n(4)]
+    n: u16,
+    #[n(5)]
+    z: u16,
+    #[n(6)]
+    k: u16,
+    /// The later messages' share lengths. A negative entry passes over so many numbers.
+    #[n(7)]
+    more: Option<Vec<i64>>,
+    /// Left out if it is `incarnation`.
+    #[n(8)]
+    sharing: Option<Incarnation>,
+}
+
+impl Manifest {
+    pub const MAX_MESSAGES: usize = 1024;
+
+    pub fn encode(&self) -> Vec<u8> {
+        let Shape { codec, n, z, k, share_len } = *self.train.shape();
+        let step = |(pair, shape): (&[u64], &Shape)| {
+            let gap = (pair[1] - pair[0] - 1) as i64;
+            (gap > 0).then_some(-gap).into_iter().chain([i64::from(shape.share_len)])
+        };
+        let more = (self.seqs.len() > 1).then(|| self.seqs.windows(2).zip(&self.train.shapes()[1..]).flat_map(step).collect());
+        let (incarnation, sharing) = (self.incarnation, (self.sharing != self.incarnation).then_some(self.sharing));
+        let mut bytes = Vec::new();
+        append(&Fields { incarnation, first_seq: self.seqs[0], first_share_len: share_len, codec, n, z, k, more, sharing }, &mut bytes);
+        bytes
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing } =
+            minicbor::decode(bytes).map_err(|_| Malformed)?;
+        let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
+        for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
+            if step >= 0 {
+                seqs.push(next);
+                shapes.push(Shape { codec, n, z, k, share_len: step.try_into().map_err(|_| Malformed)? });
+            }
+            let passed = if step >= 0 { 1 } else { step.unsigned_abs() };
+            next = next.checked_add(passed).filter(|_| seqs.len() <= Self::MAX_MESSAGES).ok_or(Malformed)?;
+        }
+        let train = Train::new(shapes).map_err(|_| Malformed)?;
+        Ok(Self { incarnation, sharing: sharing.unwrap_or(incarnation), seqs, train })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_further_message_of_a_train_costs_two_bytes() {
+        let manifest = |seqs: Vec<u64>| {
+            let train = Train::new(vec![Shape::new(240, 46, 168, 5000).unwrap(); seqs.len()]).unwrap();
+            Manifest { incarnation: Incarnation(u64::MAX), sharing: Incarnation(u64::MAX), seqs, train }
+        };
+        assert_eq!(manifest((5..25).collect()).encode().len() - manifest((5..15).collect()).encode().len(), 20);
+        for sent in [manifest(vec![3]), Manifest { sharing: Incarnation(1), ..manifest(vec![3, 4, 900, 1 << 40]) }] {
+            assert_eq!(Manifest::decode(&sent.encode()), Ok(sent));
+        }
+    }
+}

@@ -2,27 +2,29 @@
 //!
 //! Time and frames go in, and actions are polled out. Real nodes and the simulator drive the same code.
 
+mod driver;
 mod fair_queue;
 mod ids;
+mod job;
 mod link_manager;
 mod links;
 mod machine;
 mod office;
 mod pacer;
+mod ranges;
 mod relay;
+pub mod store;
 mod tuning;
 mod warning;
 pub mod wire;
 
-pub use ids::{BadMessageId, MessageId, RunId};
+pub use driver::{Activity, OfficeConfig, Task};
+pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, Stream};
+pub use job::{Done, Job};
 pub use link_manager::{OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time};
-pub use office::Office;
-pub use office::driver::{
-    Activity, Content, Corrupt, Keying, OfficeConfig, Outgoing, Progress, Reason, RecordKey, Stored, Task, Write,
-};
-pub use office::job::{Done, Job};
-pub use office::status::{BytesByPurpose, OfficeCounters, OfficeStatus};
+pub use office::{BytesByPurpose, Office, OfficeCounters, OfficeStatus};
+pub use ranges::Ranges;
 pub use relay::{Relay, RelayStats};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
 pub use warning::{OfficeName, Warning};

@@ -1,7 +1,7 @@
 //! What a link driver sees of an office or a relay.
 
 use crate::warning::Warning;
-use splitmesh_roster::{OfficeId, PublicKey, Update};
+use splitmesh_roster::{PublicKey, Update};
 
 /// Monotonic. For an office it is running time, which goes on from where the last run stopped.
 pub type Time = std::time::Duration;
@@ -55,6 +55,4 @@ pub enum Notice {
 pub enum StartError {
     #[error("this node's key is not in its roster as {0}; enrol it, or give it a newer roster")]
     NotEnrolled(&'static str),
-    #[error("the stored record of the conversation with office {} is unreadable; restore a backup", .0.0)]
-    BadRecord(OfficeId),
 }

@@ -102,7 +102,8 @@ impl Ranges {
 
     fn steps(&self) -> Vec<(u64, u64)> {
         let mut last_end = 0;
-        let step = |range: Range<u64>| (range.start - std::mem::replace(&mut last_end, range.end), range.end - range.start);
+        let step =
+            |range: Range<u64>| (range.start - std::mem::replace(&mut last_end, range.end), range.end - range.start);
         self.iter().map(step).collect()
     }
 }

@@ -41,16 +41,28 @@ pub enum Warning {
     TakingOver,
     #[error("{0} floods this office with frames of no use, so the relays drop all that it sends here for {1} s")]
     Muted(OfficeName, u16),
-    #[error("{0} holds messages from this one that this disk has no record of: it was rolled back")]
+    #[error("this office's store is new, and takes the place of one that was lost, with any mail that only it held")]
+    StoreReplaced,
+    #[error(
+        "this store has no record of {last}, the last message that {to} had from this office; any after it were lost"
+    )]
+    OutboxLost { to: OfficeName, last: MessageId },
+    #[error("{0} holds messages from this one that this disk has no record of sending: it was rolled back")]
     OutboxRolledBack(OfficeName),
+    #[error(
+        "{from} has replaced or restored its store; its last message to arrive was {last}, and later ones may be lost"
+    )]
+    SenderReplaced { from: OfficeName, last: MessageId },
     #[error("{0} had delivered messages that this disk has no record of: it was lost or rolled back")]
     InboxRolledBack(OfficeName),
     #[error("{0} has lost messages that it had stored; those not yet collected are being sent again")]
     RecipientRolledBack(OfficeName),
     #[error("message {0} did not decode to its digest, and was dropped")]
     Undecodable(MessageId),
-    #[error("{from} has so few links that its next message needs {mb} MB, which is more than memory_mb allows")]
-    TooLarge { from: OfficeName, mb: u64 },
+    #[error("mail to {0} is stalled: too many of the relays that may carry its shares are out of reach")]
+    Stalled(OfficeName),
+    #[error("mail from {0} waits, since its uncollected mail has taken its share of this office's disk")]
+    InboxFull(OfficeName),
     #[error("message {0} could not be keyed, and waits: {1}")]
     KeyingFailed(MessageId, String),
     #[error("message {0} is damaged in the store, and will not be sent")]
@@ -68,11 +80,15 @@ impl Warning {
             Self::TwinStarted => "twin_started",
             Self::TakingOver => "taking_over",
             Self::Muted(..) => "muted",
+            Self::StoreReplaced => "store_replaced",
+            Self::OutboxLost { .. } => "outbox_lost",
+            Self::SenderReplaced { .. } => "sender_replaced",
             Self::OutboxRolledBack(_) => "outbox_rolled_back",
             Self::InboxRolledBack(_) => "inbox_rolled_back",
             Self::RecipientRolledBack(_) => "recipient_rolled_back",
             Self::Undecodable(_) => "undecodable",
-            Self::TooLarge { .. } => "too_large",
+            Self::Stalled(_) => "stalled",
+            Self::InboxFull(_) => "inbox_full",
             Self::KeyingFailed(..) => "keying_failed",
             Self::Damaged(_) => "damaged",
         }

@@ -1,8 +1,7 @@
 //! What an office reports about itself.
 
-use super::Office;
+use crate::OperatorStatus;
 use crate::wire::Refusal;
-use crate::{OperatorStatus, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,7 +19,7 @@ pub struct OfficeStatus {
     pub operators: Vec<OperatorStatus>,
     /// Messages not yet delivered or failed.
     pub undelivered: usize,
-    /// How long the oldest of them has waited in this run.
+    /// How long a recipient has gone without taking any of the mail that waits for it, at most, since the start.
     pub oldest_waiting_s: f64,
     pub memory_bytes: usize,
     pub memory_budget_bytes: usize,
@@ -45,41 +44,8 @@ pub struct OfficeCounters {
 pub struct BytesByPurpose {
     pub first_wave: u64,
     pub repair: u64,
-    /// Openings, offers, receipts and link reports.
+    /// Greetings, offers, acks and link reports.
     pub control: u64,
     /// Pings and roster updates.
     pub upkeep: u64,
-}
-
-impl Office {
-    pub fn status(&self, now: Time) -> OfficeStatus {
-        let links = &self.shared.links;
-        let ends = links.ends();
-        let why_not = if !links.is_member() {
-            Some("this office's key has been revoked".to_owned())
-        } else if !links.is_settled() && !ends.is_empty() {
-            Some("still linking to relays".to_owned())
-        } else {
-            self.why_no_plan()
-        };
-        let mut counters = self.shared.counters.clone();
-        counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
-        counters.sent_frames = links.counters().sent_frames;
-        counters.dropped_frames += links.counters().malformed + links.counters().overflowed;
-        let oldest = self.peers.values().filter_map(|peer| peer.outbound.waiting_since()).min();
-        OfficeStatus {
-            can_send: why_not.is_none(),
-            why_not,
-            links_settled: links.is_settled(),
-            links_up: ends.len(),
-            refused: links.refused(),
-            revoked: !links.is_member(),
-            operators: links.operator_status(),
-            undelivered: self.peers.values().map(|peer| peer.outbound.undelivered()).sum(),
-            oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
-            memory_bytes: self.shared.memory_used(),
-            memory_budget_bytes: self.shared.config.memory_bytes,
-            counters,
-        }
-    }
 }

@@ -25,7 +25,8 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
         }
         originals.push(stored.map(|(id, _)| id).ok_or(first));
     }
-    let new: Vec<&Draft> = (0..drafts.len()).filter(|index| originals[*index] == Err(*index)).map(|index| &drafts[index]).collect();
+    let new: Vec<&Draft> =
+        (0..drafts.len()).filter(|index| originals[*index] == Err(*index)).map(|index| &drafts[index]).collect();
     if !new.is_empty()
         && let Some(refusal) = refusal(tables, context, &new)?
     {
@@ -53,7 +54,9 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[&Draft]) -> Resu
     }
     let (header, limits) = (*tables.header(), context.limits);
     let all_bytes: u64 = by_recipient.values().map(|(_, bytes, _)| bytes).sum();
-    if exceeds(header.outbox_messages + new.len() as u64, limits.messages) || exceeds(header.outbox_bytes + all_bytes, limits.bytes) {
+    if exceeds(header.outbox_messages + new.len() as u64, limits.messages)
+        || exceeds(header.outbox_bytes + all_bytes, limits.bytes)
+    {
         return Ok(Some(Refusal::OutboxFull));
     }
     for (to, (messages, bytes, mut streams)) in by_recipient {

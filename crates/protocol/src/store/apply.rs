@@ -11,7 +11,9 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Accept(drafts) => return Ok(vec![accept::accept(tables, context, drafts)?]),
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
-        Command::Withdraw { queue, positions, reason } => return outbox::withdraw(tables, context, *queue, positions, *reason),
+        Command::Withdraw { queue, positions, reason } => {
+            return outbox::withdraw(tables, context, *queue, positions, *reason);
+        }
         Command::Collect(ids) => return inbox::collect(tables, ids),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
 

@@ -20,26 +20,50 @@ pub enum Command {
     MarkDamaged(MessageId),
 
     /// An incarnation's first command, which must come before any `Accept`. `key` is the hash in its [`Era`].
-    Start { key: u64 },
+    Start {
+        key: u64,
+    },
     /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
     Stop,
     SetStanding(Standing),
     /// Network time, less running time.
     SetClock(Time),
     /// Gives up on some of the messages that are past their deadlines.
-    Expire { revoked: Vec<OfficeId> },
+    Expire {
+        revoked: Vec<OfficeId>,
+    },
     /// The messages of one train. One that has settled meanwhile is left out.
-    Key { keyings: Vec<(MessageId, Keying)>, exposure: Exposure },
+    Key {
+        keyings: Vec<(MessageId, Keying)>,
+        exposure: Exposure,
+    },
     /// Gives up on those of the messages that are pending.
-    Withdraw { queue: QueueId, positions: Ranges, reason: Reason },
+    Withdraw {
+        queue: QueueId,
+        positions: Ranges,
+        reason: Reason,
+    },
     /// Records the recipient's word.
-    Settle { queue: QueueId, positions: Ranges, verdict: Verdict },
+    Settle {
+        queue: QueueId,
+        positions: Ranges,
+        verdict: Verdict,
+    },
     SetContact(OfficeId, Contact),
 
     /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
-    Deliver { id: MessageId, content: Content, in_doubt: bool, rank: u64, era: Era },
+    Deliver {
+        id: MessageId,
+        content: Content,
+        in_doubt: bool,
+        rank: u64,
+        era: Era,
+    },
     /// Replaces the content of a damaged inbox message.
-    Heal { id: MessageId, content: Content },
+    Heal {
+        id: MessageId,
+        content: Content,
+    },
     /// Moves a cursor on to a position, past messages that are never to be delivered.
     Skip(QueueId, u64),
     ForgetCursor(QueueId),
@@ -50,7 +74,9 @@ pub enum Verdict {
     Delivered,
     Collected,
     /// The recipient will never deliver it. With `in_doubt`, it may have done so and forgotten.
-    Skipped { in_doubt: bool },
+    Skipped {
+        in_doubt: bool,
+    },
     /// The recipient is revoked, so nobody is left to say.
     Unknowable,
 }

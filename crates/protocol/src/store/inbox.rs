@@ -5,7 +5,11 @@ use crate::{MessageId, QueueId, Stream};
 use splitmesh_planted::{Bug, is_planted};
 use std::borrow::{Borrow, BorrowMut};
 
-pub fn change_cursor<T: Tables>(tables: &mut T, queue: QueueId, change: impl FnOnce(&mut Cursor)) -> Result<(), T::Error> {
+pub fn change_cursor<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    change: impl FnOnce(&mut Cursor),
+) -> Result<(), T::Error> {
     let mut cursor = tables.cursor(queue)?.unwrap_or_default();
     change(&mut cursor);
     tables.put_cursor(queue, Some(cursor))
@@ -38,7 +42,8 @@ pub fn deliver<T: Tables>(
     header.inbox_bytes += u64::from(body_len);
     let received_at_ms = Some(header.network_time(context.now).unwrap_or(context.wall_clock).as_millis() as u64);
     let (order, stored_by) = (header.received, context.incarnation);
-    let message = Incoming { id, order, stream, position, body_len, received_at_ms, stored_by, in_doubt, damaged: false };
+    let message =
+        Incoming { id, order, stream, position, body_len, received_at_ms, stored_by, in_doubt, damaged: false };
     tables.insert_incoming(&message, content)
 }
 

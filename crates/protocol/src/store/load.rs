@@ -44,7 +44,9 @@ pub fn load<T: Tables>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
                 let (seq, position, len) = (row.borrow().id.seq, row.borrow().position, tables.stored_len(&row));
-                let Some(left) = room.checked_sub(len) else { return Ok(Loaded { next: Some((position, len)), ..loaded }) };
+                let Some(left) = room.checked_sub(len) else {
+                    return Ok(Loaded { next: Some((position, len)), ..loaded });
+                };
                 room = left;
                 match tables.read_outgoing(&row)? {
                     Some((content, keying)) => loaded.messages.push(Message { seq, position, content, keying }),

@@ -1,7 +1,8 @@
 //! Tables in memory, for simulations and tests. A clone is a snapshot of the disk.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Outgoing, Progress, Start, Stored, Tables,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Outgoing, Progress,
+    Start, Stored, Tables,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -65,7 +66,11 @@ impl MemoryTables {
         if message.progress == Progress::Pending {
             self.by_deadline.insert((message.deadline, message.id));
         }
-        put(&mut self.by_position, (message.queue(), message.position), (!message.progress.is_settled()).then_some(message.id));
+        put(
+            &mut self.by_position,
+            (message.queue(), message.position),
+            (!message.progress.is_settled()).then_some(message.id),
+        );
     }
 }
 

@@ -34,18 +34,26 @@ pub fn withdraw<T: Tables>(
     reason: Reason,
 ) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
-    for_each(tables, queue, positions, |tables, row| give_up(tables, context, row, reason).map(|change| changes.extend(change)))?;
+    for_each(tables, queue, positions, |tables, row| {
+        give_up(tables, context, row, reason).map(|change| changes.extend(change))
+    })?;
     Ok(changes)
 }
 
 /// It fails at once only if no share of it can exist. An earlier incarnation may have keyed it on a later disk.
-fn give_up<T: Tables>(tables: &mut T, context: &Context, row: T::OutboxRow, reason: Reason) -> Result<Option<Change>, T::Error> {
+fn give_up<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    row: T::OutboxRow,
+    reason: Reason,
+) -> Result<Option<Change>, T::Error> {
     let message: Outgoing = *row.borrow();
     if message.progress != Progress::Pending {
         return Ok(None);
     }
     let may_be_out = message.keyed || message.id.run != context.incarnation;
-    let progress = if may_be_out { Progress::Overdue(reason) } else { Progress::Failed { reason, maybe_delivered: false } };
+    let progress =
+        if may_be_out { Progress::Overdue(reason) } else { Progress::Failed { reason, maybe_delivered: false } };
     set_progress(tables, row, progress)?;
     Ok(Some(Change::Withdrawn(Outgoing { progress, ..message })))
 }
@@ -68,7 +76,8 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
     let mut changes = Vec::new();
     for due in std::iter::once(running(now)).chain(least_network_time.map(network)) {
         for row in tables.due(due, BATCH)? {
-            let reason = if revoked.contains(&row.borrow().id.to) { Reason::RecipientRevoked } else { Reason::Deadline };
+            let reason =
+                if revoked.contains(&row.borrow().id.to) { Reason::RecipientRevoked } else { Reason::Deadline };
             changes.extend(give_up(tables, context, row, reason)?);
         }
     }

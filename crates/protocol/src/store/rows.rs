@@ -110,7 +110,10 @@ pub enum Progress {
     Collected,
     /// The recipient lost it, and it cannot be sent again.
     DeliveredButLost,
-    Failed { reason: Reason, maybe_delivered: bool },
+    Failed {
+        reason: Reason,
+        maybe_delivered: bool,
+    },
 }
 
 impl Progress {

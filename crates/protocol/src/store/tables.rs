@@ -31,13 +31,22 @@ pub trait Tables {
     /// This and the next two find only unsettled messages.
     fn outgoing(&mut self, id: MessageId) -> Result<Option<Self::OutboxRow>, Self::Error>;
     /// The first `limit`, by position.
-    fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
+    fn queued(
+        &mut self,
+        queue: QueueId,
+        positions: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// The first `limit` of those that are pending, by deadline.
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// A row that is now settled becomes history, and its content and key are erased.
     fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
     /// Updates the rows too. They have one ledger between them.
-    fn insert_keyings(&mut self, keyed: Vec<(Self::OutboxRow, &Keying)>, exposure: &Exposure) -> Result<(), Self::Error>;
+    fn insert_keyings(
+        &mut self,
+        keyed: Vec<(Self::OutboxRow, &Keying)>,
+        exposure: &Exposure,
+    ) -> Result<(), Self::Error>;
     /// The bytes that [`Self::read_outgoing`] would bring into memory.
     fn stored_len(&self, row: &Self::OutboxRow) -> usize;
     /// `None` only if a checksum is wrong. A read that fails is an error.

@@ -5,6 +5,7 @@
 //! control: 1 | encrypted CBOR control frame | tag
 //! ```
 
+use super::cbor::append;
 use super::{Control, Malformed, Manifest, TransferId, forward_header};
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
@@ -101,7 +102,13 @@ impl<'a> ShareFrame<'a> {
     }
 }
 
-fn append_shares(mut bytes: Vec<u8>, manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
+fn append_shares(
+    mut bytes: Vec<u8>,
+    manifest: &[u8],
+    (index, stripe): (u16, u16),
+    data: &[u8],
+    key: &TagKey,
+) -> Vec<u8> {
     let start = bytes.len();
     bytes.push(SHARES);
     append(&Place { index, stripe: (stripe > 0).then_some(stripe) }, &mut bytes);
@@ -110,10 +117,6 @@ fn append_shares(mut bytes: Vec<u8>, manifest: &[u8], (index, stripe): (u16, u16
     let tag = key.tag(&bytes[start..]);
     bytes.extend_from_slice(&tag);
     bytes
-}
-
-pub(super) fn append(value: &impl Encode<()>, bytes: &mut Vec<u8>) {
-    minicbor::encode(value, bytes).expect("a vector takes all that is written");
 }
 
 #[derive(Clone, Copy, Debug)]

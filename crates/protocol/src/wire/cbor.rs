@@ -83,3 +83,7 @@ pub mod postcard_bytes {
         postcard::from_bytes(decoder.bytes()?).map_err(decode::Error::message)
     }
 }
+
+pub(super) fn append(value: &impl minicbor::Encode<()>, bytes: &mut Vec<u8>) {
+    minicbor::encode(value, bytes).expect("a vector takes all that is written");
+}

@@ -208,7 +208,11 @@ pub struct TransferAck {
 
 impl Offer {
     pub fn slots_to_link(&self) -> Vec<Slot> {
-        self.please_link.iter().flatten().map(|&(operator, index)| Slot { operator: OperatorId(operator), index }).collect()
+        self.please_link
+            .iter()
+            .flatten()
+            .map(|&(operator, index)| Slot { operator: OperatorId(operator), index })
+            .collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Says which messages a transfer carries, and how they are shared.
 
 use super::Malformed;
-use super::body::append;
+use super::cbor::append;
 use crate::Incarnation;
 use crate::ids::short_hash;
 use minicbor::{Decode, Encode};
@@ -61,10 +61,14 @@ impl Manifest {
             let gap = (pair[1] - pair[0] - 1) as i64;
             (gap > 0).then_some(-gap).into_iter().chain([i64::from(shape.share_len)])
         };
-        let more = (self.seqs.len() > 1).then(|| self.seqs.windows(2).zip(&self.train.shapes()[1..]).flat_map(step).collect());
+        let more =
+            (self.seqs.len() > 1).then(|| self.seqs.windows(2).zip(&self.train.shapes()[1..]).flat_map(step).collect());
         let (incarnation, sharing) = (self.incarnation, (self.sharing != self.incarnation).then_some(self.sharing));
         let mut bytes = Vec::new();
-        append(&Fields { incarnation, first_seq: self.seqs[0], first_share_len: share_len, codec, n, z, k, more, sharing }, &mut bytes);
+        append(
+            &Fields { incarnation, first_seq: self.seqs[0], first_share_len: share_len, codec, n, z, k, more, sharing },
+            &mut bytes,
+        );
         bytes
     }
 

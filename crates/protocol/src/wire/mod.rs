@@ -1,21 +1,17 @@
 //! What travels on links: frames, and inside some of them the bodies that only offices read.
 
+mod bits;
 mod body;
 mod cbor;
+mod control;
 mod frame;
+mod manifest;
 mod report;
-mod sets;
-mod talk;
-mod uptime;
 
-pub use body::{Body, PART_LEN, ShareHeader, tag_key};
+pub use bits::Bits;
+pub use body::{Body, SealedControl, ShareFrame, tag_key};
+pub use control::{Ack, Control, Demand, Greeting, Latest, Offer, QueueAck, QueueOffer, Serial, TransferAck};
 pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Refusal, forward_header};
+pub use manifest::{Manifest, TransferId};
 pub use report::LinkReport;
-pub use sets::{Bits, Seqs};
-pub use talk::{Account, Offer, PartialAccount, RunAccount, RunOffer, Stamp, Tail, Talk};
-pub use uptime::{LatestRun, Uptime};
-
-pub(crate) fn append(value: &impl serde::Serialize, bytes: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("our own types have known lengths")
-}

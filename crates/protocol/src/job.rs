@@ -1,0 +1,103 @@
+//! Splitting and joining, handed out so that a busy office can do them on other threads.
+
+mod gathered;
+
+pub(crate) use gathered::Gathered;
+
+use crate::store::Content;
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Crew, Entropy, Error, Key, Shares, Train};
+
+pub struct Job {
+    pub(crate) peer: OfficeId,
+    /// Tells a result that is still wanted from one whose work was dropped and begun again.
+    pub(crate) ticket: u64,
+    pub(crate) train: Train,
+    pub(crate) work: Work,
+}
+
+pub struct Done {
+    pub(crate) peer: OfficeId,
+    pub(crate) ticket: u64,
+    pub(crate) output: Output,
+}
+
+pub(crate) enum Work {
+    /// A message with no key has one drawn.
+    Split(Vec<(Content, Option<Key>)>),
+    /// One stripe, while others are still to come.
+    Decode(usize, Gathered),
+    /// All stripes, in order.
+    Join(Vec<Stripe>),
+}
+
+pub(crate) enum Stripe {
+    Gathered(Gathered),
+    Decoded(Vec<u8>),
+}
+
+pub(crate) enum Output {
+    Split(Result<(Vec<Key>, Shares), Error>),
+    Decoded(Result<Vec<u8>, Error>),
+    Joined(Result<Vec<Content>, Error>),
+}
+
+impl Job {
+    /// Roughly how many bytes it works through.
+    pub fn bytes(&self) -> usize {
+        let columns =
+            if let Work::Decode(stripe, _) = self.work { self.train.columns(stripe).len() } else { self.train.width() };
+        self.train.shape().needed() * columns
+    }
+
+    pub fn run(self, entropy: &mut dyn Entropy) -> Done {
+        self.run_with(Crew::Alone, entropy)
+    }
+
+    pub fn run_with(self, threads: Crew, entropy: &mut dyn Entropy) -> Done {
+        let Self { peer, ticket, train, work } = self;
+        let output = match work {
+            Work::Split(messages) => Output::Split(split(&train, threads, messages, entropy)),
+            Work::Decode(stripe, gathered) => Output::Decoded(train.decode(threads, stripe, &gathered.shares())),
+            Work::Join(stripes) => Output::Joined(join(&train, threads, stripes)),
+        };
+        Done { peer, ticket, output }
+    }
+}
+
+fn split(
+    train: &Train,
+    threads: Crew,
+    messages: Vec<(Content, Option<Key>)>,
+    entropy: &mut dyn Entropy,
+) -> Result<(Vec<Key>, Shares), Error> {
+    let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();
+    let key_for = |(key, shape): (Option<Key>, _)| key.map_or_else(|| Key::draw(shape, entropy), Ok);
+    let keys: Vec<Key> = keys.into_iter().zip(train.shapes()).map(key_for).collect::<Result<_, _>>()?;
+    let messages: Vec<_> =
+        keys.iter().zip(&contents).map(|(key, content)| (key, &content.envelope, &content.body[..])).collect();
+    let shares = train.split(threads, &messages)?;
+    Ok((keys, shares))
+}
+
+fn join(train: &Train, threads: Crew, stripes: Vec<Stripe>) -> Result<Vec<Content>, Error> {
+    let decode = |(at, stripe)| match stripe {
+        Stripe::Gathered(gathered) => train.decode(threads, at, &gathered.shares()),
+        Stripe::Decoded(pieces) => Ok(pieces),
+    };
+    let decoded = stripes.into_iter().enumerate().map(decode).collect::<Result<_, _>>()?;
+    let unpacked = train.unpack(threads, decoded).into_iter();
+    unpacked.map(|message| message.map(|(envelope, body)| Content { envelope, body: body.into() })).collect()
+}
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Job({} for office {})", self.ticket, self.peer.0)
+    }
+}
+
+impl std::fmt::Debug for Done {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Done({} for office {})", self.ticket, self.peer.0)
+    }
+}

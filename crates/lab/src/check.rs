@@ -3,6 +3,7 @@
 mod delivery;
 mod exposure;
 mod history;
+mod leaks;
 mod marks;
 
 pub use exposure::worst_coalition;
@@ -112,6 +113,7 @@ pub fn check(workload: &Workload, record: &Record) -> Verdict {
         marks::check(&rows, &record.received, &history, &mut verdict);
         exposure::check(&rows, record, &history, &mut verdict);
     }
+    leaks::check(workload, &record.observed, &mut verdict);
     verdict
 }
 

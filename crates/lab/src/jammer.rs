@@ -7,7 +7,7 @@ mod tamper;
 #[cfg(test)]
 mod tests;
 
-use crate::tap::{KnowsMembers, Observation, label};
+use crate::tap::{KnowsMembers, Tampering};
 use crate::workload::Jam;
 use memory::Memory;
 use splitmesh_protocol::wire::Frame;
@@ -139,7 +139,7 @@ impl Jammer {
         if forge {
             let forged = tamper::forge(&parcel.frame, self.relay.roster(), &mut self.rng);
             // First, so that it would take the real share's place if it could.
-            self.send(Parcel { to: parcel.to, frame: labelled(parcel.to, None, forged) });
+            self.send(Parcel { to: parcel.to, frame: labelled(parcel.to, Tampering::Invented, forged) });
         }
         if replay {
             if let Some(old) = self.memory.recall(&mut self.rng) {
@@ -167,17 +167,15 @@ impl Jammer {
         if !altered && !misrouted {
             return Some(Parcel { to, frame });
         }
-        let mut counts_as = Observation::of(&Frame::parse(&frame).ok()?, || None);
         if misrouted {
             let others = self.links.len().checked_sub(1).filter(|others| *others > 0)?;
             let wrong =
                 *self.links.keys().filter(|member| **member != to).nth(self.rng.u32(..others as u32) as usize)?;
-            (frame, to, counts_as) = (tamper::readdress(&frame, to, wrong)?, wrong, None);
+            (frame, to) = (tamper::readdress(&frame, to, wrong)?, wrong);
         }
-        if altered {
-            tamper::alter(&mut frame, &mut self.rng);
-        }
-        Some(Parcel { to, frame: labelled(to, counts_as, frame) })
+        let alteration = altered.then(|| tamper::alter(&mut frame, &mut self.rng));
+        let tampering = alteration.filter(|_| !misrouted).unwrap_or(Tampering::Invented);
+        Some(Parcel { to, frame: labelled(to, tampering, frame) })
     }
 
     fn hold(&mut self, parcel: Parcel) {
@@ -222,8 +220,8 @@ impl Jammer {
 }
 
 /// Only relays have taps. A frame is cut short if its label would not fit.
-fn labelled(to: Member, counts_as: Option<Observation>, frame: Vec<u8>) -> Vec<u8> {
-    let mut frame = if matches!(to, Member::Relay(_)) { label(counts_as, &frame) } else { frame };
+fn labelled(to: Member, tampering: Tampering, frame: Vec<u8>) -> Vec<u8> {
+    let mut frame = if matches!(to, Member::Relay(_)) { tampering.label(&frame) } else { frame };
     frame.truncate(MAX_FRAME);
     frame
 }

@@ -10,7 +10,7 @@ pub use rig::{Rig, Role, Spec};
 
 use crate::jammer::Jammer;
 use crate::shaper::Shaper;
-use crate::tap::{Tap, TapFile};
+use crate::tap::{Entry, Tap, TapFile};
 use anyhow::Result;
 use splitmesh_node::net::Tcp;
 use splitmesh_node::relay::Relaying;
@@ -40,7 +40,7 @@ pub fn run(args: &Args) -> Result<()> {
         Role::Relay => relay::run_with(&args.dir, shape, |relay| {
             let mut jammer = Jammer::new(relay, spec.seed);
             jammer.set(panel.jamming());
-            let machine = Tap::new(jammer, spec.observe);
+            let machine = Tap::new(jammer, spec.observe).sampling();
             Ok(Rigged { machine, file: TapFile::open(&rig.tap_path())?, panel: panel.clone(), counted: 0 })
         }),
     }
@@ -66,7 +66,10 @@ impl Relaying for Rigged {
 
     fn before_advance(&mut self) -> Result<()> {
         while let Some(observation) = self.machine.poll_observation() {
-            self.file.append(&observation)?;
+            self.file.append(&Entry::Share(observation))?;
+        }
+        while let Some(sample) = self.machine.poll_sample() {
+            self.file.append(&Entry::Sample(sample))?;
         }
         let jammer = self.machine.inner_mut();
         jammer.set(self.panel.jamming());

@@ -4,7 +4,7 @@ mod files;
 mod observed;
 pub mod parts;
 
-pub use observed::{Observed, RelayRef, Sharing, SharingRef, Sighting};
+pub use observed::{Observed, RelayRef, ShareBytes, Sharing, SharingRef, Sighting};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,38 +1,55 @@
-//! A tap on a relay's input: which share of which message it was shown. No I/O here, so the simulator uses it too.
+//! A tap on a relay's input: which share of which message it was shown, and what else it could read. No I/O here, so
+//! the simulator uses it too.
 
 mod file;
 mod label;
 
-pub use file::TapFile;
-pub(crate) use label::label;
+pub use file::{Entry, TapFile};
+pub(crate) use label::Tampering;
 
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use splitmesh_protocol::wire::{Frame, ShareHeader};
-use splitmesh_protocol::{LinkAction, LinkId, Machine, MessageId, Notice, RunId, Time};
+use splitmesh_protocol::wire::{Body, Frame, ShareFrame};
+use splitmesh_protocol::{Incarnation, LinkAction, LinkId, Machine, MessageId, Notice, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
+use splitmesh_sharing::{Shape, TAG_LEN};
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
+/// In both codecs the first shares depend on the key alone, so a key that serves twice repeats their bytes.
+const KEY_SHARES: u16 = 4;
+/// Of each kind a tap samples this many frames, then one in two of as many again, then one in three, and so on.
+const SAMPLES_AT_FULL_RATE: u64 = 128;
+
+/// One stripe of one share of one message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Observation {
     pub id: MessageId,
-    pub sharing: RunId,
+    pub sharing: Incarnation,
     pub index: u16,
     pub n: u16,
     pub z: u16,
     pub k: u16,
+    pub stripe: u16,
+    /// Of its bytes.
+    pub digest: u32,
+    /// Its first bytes, if they are key.
+    pub head: Option<[u8; 8]>,
 }
 
-impl Observation {
-    /// The share in `frame`, if it holds one. `office` is whose link it came on, if an office's.
-    pub(crate) fn of(frame: &Frame<'_>, office: impl FnOnce() -> Option<OfficeId>) -> Option<Self> {
-        let (from, to, body) = match *frame {
-            Frame::Forward { to, body, .. } => (office()?, to, body),
-            Frame::Pass { from, to, body } => (from, to, body),
-            _ => return None,
-        };
-        let ShareHeader { run, seq, sharing, shape, index, .. } = ShareHeader::peek(body)?;
-        Some(Self { id: MessageId { from, to, run, seq }, sharing, index, n: shape.n, z: shape.z, k: shape.k })
-    }
+/// All that a frame between offices shows a relay, but for shares' bytes and their tag.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sample {
+    pub kind: SampleKind,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SampleKind {
+    ShareHeader,
+    /// Every body that holds no share.
+    Control,
 }
 
 /// Whether this is among the one message in `observe` that every tap keeps.
@@ -50,13 +67,22 @@ pub struct Tap<M> {
     inner: M,
     observe: u64,
     /// An office may be enrolled after it connects, so its key is kept until then.
-    peers: rustc_hash::FxHashMap<LinkId, Result<Member, PublicKey>>,
+    peers: FxHashMap<LinkId, Result<Member, PublicKey>>,
     observations: VecDeque<Observation>,
+    /// How many frames of each kind have gone by, if it takes samples.
+    counts: Option<[u64; 2]>,
+    samples: VecDeque<Sample>,
 }
 
 impl<M: Machine + KnowsMembers> Tap<M> {
     pub fn new(inner: M, observe: u64) -> Self {
-        Self { inner, observe, peers: Default::default(), observations: VecDeque::new() }
+        let (peers, observations, samples) = Default::default();
+        Self { inner, observe, peers, observations, counts: None, samples }
+    }
+
+    /// Makes it take samples too, for [`Self::poll_sample`].
+    pub fn sampling(self) -> Self {
+        Self { counts: Some([0; 2]), ..self }
     }
 
     pub fn inner(&self) -> &M {
@@ -71,6 +97,10 @@ impl<M: Machine + KnowsMembers> Tap<M> {
         self.observations.pop_front()
     }
 
+    pub fn poll_sample(&mut self) -> Option<Sample> {
+        self.samples.pop_front()
+    }
+
     fn office_on(&mut self, link: LinkId) -> Option<OfficeId> {
         let peer = self.peers.get_mut(&link)?;
         *peer = peer.or_else(|key| self.inner.member(&key).ok_or(key));
@@ -78,6 +108,41 @@ impl<M: Machine + KnowsMembers> Tap<M> {
             Ok(Member::Office(office)) => Some(*office),
             _ => None,
         }
+    }
+
+    fn look_at(&mut self, link: LinkId, frame: &[u8]) -> Option<()> {
+        let (from, to, body) = match Frame::parse(frame).ok()? {
+            Frame::Forward { to, body, .. } => (self.office_on(link)?, to, body),
+            Frame::Pass { from, to, body } => (from, to, body),
+            _ => return None,
+        };
+        let Ok(Body::Shares(shares)) = Body::parse(body) else { return self.sample(SampleKind::Control, body) };
+        self.sample(SampleKind::ShareHeader, &body[..body.len() - shares.data.len() - TAG_LEN]);
+        self.observe_shares(from, to, &shares)
+    }
+
+    fn observe_shares(&mut self, from: OfficeId, to: OfficeId, frame: &ShareFrame) -> Option<()> {
+        let (manifest, ShareFrame { index, stripe, mut data, .. }) = (frame.manifest().ok()?, *frame);
+        for (&seq, &Shape { n, z, k, share_len, .. }) in manifest.seqs.iter().zip(manifest.train.shapes()) {
+            let id = MessageId { from, to, run: manifest.incarnation, seq };
+            let bytes = data.split_off(..data.len().min(share_len as usize))?;
+            if is_observed(&id, self.observe) {
+                let digest = FxBuildHasher.hash_one(bytes) as u32;
+                let head = bytes.first_chunk().copied().filter(|_| index < KEY_SHARES);
+                let sharing = manifest.sharing;
+                self.observations.push_back(Observation { id, sharing, index, n, z, k, stripe, digest, head });
+            }
+        }
+        Some(())
+    }
+
+    fn sample(&mut self, kind: SampleKind, bytes: &[u8]) -> Option<()> {
+        let count = &mut self.counts.as_mut()?[kind as usize];
+        if count.is_multiple_of(self.observe + *count / SAMPLES_AT_FULL_RATE) {
+            self.samples.push_back(Sample { kind, bytes: bytes.to_vec() });
+        }
+        *count += 1;
+        Some(())
     }
 }
 
@@ -92,11 +157,12 @@ impl<M: Machine + KnowsMembers> Machine for Tap<M> {
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        let (seen, frame) = label::strip(frame).unwrap_or_else(|| {
-            (Frame::parse(frame).ok().and_then(|parsed| Observation::of(&parsed, || self.office_on(link))), frame)
-        });
-        self.observations.extend(seen.filter(|seen| is_observed(&seen.id, self.observe)));
-        self.inner.on_frame(now, link, frame);
+        let labelled = Tampering::strip(frame);
+        match labelled {
+            Some((tampering, frame)) => tampering.original(frame).and_then(|original| self.look_at(link, &original)),
+            None => self.look_at(link, frame),
+        };
+        self.inner.on_frame(now, link, labelled.map_or(frame, |(_, frame)| frame));
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {

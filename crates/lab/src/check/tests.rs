@@ -1,9 +1,11 @@
 //! Starts from a record that holds, and spoils it in one way at a time.
 
 use super::*;
-use crate::record::{Observed, Received, Sent, Sharing, State};
+use crate::record::{Observed, Received, Sent, ShareBytes, Sharing, State};
+use crate::tap::{Sample, SampleKind};
 use crate::workload::tests::parse;
 use crate::workload::{Message, Priority};
+use splitmesh_sharing::{Envelope, Key, Shape, TagKey, split};
 
 const TRAFFIC: &str = "10000,a,b,100\n11000,a,b,100\n12000,a,b,100\n";
 
@@ -252,6 +254,56 @@ fn only_a_senders_restore_excuses_a_second_sharing() {
         expect(&[Promise::Secrecy], faults, again);
     }
     expect(&[Promise::Secrecy], "", |case| case.see(&Sharing { z: 31, ..sharing(0, "first") }, "r0", 0));
+}
+
+/// Shows the taps the first shares of `row`, as the real code makes them from the key that `key_seed` gives.
+fn share_out(case: &mut Case, row: usize, n: u16, key_seed: u64) {
+    let (shape, mut body) = (Shape::new(n, 32, 34, 5000).unwrap(), [0; 4000]);
+    let mut key = vec![0; 32 * shape.share_len as usize];
+    fastrand::Rng::with_seed(key_seed).fill(&mut key);
+    fastrand::Rng::with_seed(row as u64 + 100).fill(&mut body);
+    let shares = split(&shape, &Key::from_bytes(key), &Envelope::default(), &body).unwrap();
+    let sharing = case.record.observed.sharing(&sharing(row, "first"));
+    for index in 0..4 {
+        let head = shares.get(index).first_chunk().copied();
+        case.record.observed.see_bytes(ShareBytes { sharing, index, stripe: 0, digest: key_seed as u32, head });
+    }
+}
+
+#[test]
+fn a_key_used_twice_or_a_share_that_changes_breaks_promise_3_in_either_codec() {
+    for n in [72, 300] {
+        let share = |keys: [(usize, u64); 2]| {
+            move |case: &mut Case| keys.into_iter().for_each(|(row, key)| share_out(case, row, n, key))
+        };
+        expect(&[], "", share([(0, 1), (1, 2)]));
+        expect(&[], "", share([(0, 1), (0, 1)]));
+        assert!(expect(&[Promise::Secrecy], "", share([(0, 1), (1, 1)])).breaches[0].detail.contains("uses key"));
+        assert!(expect(&[Promise::Secrecy], "", share([(0, 1), (0, 2)])).breaches[0].detail.contains("changed"));
+    }
+}
+
+#[test]
+fn a_channel_name_or_a_length_in_the_clear_breaks_promise_3() {
+    /// Control frames that are sealed as real ones are, after `leak` has had its way with each.
+    fn sampled(kind: SampleKind, frames: u32, leak: impl Fn(&mut Vec<u8>, u32)) -> impl FnOnce(&mut Case) {
+        move |case| {
+            (case.workload.channels, case.workload.traffic[0].channel) = (vec!["payroll".into()], Some(0));
+            for count in 0..frames {
+                let mut bytes = [&[1][..], &count.to_be_bytes(), &vec![0; 28 + 32 * (count as usize % 3)]].concat();
+                TagKey::derive(&[7; 32], &[]).seal(&[1], &mut bytes, 1);
+                leak(&mut bytes, 4096 + count * 977);
+                case.record.observed.add_sample(Sample { kind, bytes });
+            }
+        }
+    }
+    let (broken, control) = ([Promise::Secrecy], SampleKind::Control);
+    expect(&[], "", sampled(control, 20_000, |_, _| {}));
+    for kind in [control, SampleKind::ShareHeader] {
+        expect(&broken, "", sampled(kind, 1, |bytes, _| bytes.extend(b"payroll")));
+    }
+    expect(&broken, "", sampled(control, 20, |bytes, length| bytes[9..13].copy_from_slice(&length.to_be_bytes())));
+    expect(&broken, "", sampled(control, 20, |bytes, length| bytes.extend(length.to_le_bytes())));
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! What a jammer can do to one forwarded frame, knowing the whole format and none of the offices' keys.
 
+use crate::tap::Tampering;
 use fastrand::Rng;
-use splitmesh_protocol::RunId;
-use splitmesh_protocol::wire::{Body, Frame, Refusal, ShareHeader, Talk};
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::wire::{Body, Control, Frame, Refusal, Serial, ShareFrame};
 use splitmesh_roster::{Member, OfficeId, Roster};
 use splitmesh_sharing::TagKey;
 
 /// About the length of the headers, which would otherwise hardly ever be hit.
-const HEADERS: usize = 24;
+const HEADERS: usize = 32;
 const ONE_REFUSAL_IN: u8 = 32;
 
 /// What a relay can tell of a frame between two offices.
@@ -22,7 +23,7 @@ impl Forwarded {
     /// `None` for a frame of the relay's own.
     pub fn of(frame: &[u8], next_hop: Member) -> Option<Self> {
         let (from, to, body) = route(frame, next_hop)?;
-        Some(Self { from, to, is_control: ShareHeader::peek(body).is_none() })
+        Some(Self { from, to, is_control: !matches!(Body::parse(body), Ok(Body::Shares(_))) })
     }
 
     pub fn is_between(&self, offices: [OfficeId; 2]) -> bool {
@@ -39,9 +40,11 @@ fn route(frame: &[u8], next_hop: Member) -> Option<(OfficeId, OfficeId, &[u8])> 
     }
 }
 
-pub fn alter(frame: &mut [u8], rng: &mut Rng) {
+pub fn alter(frame: &mut [u8], rng: &mut Rng) -> Tampering {
     let within = if rng.bool() { frame.len().min(HEADERS) } else { frame.len() };
-    frame[rng.usize(..within)] ^= rng.u8(1..);
+    let (at, mask) = (rng.usize(..within), rng.u8(1..));
+    frame[at] ^= mask;
+    Tampering::Altered { at, mask }
 }
 
 /// The frame that was meant for `right`, in the form that `wrong` expects.
@@ -67,41 +70,32 @@ pub fn forge(model: &[u8], roster: &Roster, rng: &mut Rng) -> Vec<u8> {
     }
     let guess = TagKey::derive(&std::array::from_fn(|_| rng.u8(..)), &[]);
     let invented = match Body::parse(body) {
-        Ok(Body::Share(header, data)) => invent_share(header, data.len(), &guess, rng),
-        Ok(Body::Talk(talk)) => Body::Talk(invent_talk(talk, rng)).seal(&guess),
-        Err(_) => return refusal(),
+        Ok(Body::Shares(shares)) => invent_shares(&shares, &guess, rng),
+        _ => Some(invent_control(&guess, rng)),
     };
-    *body = &invented;
+    let Some(invented) = &invented else { return refusal() };
+    *body = invented;
     frame.encode()
 }
 
-fn invent_share(mut header: ShareHeader, len: usize, key: &TagKey, rng: &mut Rng) -> Vec<u8> {
+fn invent_shares(model: &ShareFrame, key: &TagKey, rng: &mut Rng) -> Option<Vec<u8>> {
+    let (mut manifest, mut index) = (model.manifest().ok()?, model.index);
     match rng.u8(..4) {
-        0 => header.index = rng.u16(..header.shape.n),
-        1 => header.seq = header.seq.saturating_add(rng.u64(1..1000)),
-        2 => header.sharing = RunId(rng.u64(..)),
+        0 => index = rng.u16(..manifest.train.shape().n),
+        1 => {
+            let ahead = rng.u64(1..1000).min(u64::MAX - manifest.seqs.last()?);
+            manifest.seqs.iter_mut().for_each(|seq| *seq += ahead);
+        }
+        2 => manifest.sharing = Incarnation(rng.u64(..)),
         _ => {}
     }
-    let mut data = vec![0; len];
+    let mut data = vec![0; model.data.len()];
     rng.fill(&mut data);
-    Body::Share(header, &data).seal(key)
+    Some(ShareFrame::seal(&manifest.encode(), (index, model.stripe), &data, key))
 }
 
-/// A receipt for what was never delivered, a report that all was given up, or one that no relay can be reached.
-fn invent_talk(mut talk: Box<Talk>, rng: &mut Rng) -> Box<Talk> {
-    talk.stamp.count = talk.stamp.count.saturating_add(rng.u64(1..1000));
-    for run in talk.account.iter_mut().flat_map(|account| &mut account.runs) {
-        run.next = run.next.saturating_add(rng.u64(1..100));
-        if rng.bool() {
-            run.passed.insert(0..run.next);
-        }
-    }
-    for run in talk.offer.iter_mut().flat_map(|offer| &mut offer.runs) {
-        (run.floor, run.from, run.wanted) = (run.end, run.end, Default::default());
-    }
-    if let Some(report) = &mut talk.report {
-        report.version = report.version.saturating_add(1);
-        report.slots.clear();
-    }
-    talk
+/// A relay can read no control frame, so it has no model for one: this claims to come from a new incarnation.
+fn invent_control(key: &TagKey, rng: &mut Rng) -> Vec<u8> {
+    let serial = Serial { incarnation: Incarnation(rng.u64(..)), count: rng.u64(..1000) };
+    Control { ask: Control::MAX_LANES, ..Control::bare(serial, None) }.seal(key)
 }

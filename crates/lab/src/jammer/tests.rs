@@ -1,16 +1,18 @@
 //! A jammer is the first relay of a lane, and a tapped honest relay is the second.
 
 use super::*;
-use crate::tap::{Tap, is_observed};
-use splitmesh_protocol::wire::{Body, ShareHeader};
-use splitmesh_protocol::{MessageId, RunId};
+use crate::tap::{Observation, Sample, SampleKind, Tap, is_observed};
+use splitmesh_flow::Slot;
+use splitmesh_protocol::wire::{Body, Manifest, ShareFrame};
+use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
-use splitmesh_sharing::{Shape, TagKey};
+use splitmesh_sharing::{Shape, TagKey, Train};
 
 const SENDER: OfficeId = OfficeId(0);
 const RECIPIENT: OfficeId = OfficeId(1);
 const SHARES: u16 = 60;
+const SEQS: [u64; 2] = [6, 9];
 
 struct Bench {
     first: Tap<Jammer>,
@@ -25,15 +27,22 @@ fn key() -> TagKey {
     TagKey::derive(&[9; 32], &[])
 }
 
-fn share(index: u16) -> Vec<u8> {
-    let shape = Shape::new(SHARES, 30, 20, 4096).unwrap();
-    let header = ShareHeader { run: RunId(5), seq: 6, sharing: RunId(5), shape, index, part: 0 };
-    Body::Share(header, &vec![index as u8; shape.share_len as usize]).seal(&key())
+fn id(seq: u64) -> MessageId {
+    MessageId { from: SENDER, to: RECIPIENT, run: Incarnation(5), seq }
 }
 
-fn observation(index: u16) -> Observation {
-    let id = MessageId { from: SENDER, to: RECIPIENT, run: RunId(5), seq: 6 };
-    Observation { id, sharing: RunId(5), index, n: SHARES, z: 30, k: 20 }
+/// One lane's frame of a train. The bytes of each message's share follow from its number and the index.
+fn train(seqs: &[u64], index: u16) -> Vec<u8> {
+    let shape = |&seq: &u64| Shape::new(SHARES, 30, 20, 4096 + 100 * seq as usize).unwrap();
+    let train = Train::new(seqs.iter().map(shape).collect()).unwrap();
+    let data: Vec<u8> =
+        seqs.iter().flat_map(|seq| vec![index as u8 + *seq as u8; shape(seq).share_len as usize]).collect();
+    let manifest = Manifest { incarnation: Incarnation(5), sharing: Incarnation(5), seqs: seqs.to_vec(), train };
+    ShareFrame::seal(&manifest.encode(), (index, 0), &data, &key())
+}
+
+fn share(index: u16) -> Vec<u8> {
+    train(&SEQS, index)
 }
 
 fn observed(tap: &mut Tap<Jammer>) -> Vec<Observation> {
@@ -52,7 +61,7 @@ impl Bench {
         let network = Founded::new(&Blueprint::uniform(1, 2, 3), Keys::Seeded(1)).unwrap();
         let [mut first, mut second] = [0, 1].map(|relay| {
             let relay = Relay::new(&network.relays[relay], network.roster.clone(), 1, Time::ZERO).unwrap();
-            Tap::new(Jammer::new(relay, 1), 1)
+            Tap::new(Jammer::new(relay, 1), 1).sampling()
         });
         let connect = |tap: &mut Tap<Jammer>, key| {
             let link = tap.on_incoming(Time::ZERO).unwrap();
@@ -77,12 +86,15 @@ impl Bench {
         std::iter::from_fn(|| self.first.poll_link()).filter_map(sent).collect()
     }
 
+    fn hand_over(&mut self, body: &[u8], via: Option<Slot>) {
+        self.first.on_frame(self.now, self.links[0], &Frame::Forward { to: RECIPIENT, via, body }.encode());
+    }
+
     fn forward_all(&mut self, through_second: bool) -> Vec<(LinkId, Vec<u8>)> {
         let via = through_second.then(|| self.second.inner().relay().slot());
         let mut output = Vec::new();
         for index in 0..SHARES {
-            let frame = Frame::Forward { to: RECIPIENT, via, body: &share(index) }.encode();
-            self.first.on_frame(self.now, self.links[0], &frame);
+            self.hand_over(&share(index), via);
             output.extend(self.output());
         }
         for (_, frame) in output.iter().filter(|(link, _)| *link == self.links[3]) {
@@ -92,8 +104,30 @@ impl Bench {
     }
 }
 
+/// What a tap sees of the train's messages when each travels alone.
 fn all_observations() -> Vec<Observation> {
-    (0..SHARES).map(observation).collect()
+    let mut bench = Bench::new(Jamming::default());
+    for (index, seq) in (0..SHARES).flat_map(|index| SEQS.map(|seq| (index, seq))) {
+        bench.hand_over(&train(&[seq], index), None);
+    }
+    observed(&mut bench.first)
+}
+
+#[test]
+fn a_tap_sees_each_share_with_its_bytes_and_samples_the_rest() {
+    let seen = all_observations();
+    assert_eq!(seen.len(), SEQS.len() * usize::from(SHARES));
+    assert!(matches!(seen[3], Observation { index: 1, n: SHARES, z: 30, k: 20, stripe: 0, head: Some([10, ..]), .. }));
+    assert_eq!((seen[3].id, seen[3].sharing), (id(9), Incarnation(5)));
+    assert_eq!(seen.iter().map(|each| each.digest).collect::<BTreeSet<_>>().len(), seen.len());
+
+    let mut bench = Bench::new(Jamming::default());
+    bench.hand_over(&share(0), None);
+    (0..10_000).for_each(|_| bench.hand_over(b"\x01sealed", None));
+    let samples: Vec<_> = std::iter::from_fn(|| bench.first.poll_sample()).collect();
+    assert!(samples[0].kind == SampleKind::ShareHeader && share(0).starts_with(&samples[0].bytes));
+    assert_eq!(samples[1], Sample { kind: SampleKind::Control, bytes: b"\x01sealed".to_vec() });
+    assert!((300..1000).contains(&samples.len()), "{}", samples.len());
 }
 
 #[test]
@@ -155,10 +189,13 @@ fn a_replayer_sends_old_frames_as_well() {
 fn forgeries_parse_but_bear_no_valid_tag_and_are_not_observed() {
     let mut bench = Bench::new(Jamming { forge: true, ..Jamming::default() });
     let output = bench.forward_all(false);
-    let bodies = output.iter().filter_map(|(_, frame)| body_of(frame));
-    let (real, forged): (Vec<_>, Vec<_>) = bodies.partition(|body| Body::is_tagged_by(body, &key()));
+    let shares = output.iter().filter_map(|(_, frame)| body_of(frame)).map(|body| match Body::parse(body) {
+        Ok(Body::Shares(shares)) => shares,
+        other => panic!("{other:?}"),
+    });
+    let (real, forged): (Vec<_>, Vec<_>) = shares.partition(|shares| shares.is_tagged_by(&key()));
     assert_eq!(real.len(), usize::from(SHARES));
-    assert!(forged.len() > 40 && forged.iter().all(|body| ShareHeader::peek(body).is_some()));
+    assert!(forged.len() > 40 && forged.iter().all(|shares| shares.manifest().is_ok()));
     bench.forward_all(true);
     assert_eq!(observed(&mut bench.second), all_observations());
 }
@@ -184,8 +221,7 @@ fn control_frames_can_be_dropped_or_stalled_while_shares_pass() {
     for jam in [Jam::DropControl { fraction: 1.0 }, Jam::Stall] {
         let mut bench = Bench::new(Jamming::default().with(jam));
         assert_eq!(bench.forward_all(false).len(), usize::from(SHARES));
-        let frame = Frame::Forward { to: RECIPIENT, via: None, body: &[0xfe; 60] }.encode();
-        bench.first.on_frame(Time::ZERO, bench.links[0], &frame);
+        bench.hand_over(b"\x01sealed", None);
         assert_eq!(bench.output(), []);
         bench.now = bench.first.advance(Time::ZERO).min(Duration::from_secs(1));
         assert_eq!(bench.output().len(), usize::from(jam == Jam::Stall));
@@ -208,6 +244,6 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn one_message_in_n_is_observed() {
-    let kept = (0..10_000).filter(|&seq| is_observed(&MessageId { seq, ..observation(0).id }, 10)).count();
+    let kept = (0..10_000).filter(|&seq| is_observed(&id(seq), 10)).count();
     assert!((900..1100).contains(&kept), "{kept}");
 }

@@ -2,7 +2,7 @@
 
 use super::panel::Panel;
 use crate::shaper::Place;
-use crate::tap::{Observation, TapFile};
+use crate::tap::{Entry, TapFile};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
@@ -70,8 +70,8 @@ impl Rig {
     }
 
     /// All that the node's tap has seen, over all its runs.
-    pub fn observations(&self) -> io::Result<impl Iterator<Item = io::Result<Observation>> + use<>> {
-        TapFile::read(self.tap_path())
+    pub fn tapped(&self) -> io::Result<Vec<Entry>> {
+        TapFile::read(&self.tap_path())
     }
 }
 

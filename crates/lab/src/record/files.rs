@@ -1,7 +1,8 @@
 //! A record as a folder of CSV files.
 
-use super::{NodeUse, Observed, Received, Record, Sent, Sha256, Sharing};
+use super::{NodeUse, Observed, Received, Record, Sent, Sha256, ShareBytes, Sharing, SharingRef};
 use crate::table::{self, amount, flag, parse, word};
+use crate::tap::Sample;
 use anyhow::{Context, Result};
 use hex::FromHex;
 use std::collections::HashMap;
@@ -14,6 +15,8 @@ const MAYBE_DELIVERED: [&str; 1] = ["maybe_delivered"];
 const REDELIVERED: [&str; 1] = ["redelivered"];
 const OBSERVED: [&str; 6] = ["relay", "id", "sharing", "index", "z", "k"];
 const SHARINGS: [&str; 3] = ["id", "sharing", "n"];
+const SHARES: [&str; 6] = ["id", "sharing", "index", "stripe", "digest", "head"];
+const SAMPLES: [&str; 2] = ["kind", "bytes"];
 const NODES: [&str; 6] = ["name", "cpu_s", "peak_rss_mb", "up_bytes", "down_bytes", "jammed"];
 
 impl Record {
@@ -99,6 +102,13 @@ fn write_observed(observed: &Observed, dir: &Path) -> Result<()> {
         (&observed.relays()[usize::from(seen.relay.0)], id, sharing, seen.index, z, k)
     });
     table::write(&dir.join("observed.csv"), &OBSERVED, rows)?;
+    let shares = observed.share_bytes().iter().map(|bytes| {
+        let Sharing { id, sharing, .. } = &observed.sharings()[bytes.sharing.0 as usize];
+        (id, sharing, bytes.index, bytes.stripe, bytes.digest, bytes.head.map(hex::encode))
+    });
+    table::write(&dir.join("shares.csv"), &SHARES, shares)?;
+    let samples = observed.samples().iter().map(|sample| (sample.kind, hex::encode(&sample.bytes)));
+    table::write(&dir.join("samples.csv"), &SAMPLES, samples)?;
     let widths = observed.sharings().iter().filter_map(|each| Some((&each.id, &each.sharing, each.n?)));
     table::write(&dir.join("sharings.csv"), &SHARINGS, widths)
 }
@@ -128,5 +138,30 @@ fn read_observed(dir: &Path) -> Result<Observed> {
         })?;
         observed.set_widths(|each| widths.get(&(each.id.clone(), each.sharing.clone())).copied());
     }
+    if dir.join("shares.csv").exists() {
+        read_share_bytes(&dir.join("shares.csv"), &mut observed)?;
+    }
+    if dir.join("samples.csv").exists() {
+        table::read(&dir.join("samples.csv"), SAMPLES, |[kind, bytes]| {
+            observed.add_sample(Sample { kind: word("kind", kind)?, bytes: hex::decode(bytes).context("bytes")? });
+            Ok(())
+        })?;
+    }
     Ok(observed)
+}
+
+fn read_share_bytes(path: &Path, observed: &mut Observed) -> Result<()> {
+    let sharings = observed.sharings().to_vec();
+    let names = sharings.iter().map(|each| (each.id.as_str(), each.sharing.as_str()));
+    let known: HashMap<_, _> = names.zip((0..).map(SharingRef)).collect();
+    table::read(path, SHARES, |[id, sharing, index, stripe, digest, head]| {
+        observed.see_bytes(ShareBytes {
+            sharing: *known.get(&(id, sharing)).context("observed.csv has no such sharing")?,
+            index: parse("index", index)?,
+            stripe: parse("stripe", stripe)?,
+            digest: parse("digest", digest)?,
+            head: (!head.is_empty()).then(|| FromHex::from_hex(head)).transpose().context("head")?,
+        });
+        Ok(())
+    })
 }

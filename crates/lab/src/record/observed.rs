@@ -1,5 +1,7 @@
 //! Which relay saw which share, at eight bytes a sighting: a full run has 20 million of them.
 
+use crate::tap::{Observation, Sample};
+use anyhow::Context;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +29,23 @@ pub struct Sighting {
     pub index: u16,
 }
 
+/// What one stripe of a share held: see [`Observation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShareBytes {
+    pub sharing: SharingRef,
+    pub index: u16,
+    pub stripe: u16,
+    pub digest: u32,
+    pub head: Option<[u8; 8]>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Observed {
     relays: Vec<String>,
     sharings: Vec<Sharing>,
     sightings: Vec<Sighting>,
+    share_bytes: Vec<ShareBytes>,
+    samples: Vec<Sample>,
     #[serde(skip)]
     relay_refs: FxHashMap<String, RelayRef>,
     #[serde(skip)]
@@ -66,6 +80,21 @@ impl Observed {
         self.sightings.push(Sighting { sharing, relay, index });
     }
 
+    /// As [`Self::see`], with what the share held.
+    pub fn observe(&mut self, sharing: SharingRef, relay: RelayRef, seen: &Observation) {
+        let Observation { index, stripe, digest, head, .. } = *seen;
+        self.see(sharing, relay, index);
+        self.see_bytes(ShareBytes { sharing, index, stripe, digest, head });
+    }
+
+    pub fn see_bytes(&mut self, bytes: ShareBytes) {
+        self.share_bytes.push(bytes);
+    }
+
+    pub fn add_sample(&mut self, sample: Sample) {
+        self.samples.push(sample);
+    }
+
     /// Adds all that `other` holds.
     pub fn absorb(&mut self, other: &Self) -> anyhow::Result<()> {
         let relays = other.relays.iter().map(|name| self.relay(name)).collect::<Result<Vec<_>, _>>()?;
@@ -75,6 +104,11 @@ impl Observed {
             let Some((&sharing, &relay)) = known else { anyhow::bail!("a sighting names no known relay or sharing") };
             self.see(sharing, relay, seen.index);
         }
+        for bytes in &other.share_bytes {
+            let &sharing = sharings.get(bytes.sharing.0 as usize).context("a share's bytes name no known sharing")?;
+            self.see_bytes(ShareBytes { sharing, ..*bytes });
+        }
+        self.samples.extend_from_slice(&other.samples);
         Ok(())
     }
 
@@ -90,6 +124,11 @@ impl Observed {
         }
         self.sightings.iter_mut().for_each(|seen| seen.sharing = renumbered[seen.sharing.0 as usize]);
         self.sightings.sort_unstable();
+        self.share_bytes.iter_mut().for_each(|bytes| bytes.sharing = renumbered[bytes.sharing.0 as usize]);
+        self.share_bytes.sort_unstable();
+        self.share_bytes.dedup();
+        self.samples.sort_unstable();
+        self.samples.dedup();
     }
 
     /// By [`RelayRef`].
@@ -104,6 +143,14 @@ impl Observed {
 
     pub fn sightings(&self) -> &[Sighting] {
         &self.sightings
+    }
+
+    pub fn share_bytes(&self) -> &[ShareBytes] {
+        &self.share_bytes
+    }
+
+    pub fn samples(&self) -> &[Sample] {
+        &self.samples
     }
 
     pub(super) fn set_widths(&mut self, mut n: impl FnMut(&Sharing) -> Option<u16>) {

@@ -3,6 +3,7 @@
 use super::usage::{self, Usage};
 use crate::node::{Counters, Rig};
 use crate::record::{NodeUse, Record, Sharing};
+use crate::tap::Entry;
 use crate::workload::{Node, Workload};
 use anyhow::{Context, Result, bail};
 use rustc_hash::FxHashMap;
@@ -179,13 +180,19 @@ impl Fleet {
         let (observed, mut known) = (&mut record.observed, FxHashMap::default());
         for (_, member) in self.members.iter().filter(|(node, _)| matches!(node, Node::Relay(_))) {
             let relay = observed.relay(&member.name)?;
-            for seen in member.rig.observations()? {
-                let seen = seen.with_context(|| format!("cannot read the tap of {}", member.name))?;
+            for entry in member.rig.tapped().with_context(|| format!("cannot read the tap of {}", member.name))? {
+                let seen = match entry {
+                    Entry::Share(seen) => seen,
+                    Entry::Sample(sample) => {
+                        observed.add_sample(sample);
+                        continue;
+                    }
+                };
                 let sharing = known.entry((seen.id, seen.sharing, seen.n, seen.z, seen.k)).or_insert_with(|| {
                     let (id, sharing) = (seen.id.to_string(), format!("{:016x}", seen.sharing.0));
                     observed.sharing(&Sharing { id, sharing, z: seen.z, k: seen.k, n: Some(seen.n) })
                 });
-                observed.see(*sharing, relay, seen.index);
+                observed.observe(*sharing, relay, &seen);
             }
         }
         Ok(())

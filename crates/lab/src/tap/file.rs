@@ -1,22 +1,26 @@
-//! A tap's record on disk. It is written through a mapping, so a record costs no system call and outlives SIGKILL.
+//! A tap's record on disk. It is written through a mapping, so an entry costs no system call and outlives SIGKILL.
 //!
-//! The file is a row of windows of fixed-size records. Each run starts a new window, and unused records are zeros.
+//! The file is a row of windows, each of entries and then zeros. Each run starts a new window.
 
-use super::Observation;
+use super::{Observation, Sample};
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{FallocateFlags, fallocate};
-use splitmesh_protocol::{MessageId, RunId};
-use splitmesh_roster::OfficeId;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::MAX_FRAME;
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence};
 
-const FIELDS: usize = 40;
-const RECORD: usize = FIELDS + 2;
-/// Stored after the rest of a record, so that a kill cannot leave half of one.
+/// Stands before an entry and is stored after it, so that a kill cannot leave half of one.
 const WHOLE: u8 = 1;
-const WINDOW: usize = RECORD * 2048;
+const WINDOW: usize = 2 * (MAX_FRAME + 1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Share(Observation),
+    Sample(Sample),
+}
 
 pub struct TapFile {
     file: File,
@@ -30,30 +34,37 @@ impl TapFile {
         Ok(Self { file, window: None, used: 0 })
     }
 
-    pub fn append(&mut self, observation: &Observation) -> io::Result<()> {
-        let window = match &mut self.window {
-            Some(window) if self.used < WINDOW => window,
-            window => {
-                self.used = 0;
-                window.insert(add_window(&self.file)?)
-            }
+    pub fn append(&mut self, entry: &Entry) -> io::Result<()> {
+        let len = self.window.as_mut().and_then(|window| put(entry, &mut window[self.used..]));
+        self.used = match len {
+            Some(len) => self.used + len,
+            None => put(entry, self.window.insert(add_window(&self.file)?)).ok_or(ErrorKind::InvalidInput)?,
         };
-        let record = &mut window[self.used..][..RECORD];
-        postcard::to_slice(&Fields::from(observation), &mut record[..FIELDS]).map_err(io::Error::other)?;
-        compiler_fence(Ordering::SeqCst);
-        record[FIELDS] = WHOLE;
-        self.used += RECORD;
         Ok(())
     }
 
     /// A node that never started has no file, and has seen nothing.
-    pub fn read<P: AsRef<Path>>(path: P) -> io::Result<impl Iterator<Item = io::Result<Observation>> + use<P>> {
-        let mut file = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            file => Some(BufReader::with_capacity(WINDOW, file?)),
-        };
-        Ok(std::iter::from_fn(move || next_record(file.as_mut()?).transpose()))
+    pub fn read(path: &Path) -> io::Result<Vec<Entry>> {
+        let bytes = if path.exists() { std::fs::read(path)? } else { Vec::new() };
+        let mut entries = Vec::new();
+        for mut window in bytes.chunks(WINDOW) {
+            while let [WHOLE, rest @ ..] = window {
+                let entry;
+                (entry, window) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+                entries.push(entry);
+            }
+        }
+        Ok(entries)
     }
+}
+
+/// The bytes that it took, or `None` if there is no room.
+fn put(entry: &Entry, room: &mut [u8]) -> Option<usize> {
+    let (mark, rest) = room.split_first_mut()?;
+    let len = postcard::to_slice(entry, rest).ok()?.len();
+    compiler_fence(Ordering::SeqCst);
+    *mark = WHOLE;
+    Some(1 + len)
 }
 
 #[allow(unsafe_code)]
@@ -65,63 +76,24 @@ fn add_window(file: &File) -> io::Result<MmapMut> {
     unsafe { MmapOptions::new().offset(start).len(WINDOW).map_mut(file) }
 }
 
-fn next_record(file: &mut impl Read) -> io::Result<Option<Observation>> {
-    let mut record = [0; RECORD];
-    while record[FIELDS] != WHOLE {
-        match file.read_exact(&mut record) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
-            read => read?,
-        }
-    }
-    postcard::from_bytes::<Fields>(&record).map(|fields| Some(fields.into())).map_err(io::Error::other)
-}
-
-/// Byte arrays have a fixed length in postcard, and integers do not.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Fields {
-    offices: [[u8; 4]; 2],
-    numbers: [[u8; 8]; 3],
-    share: [[u8; 2]; 4],
-}
-
-impl From<&Observation> for Fields {
-    fn from(&Observation { id, sharing, index, n, z, k }: &Observation) -> Self {
-        Self {
-            offices: [id.from.0, id.to.0].map(u32::to_le_bytes),
-            numbers: [id.run.0, id.seq, sharing.0].map(u64::to_le_bytes),
-            share: [index, n, z, k].map(u16::to_le_bytes),
-        }
-    }
-}
-
-impl From<Fields> for Observation {
-    fn from(fields: Fields) -> Self {
-        let [from, to] = fields.offices.map(u32::from_le_bytes).map(OfficeId);
-        let [run, seq, sharing] = fields.numbers.map(u64::from_le_bytes);
-        let [index, n, z, k] = fields.share.map(u16::from_le_bytes);
-        Self { id: MessageId { from, to, run: RunId(run), seq }, sharing: RunId(sharing), index, n, z, k }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tap::SampleKind;
 
     #[test]
-    fn records_outlive_a_writer_that_never_closes_and_span_its_runs() {
+    fn entries_outlive_a_writer_that_never_closes_and_span_its_runs() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("tap");
-        assert_eq!(TapFile::read(&path).unwrap().count(), 0);
+        assert_eq!(TapFile::read(&path).unwrap(), []);
 
-        let id = |seq| MessageId { from: OfficeId(1), to: OfficeId(u32::MAX), run: RunId(u64::MAX), seq };
-        let all: Vec<_> = (0..5000)
-            .map(|seq| Observation { id: id(seq), sharing: RunId(7), index: 300, n: 400, z: 4, k: 5 })
-            .collect();
-        for run in all.chunks(3000) {
+        let sample = |len| Entry::Sample(Sample { kind: SampleKind::Control, bytes: vec![WHOLE; len] });
+        let all: Vec<_> = (0..1500).chain([MAX_FRAME; 3]).map(sample).collect();
+        for run in all.chunks(1000) {
             let mut file = TapFile::open(&path).unwrap();
-            run.iter().for_each(|observation| file.append(observation).unwrap());
+            run.iter().for_each(|entry| file.append(entry).unwrap());
             std::mem::forget(file);
         }
-        assert_eq!(TapFile::read(&path).unwrap().collect::<io::Result<Vec<_>>>().unwrap(), all);
+        assert_eq!(TapFile::read(&path).unwrap(), all);
     }
 }

@@ -1,19 +1,21 @@
-//! An office's durable state.
+//! An office's durable state: the protocol's tables, on disk and encrypted.
 //!
 //! | file | holds |
 //! | --- | --- |
-//! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, every row under a checksum, and no content |
-//! | `bodies` | Bodies, file names and keys, overwritten with zeros once they are done with |
+//! | `store.db` | SQLite: outbox, inbox, ledgers and conversations, and no content |
+//! | `bodies` | Bodies, envelopes, keys and documents, overwritten with zeros once they are done with |
 //! | `commits` | The number of the last commit, which exposes a database that has lost its end |
 //!
 //! One thread owns the [`Store`] and changes it a [`Commit`] at a time. Others look through a [`Reader`].
 
-mod accept;
 mod backup;
 mod bodies;
+mod cipher;
 mod commit;
+mod commit_count;
 mod database;
 mod disk;
+mod documents;
 mod error;
 mod history;
 mod keys;
@@ -21,57 +23,60 @@ mod prune;
 mod reader;
 mod recover;
 mod rows;
+mod tables;
 mod upgrade;
-mod witness;
 
 #[cfg(test)]
 mod tests;
 
-pub use accept::{Admission, Draft, Limits, Refusal};
 pub use backup::{Backups, restore, verify_backup};
+pub(crate) use cipher::{Aead, random};
+pub use cipher::DiskKey;
 pub use commit::Commit;
 pub use disk::Disk;
+pub use documents::DocumentEdit;
 pub use error::{Error, Result};
-pub use keys::RetryKey;
-pub use reader::{Filter, HistoryUse, Reader};
+pub use keys::{among, retry_key};
+pub use reader::{Filter, HistoryUse, InboxFilter, Reader};
 pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
 
 use crate::net::Clock;
-use bodies::{Bodies, Part};
-use rusqlite::Connection;
-use splitmesh_protocol::{Content, Keying, MessageId, RunId};
+use bodies::Bodies;
+use commit_count::CommitCount;
+use database::Database;
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::store::{self, Backlog, Load, Loaded};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Key;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
-use witness::Witness;
+use std::time::Duration;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
 const COMMITS_TO_CHECKPOINT: u64 = 48;
 
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub outbox: store::Limits,
+    /// How long a settled message and its ledger are kept, in running time.
+    pub retention: Duration,
+    /// Past this size of the database, they are kept for less.
+    pub history_bytes: u64,
+}
+
 pub struct Store {
     dir: PathBuf,
-    office: OfficeId,
-    run: RunId,
+    incarnation: Incarnation,
     limits: Limits,
     clock: Clock,
-    db: Connection,
+    db: Database,
     bodies: Bodies,
-    witness: Witness,
+    commit_count: CommitCount,
     totals: Totals,
-    recipients: HashMap<OfficeId, Backlog>,
+    backlogs: BTreeMap<OfficeId, Backlog>,
     packing: prune::Packing,
     /// The number of the last commit before the latest checkpoint.
     checkpointed: u64,
     doubt: Option<commit::Doubt>,
-}
-
-/// What one recipient has in the outbox.
-#[derive(Clone, Copy, Default)]
-struct Backlog {
-    messages: u64,
-    bytes: u64,
-    next_seq: u64,
 }
 
 impl Store {
@@ -84,23 +89,15 @@ impl Store {
     }
 
     pub fn reader(&self) -> Result<Reader> {
-        Reader::open(&self.dir, self.limits.history_bytes)
+        Reader::open(&self.dir, self.db.cipher.clone(), self.limits.history_bytes)
     }
 
     pub fn backups(&self) -> Backups {
-        Backups::new(self.dir.clone(), self.bodies.pins())
+        Backups::new(self.dir.clone(), self.db.cipher.clone(), self.bodies.pins())
     }
 
-    /// An outbox message, with its key and ledger if it has been keyed.
-    pub fn load(&self, id: MessageId) -> Result<(Content, Option<Keying>)> {
-        let missing = |what| Error::damaged(format!("the {what} of message {id} is missing"));
-        let row = rows::in_outbox(&self.db, id)?.ok_or_else(|| missing("outbox entry"))?;
-        let content = self.bodies.file().read_content(id, row.content)?;
-        let Some(key) = row.key else { return Ok((content, None)) };
-        let key = Key::from_bytes(self.bodies.file().read(id, Part::Key, key)?);
-        let LedgerRow { sharing, shape, ledger, .. } =
-            rows::ledger(&self.db, &row)?.ok_or_else(|| missing("ledger"))?;
-        Ok((content, Some(Keying { sharing, shape, ledger, key })))
+    pub fn load(&mut self, request: &Load) -> Result<Loaded> {
+        store::load(&mut self.begin_as_is()?, request)
     }
 
     pub fn is_checkpoint_due(&self) -> bool {

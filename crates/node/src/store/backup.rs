@@ -1,18 +1,21 @@
 //! A backup is one stream: the rows of a single snapshot, the content that they name, and a digest.
-//! Taking one needs no free disk and holds up no commit.
+//! Rows and content stay encrypted as they are. Taking one needs no free disk and holds up no commit.
 
-use super::bodies::{self, BodyFile, Pins};
-use super::database::{self, NewDatabase};
-use super::recover::Live;
-use super::rows::{self, encode};
-use super::{Error, Result};
+use super::bodies::{self, Pins};
+use super::cipher::{Cipher, DiskKey, encode};
+use super::database::{self, Database, NewDatabase, Schema, for_each};
+use super::recover::read_live_rows;
+use super::{Error, Result, upgrade};
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
+use splitmesh_protocol::store::Standing;
+use splitmesh_roster::{NetworkId, OfficeId};
 use std::fs;
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 const MAGIC: &[u8; 16] = b"splitmesh backup";
 const CHUNK: u64 = 256 << 10;
@@ -38,41 +41,44 @@ enum Entry<'a> {
 enum Column<'a> {
     Integer(i64),
     Blob(#[serde(with = "serde_bytes")] &'a [u8]),
+    Null,
 }
 
 /// Takes backups of a running store, from any thread.
 #[derive(Clone)]
 pub struct Backups {
     dir: PathBuf,
+    cipher: Arc<Cipher>,
     pins: Pins,
 }
 
 impl Backups {
-    pub(super) fn new(dir: PathBuf, pins: Pins) -> Self {
-        Self { dir, pins }
+    pub(super) fn new(dir: PathBuf, cipher: Arc<Cipher>, pins: Pins) -> Self {
+        Self { dir, cipher, pins }
     }
 
     pub fn write(&self, mut out: impl Write) -> Result<()> {
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
         let _pin = self.pins.read();
-        let db = database::connect(&self.dir)?;
+        let db = Database::open(&self.dir, self.cipher.clone())?;
         db.execute_batch("BEGIN")?;
-        let extents = Live::read(&db, &rows::totals(&db)?)?.extents;
+        let mut in_use = Vec::new();
+        read_live_rows(&db, &db.totals()?, |bytes| in_use.push(bytes))?;
         out.write_all(MAGIC)?;
         out.write_all(&database::FORMAT.to_be_bytes())?;
         let mut stream = EntryWriter { out, digest: new_digest(database::FORMAT) };
-        for (table, name) in database::tables(database::FORMAT).iter().enumerate() {
+        for (table, name) in database::SCHEMA.tables.iter().enumerate() {
             stream.table(&db, table, name)?;
         }
         drop(db);
 
-        let file = BodyFile::open(&self.dir)?.0;
+        let file = fs::File::open(self.dir.join(bodies::FILE))?;
         let len = file.metadata()?.len();
         let mut chunk = Vec::new();
-        for extent in extents {
+        for bytes in in_use {
             // What a damaged file lacks is left out, and fails its checksum after a restore as it does now.
-            let end = extent.end().min(len);
-            for offset in (extent.offset..end).step_by(CHUNK as usize) {
+            let end = bytes.end.min(len);
+            for offset in (bytes.start..end).step_by(CHUNK as usize) {
                 chunk.resize(CHUNK.min(end - offset) as usize, 0);
                 file.read_exact_at(&mut chunk, offset)?;
                 stream.entry(&Entry::Content { offset, bytes: &chunk })?;
@@ -90,17 +96,14 @@ struct EntryWriter<W> {
 
 impl<W: Write> EntryWriter<W> {
     fn table(&mut self, db: &Connection, table: usize, name: &str) -> Result<()> {
-        let mut statement = db.prepare(&format!("SELECT * FROM {name}"))?;
-        let width = statement.column_count();
-        let mut rows = statement.query([])?;
-        while let Some(row) = rows.next()? {
-            let columns = (0..width).map(|at| match row.get_ref(at)? {
+        for_each(db, (&format!("SELECT * FROM {name}"), []), |row| {
+            let columns = (0..row.as_ref().column_count()).map(|at| match row.get_ref(at)? {
+                ValueRef::Null => Ok(Column::Null),
                 ValueRef::Integer(value) => Ok(Column::Integer(value)),
                 value => Ok(Column::Blob(value.as_blob().unwrap_or_default())),
             });
-            self.entry(&Entry::Row { table, columns: columns.collect::<Result<_>>()? })?;
-        }
-        Ok(())
+            Ok(self.entry(&Entry::Row { table, columns: columns.collect::<Result<_>>()? })?)
+        })
     }
 
     fn entry(&mut self, entry: &Entry) -> io::Result<()> {
@@ -118,32 +121,50 @@ pub fn verify_backup(backup: impl Read) -> Result<()> {
     read_entries(backup, format, |_| Ok(()))
 }
 
-/// Makes a store in `dir`, which must be empty or absent. If the backup is damaged, it leaves `dir` empty.
-pub fn restore(backup: impl Read, dir: &Path) -> Result<()> {
+/// Makes a store for `owner` and its `key` in `dir`, which must be empty or absent. A backup that was made under another
+/// key needs that one as `recovery_key`. After a failure, `dir` is empty.
+pub fn restore(
+    backup: impl Read,
+    dir: &Path,
+    (owner, key): ((NetworkId, OfficeId), &DiskKey),
+    recovery_key: Option<&DiskKey>,
+) -> Result<()> {
     if fs::read_dir(dir).is_ok_and(|mut files| files.next().is_some()) {
         return Err(Error::Backup(format!("{} is not empty: move it aside first", dir.display())));
     }
-    fill(backup, dir).inspect_err(|_| {
-        for file in [NewDatabase::FILE, bodies::FILE] {
-            let _ = fs::remove_file(dir.join(file));
+    let restored = fill(backup, dir).and_then(|(new, db)| {
+        if database::format(&db)? < database::FORMAT {
+            new.finish(db)?;
+            return upgrade::connect(dir, owner, key, Standing::Old).map(drop);
         }
+        let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
+        let mut totals = db.totals()?;
+        if totals.owner != owner {
+            return Err(Error::Foreign);
+        }
+        totals.header.standing = Standing::Old;
+        db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
+        db.change("UPDATE keyring SET row = ?", [db.cipher.keyring(key)])?;
+        new.finish(db.into_connection())
+    });
+    restored.inspect_err(|_| {
+        // A released backup is not encrypted.
+        fs::read_dir(dir).into_iter().flatten().flatten().for_each(|file| drop(upgrade::shred(&file.path())));
     })
 }
 
-fn fill(backup: impl Read, dir: &Path) -> Result<()> {
+fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection)> {
     let mut backup = BufReader::new(backup);
-    // An older format is restored as it is, and upgraded when the office starts.
     let format = read_format(&mut backup)?;
-    let new = NewDatabase::begin(dir, format)?;
-    let bodies = BodyFile::open(dir)?.0;
+    let schema: Schema = upgrade::released_schema(format).unwrap_or(database::SCHEMA);
+    let (new, db) = NewDatabase::begin(dir, &schema)?;
+    let bodies = database::open_private(&dir.join(bodies::FILE))?;
     read_entries(backup, format, |entry| match entry {
-        Entry::Row { table, columns } => {
-            insert(&new.db, database::tables(format).get(table).ok_or_else(damaged_backup)?, &columns)
-        }
+        Entry::Row { table, columns } => insert(&db, schema.tables.get(table).ok_or_else(damaged_backup)?, &columns),
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, offset)?),
         Entry::End(_) => Ok(bodies.sync_all()?),
     })?;
-    new.finish()
+    Ok((new, db))
 }
 
 fn insert(db: &Connection, table: &str, columns: &[Column]) -> Result<()> {
@@ -151,6 +172,7 @@ fn insert(db: &Connection, table: &str, columns: &[Column]) -> Result<()> {
     let values = columns.iter().map(|column| match *column {
         Column::Integer(value) => Value::Integer(value),
         Column::Blob(bytes) => Value::Blob(bytes.to_vec()),
+        Column::Null => Value::Null,
     });
     match db.prepare_cached(&sql).and_then(|mut insert| insert.execute(params_from_iter(values))).map_err(Error::from) {
         Err(Error::Damaged(_)) => Err(damaged_backup()),

@@ -1,15 +1,17 @@
-//! The file that holds all content: bodies, envelopes and keys.
+//! The file that holds all content, encrypted: bodies, envelopes, keys and documents.
 //!
 //! Space is reused lowest first, since overwriting costs a fraction of what a new file does. Which
 //! space is in use is written nowhere but in the database's rows, so a crash cannot leak any.
 
+use super::cipher::{Cipher, TAG_LEN, random};
 use super::disk::{Disk, start_writing};
-use super::rows::{encode, id_column};
 use super::{Error, Result, database};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use splitmesh_protocol::{Content, MessageId};
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
+use std::fmt;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -21,108 +23,117 @@ pub const FILE: &str = "bodies";
 
 /// Messages never share a block, so a torn write harms no neighbour.
 const BLOCK: u64 = 4096;
-const CHECKSUM_LEN: u64 = 16;
+/// Encrypted in one piece. With its tag it fills whole blocks, and the disk takes it while the next is encrypted.
+const CHUNK: usize = (128 << 10) - TAG_LEN;
 /// Commits wait while this much is zeroed.
 const ERASE_STEP: u64 = 1 << 20;
 const WRITE_AHEAD: usize = 256 << 10;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
 
-/// `len` bytes, and their checksum after them.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// `len` bytes in chunks, each with its tag after it. The last chunk is short, or empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Extent {
-    pub offset: u64,
+    offset: u64,
     pub len: u32,
+    /// Only the row knows it, so sound bytes of another message do not pass.
+    #[serde(with = "postcard::fixint::le")]
+    nonce: u64,
 }
 
 impl Extent {
-    pub fn end(self) -> u64 {
-        self.offset + u64::from(self.len) + CHECKSUM_LEN
+    fn end(self) -> u64 {
+        self.offset + sealed_len(self.len as usize) as u64
     }
 
-    pub fn space(self) -> u64 {
-        self.blocks().end - self.offset
+    pub fn bytes(self) -> Range<u64> {
+        self.offset..self.end()
     }
 
-    fn blocks(self) -> Range<u64> {
-        self.offset..self.end().next_multiple_of(BLOCK)
+    /// Reads as damaged.
+    pub fn spoilt(self) -> Self {
+        Self { nonce: !self.nonce, ..self }
     }
 }
 
-/// A body, and straight after it the envelope, if that says anything.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+fn sealed_len(len: usize) -> usize {
+    len + (len / CHUNK + 1) * TAG_LEN
+}
+
+/// A body, and straight after it the envelope.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoredContent {
-    pub body: Extent,
+    body: Extent,
     envelope_len: u16,
 }
 
 impl StoredContent {
-    /// Only the length of the body is still known.
-    pub fn erased(len: u32) -> Self {
-        Self { body: Extent { offset: 0, len }, envelope_len: 0 }
+    fn envelope(self) -> Extent {
+        Extent { offset: self.body.end(), len: self.envelope_len.into(), nonce: self.body.nonce.wrapping_add(1) }
     }
 
-    fn envelope(self) -> Option<Extent> {
-        (self.envelope_len > 0).then(|| Extent { offset: self.body.end(), len: self.envelope_len.into() })
+    pub fn bytes(self) -> Range<u64> {
+        self.body.offset..self.envelope().end()
     }
 
-    pub fn extent(self) -> Extent {
-        let end = self.envelope().unwrap_or(self.body).end();
-        Extent { offset: self.body.offset, len: (end - self.body.offset - CHECKSUM_LEN) as u32 }
+    pub fn spoilt(self) -> Self {
+        Self { body: self.body.spoilt(), ..self }
     }
 }
 
-#[derive(Clone, Copy)]
-pub enum Part {
-    Body,
-    Envelope,
-    Key,
+/// The whole blocks that hold these bytes.
+pub fn blocks(bytes: Range<u64>) -> Range<u64> {
+    bytes.start..bytes.end.next_multiple_of(BLOCK)
 }
 
-/// Covers the owner too, so that sound bytes of another message do not pass.
-fn checksum(id: MessageId, part: Part, bytes: &[u8]) -> [u8; CHECKSUM_LEN as usize] {
-    let mut key = [part as u8; 32];
-    key[..24].copy_from_slice(&id_column(id));
-    let hash = blake3::keyed_hash(&key, bytes);
-    std::array::from_fn(|at| hash.as_bytes()[at])
+pub fn space(all: &[Range<u64>]) -> u64 {
+    all.iter().cloned().map(blocks).map(|blocks| blocks.end - blocks.start).sum()
 }
 
-pub struct BodyFile(pub File);
+pub struct BodyFile {
+    file: File,
+    cipher: Arc<Cipher>,
+}
 
 impl BodyFile {
-    pub fn open(dir: &Path) -> io::Result<Self> {
-        database::open_private(&dir.join(FILE)).map(Self)
+    pub fn open(dir: &Path, cipher: Arc<Cipher>) -> io::Result<Self> {
+        Ok(Self { file: database::open_private(&dir.join(FILE))?, cipher })
     }
 
-    pub fn read(&self, id: MessageId, part: Part, extent: Extent) -> Result<Vec<u8>> {
-        let name = ["body", "envelope", "key"][part as usize];
+    pub fn read(&self, extent: Extent, what: fmt::Arguments) -> Result<Vec<u8>> {
         let len = extent.len as usize;
-        let mut bytes = vec![0; len + CHECKSUM_LEN as usize];
-        self.0.read_exact_at(&mut bytes, extent.offset).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => Error::damaged(format!("the {name} of message {id} is cut short")),
-            _ => error.into(),
-        })?;
-        if bytes[len..] != checksum(id, part, &bytes[..len]) {
-            return Err(Error::damaged(format!("the {name} of message {id} fails its checksum")));
+        let mut bytes = vec![0; len + TAG_LEN];
+        for (index, start) in (0..).zip((0..=len).step_by(CHUNK)) {
+            // The next chunk overwrites this one's tag.
+            let sealed = &mut bytes[start..len.min(start + CHUNK) + TAG_LEN];
+            read_at(&self.file, sealed, extent.offset + u64::from(index) * (CHUNK + TAG_LEN) as u64, what)?;
+            self.cipher.content.open((extent.nonce, index), sealed).ok_or_else(|| Error::checksum(&what.to_string()))?;
         }
         bytes.truncate(len);
         Ok(bytes)
     }
 
     pub fn read_envelope(&self, id: MessageId, content: StoredContent) -> Result<Envelope> {
-        let Some(extent) = content.envelope() else { return Ok(Envelope::default()) };
-        postcard::from_bytes(&self.read(id, Part::Envelope, extent)?)
-            .map_err(|_| Error::damaged(format!("the envelope of message {id} is malformed")))
+        Envelope::decode(&self.read(content.envelope(), format_args!("the envelope of message {id}"))?)
+            .ok_or_else(|| Error::damaged(format!("the envelope of message {id} is malformed")))
     }
 
     pub fn read_content(&self, id: MessageId, content: StoredContent) -> Result<Content> {
-        let envelope = self.read_envelope(id, content)?;
-        Ok(Content { envelope, body: self.read(id, Part::Body, content.body)?.into() })
+        let body = self.read(content.body, format_args!("the body of message {id}"))?.into();
+        Ok(Content { envelope: self.read_envelope(id, content)?, body })
     }
 
     /// `in_use` is how much of the file rows name.
     pub fn disk(&self, in_use: u64) -> io::Result<Disk> {
-        Disk::measure(&self.0, in_use)
+        Disk::measure(&self.file, in_use)
     }
+}
+
+/// A file that ends too soon is damaged. Any other failure may pass.
+pub fn read_at(file: &File, bytes: &mut [u8], offset: u64, what: fmt::Arguments) -> Result<()> {
+    file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => Error::damaged(format!("{what} is cut short")),
+        _ => error.into(),
+    })
 }
 
 /// While a backup holds this for reading, no space is reused or erased.
@@ -136,17 +147,19 @@ pub struct Bodies {
     /// Free space waits a round before it is zeroed: under load, the next message overwrites it first.
     just_freed: RangeSet<u64>,
     to_erase: RangeSet<u64>,
-    freed_while_pinned: Vec<Extent>,
+    freed_while_pinned: Vec<Range<u64>>,
     pins: Pins,
     /// Bytes written that the disk has not been asked to take.
     unstarted: usize,
+    /// Counts from a random number, since a stored count would repeat after a restore.
+    last_nonce: u64,
 }
 
 impl Bodies {
-    pub fn open(dir: &Path, in_use: impl IntoIterator<Item = Extent>) -> io::Result<Self> {
-        let file = BodyFile::open(dir)?;
-        let len = file.0.metadata()?.len();
-        let used: RangeSet<u64> = in_use.into_iter().map(Extent::blocks).collect();
+    /// `used` has the blocks that rows name.
+    pub fn open(dir: &Path, cipher: Arc<Cipher>, used: &RangeSet<u64>) -> io::Result<Self> {
+        let file = BodyFile::open(dir, cipher)?;
+        let len = file.file.metadata()?.len();
         Ok(Self {
             file,
             len,
@@ -157,6 +170,7 @@ impl Bodies {
             freed_while_pinned: Vec::new(),
             pins: Pins::default(),
             unstarted: 0,
+            last_nonce: u64::from_le_bytes(random()?),
         })
     }
 
@@ -172,48 +186,53 @@ impl Bodies {
         self.free.last().map_or(self.len, |tail| tail.start)
     }
 
-    pub fn write_key(&mut self, id: MessageId, key: &[u8]) -> io::Result<Extent> {
-        self.write(id, Part::Key, key, &[])
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<Extent> {
+        self.write_with(bytes, None)
     }
 
-    pub fn write_content(&mut self, id: MessageId, content: &Content) -> io::Result<StoredContent> {
-        let mut envelope = if content.envelope == Envelope::default() { Vec::new() } else { encode(&content.envelope) };
-        let envelope_len = envelope.len() as u16;
-        if !envelope.is_empty() {
-            envelope.extend(checksum(id, Part::Envelope, &envelope));
-        }
-        Ok(StoredContent { body: self.write(id, Part::Body, &content.body, &envelope)?, envelope_len })
+    pub fn write_content(&mut self, content: &Content) -> io::Result<StoredContent> {
+        let envelope = content.envelope.encode().map_err(io::Error::other)?;
+        Ok(StoredContent { body: self.write_with(&content.body, Some(&envelope))?, envelope_len: envelope.len() as u16 })
     }
 
-    /// Writes the bytes, their checksum and the trailer. It writes whole blocks only, which spares the kernel a read
-    /// and leaves nothing of the last owner.
-    fn write(&mut self, id: MessageId, part: Part, bytes: &[u8], trailer: &[u8]) -> io::Result<Extent> {
-        let blocks = self.allocate(((bytes.len() + trailer.len()) as u64 + CHECKSUM_LEN).next_multiple_of(BLOCK));
-        let (whole, rest) = bytes.split_at(bytes.len() - bytes.len() % BLOCK as usize);
-        let written = self.check_growth(blocks.end).and_then(|()| {
-            self.write_ahead(whole, blocks.start)?;
-            // The disk works while this is computed.
-            let mut last = [rest, &checksum(id, part, bytes), trailer].concat();
-            last.resize(last.len().next_multiple_of(BLOCK as usize), 0);
-            self.file.0.write_all_at(&last, blocks.start + whole.len() as u64)
-        });
-        if let Err(error) = written {
+    fn write_with(&mut self, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<Extent> {
+        let len = sealed_len(bytes.len()) + envelope.map_or(0, |envelope| sealed_len(envelope.len()));
+        let blocks = self.allocate((len as u64).next_multiple_of(BLOCK));
+        self.last_nonce = self.last_nonce.wrapping_add(2);
+        let extent = Extent { offset: blocks.start, len: bytes.len() as u32, nonce: self.last_nonce };
+        if let Err(error) = self.check_growth(blocks.end).and_then(|()| self.write_chunks(extent, bytes, envelope)) {
             self.reclaim(blocks);
-            self.len = self.file.0.metadata()?.len();
+            self.len = self.file.file.metadata()?.len();
             return Err(error);
         }
         self.len = self.len.max(blocks.end);
-        Ok(Extent { offset: blocks.start, len: bytes.len() as u32 })
+        Ok(extent)
     }
 
-    /// Sets the disk going as bytes pile up, so that the sync has only the last of them to wait for.
-    fn write_ahead(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        for (chunk, offset) in bytes.chunks(WRITE_AHEAD).zip((offset..).step_by(WRITE_AHEAD)) {
-            self.file.0.write_all_at(chunk, offset)?;
-            self.unstarted += chunk.len();
+    /// It writes whole blocks only, which spares the kernel a read and leaves nothing of the last owner.
+    fn write_chunks(&mut self, extent: Extent, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<()> {
+        let BodyFile { file, cipher } = &self.file;
+        let append = |sealed: &mut Vec<u8>, nonce, plain: &[u8]| {
+            let from = sealed.len();
+            sealed.extend_from_slice(plain);
+            cipher.content.seal(nonce, sealed, from);
+        };
+        let (mut sealed, mut offset) = (Vec::with_capacity(bytes.len().min(CHUNK) + 2 * BLOCK as usize), extent.offset);
+        for (index, start) in (0..).zip((0..=bytes.len()).step_by(CHUNK)) {
+            let chunk = &bytes[start..bytes.len().min(start + CHUNK)];
+            sealed.clear();
+            append(&mut sealed, (extent.nonce, index), chunk);
+            if let Some(envelope) = envelope.filter(|_| chunk.len() < CHUNK) {
+                append(&mut sealed, (extent.nonce.wrapping_add(1), 0), envelope);
+            }
+            sealed.resize(sealed.len().next_multiple_of(BLOCK as usize), 0);
+            file.write_all_at(&sealed, offset)?;
+            offset += sealed.len() as u64;
+            // The disk is set going as bytes pile up, so that the sync has only the last of them to wait for.
+            self.unstarted += sealed.len();
             if self.unstarted >= WRITE_AHEAD {
                 self.unstarted = 0;
-                start_writing(&self.file.0);
+                start_writing(file);
             }
         }
         Ok(())
@@ -235,12 +254,12 @@ impl Bodies {
 
     pub fn sync(&mut self) -> io::Result<()> {
         self.unstarted = 0;
-        self.file.0.sync_data()
+        self.file.file.sync_data()
     }
 
-    /// Call only once no durable row names the extent.
-    pub fn release(&mut self, extent: Extent) {
-        if self.pins.is_locked() { self.freed_while_pinned.push(extent) } else { self.reclaim(extent.blocks()) }
+    /// Call only once no durable row names the bytes.
+    pub fn release(&mut self, bytes: Range<u64>) {
+        if self.pins.is_locked() { self.freed_while_pinned.push(bytes) } else { self.reclaim(blocks(bytes)) }
     }
 
     fn reclaim(&mut self, blocks: Range<u64>) {
@@ -262,8 +281,8 @@ impl Bodies {
             return Ok(true);
         }
         self.to_erase = std::mem::take(&mut self.just_freed);
-        for extent in std::mem::take(&mut self.freed_while_pinned) {
-            self.release(extent);
+        for bytes in std::mem::take(&mut self.freed_while_pinned) {
+            self.release(bytes);
         }
         self.shrink()?;
         Ok(false)
@@ -274,7 +293,7 @@ impl Bodies {
         while let Some(range) = self.to_erase.first().filter(|_| zeroed < ERASE_STEP) {
             let step = range.start..range.end.min(range.start + ZEROS.len() as u64);
             let in_file = step.end.min(self.len).saturating_sub(step.start);
-            self.file.0.write_all_at(&ZEROS[..in_file as usize], step.start)?;
+            self.file.file.write_all_at(&ZEROS[..in_file as usize], step.start)?;
             zeroed += in_file;
             self.to_erase.remove(step);
         }
@@ -289,7 +308,7 @@ impl Bodies {
         let spare = self.file.disk(self.len)?.spare_to_keep() * if self.to_erase.is_empty() { 1 } else { 8 };
         if self.len > needed + spare {
             self.sync()?;
-            self.file.0.set_len(needed + spare)?;
+            self.file.file.set_len(needed + spare)?;
             self.len = needed + spare;
         }
         Ok(())

@@ -1,55 +1,67 @@
 //! Creating and opening the SQLite file.
 
-use super::rows::{Totals, seal};
+use super::cipher::{Cipher, DiskKey};
 use super::{Error, Result};
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::{Connection, OpenFlags, Params, Row};
+use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::ops::Deref;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 pub const FILE: &str = "store.db";
 pub const LOG_FILE: &str = "store.db-wal";
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
-/// A backup names a table by its place here.
-pub fn tables(format: u32) -> &'static [&'static str] {
-    match format {
-        1 => &["totals", "outbox", "settled", "ledgers", "retries", "inbox", "records"],
-        _ => &[
-            "totals",
-            "outbox",
-            "settled",
-            "ledgers",
-            "keys",
-            "inbox",
-            "records",
-            "history",
-            "history_index",
-            "runs",
-            "expiries",
-            "forgotten_early",
-        ],
-    }
+pub struct Schema {
+    pub format: u32,
+    /// A backup names a table by its place here.
+    pub tables: &'static [&'static str],
+    pub sql: &'static [&'static str],
 }
 
-/// `row` is the truth, under a checksum. The other columns only find it.
-const SCHEMA: &str = "
+/// `row` is the truth, encrypted. The other columns only find it, and those that would name anyone are blinded.
+pub const SCHEMA: Schema = Schema {
+    format: FORMAT,
+    tables: &[
+        "keyring",
+        "totals",
+        "sent",
+        "ledgers",
+        "inbox",
+        "records",
+        "documents",
+        "keys",
+        "history",
+        "history_index",
+        "runs",
+        "expiries",
+        "forgotten_early",
+    ],
+    sql: &[LIVE_TABLES, HISTORY_TABLES],
+};
+
+const LIVE_TABLES: &str = "
+    CREATE TABLE keyring (row BLOB NOT NULL);
     CREATE TABLE totals (row BLOB NOT NULL);
-    CREATE TABLE outbox (ord INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, recipient INTEGER, stage INTEGER, row BLOB);
-    CREATE TABLE settled (ord INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, recipient INTEGER, stage INTEGER, row BLOB);
-    CREATE INDEX settled_by_recipient ON settled (recipient);
-    CREATE INDEX settled_by_stage ON settled (stage);
-    CREATE TABLE ledgers (ord INTEGER PRIMARY KEY, row BLOB);
-    CREATE TABLE inbox (position INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, row BLOB);
-    CREATE TABLE records (key BLOB PRIMARY KEY, row BLOB) WITHOUT ROWID;
-    CREATE VIEW sent AS SELECT * FROM outbox UNION ALL SELECT * FROM settled;
+    CREATE TABLE sent (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, recipient INTEGER, stage INTEGER,
+                       queue INTEGER, position INTEGER, deadline INTEGER, row BLOB, UNIQUE (conversation, seq));
+    CREATE INDEX sent_by_queue ON sent (queue, position) WHERE queue IS NOT NULL;
+    CREATE INDEX sent_by_deadline ON sent (deadline) WHERE deadline IS NOT NULL;
+    CREATE TABLE ledgers (number INTEGER PRIMARY KEY, users INTEGER, row BLOB);
+    CREATE TABLE inbox (ord INTEGER PRIMARY KEY, conversation INTEGER, seq INTEGER, channel INTEGER, sender INTEGER,
+                        row BLOB, UNIQUE (conversation, seq));
+    CREATE INDEX inbox_by_channel ON inbox (channel);
+    CREATE INDEX inbox_by_channel_and_sender ON inbox (channel, sender);
+    CREATE TABLE records (key INTEGER PRIMARY KEY, row BLOB);
+    CREATE TABLE documents (name INTEGER PRIMARY KEY, row BLOB);
 ";
 
-const ONLY_FORMAT_1: &str = "CREATE TABLE retries (ord INTEGER PRIMARY KEY, key BLOB NOT NULL UNIQUE, row BLOB)";
-
-pub const SINCE_FORMAT_2: &str = "
+/// As in format 2.
+pub const HISTORY_TABLES: &str = "
     CREATE TABLE keys (ord INTEGER PRIMARY KEY, prefix INTEGER, row BLOB);
     CREATE INDEX keys_by_prefix ON keys (prefix);
     CREATE TABLE history (span INTEGER PRIMARY KEY, uncollected INTEGER, row BLOB);
@@ -63,10 +75,120 @@ pub const SINCE_FORMAT_2: &str = "
 /// Room for the pages that each commit touches. The kernel caches the rest, and gives that memory back when it is short.
 const CACHE_KIB: i32 = 384;
 
-/// A commit changes a few bytes in each page that it touches. A store of version 0.1.0 keeps its pages of 4,096.
+/// A commit changes a few bytes in each page that it touches.
 const PAGE_BYTES: u32 = 1024;
 /// SQLite's own checkpoint holds up the commit that sets it off, so the store makes its own well before.
 const MOST_LOG_PAGES: u32 = 4096;
+
+/// A connection, and the cipher of its rows.
+pub struct Database {
+    connection: Connection,
+    pub cipher: Arc<Cipher>,
+}
+
+impl Deref for Database {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+impl Database {
+    pub fn open(dir: &Path, cipher: Arc<Cipher>) -> Result<Self> {
+        Ok(Self { connection: connect(dir)?, cipher })
+    }
+
+    pub fn unlock(connection: Connection, key: &DiskKey) -> Result<Self> {
+        let keyring: Vec<u8> = connection.query_row("SELECT row FROM keyring", [], |row| row.get(0))?;
+        Ok(Self { connection, cipher: Arc::new(Cipher::from_keyring(&keyring, key)?) })
+    }
+
+    /// Gives a new database a key of its own.
+    pub fn lock(connection: Connection, key: &DiskKey) -> Result<Self> {
+        let cipher = Arc::new(Cipher::generate()?);
+        connection.execute("INSERT INTO keyring VALUES (?)", [cipher.keyring(key)])?;
+        Ok(Self { connection, cipher })
+    }
+
+    pub fn into_connection(self) -> Connection {
+        self.connection
+    }
+
+    /// Says how many rows it changed.
+    pub fn change(&self, sql: &str, params: impl Params) -> Result<usize> {
+        Ok(self.prepare_cached(sql)?.execute(params)?)
+    }
+
+    /// Runs a query whose first column is a sealed row.
+    pub fn all<T: DeserializeOwned>(&self, query: (&str, impl Params), what: &str) -> Result<Vec<T>> {
+        let mut found = Vec::new();
+        for_each(self, query, |columns| self.cipher.unseal(blob(columns, 0)?, what).map(|row| found.push(row)))?;
+        Ok(found)
+    }
+
+    /// A damaged index can lead to sound rows that are the wrong ones, so each has to agree.
+    pub fn find_all<T: DeserializeOwned>(
+        &self,
+        query: (&str, impl Params),
+        what: &str,
+        is_wanted: impl Fn(&T) -> bool,
+    ) -> Result<Vec<T>> {
+        let rows = self.all(query, what)?;
+        if rows.iter().all(is_wanted) { Ok(rows) } else { Err(misfiled(what)) }
+    }
+
+    pub fn find<T: DeserializeOwned>(
+        &self,
+        query: (&str, impl Params),
+        what: &str,
+        is_wanted: impl Fn(&T) -> bool,
+    ) -> Result<Option<T>> {
+        Ok(self.find_all(query, what, is_wanted)?.pop())
+    }
+
+    /// Leaves out the pages that wait to be reused.
+    pub fn bytes_in_use(&self) -> Result<u64> {
+        let pragma = |name| self.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
+        Ok(pragma("page_count")?.saturating_sub(pragma("freelist_count")?) * pragma("page_size")?)
+    }
+}
+
+pub fn misfiled(what: &str) -> Error {
+    Error::damaged(format!("{what} is filed in the wrong place"))
+}
+
+pub fn for_each(
+    db: &Connection,
+    (sql, params): (&str, impl Params),
+    mut visit: impl FnMut(&Row) -> Result<()>,
+) -> Result<()> {
+    let mut statement = db.prepare_cached(sql)?;
+    let mut rows = statement.query(params)?;
+    while let Some(row) = rows.next()? {
+        visit(row)?;
+    }
+    Ok(())
+}
+
+/// A value of another type reads as empty, and so fails its checksum.
+pub fn blob<'a>(columns: &'a Row, at: usize) -> Result<&'a [u8]> {
+    Ok(columns.get_ref(at)?.as_blob().unwrap_or_default())
+}
+
+/// Checks a table's structure and indexes, and that `visit` counts as many rows as expected. `row` is its first column.
+pub fn scan(db: &Connection, table: &str, expected: u64, mut visit: impl FnMut(&Row) -> Result<bool>) -> Result<()> {
+    let verdict: String = db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
+    if verdict != "ok" {
+        return Err(Error::Unreadable(format!("in the table `{table}`: {}", verdict.replace('\n', " "))));
+    }
+    let (sql, mut found) = (format!("SELECT row, * FROM {table} ORDER BY 2"), 0);
+    for_each(db, (&sql, []), |columns| visit(columns).map(|counts| found += u64::from(counts)))?;
+    if found != expected {
+        return Err(Error::damaged(format!("the table `{table}` has {found} rows of {expected}")));
+    }
+    Ok(())
+}
 
 pub fn open_private(path: &Path) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
@@ -89,8 +211,8 @@ pub fn connect(dir: &Path) -> Result<Connection> {
     Ok(db)
 }
 
-/// The last run may have left a commit whose sync never came or failed, and this one is about to act on it. After a
-/// failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
+/// The last incarnation may have left a commit whose sync never came or failed, and this one is about to act on it. After
+/// a failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
 pub fn make_log_durable(dir: &Path) -> io::Result<()> {
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     let log = open_private(&dir.join(LOG_FILE))?;
@@ -105,17 +227,15 @@ pub fn make_log_durable(dir: &Path) -> io::Result<()> {
         }
     }
     log.sync_all()?;
+    sync_folder(dir)
+}
+
+pub fn sync_folder(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
 pub fn format(db: &Connection) -> Result<u32> {
     Ok(db.pragma_query_value(None, "user_version", |row| row.get(0))?)
-}
-
-/// Leaves out the pages that wait to be reused.
-pub fn bytes_in_use(db: &Connection) -> Result<u64> {
-    let pragma = |name| db.pragma_query_value(None, name, |row| row.get::<_, u64>(0));
-    Ok(pragma("page_count")?.saturating_sub(pragma("freelist_count")?) * pragma("page_size")?)
 }
 
 pub fn check_format(found: u32) -> Result<()> {
@@ -126,41 +246,35 @@ pub fn check_format(found: u32) -> Result<()> {
     }
 }
 
-pub fn create(dir: &Path, totals: &Totals) -> Result<()> {
-    let new = NewDatabase::begin(dir, FORMAT)?;
-    new.db.execute("INSERT INTO totals VALUES (?)", [seal(totals)])?;
-    new.finish()
-}
-
 /// A database being filled under another name, so that a crash never leaves half of one.
 pub struct NewDatabase {
-    pub db: Connection,
     dir: PathBuf,
 }
 
 impl NewDatabase {
     pub const FILE: &str = "store.db.new";
 
-    pub fn begin(dir: &Path, format: u32) -> Result<Self> {
+    pub fn begin(dir: &Path, schema: &Schema) -> Result<(Self, Connection)> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let path = dir.join(Self::FILE);
         open_private(&path)?.set_len(0)?;
         let db = Connection::open(path)?;
         db.pragma_update(None, "page_size", PAGE_BYTES)?;
         db.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; BEGIN")?;
-        db.execute_batch(SCHEMA)?;
-        db.execute_batch(if format == 1 { ONLY_FORMAT_1 } else { SINCE_FORMAT_2 })?;
-        db.pragma_update(None, "user_version", format)?;
-        Ok(Self { db, dir: dir.to_owned() })
+        schema.sql.iter().try_for_each(|sql| db.execute_batch(sql))?;
+        db.pragma_update(None, "user_version", schema.format)?;
+        Ok((Self { dir: dir.to_owned() }, db))
     }
 
-    pub fn finish(self) -> Result<()> {
-        self.db.execute_batch("COMMIT; PRAGMA journal_mode = WAL")?;
-        self.db.close().map_err(|(_, error)| error)?;
+    pub fn finish(self, db: Connection) -> Result<()> {
+        db.execute_batch("COMMIT")?;
+        // This pragma commits after it has given its row, so a failure shows only to one who asks for the next.
+        db.pragma(None, "journal_mode", "WAL", |_| Ok(()))?;
+        db.close().map_err(|(_, error)| error)?;
         let path = self.dir.join(Self::FILE);
         File::open(&path)?.sync_all()?;
         fs::rename(path, self.dir.join(FILE))?;
-        File::open(&self.dir)?.sync_all()?;
-        Ok(File::open(self.dir.join(".."))?.sync_all()?)
+        sync_folder(&self.dir)?;
+        Ok(sync_folder(&self.dir.join(".."))?)
     }
 }

@@ -1,4 +1,5 @@
 use rusqlite::ErrorCode;
+use splitmesh_protocol::store::Inconsistent;
 use std::io;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -7,21 +8,24 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// SQLite reports a read that failed with EIO as a malformed file, so this proves no damage.
+    #[error("the database cannot be read, or is malformed: {0}")]
+    Unreadable(String),
     #[error("the store has format {found}, and this splitmesh reads format {known}: install a newer splitmesh")]
     Newer { found: u32, known: u32 },
     #[error("the store is another office's: restore this office's own backup, or start with no data folder")]
     Foreign,
+    #[error("the store was encrypted for another key: it is another office's, or this office's key has been replaced")]
+    WrongKey,
     #[error("{0}")]
     Backup(String),
+    /// The commit may have taken effect all the same.
+    #[error("{0}")]
+    InDoubt(String),
     #[error("{0}")]
     Io(#[from] io::Error),
     #[error("{0}")]
     Database(rusqlite::Error),
-    /// SQLite reports a read that failed with EIO as a malformed file, so this proves no damage.
-    #[error("the database cannot be read, or is malformed: {0}")]
-    Unreadable(String),
-    #[error("{0}")]
-    InDoubt(String),
 }
 
 impl Error {
@@ -29,8 +33,18 @@ impl Error {
         Self::Damaged(what.into())
     }
 
+    pub(super) fn checksum(of: &str) -> Self {
+        Self::Damaged(format!("{of} fails its checksum"))
+    }
+
     pub(super) fn is_disk_full(&self) -> bool {
         matches!(self, Self::Database(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull))
+    }
+}
+
+impl From<Inconsistent> for Error {
+    fn from(Inconsistent(what): Inconsistent) -> Self {
+        Self::Damaged(what)
     }
 }
 

@@ -8,11 +8,12 @@ mod coder;
 mod lanes;
 mod pack;
 
-pub use block::{Block, Settled};
+pub use block::{Block, Kind, Settled};
 
-use super::rows::{self, SentRow, Stage};
+use super::database::Database;
+use super::rows::{SentRow, Stage};
 use super::{Error, Filter, Result};
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;
 use std::ops::RangeInclusive;
 
@@ -24,39 +25,39 @@ pub fn orders(span: u64) -> RangeInclusive<u64> {
     span * SPAN..=(span + 1) * SPAN - 1
 }
 
-fn decode<T>(db: &Connection, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
+fn decode<T>(db: &Database, span: u64, decode: impl Fn(&Block) -> Option<Vec<T>>) -> Result<Vec<T>> {
     let query = ("SELECT row FROM history WHERE span = ?", [span]);
-    let Some(block) = rows::find(db, query, WHAT, |block: &Block| block.span == span)? else { return Ok(Vec::new()) };
+    let Some(block) = db.find(query, WHAT, |block: &Block| block.span == span)? else { return Ok(Vec::new()) };
     decode(&block).ok_or_else(|| Error::damaged(format!("{WHAT} is malformed")))
 }
 
-pub fn rows(db: &Connection, span: u64) -> Result<Vec<SentRow>> {
+pub fn rows(db: &Database, span: u64) -> Result<Vec<SentRow>> {
     decode(db, span, Block::rows)
 }
 
-pub fn messages(db: &Connection, span: u64) -> Result<Vec<Settled>> {
+pub fn messages(db: &Database, span: u64) -> Result<Vec<Settled>> {
     decode(db, span, Block::unpack)
 }
 
-pub fn by_order(db: &Connection, order: u64) -> Result<Option<SentRow>> {
+pub fn by_order(db: &Database, order: u64) -> Result<Option<SentRow>> {
     Ok(rows(db, order / SPAN)?.into_iter().find(|row| row.order == order))
 }
 
-pub fn by_id(db: &Connection, id: MessageId) -> Result<Option<SentRow>> {
+pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
     let Some(span) = span_of(db, id)? else { return Ok(None) };
     Ok(rows(db, span)?.into_iter().find(|row| row.id == id))
 }
 
 /// The one span that can have the message.
-fn span_of(db: &Connection, id: MessageId) -> Result<Option<u64>> {
+fn span_of(db: &Database, id: MessageId) -> Result<Option<u64>> {
     let pair = |row: &rusqlite::Row| Ok((row.get::<_, u64>(0)?, row.get::<_, u64>(1)?));
     let mut run = db.prepare_cached("SELECT first, last FROM runs WHERE run = ?")?;
     let Some((mut low, mut high)) = run.query_row([id.run.0 as i64], pair).optional()? else { return Ok(None) };
     let sql = "SELECT ord, seq FROM history_index WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1";
-    let (mut probe, mut span) = (db.prepare_cached(sql)?, None);
+    let (mut probe, recipient, mut span) = (db.prepare_cached(sql)?, db.cipher.recipient_column(id.to), None);
     while low <= high {
         let middle = low.midpoint(high);
-        match probe.query_row(params![id.to.0, middle, high], pair).optional()? {
+        match probe.query_row(params![recipient, middle, high], pair).optional()? {
             Some((order, seq)) if seq <= id.seq => (span, low) = (Some(order / SPAN), order.max(middle) + 1),
             _ if middle == low => break,
             _ => high = middle - 1,
@@ -66,18 +67,14 @@ fn span_of(db: &Connection, id: MessageId) -> Result<Option<u64>> {
 }
 
 /// The first `limit` that pass the filter, among the orders `within`.
-pub fn list(db: &Connection, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
-    let is_wanted = |row: &SentRow| {
-        within.contains(&row.order)
-            && filter.to.is_none_or(|to| to == row.id.to)
-            && filter.stage.is_none_or(|stage| stage == row.progress.into())
-    };
+pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: usize) -> Result<Vec<SentRow>> {
+    let is_wanted = |row: &SentRow| within.contains(&row.order) && filter.passes(row);
     let mut found = Vec::new();
     if matches!(filter.stage, Some(Stage::Pending | Stage::Overdue)) {
         return Ok(found);
     }
     let mut statement = db.prepare_cached(&spans_to_list(filter))?;
-    let values = params![filter.to.map(|to| to.0), within.start() / SPAN, within.end() / SPAN];
+    let values = params![filter.to.map(|to| db.cipher.recipient_column(to)), within.start() / SPAN, within.end() / SPAN];
     let (mut spans, mut last) = (statement.query_map(values, |row| row.get(0))?, None);
     while found.len() < limit
         && let Some(span) = spans.next().transpose()?

@@ -1,72 +1,58 @@
 //! Idempotency keys. A busy office has millions, so each row is as short as it can be.
 
-use super::rows::{self, SentRow, encode};
+use super::cipher::shorten;
+use super::database::{Database, blob, for_each, misfiled};
 use super::{Error, Result, history};
-use rusqlite::{Connection, params};
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::RetryKey;
 
-const CHECKSUM_LEN: usize = 8;
+const WHAT: &str = "an idempotency key";
 
-/// An idempotency key and the bytes that came with it, both hashed.
-#[derive(Clone, Copy)]
-pub struct RetryKey {
-    pub(super) key: [u8; 16],
-    pub(super) fingerprint: [u8; 16],
+/// Hashes an idempotency key, and the bytes that came with it.
+pub fn retry_key(key: &[u8], body: &[u8]) -> RetryKey {
+    let key = *blake3::hash(key).as_bytes();
+    RetryKey { key: shorten(key), fingerprint: shorten(*blake3::keyed_hash(&key, body).as_bytes()) }
 }
 
-impl RetryKey {
-    pub fn new(key: &[u8], body: &[u8]) -> Self {
-        let key = blake3::hash(key);
-        Self { key: shorten(key), fingerprint: shorten(blake3::keyed_hash(key.as_bytes(), body)) }
-    }
-
-    /// For a key that stands for a whole batch, and so must not fit a longer or shorter one.
-    pub fn among(self, parts: usize) -> Self {
-        Self { fingerprint: shorten(blake3::hash(&[&self.fingerprint[..], &parts.to_be_bytes()].concat())), ..self }
-    }
-
-    pub(super) fn row(self, order: u64) -> Vec<u8> {
-        let checksum: [u8; CHECKSUM_LEN] = shorten(blake3::hash(&encode(&(order, self.key, self.fingerprint))));
-        encode(&(self.key, self.fingerprint, checksum))
-    }
-}
-
-fn shorten<const LEN: usize>(hash: blake3::Hash) -> [u8; LEN] {
-    std::array::from_fn(|at| hash.as_bytes()[at])
+/// For a key that stands for a whole batch, and so must not fit a longer or shorter one.
+pub fn among(retry: RetryKey, parts: usize) -> RetryKey {
+    let fingerprint = blake3::hash(&[&retry.fingerprint[..], &parts.to_be_bytes()].concat());
+    RetryKey { fingerprint: shorten(*fingerprint.as_bytes()), ..retry }
 }
 
 /// All that the index holds of a key. Keys may share it.
-fn prefix(key: [u8; 16]) -> i32 {
-    i32::from_be_bytes([key[0], key[1], key[2], key[3]])
+fn prefix(db: &Database, key: [u8; 16]) -> i32 {
+    db.cipher.blind("idempotency key", &key) as i32
 }
 
-pub fn insert(db: &Connection, order: u64, key: [u8; 16], row: &[u8]) -> Result<()> {
-    db.prepare_cached("INSERT INTO keys VALUES (?, ?, ?)")?.execute(params![order, prefix(key), row])?;
-    Ok(())
+pub fn insert(db: &Database, order: u64, RetryKey { key, fingerprint }: RetryKey) -> Result<()> {
+    insert_row(db, order, key, &db.cipher.seal(&(order, key, fingerprint)))
+}
+
+pub fn insert_row(db: &Database, order: u64, key: [u8; 16], row: &[u8]) -> Result<()> {
+    db.change("INSERT INTO keys VALUES (?, ?, ?)", (order, prefix(db, key), row)).map(drop)
 }
 
 /// The message that first came with this key, and the fingerprint of its bytes.
-pub fn first_use(db: &Connection, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
-    let mut statement = db.prepare_cached("SELECT ord, row FROM keys WHERE prefix = ?")?;
-    let mut candidates = statement.query([prefix(key)])?;
-    while let Some(columns) = candidates.next()? {
-        let (order, row) = (columns.get(0)?, columns.get_ref(1)?.as_blob().unwrap_or_default());
-        let stored = (postcard::from_bytes(row).ok())
-            .map(|(key, fingerprint)| RetryKey { key, fingerprint })
-            .filter(|stored| stored.row(order) == row && prefix(stored.key) == prefix(key))
-            .ok_or_else(|| Error::damaged("an idempotency key fails its checksum"))?;
-        if stored.key == key {
-            return Ok(Some((id_of(db, order)?, stored.fingerprint)));
+pub fn first_use(db: &Database, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
+    let (wanted, mut found) = (prefix(db, key), None);
+    for_each(db, ("SELECT row, ord FROM keys WHERE prefix = ?", [wanted]), |columns| {
+        let (order, stored, fingerprint): (u64, _, _) = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
+        if order != columns.get::<_, u64>(1)? || prefix(db, stored) != wanted {
+            return Err(misfiled(WHAT));
         }
-    }
-    Ok(None)
+        if stored == key {
+            found = Some((id_of(db, order)?, fingerprint));
+        }
+        Ok(())
+    })?;
+    Ok(found)
 }
 
-fn id_of(db: &Connection, order: u64) -> Result<MessageId> {
-    let query = ("SELECT row FROM sent WHERE ord = ?", [order]);
-    let row = match rows::find(db, query, "a sent message", |row: &SentRow| row.order == order)? {
-        None => history::by_order(db, order)?,
-        row => row,
+fn id_of(db: &Database, order: u64) -> Result<MessageId> {
+    let id = match db.sent_by_order(order)? {
+        Some(row) => Some(row.message.id),
+        None => history::by_order(db, order)?.map(|row| row.id),
     };
-    row.map(|row| row.id).ok_or_else(|| Error::damaged("the message of an idempotency key is missing"))
+    id.ok_or_else(|| Error::damaged("the message of an idempotency key is missing"))
 }

@@ -2,7 +2,7 @@
 
 use super::error::unless_damaged;
 use super::history::{self, SPAN};
-use super::{Commit, Result, Store, database};
+use super::{Commit, Result, Store};
 use rusqlite::OptionalExtension;
 use splitmesh_protocol::Time;
 use std::collections::BTreeSet;
@@ -80,7 +80,7 @@ impl Commit<'_> {
 
     fn next_to_sweep(&mut self) -> Result<Option<u64>> {
         let Some(from) = self.store.packing.sweep.take() else { return Ok(None) };
-        let mut next = self.store.db.prepare_cached("SELECT min(ord) FROM settled WHERE ord >= ?")?;
+        let mut next = self.store.db.prepare_cached("SELECT min(ord) FROM sent WHERE ord >= ?")?;
         let span = next.query_row([from], |row| row.get::<_, Option<u64>>(0))?.map(|order| order / SPAN);
         self.store.packing.sweep = span.map(|span| history::orders(span).end() + 1);
         Ok(span)
@@ -122,7 +122,7 @@ impl Commit<'_> {
         if let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, limits.retention)? {
             return self.forget(span, HOUR * hour).map(|_| true);
         }
-        if database::bytes_in_use(&self.store.db)? <= limits.history_bytes {
+        if self.store.db.bytes_in_use()? <= limits.history_bytes {
             return Ok(false);
         }
         let Some((hour, span)) = self.take_expiry(Expiring::Messages, now, Duration::ZERO)? else { return Ok(false) };

@@ -1,23 +1,28 @@
 //! A second connection, which sees each commit once it is durable and never waits for one.
 
-use super::bodies::BodyFile;
+use super::bodies::{BodyFile, StoredContent};
+use super::cipher::Cipher;
+use super::database::{Database, blob, for_each};
 use super::disk::Disk;
+use super::documents::Document;
 use super::history::{self, SPAN, Settled};
-use super::rows::{self, InboxRow, LedgerRow, SentRow, Stage, Totals};
-use super::{Error, Result, database};
-use rusqlite::{Connection, params};
+use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Stage, Totals, as_column};
+use super::{Error, Result};
+use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::cell::RefCell;
 use std::path::Path;
+use std::sync::Arc;
 
 pub struct Reader {
-    db: Connection,
+    db: Database,
     bodies: BodyFile,
     history_limit: u64,
     /// An audit reads ledgers in order, and a block is unpacked whole.
     last_unpacked: RefCell<Vec<Settled>>,
+    on_damage: Box<dyn Fn(MessageId) + Send>,
 }
 
 /// How the database stands against its limit.
@@ -30,22 +35,59 @@ pub struct HistoryUse {
 
 /// Which sent messages to list.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Filter {
+pub struct Filter<'a> {
     pub stage: Option<Stage>,
     pub to: Option<OfficeId>,
+    pub channels: Option<&'a [Option<String>]>,
     /// The `order` of the last one seen.
     pub after: Option<u64>,
     pub newest_first: bool,
 }
 
+impl Filter<'_> {
+    pub(super) fn passes(&self, row: &SentRow) -> bool {
+        self.to.is_none_or(|to| to == row.id.to)
+            && self.stage.is_none_or(|stage| stage == row.progress.into())
+            && self.channels.is_none_or(|channels| channels.contains(&row.channel))
+    }
+}
+
+/// Which messages of the inbox to list.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct InboxFilter<'a> {
+    pub channels: Option<&'a [Option<String>]>,
+    pub from: Option<OfficeId>,
+    /// The `order` of the last one seen.
+    pub after: Option<u64>,
+    pub newest_first: bool,
+}
+
+/// A comparison and a direction in SQL, and the order to go on from.
+fn paging(after: Option<u64>, newest_first: bool) -> (&'static str, &'static str, i64) {
+    let (beyond, direction, start) = if newest_first { ("<", "DESC", i64::MAX) } else { (">", "ASC", 0) };
+    (beyond, direction, after.map_or(start, as_column))
+}
+
+fn first_page<T>(mut rows: Vec<T>, order: impl Fn(&T) -> u64, newest_first: bool, limit: usize) -> Vec<T> {
+    rows.sort_by_key(|row| if newest_first { !order(row) } else { order(row) });
+    rows.dedup_by_key(|row| order(row));
+    rows.truncate(limit);
+    rows
+}
+
 impl Reader {
-    pub(super) fn open(dir: &Path, history_limit: u64) -> Result<Self> {
-        let (db, bodies) = (database::connect(dir)?, BodyFile::open(dir)?);
-        Ok(Self { db, bodies, history_limit, last_unpacked: RefCell::default() })
+    pub(super) fn open(dir: &Path, cipher: Arc<Cipher>, history_limit: u64) -> Result<Self> {
+        let (db, bodies) = (Database::open(dir, cipher.clone())?, BodyFile::open(dir, cipher)?);
+        Ok(Self { db, bodies, history_limit, last_unpacked: RefCell::default(), on_damage: Box::new(drop) })
+    }
+
+    /// `on_damage` hears of each inbox message whose content proves damaged.
+    pub fn reporting_to(self, on_damage: impl Fn(MessageId) + Send + 'static) -> Self {
+        Self { on_damage: Box::new(on_damage), ..self }
     }
 
     pub fn totals(&self) -> Result<Totals> {
-        rows::totals(&self.db)
+        self.db.totals()
     }
 
     pub fn disk(&self) -> Result<Disk> {
@@ -55,12 +97,12 @@ impl Reader {
     pub fn history_use(&self) -> Result<HistoryUse> {
         let sql = "SELECT coalesce(sum(messages), 0) FROM forgotten_early";
         let forgotten_early = self.db.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
-        Ok(HistoryUse { bytes: database::bytes_in_use(&self.db)?, limit_bytes: self.history_limit, forgotten_early })
+        Ok(HistoryUse { bytes: self.db.bytes_in_use()?, limit_bytes: self.history_limit, forgotten_early })
     }
 
     pub fn sent(&self, id: MessageId) -> Result<Option<SentRow>> {
-        if let Some(row) = rows::unpacked(&self.db, id)? {
-            return Ok(Some(row));
+        if let Some(row) = self.db.sent(id)? {
+            return Ok(Some(row.into()));
         }
         let _snapshot = self.db.unchecked_transaction()?;
         history::by_id(&self.db, id)
@@ -77,30 +119,41 @@ impl Reader {
             (after, true) => end.unwrap_or(0)..=after.map_or(highest, |after| after.saturating_sub(1)),
         };
         rows.extend(history::list(&self.db, filter, within, limit)?);
-        rows.sort_by_key(|row| if filter.newest_first { !row.order } else { row.order });
-        rows.truncate(limit);
-        Ok(rows)
+        Ok(first_page(rows, |row| row.order, filter.newest_first, limit))
     }
 
     fn list_unpacked(&self, filter: Filter, limit: usize) -> Result<Vec<SentRow>> {
-        let (beyond, direction, start) = if filter.newest_first { ("<", "DESC", i64::MAX) } else { (">", "ASC", 0) };
-        let stage = if filter.stage.is_some() { "AND stage = ?2" } else { "" };
-        let to = if filter.to.is_some() { "AND recipient = ?3" } else { "" };
-        let sql =
-            format!("SELECT row, ord FROM sent WHERE ord {beyond} ?1 {stage} {to} ORDER BY ord {direction} LIMIT ?4");
-        let after = filter.after.map_or(start, as_column);
-        let values = params![after, filter.stage.map(|stage| stage as u8), filter.to.map(|to| to.0), limit];
-        rows::all(&self.db, (&sql, values), "a sent message")
+        let (beyond, direction, after) = paging(filter.after, filter.newest_first);
+        let sql = format!(
+            "SELECT row FROM sent WHERE ord {beyond} ?1 AND (?2 IS NULL OR stage = ?2) AND (?3 IS NULL OR recipient = ?3)
+             ORDER BY ord {direction}"
+        );
+        let (cipher, mut found) = (&self.db.cipher, Vec::new());
+        let mut statement = self.db.prepare_cached(&sql)?;
+        let (stage, to) = (filter.stage.map(|stage| stage as u8), filter.to.map(|to| cipher.recipient_column(to)));
+        let mut rows = statement.query((after, stage, to))?;
+        while found.len() < limit
+            && let Some(columns) = rows.next()?
+        {
+            let row = SentRow::from(cipher.unseal::<OutboxRow>(blob(columns, 0)?, OutboxRow::WHAT)?);
+            found.extend(filter.passes(&row).then_some(row));
+        }
+        Ok(found)
     }
 
-    /// The name that a message was sent under, until it is erased with the body.
+    /// What a message was sent with, until that is erased with the body.
+    pub fn sent_envelope(&self, row: &SentRow) -> Option<Envelope> {
+        self.bodies.read_envelope(row.id, row.content?).ok()
+    }
+
     pub fn filename(&self, row: &SentRow) -> Option<String> {
-        if row.progress.is_settled() { None } else { self.bodies.read_envelope(row.id, row.content).ok()?.filename }
+        self.sent_envelope(row)?.filename
     }
 
     pub fn ledger(&self, of: &SentRow) -> Result<Option<LedgerRow>> {
-        if let Some(ledger) = rows::ledger(&self.db, of)? {
-            return Ok(Some(ledger));
+        let _snapshot = self.db.unchecked_transaction()?;
+        if let Some(row) = self.db.sent_by_order(of.order)? {
+            return self.db.ledger_of(&row);
         }
         let mut unpacked = self.last_unpacked.borrow_mut();
         if unpacked.iter().all(|message| message.row.id != of.id) {
@@ -109,34 +162,101 @@ impl Reader {
         Ok(unpacked.iter().find(|message| message.row.id == of.id).and_then(|message| message.ledger.clone()))
     }
 
-    pub fn list_inbox(&self, after: u64, limit: usize) -> Result<Vec<InboxRow>> {
-        let sql = "SELECT row FROM inbox WHERE position > ? ORDER BY position LIMIT ?";
-        rows::all(&self.db, (sql, params![as_column(after), limit]), "an inbox entry")
+    pub fn list_inbox(&self, filter: InboxFilter, limit: usize) -> Result<Vec<InboxRow>> {
+        let (beyond, direction, after) = paging(filter.after, filter.newest_first);
+        let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "" };
+        let sender = if filter.from.is_some() { "AND sender = ?3" } else { "" };
+        let sql = format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} {sender} ORDER BY ord {direction} LIMIT ?4");
+        let (cipher, mut rows) = (&self.db.cipher, Vec::<InboxRow>::new());
+        let sender = filter.from.map(|from| cipher.sender_column(from));
+        // One snapshot for all channels, or a cursor could pass a message that arrives between two of them.
+        let _snapshot = filter.channels.map(|_| self.db.unchecked_transaction()).transpose()?;
+        for channel in filter.channels.unwrap_or(&[None]) {
+            let values = params![after, cipher.channel_column(channel), sender, as_column(limit as u64)];
+            rows.extend(self.db.all((&sql, values), InboxRow::WHAT)?);
+        }
+        Ok(first_page(rows, |row| row.message.order, filter.newest_first, limit))
+    }
+
+    /// The oldest message of each sender in each channel, oldest first. It takes no longer for the messages behind those.
+    pub fn inbox_heads(&self, channels: Option<&[Option<String>]>) -> Result<Vec<InboxRow>> {
+        let _snapshot = self.db.unchecked_transaction()?;
+        let columns = match channels {
+            Some(channels) => channels.iter().map(|channel| self.db.cipher.channel_column(channel)).collect(),
+            None => self.channel_columns()?,
+        };
+        let sql = "SELECT row FROM inbox WHERE channel = ? AND sender >= ? ORDER BY sender, ord LIMIT 1";
+        let mut heads = Vec::new();
+        for channel in columns {
+            let mut sender = Some(i64::MIN);
+            while let Some(from) = sender
+                && let Some(head) = self.db.all::<InboxRow>((sql, [channel, from]), InboxRow::WHAT)?.pop()
+            {
+                sender = self.db.cipher.sender_column(head.message.id.from).max(from).checked_add(1);
+                heads.push(head);
+            }
+        }
+        Ok(first_page(heads, |row| row.message.order, false, usize::MAX))
+    }
+
+    fn channel_columns(&self) -> Result<Vec<i64>> {
+        let mut next = self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;
+        let mut columns: Vec<i64> = Vec::new();
+        while let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
+            && let Some(column) = next.query_row([from], |row| row.get::<_, i64>(0)).optional()?
+        {
+            columns.push(column.max(from));
+        }
+        Ok(columns)
     }
 
     pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {
-        rows::in_inbox(&self.db, id)
+        self.db.in_inbox(id)
     }
 
     /// `None` if the message has been collected since `row` was read.
     pub fn envelope(&self, row: &InboxRow) -> Result<Option<Envelope>> {
-        self.unless_collected(row, self.bodies.read_envelope(row.id, row.content))
+        self.read_inbox(row, |content| self.bodies.read_envelope(row.message.id, content))
     }
 
     /// `None` if the message has been collected since `row` was read.
     pub fn body(&self, row: &InboxRow) -> Result<Option<Vec<u8>>> {
-        self.unless_collected(row, self.bodies.read_content(row.id, row.content).map(|content| content.body.into()))
+        self.read_inbox(row, |content| Ok(self.bodies.read_content(row.message.id, content)?.body.into()))
     }
 
-    /// A collected message's space is reused at once, which looks like damage to a read that raced with it.
-    fn unless_collected<T>(&self, row: &InboxRow, read: Result<T>) -> Result<Option<T>> {
-        match read {
-            Err(Error::Damaged(_)) if self.in_inbox(row.id)?.is_none() => Ok(None),
+    /// Freed space is reused at once, which looks like damage to a read that raced with collecting or healing.
+    fn read_inbox<T>(&self, row: &InboxRow, read: impl Fn(StoredContent) -> Result<T>) -> Result<Option<T>> {
+        let damage = match read(row.content) {
+            Err(damage @ Error::Damaged(_)) => damage,
+            read => return read.map(Some),
+        };
+        let Some(current) = self.in_inbox(row.message.id)? else { return Ok(None) };
+        if current.content != row.content {
+            return self.read_inbox(&current, read);
+        }
+        if !current.message.damaged {
+            (self.on_damage)(row.message.id);
+        }
+        Err(damage)
+    }
+
+    pub fn document(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let Some(document) = self.db.document(name)? else { return Ok(None) };
+        match document.read(&self.bodies) {
+            Err(Error::Damaged(_)) if self.db.document(name)?.as_ref() != Some(&document) => self.document(name),
             read => read.map(Some),
         }
     }
-}
 
-fn as_column(cursor: u64) -> i64 {
-    i64::try_from(cursor).unwrap_or(i64::MAX)
+    /// Sorted. Names are encrypted, so this reads them all.
+    pub fn document_names(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut names = Vec::new();
+        for_each(&self.db, ("SELECT row FROM documents", []), |columns| {
+            let Document { name, .. } = self.db.cipher.unseal(blob(columns, 0)?, Document::WHAT)?;
+            names.extend(name.starts_with(prefix).then_some(name));
+            Ok(())
+        })?;
+        names.sort_unstable();
+        Ok(names)
+    }
 }

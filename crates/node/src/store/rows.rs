@@ -1,53 +1,100 @@
-//! What the tables hold, and the checksum around each row.
+//! What the tables hold, and the columns that find it.
 
 use super::bodies::{Extent, StoredContent};
+use super::cipher::Cipher;
+use super::database::Database;
 use super::{Error, Result};
-use rusqlite::{Connection, Params};
-use serde::de::DeserializeOwned;
+use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
-use splitmesh_protocol::{MessageId, Outgoing, Progress, RunId, Time};
+use splitmesh_protocol::store::{Contact, Cursor, Deadline, Header, Incoming, Outgoing, Progress, Start};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
-use splitmesh_sharing::Shape;
-
-const CHECKSUM_LEN: usize = 16;
+use splitmesh_sharing::{Priority, Shape};
+use std::borrow::{Borrow, BorrowMut};
+use std::ops::Range;
 
 /// The one row that every commit rewrites. Its counts expose a row that has gone missing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Totals {
+    pub header: Header,
+    pub commits: u64,
     pub(super) owner: (NetworkId, OfficeId),
     pub(super) running_time: Time,
-    pub commits: u64,
-    pub accepted: u64,
-    pub received: u64,
-    pub outbox_messages: u64,
-    pub outbox_bytes: u64,
-    pub inbox_messages: u64,
-    pub inbox_bytes: u64,
     pub(super) records: u64,
+    pub(super) documents: u64,
     /// Bytes in use in the file of bodies.
     pub(super) space: u64,
 }
 
 impl Totals {
     pub(super) fn new(owner: (NetworkId, OfficeId)) -> Self {
-        Self {
-            owner,
-            running_time: Time::ZERO,
-            commits: 0,
-            accepted: 0,
-            received: 0,
-            outbox_messages: 0,
-            outbox_bytes: 0,
-            inbox_messages: 0,
-            inbox_bytes: 0,
-            records: 0,
-            space: 0,
-        }
+        Self { header: Header::default(), commits: 0, owner, running_time: Time::ZERO, records: 0, documents: 0, space: 0 }
     }
 }
 
-/// A message that this office accepted, in `outbox`, later in `settled`, and at last in a block of `history`.
+/// A row that is filed by columns that follow from it, so that a start can check them.
+pub trait Filed: Serialize + serde::de::DeserializeOwned {
+    const TABLE: &str;
+    const INSERT: &str;
+    const WHAT: &str;
+
+    /// All but `row`, which comes last.
+    fn columns(&self, cipher: &Cipher) -> Vec<Value>;
+}
+
+/// A message that this office accepted, until it has settled and been packed into `history`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutboxRow {
+    pub(super) message: Outgoing,
+    pub(super) channel: Option<String>,
+    pub(super) content: StoredContent,
+    pub(super) keying: Option<StoredKeying>,
+    pub(super) changed: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredKeying {
+    pub sharing: Incarnation,
+    pub shape: Shape,
+    pub exposure: Exposure,
+    pub key: Extent,
+    /// Its train's row in `ledgers`.
+    pub ledger: u64,
+}
+
+impl OutboxRow {
+    /// They are another's once it has settled.
+    pub(super) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
+        std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()))
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        self.message.progress.into()
+    }
+
+    /// Null unless it is pending, which keeps it out of the index.
+    pub(super) fn deadline_column(&self) -> Option<i64> {
+        (self.message.progress == Progress::Pending).then(|| deadline_column(self.message.deadline))
+    }
+}
+
+impl Filed for OutboxRow {
+    const TABLE: &str = "sent";
+    const INSERT: &str = "INSERT INTO sent VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+    const WHAT: &str = "a sent message";
+
+    fn columns(&self, cipher: &Cipher) -> Vec<Value> {
+        let Outgoing { id, order, position, progress, .. } = self.message;
+        let [conversation, seq] = cipher.id_columns(id);
+        let queue = (!progress.is_settled()).then(|| cipher.queue_column(self.message.queue()));
+        let found_by = [order as i64, conversation, seq, cipher.recipient_column(id.to), self.stage() as i64];
+        let while_queued = [queue, Some(position as i64), self.deadline_column()];
+        found_by.map(Value::from).into_iter().chain(while_queued.map(Value::from)).collect()
+    }
+}
+
+/// What is known of an accepted message for as long as it is kept.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SentRow {
     pub id: MessageId,
@@ -56,25 +103,35 @@ pub struct SentRow {
     pub exposure: Option<Exposure>,
     /// Unix seconds, for people to read. Nothing is decided by it.
     pub accepted_at: u64,
-    pub(super) payload_len: u32,
-    pub(super) deadline: Time,
+    pub channel: Option<String>,
+    pub priority: Priority,
+    pub(super) bytes: u32,
     pub(super) changed: Time,
-    pub(super) content: StoredContent,
-    pub(super) key: Option<Extent>,
+    /// Until it has settled.
+    #[serde(skip)]
+    pub(super) content: Option<StoredContent>,
 }
 
 impl SentRow {
     pub fn bytes(&self) -> u32 {
-        self.content.body.len
+        self.bytes
     }
+}
 
-    pub(super) fn extents(&self) -> impl Iterator<Item = Extent> {
-        std::iter::once(self.content.extent()).chain(self.key)
-    }
-
-    pub(super) fn outgoing(&self) -> Outgoing {
-        let Self { id, order, payload_len, deadline, progress, .. } = *self;
-        Outgoing { id, order, payload_len, deadline, keyed: self.key.is_some(), progress }
+impl From<OutboxRow> for SentRow {
+    fn from(OutboxRow { message, channel, content, keying, changed }: OutboxRow) -> Self {
+        Self {
+            id: message.id,
+            order: message.order,
+            progress: message.progress,
+            exposure: keying.map(|keying| keying.exposure),
+            accepted_at: message.sent_at_ms / 1000,
+            channel,
+            priority: message.stream.priority(),
+            bytes: message.body_len,
+            changed,
+            content: (!message.progress.is_settled()).then_some(content),
+        }
     }
 }
 
@@ -100,121 +157,177 @@ impl From<Progress> for Stage {
     }
 }
 
+/// One message's sharing, as an audit shows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LedgerRow {
     pub id: MessageId,
-    pub sharing: RunId,
+    pub sharing: Incarnation,
     pub shape: Shape,
     pub ledger: Ledger,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InboxRow {
-    pub id: MessageId,
-    pub position: u64,
-    pub(super) stored_by: RunId,
-    pub(super) redelivered: bool,
+    pub message: Incoming,
+    pub channel: Option<String>,
+    pub sent_at_ms: Option<u64>,
     pub(super) content: StoredContent,
 }
 
-impl InboxRow {
-    pub fn bytes(&self) -> u32 {
-        self.content.body.len
-    }
+impl Filed for InboxRow {
+    const TABLE: &str = "inbox";
+    const INSERT: &str = "INSERT INTO inbox VALUES (?, ?, ?, ?, ?, ?)";
+    const WHAT: &str = "an inbox entry";
 
-    /// Whether a run before `run` may have shown this message.
-    pub fn is_redelivered(&self, run: RunId) -> bool {
-        self.redelivered || self.stored_by != run
-    }
-}
-
-pub type RecordColumn = (OfficeId, Option<RunId>);
-
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("rows hold only types that postcard can encode")
-}
-
-pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = encode(value);
-    let checksum = blake3::hash(&bytes);
-    bytes.extend_from_slice(&checksum.as_bytes()[..CHECKSUM_LEN]);
-    bytes
-}
-
-pub fn unseal<T: DeserializeOwned>(sealed: &[u8], what: &str) -> Result<T> {
-    sealed
-        .split_last_chunk::<CHECKSUM_LEN>()
-        .filter(|(bytes, checksum)| blake3::hash(bytes).as_bytes().starts_with(*checksum))
-        .and_then(|(bytes, _)| postcard::from_bytes(bytes).ok())
-        .ok_or_else(|| Error::damaged(format!("{what} fails its checksum")))
-}
-
-/// Sorts by conversation and then by number, so that a run of messages touches few index pages.
-pub fn id_column(id: MessageId) -> [u8; 24] {
-    let mut column = [0; 24];
-    column[..4].copy_from_slice(&id.from.0.to_be_bytes());
-    column[4..8].copy_from_slice(&id.to.0.to_be_bytes());
-    column[8..16].copy_from_slice(&id.run.0.to_be_bytes());
-    column[16..].copy_from_slice(&id.seq.to_be_bytes());
-    column
-}
-
-/// Runs a query whose first column is a sealed row.
-pub fn for_each<T: DeserializeOwned>(
-    db: &Connection,
-    (sql, params): (&str, impl Params),
-    what: &str,
-    mut visit: impl FnMut(T) -> Result<()>,
-) -> Result<()> {
-    let mut statement = db.prepare_cached(sql)?;
-    let mut rows = statement.query(params)?;
-    while let Some(row) = rows.next()? {
-        visit(unseal(row.get_ref(0)?.as_blob().unwrap_or_default(), what)?)?;
-    }
-    Ok(())
-}
-
-pub fn all<T: DeserializeOwned>(db: &Connection, query: (&str, impl Params), what: &str) -> Result<Vec<T>> {
-    let mut found = Vec::new();
-    for_each(db, query, what, |row| {
-        found.push(row);
-        Ok(())
-    })?;
-    Ok(found)
-}
-
-/// A damaged index can lead to a sound row that is the wrong one, so the row has to agree.
-pub fn find<T: DeserializeOwned>(
-    db: &Connection,
-    query: (&str, impl Params),
-    what: &str,
-    is_wanted: impl Fn(&T) -> bool,
-) -> Result<Option<T>> {
-    match all(db, query, what)?.pop() {
-        Some(row) if !is_wanted(&row) => Err(Error::damaged(format!("{what} is filed in the wrong place"))),
-        row => Ok(row),
+    fn columns(&self, cipher: &Cipher) -> Vec<Value> {
+        let Incoming { id, order, .. } = self.message;
+        let [conversation, seq] = cipher.id_columns(id);
+        let (channel, sender) = (cipher.channel_column(&self.channel), cipher.sender_column(id.from));
+        [order as i64, conversation, seq, channel, sender].map(Value::from).into()
     }
 }
 
-pub fn totals(db: &Connection) -> Result<Totals> {
-    all(db, ("SELECT row FROM totals", []), "the row of totals")?
-        .pop()
-        .ok_or_else(|| Error::damaged("the row of totals is missing"))
+macro_rules! lend_message {
+    ($row:ty, $message:ty) => {
+        impl Borrow<$message> for $row {
+            fn borrow(&self) -> &$message {
+                &self.message
+            }
+        }
+
+        impl BorrowMut<$message> for $row {
+            fn borrow_mut(&mut self) -> &mut $message {
+                &mut self.message
+            }
+        }
+    };
 }
 
-pub fn in_outbox(db: &Connection, id: MessageId) -> Result<Option<SentRow>> {
-    find(db, ("SELECT row FROM outbox WHERE id = ?", [id_column(id)]), "an outbox entry", |row: &SentRow| row.id == id)
+lend_message!(OutboxRow, Outgoing);
+lend_message!(InboxRow, Incoming);
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Cursor(QueueId, Cursor),
+    Contact(OfficeId, Contact),
+    Start(Start),
 }
 
-pub fn unpacked(db: &Connection, id: MessageId) -> Result<Option<SentRow>> {
-    find(db, ("SELECT row FROM sent WHERE id = ?", [id_column(id)]), "a sent message", |row: &SentRow| row.id == id)
+#[derive(Clone, Copy, PartialEq, Serialize)]
+pub enum RecordKey {
+    Cursor(QueueId),
+    Contact(OfficeId),
+    Start(u64),
 }
 
-pub fn in_inbox(db: &Connection, id: MessageId) -> Result<Option<InboxRow>> {
-    find(db, ("SELECT row FROM inbox WHERE id = ?", [id_column(id)]), "an inbox entry", |row: &InboxRow| row.id == id)
+impl Record {
+    pub fn key(&self) -> RecordKey {
+        match self {
+            Self::Cursor(queue, _) => RecordKey::Cursor(*queue),
+            Self::Contact(peer, _) => RecordKey::Contact(*peer),
+            Self::Start(start) => RecordKey::Start(start.number),
+        }
+    }
 }
 
-pub fn ledger(db: &Connection, of: &SentRow) -> Result<Option<LedgerRow>> {
-    let query = ("SELECT row FROM ledgers WHERE ord = ?", [of.order]);
-    find(db, query, "a ledger", |row: &LedgerRow| row.id == of.id)
+impl Filed for Record {
+    const TABLE: &str = "records";
+    const INSERT: &str = "INSERT INTO records VALUES (?, ?)";
+    const WHAT: &str = "a record of a conversation";
+
+    fn columns(&self, cipher: &Cipher) -> Vec<Value> {
+        vec![cipher.record_column(self.key()).into()]
+    }
+}
+
+impl Cipher {
+    /// Sorts by conversation and then by number, so that a run of messages touches few index pages.
+    pub fn id_columns(&self, id: MessageId) -> [i64; 2] {
+        [self.blind("conversation", &(id.from, id.to, id.run)), id.seq as i64]
+    }
+
+    pub fn recipient_column(&self, to: OfficeId) -> i64 {
+        self.blind("recipient", &to)
+    }
+
+    pub fn sender_column(&self, from: OfficeId) -> i64 {
+        self.blind("sender", &from)
+    }
+
+    pub fn channel_column(&self, channel: &Option<String>) -> i64 {
+        self.blind("channel", channel)
+    }
+
+    pub fn queue_column(&self, queue: QueueId) -> i64 {
+        self.blind("queue", &queue)
+    }
+
+    pub fn record_column(&self, key: RecordKey) -> i64 {
+        self.blind("record", &key)
+    }
+}
+
+/// Sorts as deadlines do.
+pub fn deadline_column(deadline: Deadline) -> i64 {
+    let nanos = |time: Time| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX);
+    match deadline {
+        Deadline::Running(time) => i64::MIN + nanos(time),
+        Deadline::Network(time) => nanos(time),
+    }
+}
+
+/// For a bound, which may lie past all that a column holds.
+pub fn as_column(bound: u64) -> i64 {
+    i64::try_from(bound).unwrap_or(i64::MAX)
+}
+
+impl Database {
+    pub fn totals(&self) -> Result<Totals> {
+        let totals = self.all(("SELECT row FROM totals", []), "the row of totals")?.pop();
+        totals.ok_or_else(|| Error::damaged("the row of totals is missing"))
+    }
+
+    /// Finds a settled message too, until it is packed.
+    pub fn sent(&self, id: MessageId) -> Result<Option<OutboxRow>> {
+        let query = ("SELECT row FROM sent WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
+        self.find(query, OutboxRow::WHAT, |row: &OutboxRow| row.message.id == id)
+    }
+
+    pub fn sent_by_order(&self, order: u64) -> Result<Option<OutboxRow>> {
+        let query = ("SELECT row FROM sent WHERE ord = ?", [order]);
+        self.find(query, OutboxRow::WHAT, |row: &OutboxRow| row.message.order == order)
+    }
+
+    pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {
+        let query = ("SELECT row FROM inbox WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
+        self.find(query, InboxRow::WHAT, |row: &InboxRow| row.message.id == id)
+    }
+
+    pub fn record(&self, key: RecordKey) -> Result<Option<Record>> {
+        let query = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(key)]);
+        self.find(query, Record::WHAT, |record: &Record| record.key() == key)
+    }
+
+    pub fn ledger(&self, number: u64) -> Result<Ledger> {
+        let query = ("SELECT row FROM ledgers WHERE number = ?", [number]);
+        let found = self.find(query, "a ledger", |(stored, _): &(u64, Ledger)| *stored == number)?;
+        found.map(|(_, ledger)| ledger).ok_or_else(|| Error::damaged("a ledger is missing"))
+    }
+
+    /// It is numbered by the order of the first of its `users`.
+    pub fn insert_ledger(&self, number: u64, users: usize, ledger: &Ledger) -> Result<()> {
+        let row = self.cipher.seal(&(number, ledger));
+        self.change("INSERT INTO ledgers VALUES (?, ?, ?)", (number, users, row)).map(drop)
+    }
+
+    pub fn ledger_of(&self, row: &OutboxRow) -> Result<Option<LedgerRow>> {
+        let Some(StoredKeying { sharing, shape, ledger, .. }) = row.keying else { return Ok(None) };
+        Ok(Some(LedgerRow { id: row.message.id, sharing, shape, ledger: self.ledger(ledger)? }))
+    }
+
+    pub fn insert<T: Filed>(&self, row: &T) -> Result<()> {
+        let mut values = row.columns(&self.cipher);
+        values.push(self.cipher.seal(row).into());
+        self.change(T::INSERT, rusqlite::params_from_iter(values)).map(drop)
+    }
 }

@@ -4,14 +4,14 @@
 
 use super::coder::{Decoder, Encoder, Odds};
 use super::lanes::{self, Fleet, LaneModel};
-use crate::store::bodies::StoredContent;
 use crate::store::rows::{LedgerRow, SentRow};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger, MAX_SHARES, OperatorId};
-use splitmesh_protocol::{MessageId, Progress, RunId, Time};
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::{Incarnation, MessageId, Time};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Shape;
+use splitmesh_sharing::{Priority, Shape};
 use std::collections::BTreeMap;
 
 /// What is kept of a settled message.
@@ -25,33 +25,43 @@ impl Settled {
     /// Leaves out what only the outbox needed, and rounds the time of settling up to a second.
     pub fn new(row: SentRow, ledger: Option<LedgerRow>) -> Self {
         let changed = Time::from_secs(row.changed.as_secs() + u64::from(row.changed.subsec_nanos() > 0));
-        let content = StoredContent::erased(row.bytes());
-        Self { row: SentRow { payload_len: 0, deadline: Time::ZERO, changed, content, key: None, ..row }, ledger }
+        Self { row: SentRow { changed, content: None, ..row }, ledger }
     }
 }
 
+/// Format 2 had the same blocks, with other types for `K` and `S`.
 #[derive(Serialize, Deserialize)]
-pub struct Block {
+pub struct Block<K = Kind, S = Settled> {
     pub span: u64,
     fleet: Vec<(OperatorId, u16)>,
-    kinds: Vec<Kind>,
+    kinds: Vec<K>,
     /// One for each coded message. They are random, so coding would gain nothing.
-    sharings: Vec<RunId>,
+    sharings: Vec<Incarnation>,
     #[serde(with = "serde_bytes")]
     heads: Vec<u8>,
     #[serde(with = "serde_bytes")]
     lanes: Vec<u8>,
     /// Those that were never keyed, have lost their ledger, or saw another fleet.
-    uncoded: Vec<Settled>,
+    uncoded: Vec<S>,
+}
+
+impl<K, S> Block<K, S> {
+    pub fn convert(self, kind: impl Fn(K) -> Kind, settled: impl Fn(S) -> Settled) -> Block {
+        let Self { span, fleet, kinds, sharings, heads, lanes, uncoded } = self;
+        let (kinds, uncoded) = (kinds.into_iter().map(kind).collect(), uncoded.into_iter().map(settled).collect());
+        Block { span, fleet, kinds, sharings, heads, lanes, uncoded }
+    }
 }
 
 /// What many messages of a block have in common.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Kind {
-    from: OfficeId,
-    run: RunId,
-    progress: Progress,
-    codec: u8,
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Kind {
+    pub from: OfficeId,
+    pub run: Incarnation,
+    pub progress: Progress,
+    pub codec: u8,
+    pub channel: Option<String>,
+    pub priority: Priority,
 }
 
 /// A coded message without its lanes.
@@ -78,8 +88,9 @@ impl Block {
                 continue;
             };
             let MessageId { from, run, .. } = head.row.id;
-            let kind = Kind { from, run, progress: head.row.progress, codec: head.shape.codec };
-            let place = kinds.iter().position(|&known| known == kind).unwrap_or(kinds.len());
+            let SentRow { progress, priority, ref channel, .. } = head.row;
+            let kind = Kind { from, run, progress, codec: head.shape.codec, channel: channel.clone(), priority };
+            let place = kinds.iter().position(|known| *known == kind).unwrap_or(kinds.len());
             kinds.extend((place == kinds.len()).then_some(kind));
             head_model.write(&mut heads, &head, place);
             lane_model.write(&mut lanes, stored.ledger.lanes(), head.counts);
@@ -206,7 +217,7 @@ impl HeadModel {
             Some(guess.wrapping_add((folded >> 1) ^ (folded & 1).wrapping_neg()))
         })?;
         let value = |field: Field| self.last[field as usize];
-        let Kind { from, run, progress, codec } = *block.kinds.get(value(Field::Kind) as usize)?;
+        let Kind { from, run, progress, codec, channel, priority } = block.kinds.get(value(Field::Kind) as usize)?.clone();
         let [n, z, k, first_wave, worst] =
             [Field::N, Field::Z, Field::K, Field::FirstWave, Field::WorstCoalition].map(|field| value(field) as u16);
         let shape = Shape { codec, n, z, k, share_len: value(Field::ShareLen) as u32 };
@@ -216,11 +227,11 @@ impl HeadModel {
             progress,
             exposure: Some(exposure_of(shape, worst, &block.fleet, &counts)),
             accepted_at: value(Field::AcceptedAt),
-            payload_len: 0,
-            deadline: Time::ZERO,
+            channel,
+            priority,
+            bytes: value(Field::Bytes) as u32,
             changed: Time::from_secs(value(Field::SettledAt)),
-            content: StoredContent::erased(value(Field::Bytes) as u32),
-            key: None,
+            content: None,
         };
         Some(Head { row, shape, first_wave, counts })
     }

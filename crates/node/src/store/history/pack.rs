@@ -1,11 +1,13 @@
-//! Moving messages from the tables `settled` and `ledgers` into their span's block.
+//! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
 use super::{Block, SPAN, Settled, orders};
 use crate::store::error::unless_damaged;
-use crate::store::rows::{self, SentRow, Stage, seal};
+use crate::store::rows::{Filed, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
+use crate::store::database::{blob, for_each};
 use crate::store::{Commit, Result};
 use rusqlite::params;
 use splitmesh_protocol::Time;
+use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,14 +18,14 @@ impl Commit<'_> {
     /// Whether all of a span's messages have been accepted and have settled.
     pub(in crate::store) fn is_complete(&self, span: u64) -> Result<bool> {
         let (first, last) = orders(span).into_inner();
-        let sql = "SELECT 1 FROM outbox WHERE ord BETWEEN ? AND ?";
-        Ok(self.totals.accepted >= last && !self.store.db.prepare_cached(sql)?.exists([first, last])?)
+        let sql = "SELECT 1 FROM sent WHERE ord BETWEEN ? AND ? AND +queue IS NOT NULL";
+        Ok(self.totals.header.accepted >= last && !self.store.db.prepare_cached(sql)?.exists([first, last])?)
     }
 
     fn unsettled(&self, span: u64) -> Result<u64> {
         let (first, last) = orders(span).into_inner();
-        let mut count = self.store.db.prepare_cached("SELECT count(*) FROM outbox WHERE ord BETWEEN ? AND ?")?;
-        Ok(count.query_row([first, last], |row| row.get::<_, u64>(0))? + last.saturating_sub(self.totals.accepted))
+        let mut count = self.store.db.prepare_cached("SELECT count(*) FROM sent WHERE ord BETWEEN ? AND ? AND +queue IS NOT NULL")?;
+        Ok(count.query_row([first, last], |row| row.get::<_, u64>(0))? + last.saturating_sub(self.totals.header.accepted))
     }
 
     /// Packing rewrites the whole block, so it waits until half of what is left has settled. Says if it packed.
@@ -36,12 +38,21 @@ impl Commit<'_> {
         // A damaged block stays for someone to see, and later messages of its span stay beside it.
         let Some(mut messages) = unless_damaged(super::messages(&self.store.db, span))? else { return Ok(false) };
         let indexed = index(&messages);
-        let mut added = Vec::new();
+        let (mut added, mut ledger_users) = (Vec::new(), BTreeMap::new());
         for row in rows {
-            let ledger = unless_damaged(rows::ledger(&self.store.db, &row))?.flatten();
-            self.execute("DELETE FROM settled WHERE ord = ?", [row.order])?;
-            self.execute("DELETE FROM ledgers WHERE ord = ?", [row.order])?;
-            added.push(Settled::new(row, ledger));
+            let mut stored = None;
+            if let Some(StoredKeying { sharing, shape, ledger, .. }) = row.keying {
+                *ledger_users.entry(ledger).or_insert(0) += 1;
+                let (id, ledger) = (row.message.id, unless_damaged(self.shared_ledger(ledger))?);
+                stored = ledger.map(|ledger| LedgerRow { id, sharing, shape, ledger: (*ledger).clone() });
+            }
+            self.execute("DELETE FROM sent WHERE ord = ?", [row.message.order])?;
+            added.push(Settled::new(row.into(), stored));
+        }
+        for gone in ledger_users {
+            if self.execute("DELETE FROM ledgers WHERE number = ? AND users <= ?", gone)? == 0 {
+                self.execute("UPDATE ledgers SET users = users - ?2 WHERE number = ?1", gone)?;
+            }
         }
         self.schedule_expiry(span, added.iter().map(|message| message.row.changed))?;
         messages.append(&mut added);
@@ -71,14 +82,14 @@ impl Commit<'_> {
     }
 
     /// A damaged row stays for someone to see, and holds up no others.
-    fn unpacked(&self, span: u64) -> Result<Vec<SentRow>> {
-        let mut statement = self.store.db.prepare_cached("SELECT row, ord FROM settled WHERE ord BETWEEN ? AND ?")?;
-        let (mut found, mut sound) = (statement.query(orders(span).into_inner())?, Vec::new());
-        while let Some(columns) = found.next()? {
-            let order: u64 = columns.get(1)?;
-            let row = rows::unseal::<SentRow>(columns.get_ref(0)?.as_blob().unwrap_or_default(), "a sent message");
-            sound.extend(row.ok().filter(|row| row.order == order));
-        }
+    fn unpacked(&self, span: u64) -> Result<Vec<OutboxRow>> {
+        let (db, mut sound) = (&self.store.db, Vec::new());
+        let sql = "SELECT row, ord FROM sent WHERE ord BETWEEN ? AND ? AND queue IS NULL";
+        for_each(db, (sql, orders(span).into_inner()), |columns| {
+            let (order, row) = (columns.get::<_, u64>(1)?, db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT));
+            sound.extend(row.ok().filter(|OutboxRow { message, .. }| message.order == order && message.progress.is_settled()));
+            Ok(())
+        })?;
         Ok(sound)
     }
 
@@ -94,16 +105,17 @@ impl Commit<'_> {
 
     fn replace_block(&mut self, span: u64, indexed: &Index, messages: &[Settled]) -> Result<()> {
         let wanted = index(messages);
-        for &(recipient, order, _) in indexed.difference(&wanted) {
-            self.execute("DELETE FROM history_index WHERE recipient = ? AND ord = ?", (recipient, order))?;
+        let cipher = &self.store.db.cipher;
+        for &(to, order, _) in indexed.difference(&wanted) {
+            self.execute("DELETE FROM history_index WHERE recipient = ? AND ord = ?", (cipher.recipient_column(to), order))?;
         }
-        for &entry in wanted.difference(indexed) {
-            self.execute("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", entry)?;
+        for &(to, order, seq) in wanted.difference(indexed) {
+            self.execute("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", (cipher.recipient_column(to), order, seq))?;
         }
         self.execute("DELETE FROM history WHERE span = ?", [span])?;
         if !messages.is_empty() {
             let uncollected = messages.iter().any(|message| Stage::from(message.row.progress) != Stage::Collected);
-            let block = seal(&Block::pack(span, messages));
+            let block = cipher.seal(&Block::pack(span, messages));
             self.execute("INSERT INTO history VALUES (?, ?, ?)", params![span, uncollected, block])?;
         }
         Ok(())
@@ -111,7 +123,7 @@ impl Commit<'_> {
 }
 
 /// A block's rows in `history_index`: recipient, order and number.
-type Index = BTreeSet<(u32, u64, u64)>;
+type Index = BTreeSet<(OfficeId, u64, u64)>;
 
 fn index(messages: &[Settled]) -> Index {
     index_rows(messages.iter().map(|message| &message.row))
@@ -120,7 +132,7 @@ fn index(messages: &[Settled]) -> Index {
 fn index_rows<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
     let mut firsts = BTreeMap::new();
     for SentRow { id, order, .. } in rows {
-        firsts.entry((id.to, id.run)).or_insert((id.to.0, *order, id.seq));
+        firsts.entry((id.to, id.run)).or_insert((id.to, *order, id.seq));
     }
     firsts.into_values().collect()
 }

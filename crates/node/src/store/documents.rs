@@ -1,0 +1,90 @@
+//! Named byte strings that the staff page keeps: drafts, sent copies and marks. The protocol knows nothing of them.
+
+use super::bodies::{BodyFile, Extent};
+use super::cipher::Cipher;
+use super::database::Database;
+use super::rows::Filed;
+use super::{Commit, Result};
+use rusqlite::types::Value;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::store::{Refusal, Tables};
+use std::ops::Range;
+
+/// A mark is not worth a block of its own. Anything longer could be someone's words, which must be erased.
+const LONGEST_IN_ROW: usize = 24;
+
+/// `None` deletes.
+pub type DocumentEdit = (String, Option<Vec<u8>>);
+
+#[derive(Serialize, Deserialize, PartialEq)]
+pub struct Document {
+    pub name: String,
+    place: Place,
+}
+
+#[derive(Serialize, Deserialize, PartialEq)]
+enum Place {
+    InRow(Vec<u8>),
+    InBodies(Extent),
+}
+
+impl Document {
+    pub fn stored_bytes(&self) -> Option<Range<u64>> {
+        if let Place::InBodies(extent) = self.place { Some(extent.bytes()) } else { None }
+    }
+
+    pub fn read(&self, bodies: &BodyFile) -> Result<Vec<u8>> {
+        match &self.place {
+            Place::InRow(bytes) => Ok(bytes.clone()),
+            Place::InBodies(extent) => bodies.read(*extent, format_args!("a document")),
+        }
+    }
+}
+
+impl Filed for Document {
+    const TABLE: &str = "documents";
+    const INSERT: &str = "INSERT INTO documents VALUES (?, ?)";
+    const WHAT: &str = "a document";
+
+    fn columns(&self, cipher: &Cipher) -> Vec<Value> {
+        vec![name_column(cipher, &self.name).into()]
+    }
+}
+
+fn name_column(cipher: &Cipher, name: &str) -> i64 {
+    cipher.blind("document", &name)
+}
+
+impl Database {
+    pub fn document(&self, name: &str) -> Result<Option<Document>> {
+        let query = ("SELECT row FROM documents WHERE name = ?", [name_column(&self.cipher, name)]);
+        self.find(query, Document::WHAT, |document: &Document| document.name == name)
+    }
+}
+
+impl Commit<'_> {
+    /// Makes all of the edits, or refuses all. Deleting needs no room.
+    pub fn edit_documents(&mut self, edits: &[DocumentEdit]) -> Result<Option<Refusal>> {
+        let added = edits.iter().filter_map(|(_, bytes)| Some(bytes.as_ref()?.len() as u64)).reduce(|a, b| a + b);
+        if let Some(cause) = added.map(|bytes| self.lacks_room(bytes)).transpose()?.flatten() {
+            return Ok(Some(Refusal::NoRoom(cause)));
+        }
+        for (name, bytes) in edits {
+            if let Some(old) = self.store.db.document(name)? {
+                self.execute("DELETE FROM documents WHERE name = ?", [name_column(&self.store.db.cipher, name)])?;
+                self.freed.extend(old.stored_bytes());
+                self.totals.documents -= 1;
+            }
+            let place = match bytes {
+                None => continue,
+                Some(bytes) if bytes.len() <= LONGEST_IN_ROW => Place::InRow(bytes.clone()),
+                Some(bytes) => Place::InBodies(self.store.bodies.write(bytes)?),
+            };
+            let document = Document { name: name.clone(), place };
+            self.written.extend(document.stored_bytes());
+            self.store.db.insert(&document)?;
+            self.totals.documents += 1;
+        }
+        Ok(None)
+    }
+}

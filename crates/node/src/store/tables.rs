@@ -1,0 +1,184 @@
+//! The protocol's [`Tables`], over the database and the file of bodies.
+
+use super::bodies::{StoredContent, space};
+use super::history::SPAN;
+use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, as_column, deadline_column};
+use super::{Commit, Error, Result, keys};
+use rusqlite::params;
+use splitmesh_flow::{Exposure, Ledger};
+use splitmesh_protocol::store::{
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Outgoing, Progress, Start, Tables,
+};
+use splitmesh_protocol::{MessageId, QueueId};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Key;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+impl Commit<'_> {
+    fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+        let stored = self.store.bodies.write_content(content)?;
+        self.written.push(stored.bytes());
+        Ok(stored)
+    }
+
+    fn read_message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
+        let id = row.message.id;
+        let content = self.store.bodies.file().read_content(id, row.content)?;
+        let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
+        let key = Key::from_bytes(self.store.bodies.file().read(key, format_args!("the key of message {id}"))?);
+        Ok((content, Some(Keying { sharing, shape, ledger: self.shared_ledger(ledger)?, key })))
+    }
+
+    pub(super) fn shared_ledger(&mut self, number: u64) -> Result<Arc<Ledger>> {
+        let last = self.last_ledger.take().filter(|(last, _)| *last == number);
+        let ledger = last.map_or_else(|| self.store.db.ledger(number).map(Arc::new), |(_, ledger)| Ok(ledger))?;
+        Ok(self.last_ledger.insert((number, ledger)).1.clone())
+    }
+}
+
+impl Tables for Commit<'_> {
+    type Error = Error;
+    type OutboxRow = OutboxRow;
+    type InboxRow = InboxRow;
+
+    fn header(&mut self) -> &mut Header {
+        &mut self.totals.header
+    }
+
+    fn backlog(&mut self, to: OfficeId) -> &mut Backlog {
+        self.backlogs.entry(to).or_insert_with(|| self.store.backlogs.get(&to).cloned().unwrap_or_default())
+    }
+
+    fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>> {
+        if self.stall.is_some() {
+            return Ok(self.stall.clone());
+        }
+        let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
+        Ok((!disk.can_accept(bytes)).then(|| format!("only {} KiB of the disk are free", disk.free >> 10)))
+    }
+
+    fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
+        keys::first_use(&self.store.db, key)
+    }
+
+    fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
+        let (channel, content) = (draft.content.envelope.channel.clone(), self.write_content(&draft.content)?);
+        self.store.db.insert(&OutboxRow { message: *message, channel, content, keying: None, changed: self.now })?;
+        draft.retry.map_or(Ok(()), |retry| keys::insert(&self.store.db, message.order, retry))
+    }
+
+    fn outgoing(&mut self, id: MessageId) -> Result<Option<OutboxRow>> {
+        Ok(self.store.db.sent(id)?.filter(|row| !row.message.progress.is_settled()))
+    }
+
+    fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE queue = ? AND position >= ? AND position < ? ORDER BY position LIMIT ?";
+        let db = &self.store.db;
+        let values = (db.cipher.queue_column(queue), as_column(positions.start), as_column(positions.end), limit);
+        db.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.queue() == queue && positions.contains(&message.position) && !message.progress.is_settled()
+        })
+    }
+
+    fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE deadline BETWEEN ? AND ? ORDER BY deadline LIMIT ?";
+        let values = (deadline_column(*deadlines.start()), deadline_column(*deadlines.end()), limit);
+        self.store.db.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.progress == Progress::Pending && deadlines.contains(&message.deadline)
+        })
+    }
+
+    fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
+        let Outgoing { id, order, progress, .. } = row.message;
+        // Setting a column rewrites its index entry, so `queue` is set only when it changes.
+        let sql = if progress.is_settled() {
+            self.freed.extend(row.stored_bytes());
+            self.spans.insert(order / SPAN);
+            "UPDATE sent SET stage = ?, deadline = ?, row = ?, queue = NULL WHERE ord = ?"
+        } else {
+            "UPDATE sent SET stage = ?, deadline = ?, row = ? WHERE ord = ?"
+        };
+        row.changed = self.now;
+        self.progressed.push(id);
+        let sealed = self.store.db.cipher.seal(&row);
+        self.execute(sql, params![row.stage() as u8, row.deadline_column(), sealed, order]).map(drop)
+    }
+
+    fn insert_keyings(&mut self, keyed: Vec<(OutboxRow, &Keying)>, exposure: &Exposure) -> Result<()> {
+        let Some((first, keying)) = keyed.first() else { return Ok(()) };
+        let ledger = first.message.order;
+        self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
+        for (mut row, Keying { sharing, shape, key, .. }) in keyed {
+            let key = self.store.bodies.write(key.as_bytes())?;
+            self.written.push(key.bytes());
+            row.keying = Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
+            self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(&row), row.message.order))?;
+        }
+        Ok(())
+    }
+
+    fn stored_len(&self, row: &OutboxRow) -> usize {
+        row.message.body_len as usize + row.keying.as_ref().map_or(0, |keying| keying.key.len as usize)
+    }
+
+    fn read_outgoing(&mut self, row: &OutboxRow) -> Result<Option<(Content, Option<Keying>)>> {
+        match self.read_message(row) {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!(id = %row.message.id, %error, "a message in the outbox is damaged");
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
+    }
+
+    fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
+        let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
+        let content = self.write_content(content)?;
+        self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, content })
+    }
+
+    fn incoming(&mut self, id: MessageId) -> Result<Option<InboxRow>> {
+        self.store.db.in_inbox(id)
+    }
+
+    fn update_incoming(&mut self, mut row: InboxRow, content: Option<&Content>) -> Result<()> {
+        if let Some(content) = content {
+            self.freed.push(row.content.bytes());
+            row.content = self.write_content(content)?;
+        }
+        let sealed = self.store.db.cipher.seal(&row);
+        self.execute("UPDATE inbox SET row = ? WHERE ord = ?", (sealed, row.message.order)).map(drop)
+    }
+
+    fn remove_incoming(&mut self, row: InboxRow) -> Result<()> {
+        self.freed.push(row.content.bytes());
+        self.execute("DELETE FROM inbox WHERE ord = ?", [row.message.order]).map(drop)
+    }
+
+    fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>> {
+        if let Some(cursor) = self.cursors.get(&queue) {
+            return Ok(cursor.clone());
+        }
+        let Some(Record::Cursor(_, cursor)) = self.store.db.record(RecordKey::Cursor(queue))? else { return Ok(None) };
+        Ok(Some(cursor))
+    }
+
+    fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<()> {
+        self.cursors.insert(queue, cursor);
+        Ok(())
+    }
+
+    fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {
+        self.put_record(RecordKey::Contact(peer), Some(Record::Contact(peer, contact.clone())))
+    }
+
+    fn start(&mut self, number: u64) -> Result<Option<Start>> {
+        let Some(Record::Start(start)) = self.store.db.record(RecordKey::Start(number))? else { return Ok(None) };
+        Ok(Some(start))
+    }
+
+    fn put_start(&mut self, number: u64, start: Option<Start>) -> Result<()> {
+        self.put_record(RecordKey::Start(number), start.map(Record::Start))
+    }
+}

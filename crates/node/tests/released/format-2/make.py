@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""Makes this fixture with a binary of version 0.2.0: make.py SPLITMESH SCRATCH_FOLDER. Needs `zstd`."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from pathlib import Path
+
+Office = dict[str, str]
+
+here, scratch = Path(__file__).parent, Path(sys.argv[2])
+network = subprocess.Popen([sys.argv[1], "up", "--dir", scratch, "--relays", "48"])
+while not (scratch / "nodes.json").exists():
+    time.sleep(0.2)
+sender, recipient, other = json.loads((scratch / "nodes.json").read_text())["offices"]
+restarted: list[subprocess.Popen[bytes]] = []
+
+
+def call(office: Office, method: str, path: str, body: bytes | None = None, key: str | None = None) -> bytes:
+    headers = {"Authorization": f"Bearer {office['token']}"} | ({"Idempotency-Key": key} if key else {})
+    with urllib.request.urlopen(urllib.request.Request(office["api"] + path, body, headers, method=method)) as answer:
+        return bytes(answer.read())
+
+
+def send(to: Office, n: int, wait_s: int = 0) -> str:
+    path = f"/v1/messages?to={to['name']}&filename=name-{n}.txt"
+    sent = str(json.loads(call(sender, "POST", path, f"secret body {n}".encode(), f"key {n}"))["id"])
+    call(sender, "GET", f"/v1/messages/{sent}?wait_s={wait_s}")
+    return sent
+
+
+def restart(office: Office) -> None:
+    os.kill(int(office["pid"]), signal.SIGKILL)
+    restarted.append(subprocess.Popen([sys.argv[1], "office", "--dir", office["dir"]]))
+    office["pid"] = str(restarted[-1].pid)
+    time.sleep(3)
+
+
+def keep(name: str, content: bytes) -> None:
+    (here / name).parent.mkdir(exist_ok=True)
+    subprocess.run(["zstd", "-19qfo", here / f"{name}.zst"], input=content, check=True)
+
+
+def keep_office(name: str, office: Office, listings: list[str]) -> None:
+    for listing in listings:
+        keep(f"{name}/{listing}.json", call(office, "GET", f"/v1/{listing}"))
+    keep(f"{name}/backup", call(office, "GET", "/v1/backup"))
+    os.kill(int(office["pid"]), signal.SIGKILL)
+    for file in (Path(office["dir"]) / "data").iterdir():
+        keep(f"{name}/{file.name}", file.read_bytes())
+
+
+try:
+    # History, of which the first block is packed, and two uncollected messages from two starts of the sender.
+    for n in range(141):
+        if n == 138:
+            restart(sender)
+        to = other if n % 10 == 3 else recipient
+        sent = send(to, n, 30)
+        if n not in (135, 140):
+            call(to, "DELETE", f"/v1/inbox/{sent}")
+    time.sleep(2)
+    keep_office("recipient", recipient, ["inbox"])
+    # The sender has not yet noticed, so these are keyed and their shares go out. One is then cancelled.
+    half_sent = [send(recipient, n) for n in (141, 142, 143)]
+    time.sleep(2)
+    call(sender, "DELETE", f"/v1/messages/{half_sent[1]}")
+    restart(sender)
+    for n in (144, 145):
+        send(recipient, n)
+    time.sleep(2)
+    keep_office("sender", sender, ["messages", "audit"])
+finally:
+    for process in [network, *restarted]:
+        process.terminate()
+        process.wait()

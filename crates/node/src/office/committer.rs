@@ -1,72 +1,85 @@
 //! The store's thread. Whatever arrives while one commit syncs goes into the next.
 
-use super::driver::{Event, Mailbox};
+use super::mailbox::{Event, Mailbox};
 use super::news::News;
-use crate::store::{Admission, Draft, Error, Refusal, Result, Store};
-use splitmesh_protocol::{Corrupt, MessageId, Progress, Write};
-use std::collections::VecDeque;
+use super::upkeep::Upkeep;
+use crate::store::{DocumentEdit, Error, Result, Store};
+use splitmesh_planted::{Bug, is_planted};
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Admission, Change, Command, Load, Refusal, Verdict};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
-/// How long a write that nobody waits on may wait for company.
+/// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
-/// A commit takes no more of the protocol's writes once it has this much, so that clients never wait behind a flood.
+/// A commit takes no more of the office's commands once it has this much, so that clients never wait behind a flood.
 const COMMIT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-/// Freed space is zeroed within two of these.
-const ERASE_ROUND: Duration = Duration::from_millis(250);
-/// The most running time that a crash can add to a deadline.
-const UPKEEP_WITH_OUTBOX: Duration = Duration::from_secs(60);
-/// Between steps of packing and forgetting, so that they leave most of the thread to messages.
-const UPKEEP_PAUSE: Duration = Duration::from_millis(8);
-const UPKEEP_IDLE: Duration = Duration::from_secs(3600);
-
-type Reply<T> = oneshot::Sender<std::result::Result<T, Refusal>>;
-pub type FlushReply = Reply<()>;
 
 pub enum Request {
-    Write(Write),
-    Load(MessageId),
-    /// Answered once all earlier writes are durable.
-    Flush(FlushReply),
-    Client(ClientRequest),
-    Stop,
+    Apply(Command),
+    Load(Load),
+    Client(Client),
+    /// A reader found that this inbox message's checksum is wrong.
+    Damaged(MessageId),
+    /// With `is_clean`, the office has issued its last command.
+    Stop { is_clean: bool },
 }
 
-pub enum ClientRequest {
-    Accept { drafts: Vec<Draft>, memory: OwnedSemaphorePermit, reply: Reply<Vec<Admission>> },
-    Collect { ids: Vec<MessageId>, reply: Reply<()> },
+pub struct Client {
+    pub wish: Wish,
+    /// Whatever keeps the request's memory charged. It is dropped once the office has taken the content.
+    pub memory: Box<dyn Send>,
+    /// There are admissions only for `Accept`.
+    pub reply: Option<oneshot::Sender<std::result::Result<Vec<Admission>, Failure>>>,
 }
 
-enum Outcome {
-    Admitted(Vec<Admission>),
-    Collected(Vec<(MessageId, u32)>),
+pub enum Wish {
+    Apply(Command),
+    EditDocuments(Vec<DocumentEdit>),
+}
+
+/// Why a client's request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
     Refused(Refusal),
+    Damaged(String),
+    /// The disk failed in the commit, and the request may yet prove to have taken effect.
+    OutcomeUnknown(String),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Damaged(what) => Self::Damaged(what),
+            _ => Self::Refused(Refusal::NoRoom(error.to_string())),
+        }
+    }
 }
 
 pub struct Committer {
     store: Store,
     driver: Mailbox,
     news: Arc<News>,
-    writes: VecDeque<Write>,
-    durable_writes: u64,
-    clients: Vec<ClientRequest>,
-    loads: Vec<MessageId>,
-    /// Each with the number of the write that it waits for.
-    flushes: Vec<(u64, FlushReply)>,
+    upkeep: Upkeep,
+    /// The office's own, in order.
+    commands: VecDeque<Command>,
+    durable_commands: u64,
+    clients: Vec<Client>,
+    /// Each commit marks these first until one succeeds, so that none can be collected as if it were sound.
+    damaged: BTreeSet<MessageId>,
+    /// Why the office's commands are not getting onto the disk.
     stall: Option<String>,
     /// Whether the commit that is in doubt holds a client's request.
     is_client_in_doubt: bool,
-    /// When a load has met a disk error, loads wait until this.
-    load_at: Option<Instant>,
-    write_at: Option<Instant>,
-    erase_at: Option<Instant>,
-    last_upkeep: Instant,
-    has_more_to_prune: bool,
+    has_load_failed: bool,
+    commit_at: Option<Instant>,
+    accepts_before_sync: bool,
 }
 
 impl Committer {
@@ -77,21 +90,19 @@ impl Committer {
         news: Arc<News>,
     ) -> io::Result<JoinHandle<Result<()>>> {
         let mut committer = Self {
-            has_more_to_prune: store.totals().accepted > 0,
+            upkeep: Upkeep::new(&store),
             store,
             driver,
             news,
-            writes: VecDeque::new(),
-            durable_writes: 0,
+            commands: VecDeque::new(),
+            durable_commands: 0,
             clients: Vec::new(),
-            loads: Vec::new(),
-            flushes: Vec::new(),
+            damaged: BTreeSet::new(),
             stall: None,
             is_client_in_doubt: false,
-            load_at: None,
-            write_at: None,
-            erase_at: None,
-            last_upkeep: Instant::now(),
+            has_load_failed: false,
+            commit_at: None,
+            accepts_before_sync: is_planted(Bug::AcceptBeforeSync),
         };
         thread::Builder::new().name("store".into()).spawn(move || {
             let outcome = committer.run(&requests);
@@ -100,166 +111,215 @@ impl Committer {
         })
     }
 
-    /// Fails only if the protocol's own write meets damage, since the office cannot go on without that write.
+    /// Fails only if the office's own command meets damage, since the office cannot go on without that command.
     fn run(&mut self, requests: &Receiver<Vec<Request>>) -> Result<()> {
-        while self.receive(requests) {
-            self.load();
-            if !self.clients.is_empty() || self.write_at.is_some_and(|at| at <= Instant::now()) {
+        let is_clean = loop {
+            self.driver.post(self.upkeep.new_inbox_room(&self.store).map(Event::InboxRoom));
+            if let Some(is_clean) = self.receive(requests) {
+                break is_clean;
+            }
+            if !self.clients.is_empty() || self.commit_at.is_some_and(|at| at <= Instant::now()) {
                 self.commit_next()?;
-                self.load();
             }
-            if self.erase_at.is_some_and(|at| at <= Instant::now()) {
-                self.erase();
-            }
-            if self.upkeep_at() <= Instant::now() {
-                self.upkeep();
-            }
-            if self.store.is_checkpoint_due() {
-                self.store.checkpoint();
-            }
-        }
-        while !self.writes.is_empty() && self.stall.is_none() {
+            self.upkeep.do_what_is_due(&mut self.store);
+        };
+        self.commands.extend(is_clean.then_some(Command::Stop));
+        self.commit_next()?;
+        while !self.commands.is_empty() && self.stall.is_none() {
             self.commit_next()?;
         }
-        self.upkeep();
-        // Two rounds cover all that has been freed.
-        for _ in 0..2 {
-            while self.store.erase().unwrap_or(false) {}
-        }
+        self.upkeep.finish(&mut self.store);
         Ok(())
     }
 
-    /// Sleeps until there is work, and takes in all that has come. False once told to stop.
-    fn receive(&mut self, requests: &Receiver<Vec<Request>>) -> bool {
-        if self.erase_at.is_none() && self.store.has_bytes_to_erase() {
-            self.erase_at = Some(Instant::now() + ERASE_ROUND);
-        }
-        let wake_at =
-            [self.write_at, self.erase_at, self.load_at].into_iter().flatten().fold(self.upkeep_at(), Instant::min);
+    /// Sleeps until there is work, and takes in all that has come. Once told to stop, says whether cleanly.
+    fn receive(&mut self, requests: &Receiver<Vec<Request>>) -> Option<bool> {
+        let wake_at = self.commit_at.into_iter().fold(self.upkeep.due_at(&self.store), Instant::min);
         let first = match requests.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
             Ok(first) => first,
-            Err(error) => return error == RecvTimeoutError::Timeout,
+            Err(error) => return (error == RecvTimeoutError::Disconnected).then_some(false),
         };
+        let mut loads = Vec::new();
         for request in first.into_iter().chain(requests.try_iter().flatten()) {
             match request {
-                Request::Write(write) => {
-                    self.write_within(if self.can_linger(&write) { LINGER } else { Duration::ZERO });
-                    self.writes.push_back(write);
+                Request::Apply(command) => {
+                    self.commit_within(if self.can_linger(&command) { LINGER } else { Duration::ZERO });
+                    self.commands.push_back(command);
                 }
-                Request::Flush(reply) => {
-                    self.write_within(Duration::ZERO);
-                    self.flushes.push((self.durable_writes + self.writes.len() as u64, reply));
+                Request::Load(load) => loads.push(load),
+                Request::Client(client) => self.clients.push(client),
+                Request::Damaged(id) => {
+                    self.commit_within(Duration::ZERO);
+                    self.damaged.insert(id);
                 }
-                Request::Load(id) => self.loads.push(id),
-                Request::Client(request) => self.clients.push(request),
-                Request::Stop => return false,
+                Request::Stop { is_clean } => return Some(is_clean),
             }
         }
-        true
+        loads.into_iter().for_each(|load| self.load(load));
+        None
     }
 
-    fn can_linger(&self, write: &Write) -> bool {
-        // The protocol withholds its talks until any other write is durable.
-        match write {
-            Write::Progress { id, progress: Progress::Delivered } => !self.news.is_watched(*id),
-            Write::Record { key, .. } => key.run.is_none(),
-            _ => false,
+    fn can_linger(&self, command: &Command) -> bool {
+        match command {
+            Command::Settle { queue, verdict: Verdict::Delivered, .. } => !self.news.is_watching(*queue),
+            command => matches!(command, Command::SetClock(_)),
         }
     }
 
-    fn write_within(&mut self, delay: Duration) {
+    fn commit_within(&mut self, delay: Duration) {
         if self.stall.is_none() {
             let at = Instant::now() + delay;
-            self.write_at = Some(self.write_at.map_or(at, |earlier| earlier.min(at)));
+            self.commit_at = Some(self.commit_at.map_or(at, |earlier| earlier.min(at)));
         }
     }
 
-    /// A load waits only for the write that keys its own message.
-    fn load(&mut self) {
-        if self.load_at.is_some_and(|at| at > Instant::now()) {
-            return;
+    fn load(&mut self, request: Load) {
+        let loaded = self.store.load(&request);
+        if let Err(error) = &loaded
+            && !self.has_load_failed
+        {
+            tracing::warn!(%error, "cannot read from the outbox yet");
         }
-        let is_retry = self.load_at.take().is_some();
-        for id in mem::take(&mut self.loads) {
-            if self.writes.iter().any(|write| matches!(write, Write::Key { id: keyed, .. } if *keyed == id)) {
-                self.loads.push(id);
-                continue;
-            }
-            let loaded = match self.store.load(id) {
-                Ok(loaded) => Ok(loaded),
-                Err(error @ Error::Damaged(_)) => {
-                    tracing::error!(%id, %error, "a message in the outbox is damaged");
-                    Err(Corrupt)
-                }
-                Err(error) => {
-                    if !is_retry {
-                        tracing::warn!(%id, %error, "cannot read a message from the outbox yet");
-                    }
-                    self.load_at = Some(Instant::now() + RETRY_AFTER);
-                    self.loads.push(id);
-                    continue;
-                }
-            };
-            self.driver.post([Event::Loaded(id, Box::new(loaded))]);
-        }
+        self.has_load_failed = loaded.is_err();
+        self.driver.post([Event::Loaded(request, loaded.ok())]);
     }
 
     fn commit_next(&mut self) -> Result<()> {
-        let (clients, writes) = (mem::take(&mut self.clients), self.writes_that_fit());
-        match self.commit(writes, &clients, None) {
-            Ok(outcomes) => {
-                let doubt = self.resolve_doubt();
-                self.set_stall(doubt);
-                self.announce(writes, clients.into_iter().zip(outcomes));
-            }
+        let mut clients = mem::take(&mut self.clients);
+        let stall = match self.commit(self.commands_that_fit(), &mut clients, None) {
+            Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,
-        }
-        let pause = if self.stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
-        self.write_at = (!self.writes.is_empty() || self.stall.is_some()).then(|| Instant::now() + pause);
-        let is_answered = |(write, _): &mut (u64, FlushReply)| *write <= self.durable_writes || self.stall.is_some();
-        for (_, reply) in self.flushes.extract_if(.., is_answered) {
-            let _ = reply.send(self.stall.clone().map_or(Ok(()), |stall| Err(Refusal::Disk(stall))));
-        }
+        };
+        let stall = stall.or(self.resolve_doubt());
+        let pause = if stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
+        self.commit_at = (!self.commands.is_empty() || stall.is_some()).then(|| Instant::now() + pause);
+        self.set_stall(stall);
         Ok(())
     }
 
-    fn writes_that_fit(&self) -> usize {
+    fn commands_that_fit(&self) -> usize {
         let mut bytes = 0;
-        let fits = |write: &&Write| {
+        let fits = |command: &&Command| {
             let before = bytes;
-            bytes += match write {
-                Write::Key { keying, .. } => keying.key.as_bytes().len(),
-                Write::Deliver { content, .. } => content.body.len(),
-                Write::Progress { .. } | Write::Record { .. } => 0,
+            bytes += match command {
+                Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
+                Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
+                _ => 0,
             };
             before < COMMIT_BYTES
         };
-        self.writes.iter().take_while(fits).count()
+        self.commands.iter().take_while(fits).count()
     }
 
-    /// Finds out what still fits. Collecting goes on during a stall, since it frees space.
-    fn commit_one_by_one(&mut self, clients: Vec<ClientRequest>) -> Result<()> {
+    /// Finds out what still fits, and says why the rest does not. Collecting and cancelling go on during a stall.
+    fn commit_one_by_one(&mut self, clients: Vec<Client>) -> Result<Option<String>> {
         // The log may be what has no room to grow.
         self.store.checkpoint();
-        let mut stall = self.resolve_doubt();
-        while stall.is_none() && !self.writes.is_empty() {
-            match self.commit(1, &[], None) {
-                Ok(_) => self.announce(1, []),
+        let mut stall = self.commit(0, &mut Vec::new(), None).err().map(|error| error.to_string());
+        while stall.is_none() && !self.commands.is_empty() {
+            match self.commit(1, &mut Vec::new(), None) {
+                Ok(()) => {}
                 Err(error @ Error::Damaged(_)) => return Err(error),
                 Err(error) => stall = Some(error.to_string()),
             }
         }
-        self.set_stall(stall.clone());
         // If even this does not fit, it is tried again with the rest.
         let _ = self.settle_early();
         for client in clients {
-            let outcomes = self.commit(0, std::slice::from_ref(&client), stall.as_deref());
-            let outcomes = outcomes.unwrap_or_else(|error| vec![Outcome::Refused(error.into())]);
-            self.announce(0, [client].into_iter().zip(outcomes));
+            let mut alone = vec![client];
+            if let Err(error) = self.commit(0, &mut alone, stall.as_deref()) {
+                self.answer(&mut alone[0], Err(error.into()));
+            }
         }
-        let doubt = self.resolve_doubt();
-        self.set_stall(stall.or(doubt));
+        Ok(stall)
+    }
+
+    /// A key that has no room would otherwise hold up for ever the very commands that make room. That a
+    /// message was collected is true whatever came before, and applying it again in its turn changes nothing.
+    fn settle_early(&mut self) -> Result<()> {
+        let mut commit = self.store.begin()?;
+        for command in &self.commands {
+            if matches!(command, Command::Settle { verdict: Verdict::Collected, .. }) {
+                commit.apply(command)?;
+            }
+        }
+        self.news.progressed(&commit.finish()?);
         Ok(())
+    }
+
+    /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
+    fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&str>) -> Result<()> {
+        let (mut commit, mut changes, mut answers) = (self.store.begin()?, Vec::new(), Vec::new());
+        commit.stall(stall);
+        let marks: Vec<_> = self.damaged.iter().copied().map(Command::MarkDamaged).collect();
+        for command in marks.iter().chain(self.commands.range(..commands)) {
+            changes.extend(commit.apply(command)?);
+        }
+        for client in clients.iter_mut() {
+            let own = match &client.wish {
+                Wish::Apply(command) => commit.apply(command)?,
+                Wish::EditDocuments(edits) => commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect(),
+            };
+            let answer = match own.first() {
+                Some(Change::Refused(refusal)) => Err(Failure::Refused(refusal.clone())),
+                Some(Change::Accepted(admissions)) => Ok(admissions.clone()),
+                _ => Ok(Vec::new()),
+            };
+            if let Some(reply) = client.reply.take_if(|_| self.accepts_before_sync) {
+                let _ = reply.send(answer.clone());
+            }
+            changes.extend(own.into_iter().filter(|_| answer.is_ok()));
+            answers.push(answer);
+        }
+        let finished = commit.finish();
+        self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
+        let progressed = finished?;
+
+        // The office hears before the clients, so that a client's next request finds it up to date.
+        self.announce(commands, changes, clients);
+        self.news.progressed(&progressed);
+        clients.drain(..).zip(answers).for_each(|(mut client, answer)| self.answer(&mut client, answer));
+        Ok(())
+    }
+
+    fn announce(&mut self, commands: usize, changes: Vec<Change>, clients: &mut [Client]) {
+        self.damaged.clear();
+        self.durable_commands += commands as u64;
+        for change in &changes {
+            if let Change::Damaged(message) = change {
+                tracing::error!(id = %message.id, "a message in the inbox is damaged, and is being fetched again");
+            }
+        }
+        let adds_to_inbox = |command: &Command| matches!(command, Command::Deliver { .. } | Command::Heal { .. });
+        if self.commands.drain(..commands).filter(adds_to_inbox).count() > 0 {
+            self.news.inbox.send_replace(());
+        }
+        if commands > 0 || !changes.is_empty() {
+            let memory = clients.iter_mut().map(|client| mem::replace(&mut client.memory, Box::new(()))).collect();
+            self.driver.post([Event::Durable { changes, commands: self.durable_commands, memory }]);
+        }
+    }
+
+    /// A client that has hung up misses its answer, and what it asked for stands.
+    fn answer(&mut self, client: &mut Client, mut answer: std::result::Result<Vec<Admission>, Failure>) {
+        match (&client.wish, &answer) {
+            (_, Ok(admissions)) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
+                self.news.set_disk_refusal(None);
+            }
+            (Wish::Apply(Command::Accept(_)), Err(Failure::Refused(Refusal::NoRoom(cause)))) => {
+                self.news.set_disk_refusal(Some(cause));
+            }
+            _ => {}
+        }
+        // A later request may be a repeat of the one in doubt, so none is told that it was refused.
+        if answer.is_err()
+            && let Some(cause) = self.resolve_doubt().filter(|_| self.is_client_in_doubt)
+        {
+            answer = Err(Failure::OutcomeUnknown(cause));
+        }
+        if let Some(reply) = client.reply.take() {
+            let _ = reply.send(answer);
+        }
     }
 
     fn resolve_doubt(&mut self) -> Option<String> {
@@ -268,124 +328,15 @@ impl Committer {
         doubt
     }
 
-    /// A key that has no room would otherwise hold up for ever the very writes that make room. That a
-    /// message was collected is true whatever came before, and writing it again in its turn changes nothing.
-    fn settle_early(&mut self) -> Result<()> {
-        let mut commit = self.store.begin()?;
-        let is_collected = |write: &&Write| matches!(write, Write::Progress { progress: Progress::Collected, .. });
-        self.writes.iter().filter(is_collected).try_for_each(|write| commit.apply(write))?;
-        commit.finish()
-    }
-
-    fn commit(&mut self, writes: usize, clients: &[ClientRequest], stall: Option<&str>) -> Result<Vec<Outcome>> {
-        let mut commit = self.store.begin()?;
-        self.writes.range(..writes).try_for_each(|write| commit.apply(write))?;
-        let mut outcomes = Vec::new();
-        for client in clients {
-            outcomes.push(match client {
-                ClientRequest::Accept { drafts, .. } => {
-                    commit.accept(drafts, stall)?.map_or_else(Outcome::Refused, Outcome::Admitted)
-                }
-                ClientRequest::Collect { ids, .. } => Outcome::Collected(commit.collect(ids)?),
-            });
-        }
-        let finished = commit.finish();
-        self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
-        finished.map(|()| outcomes)
-    }
-
-    /// Tells the driver before the clients, so that a client's next request finds the protocol up to date.
-    fn announce(&mut self, writes: usize, answers: impl IntoIterator<Item = (ClientRequest, Outcome)>) {
-        self.durable_writes += writes as u64;
-        self.driver.post((writes > 0).then_some(Event::Durable(self.durable_writes)));
-        for write in self.writes.drain(..writes) {
-            match write {
-                Write::Deliver { .. } => self.news.inbox.send_replace(()),
-                Write::Progress { id, .. } => self.news.progressed(id),
-                Write::Key { .. } | Write::Record { .. } => {}
-            }
-        }
-        for (client, outcome) in answers {
-            self.answer(client, outcome);
-        }
-    }
-
-    /// A client that has hung up misses its answer, and what it asked for stands.
-    fn answer(&mut self, client: ClientRequest, mut outcome: Outcome) {
-        // A later request may be a repeat of the one in doubt, so none is told that it was refused.
-        if let Outcome::Refused(refusal) = &mut outcome
-            && let Some(cause) = self.resolve_doubt().filter(|_| self.is_client_in_doubt)
-        {
-            *refusal = Refusal::OutcomeUnknown(cause);
-        }
-        match (client, outcome) {
-            (ClientRequest::Accept { drafts, memory, reply }, Outcome::Admitted(admissions)) => {
-                let new = admissions.iter().zip(drafts).filter_map(|(admission, draft)| match admission {
-                    Admission::New(outgoing) => Some((*outgoing, draft.content)),
-                    Admission::Repeat(_) => None,
-                });
-                let new: Vec<_> = new.collect();
-                if !new.is_empty() {
-                    self.news.set_disk_refusal(None);
-                    self.driver.post([Event::Accepted(new, memory)]);
-                }
-                let _ = reply.send(Ok(admissions));
-            }
-            (ClientRequest::Collect { reply, .. }, Outcome::Collected(collected)) => {
-                self.driver.post(collected.into_iter().map(|(id, bytes)| Event::Collected(id, bytes)));
-                let _ = reply.send(Ok(()));
-            }
-            (ClientRequest::Accept { reply, .. }, Outcome::Refused(refusal)) => {
-                if let Refusal::Disk(cause) = &refusal {
-                    self.news.set_disk_refusal(Some(cause));
-                }
-                let _ = reply.send(Err(refusal));
-            }
-            (ClientRequest::Collect { reply, .. }, Outcome::Refused(refusal)) => drop(reply.send(Err(refusal))),
-            _ => unreachable!("each outcome comes from its own request"),
-        }
-    }
-
     fn set_stall(&mut self, stall: Option<String>) {
         if self.stall == stall {
             return;
         }
         match &stall {
-            Some(error) => {
-                tracing::error!(error, "cannot write to the disk; new messages are refused until it has room")
-            }
+            Some(error) => tracing::error!(error, "cannot write to the disk; new messages are refused until it can"),
             None => tracing::info!("the disk takes writes again"),
         }
         self.news.stall.send_replace(stall.clone());
         self.stall = stall;
-    }
-
-    fn erase(&mut self) {
-        self.erase_at = match self.store.erase() {
-            Ok(has_more) => has_more.then(Instant::now),
-            Err(error) => {
-                tracing::warn!(%error, "cannot erase settled messages yet");
-                Some(Instant::now() + UPKEEP_WITH_OUTBOX)
-            }
-        };
-    }
-
-    fn upkeep_at(&self) -> Instant {
-        self.last_upkeep
-            + match self.store.totals().outbox_messages {
-                _ if self.has_more_to_prune || self.store.has_spans_to_pack() => UPKEEP_PAUSE,
-                0 => UPKEEP_IDLE,
-                _ => UPKEEP_WITH_OUTBOX,
-            }
-    }
-
-    /// Stores the running time, and prunes by it.
-    fn upkeep(&mut self) {
-        self.last_upkeep = Instant::now();
-        let now = self.store.clock().now();
-        self.has_more_to_prune = self.store.prune(now).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot prune old ledgers yet");
-            false
-        });
     }
 }

@@ -1,0 +1,94 @@
+//! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
+
+use crate::store::Store;
+use splitmesh_sharing::MAX_BODY;
+use std::time::{Duration, Instant};
+
+/// Freed space is zeroed within two of these.
+const ERASE_ROUND: Duration = Duration::from_millis(250);
+/// The most running time that a crash can add to a deadline.
+const PRUNE_WITH_OUTBOX: Duration = Duration::from_secs(60);
+/// Between steps of packing and forgetting, so that they leave most of the thread to messages.
+const PRUNE_PAUSE: Duration = Duration::from_millis(8);
+const PRUNE_IDLE: Duration = Duration::from_secs(3600);
+/// While senders may be waiting for room, which another program can free.
+const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Upkeep {
+    erase_at: Option<Instant>,
+    pruned_at: Instant,
+    has_more_to_prune: bool,
+    /// As the office last heard it.
+    inbox_room: Option<u64>,
+}
+
+impl Upkeep {
+    pub fn new(store: &Store) -> Self {
+        let has_more_to_prune = store.totals().header.accepted > 0;
+        Self { erase_at: None, pruned_at: Instant::now(), has_more_to_prune, inbox_room: None }
+    }
+
+    pub fn due_at(&mut self, store: &Store) -> Instant {
+        if self.erase_at.is_none() && store.has_bytes_to_erase() {
+            self.erase_at = Some(Instant::now() + ERASE_ROUND);
+        }
+        let is_room_short = self.inbox_room < Some(store.totals().header.inbox_bytes + 2 * MAX_BODY as u64);
+        let measure_at = is_room_short.then(|| Instant::now() + MEASURE_ROOM_EVERY);
+        [self.erase_at, measure_at].into_iter().flatten().fold(self.prune_at(store), Instant::min)
+    }
+
+    pub fn do_what_is_due(&mut self, store: &mut Store) {
+        if self.erase_at.is_some_and(|at| at <= Instant::now()) {
+            self.erase(store);
+        }
+        if self.prune_at(store) <= Instant::now() {
+            self.prune(store);
+        }
+        if store.is_checkpoint_due() {
+            store.checkpoint();
+        }
+    }
+
+    pub fn finish(&mut self, store: &mut Store) {
+        self.prune(store);
+        // Two rounds cover all that has been freed.
+        for _ in 0..2 {
+            while store.erase().unwrap_or(false) {}
+        }
+    }
+
+    /// The disk that the inbox may still take, if that has moved by a sixteenth since it was last given.
+    pub fn new_inbox_room(&mut self, store: &Store) -> Option<u64> {
+        let room = store.disk().ok()?.inbox_room();
+        let has_moved = self.inbox_room.is_none_or(|last| last.abs_diff(room) > last / 16);
+        has_moved.then(|| *self.inbox_room.insert(room))
+    }
+
+    fn erase(&mut self, store: &mut Store) {
+        self.erase_at = match store.erase() {
+            Ok(has_more) => has_more.then(Instant::now),
+            Err(error) => {
+                tracing::warn!(%error, "cannot erase settled messages yet");
+                Some(Instant::now() + PRUNE_WITH_OUTBOX)
+            }
+        };
+    }
+
+    fn prune_at(&self, store: &Store) -> Instant {
+        self.pruned_at
+            + match store.totals().header.outbox_messages {
+                _ if self.has_more_to_prune || store.has_spans_to_pack() => PRUNE_PAUSE,
+                0 => PRUNE_IDLE,
+                _ => PRUNE_WITH_OUTBOX,
+            }
+    }
+
+    /// Stores the running time, and prunes by it.
+    fn prune(&mut self, store: &mut Store) {
+        self.pruned_at = Instant::now();
+        self.has_more_to_prune = store.prune(store.clock().now()).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot prune old ledgers yet");
+            false
+        });
+    }
+}

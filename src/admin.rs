@@ -13,6 +13,9 @@ mod operator;
 mod review;
 mod root;
 mod roster;
+mod sites;
+
+pub use roster::twin_warnings;
 
 use crate::output::{self, say};
 use anyhow::{Context, Result};
@@ -84,9 +87,4 @@ fn operator_named(charter: &Charter, name: &str) -> Result<OperatorId> {
         let names: Vec<_> = charter.operators.iter().map(|operator| operator.name.as_str()).collect();
         format!("there is no operator {name:?}; the charter lists {names:?}")
     })
-}
-
-/// Nodes compare sites byte for byte, and people type them in any letter case.
-fn site_name(text: &str) -> String {
-    text.to_lowercase()
 }

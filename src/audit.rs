@@ -1,7 +1,6 @@
 //! `splitmesh audit`: exports an office's ledgers, and checks them with no office and no network.
 
 use crate::client::{Client, OfficeDir};
-use crate::durable;
 use crate::output::{self, count, say};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
@@ -72,7 +71,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Export { office, out } => {
             let ledgers = match out {
-                Some(path) => durable::create(&path, |file| export(&office.dir, file))?,
+                Some(path) => output::create_file(&path, |file| export(&office.dir, file))?,
                 None => export(&office.dir, std::io::stdout())?,
             };
             eprintln!("Exported {}.", count(ledgers, "ledger"));

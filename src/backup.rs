@@ -1,7 +1,6 @@
 //! `splitmesh backup` and `splitmesh restore`.
 
 use crate::client::{Client, OfficeDir};
-use crate::durable;
 use crate::output::{self, say};
 use anyhow::{Context, Result};
 use indicatif::HumanBytes;
@@ -32,7 +31,7 @@ pub struct RestoreArgs {
 pub fn backup(args: BackupArgs) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     let progress = output::spinner("copying the office's data");
-    let bytes = durable::create(&args.out, |file| {
+    let bytes = output::create_file(&args.out, |file| {
         let bytes = std::io::copy(&mut client.stream("backup", &[])?, file).context("the backup was cut short")?;
         progress.set_message("reading the copy back");
         file.rewind()?;

@@ -103,6 +103,10 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     if findings.iter().all(|finding| finding.problem.is_none()) {
         findings.extend(status.map(network::sending));
     }
+    findings.extend(network::names(&roster));
+    let advice = "Check the folder's owner and the disk. The office tries again every 10 seconds.";
+    let unsaved = status.and_then(|status| status.roster_error.as_ref());
+    findings.extend(unsaved.map(|error| Finding::bad("roster", "roster_unsaved", error, advice)));
     Ok(findings)
 }
 

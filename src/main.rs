@@ -8,7 +8,6 @@ mod completions;
 mod demo;
 mod describe;
 mod doctor;
-mod durable;
 mod exit;
 mod local;
 mod node;

@@ -1,7 +1,11 @@
 //! What commands print. Results go to standard output, and progress to standard error.
 
+use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+use splitmesh_durable::Access;
+use std::fs::File;
+use std::path::Path;
 use std::time::Duration;
 
 /// Like `println!`, but a closed pipe is returned as an error instead of a panic.
@@ -17,6 +21,17 @@ pub(crate) use say;
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     say!("{}", serde_json::to_string(value)?);
     Ok(())
+}
+
+/// Has `fill` write a new file that only its owner can read. Nothing is overwritten.
+pub fn create_file<T>(path: &Path, fill: impl FnOnce(&mut File) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    splitmesh_durable::create(path, Access::Private, fill).with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn replace_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    let text = format!("{}\n", serde_json::to_string_pretty(value)?);
+    splitmesh_durable::replace(path, Access::Private, text.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Control characters drive a terminal, and direction marks disguise a file's extension.

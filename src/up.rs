@@ -1,8 +1,8 @@
 //! `splitmesh up`.
 
 use crate::client::Client;
-use crate::durable;
 use crate::local::{Interrupt, Interrupted, Layout, Network, Size};
+use crate::output;
 use crate::output::count;
 use anyhow::Result;
 use clap::value_parser;
@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         started => started?,
     };
     let welcome = welcome(&network.layout, &args.dir)?;
-    durable::replace_json(&listing, &nodes(&network)?)?;
+    output::replace_json(&listing, &nodes(&network)?)?;
     tell(&welcome);
     loop {
         std::thread::sleep(Duration::from_millis(100));

@@ -60,7 +60,8 @@ fn three_thousand_offices_enrol_from_a_spreadsheet_and_a_second_run_changes_noth
         csv.replace("Thiès 7;africa", "Thiès 7;asia").replace("africa", "Africa")
             + &format!("{};Goma;;all", office_key(3_000)),
     );
-    let expected = json!({ "new": 1, "changed": 1, "unchanged": 2_998, "revoked": ["Thiès 5"], "published": false });
+    let expected = json!({ "new": 1, "changed": 1, "unchanged": 2_998, "revoked": ["Thiès 5"], "new_sites": ["asia"],
+                           "published": false });
     assert_eq!(import(""), expected);
     assert_eq!(agency.roster("delegate")["offices"][5]["revoked"], true);
 }
@@ -244,4 +245,57 @@ fn mistakes_are_refused_with_the_cause() {
     }
     agency.run("delegate revoke --dir delegate hq --office hq").code(3);
     assert!(before.iter().all(|(name, bytes)| agency.read(name) == *bytes));
+}
+
+#[test]
+fn twin_names_and_slips_in_keys_and_sites_are_caught_before_they_are_signed() {
+    let agency = Agency::enrolled(1, 0, 0);
+    agency.ok("operator replace --dir north 0 --relay-dir sited --site Europe");
+    agency.ok("roster update --dir delegate sited");
+    let mistyped = office_key(4).replacen(|c: char| c.is_ascii_digit(), "f", 1);
+    let rows = [
+        (format!("N'Djamena,{},EUROPE", office_key(1)), ""),
+        (format!("N’Djamena,{},", office_key(2)), "line 2 has the same name"),
+        (format!("g\u{43e}ma,{},", office_key(3)), "\"goma\" is enrolled with another key"),
+        (format!("gorna,{},", office_key(6)), "reads the same"),
+        (format!("Bunia,{mistyped},"), "checksum"),
+        (format!("Lviv,{},Eurpoe", office_key(5)), "\"Eurpoe\" is unknown: did you mean \"europe\"?"),
+    ];
+    agency.write("offices.csv", rows.iter().fold("name,key,site\n".to_owned(), |csv, row| csv + &row.0 + "\n"));
+    let error = agency.run("delegate import --dir delegate offices.csv").code(1).stderr();
+    assert_eq!(error.lines().count(), rows.len(), "{error}");
+    for (said, (_, cause)) in error.lines().zip(&rows).skip(1) {
+        assert!(said.contains(cause), "{said}");
+    }
+
+    let enrol = |name: &str, key, rest: &str| {
+        agency.run(&format!("delegate enrol --dir delegate {name} --key {} {rest}", &office_key(key)[..64]))
+    };
+    enrol("go\u{200b}ma", 1, "").fails_with("enrolled with another key");
+    enrol("gorna", 1, "").fails_with("reads the same");
+    assert!(enrol("Lviv", 1, "--site Eurpoe --new-site eurpoe").ok().stdout().contains("\"eurpoe\" is new"));
+    assert!(enrol("Juba", 2, "--site Africa").ok().stdout().contains("\"africa\" is new"));
+    agency.run("delegate revoke --dir delegate Jbua").fails_with("did you mean \"Juba\"?");
+    assert_eq!(agency.json("delegate rename --dir delegate #3 Wau")["id"], 3);
+}
+
+#[test]
+fn a_relay_keeps_its_second_address_for_as_long_as_its_first() {
+    let agency = Agency::enrolled(1, 0, 0);
+    let second_after = |dir: &str, options: &str| {
+        agency.ok(&format!("operator replace --dir north 0 --relay-dir {dir} {options}"));
+        agency.roster("north")["relays"][0]["second_address"].clone()
+    };
+    assert_eq!(second_after("a", "--address a.invalid:7400 --second-address a.invalid:443"), "a.invalid:443");
+    assert_eq!(second_after("b", ""), "a.invalid:443");
+    assert_eq!(second_after("c", "--address c.invalid:7400"), json!(null));
+}
+
+#[test]
+fn the_version_is_no_earlier_releases() {
+    let printed = common::run(common::splitmesh().arg("--version"), b"").ok().stdout();
+    let headings = include_str!("../CHANGELOG.md").lines().filter_map(|line| line.strip_prefix("## "));
+    let releases: Vec<_> = headings.map(|heading| heading.split(' ').next()).collect();
+    let version = printed.split(' ').nth(1);
+    assert!([version, Some("Unreleased")].contains(&releases[0]) && !releases[1..].contains(&version), "{printed}");
 }

@@ -7,7 +7,7 @@ use serde_json::Value;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::{OfficeEntry, file};
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 /// The problems that `doctor` names.
@@ -20,13 +20,12 @@ fn diagnose(dir: &Path) -> Vec<String> {
     problems
 }
 
-fn revoke(network: &Network, office: &Office, through: &Office) {
+fn revocation(network: &Network, office: &Office) -> Vec<u8> {
     let roster = file::load(Path::new(&network.path("roster"))).unwrap();
     let id = roster.office_named(&office.name).unwrap();
     let entry = OfficeEntry { revoked: true, ..roster.office(id).unwrap().clone() };
     let delegate = Folder::at(network.path("keys/delegate")).identity().unwrap();
-    let updates = roster.sign_offices(&delegate, [(id, entry)].into()).unwrap();
-    assert_eq!(through.http("POST", "/v1/roster", &[], &file::encode_updates(&updates)).status, 200);
+    file::encode_updates(&roster.sign_offices(&delegate, [(id, entry)].into()).unwrap())
 }
 
 #[test]
@@ -37,7 +36,7 @@ fn doctor_tells_a_blocked_port_from_a_revoked_key_and_a_stopped_node() {
     assert_eq!(diagnose(&network.relays[0].dir), [""; 0]);
     assert_eq!(office.get("/v1/status")["links_up"], 48, "the probes displaced no link");
 
-    revoke(&network, seized, office);
+    assert_eq!(office.http("POST", "/v1/roster", &[], &revocation(&network, seized)).status, 200);
     eventually("doctor finds the revocation", || (diagnose(&seized.dir) == ["revoked_key"]).then_some(()));
 
     network.relays[..4].iter().for_each(|relay| relay.kill());
@@ -151,4 +150,35 @@ fn the_pages_link_holds_the_token_in_its_fragment_and_every_file_is_served() {
         assert!(answer.body == fs::read(source.path()).unwrap(), "{path} is not served");
         assert!(answer.headers["content-security-policy"].to_str().unwrap().starts_with("default-src 'none'"));
     }
+}
+
+#[test]
+fn a_revocation_that_cannot_be_saved_is_reported_until_it_is() {
+    let network = Network::up(2, 0);
+    let (office, seized) = network.pair();
+    let (path, updates) = (office.dir.join("roster"), revocation(&network, seized));
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    let answer = office.http("POST", "/v1/roster", &[], &updates);
+    assert!(answer.status == 500 && answer.json()["message"].as_str().unwrap().contains("cannot be saved"));
+    assert!(office.run(&["status"]).stdout().contains("revocations too"));
+
+    fs::remove_dir(&path).unwrap();
+    assert_eq!(office.http("POST", "/v1/roster", &[], &updates).status, 200);
+    assert_eq!(office.get("/v1/status")["roster_error"], Value::Null);
+    assert!(Folder::at(&office.dir).roster().unwrap().offices().any(|(_, office)| office.revoked));
+}
+
+#[test]
+fn what_root_writes_in_a_nodes_folder_stays_the_nodes() {
+    const SERVICE: u32 = 65534;
+    let network = Network::up(1, 0);
+    let office = &network.offices[0];
+    office.kill();
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can write in another user's folder");
+    }
+    std::os::unix::fs::chown(&office.dir, Some(SERVICE), Some(SERVICE)).unwrap();
+    run(splitmesh().args(["roster", "update", &network.path("roster"), "--dir"]).arg(&office.dir), b"").ok();
+    assert_eq!(office.dir.join("roster").metadata().unwrap().uid(), SERVICE);
 }

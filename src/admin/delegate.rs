@@ -3,6 +3,7 @@
 use super::Report;
 use super::desk::{Desk, DeskArgs};
 use super::import::{self, Application, Links, Outcome};
+use super::sites::{NewSites, Sites};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster, Signer};
@@ -29,6 +30,8 @@ pub enum Command {
         /// The operators that it cannot reach, with commas between, or "none" [default: unknown]
         #[arg(long, value_name = "OPERATORS")]
         blocked: Option<String>,
+        #[command(flatten)]
+        new_sites: NewSites,
     },
     /// Enrol the offices in a spreadsheet: all of them, or none if any row is bad. Safe to run again
     Import {
@@ -39,6 +42,8 @@ pub enum Command {
         /// Only say what would change
         #[arg(long)]
         dry_run: bool,
+        #[command(flatten)]
+        new_sites: NewSites,
     },
     /// Void an office's key. Its name and its queued mail wait for a successor
     Revoke {
@@ -74,10 +79,10 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Enrol { desk, name, key, site, links, blocked } => {
-            enrol(open(desk)?, &Application { name, key, site, links, blocked })
+        Command::Enrol { desk, name, key, site, links, blocked, new_sites } => {
+            enrol(open(desk)?, &Application { name, key, site, links, blocked }, new_sites)
         }
-        Command::Import { desk, csv, dry_run } => import::run(open(desk)?, &csv, dry_run),
+        Command::Import { desk, csv, dry_run, new_sites } => import::run(open(desk)?, &csv, dry_run, new_sites),
         Command::Revoke { desk, name } => {
             change(open(desk)?, &name, "is revoked", |_, office| Ok(OfficeEntry { revoked: true, ..office.clone() }))
         }
@@ -98,15 +103,18 @@ fn open(args: DeskArgs) -> Result<Desk> {
     Ok(desk)
 }
 
-fn enrol(desk: Desk, application: &Application) -> Result<Report> {
+fn enrol(desk: Desk, application: &Application, new_sites: NewSites) -> Result<Report> {
     let name = &application.name;
-    let (id, entry) = match import::assess(&desk.roster, application)? {
+    let mut sites = Sites::new(&desk.roster, new_sites);
+    let (id, entry) = match import::assess(&desk.roster, application, &mut sites)? {
         Outcome::New(entry) => (desk.roster.next_office_id(), entry),
         Outcome::Changed(id, entry) => (id, entry),
         Outcome::Unchanged => return change(desk, name, "is enrolled", |_, office| Ok(office.clone())),
         Outcome::Revoked => anyhow::bail!("that key of {name:?} was revoked: use `splitmesh delegate succeed`"),
     };
-    sign(desk, id, entry, "is enrolled")
+    let mut report = sign(desk, id, entry, "is enrolled")?;
+    report.lines.extend(sites.notes());
+    Ok(report)
 }
 
 fn change(
@@ -115,7 +123,10 @@ fn change(
     outcome: &str,
     edit: impl FnOnce(&Roster, &OfficeEntry) -> Result<OfficeEntry>,
 ) -> Result<Report> {
-    let (id, office) = import::enrolled(&desk.roster, name).with_context(|| format!("no office is named {name:?}"))?;
+    // Twins can be hard to type, so `roster show` gives their numbers.
+    let numbered = name.strip_prefix('#').and_then(|number| number.parse().ok()).map(OfficeId);
+    let id = numbered.map_or_else(|| desk.roster.find_office(name), Ok)?;
+    let office = desk.roster.enrolled_office(id).with_context(|| format!("there is no office {name}"))?;
     let entry = edit(&desk.roster, office)?;
     sign(desk, id, entry, outcome)
 }

@@ -64,7 +64,7 @@ impl Desk {
             signed => signed?,
         };
         self.roster.apply_all(&updates)?;
-        Ok(file::save(&Folder::at(&self.args.dir).roster_path(), &self.roster)?)
+        Ok(Folder::at(&self.args.dir).roster_file()?.save(&self.roster)?)
     }
 
     /// Sends the roster wherever the arguments ask, and says so.

@@ -1,12 +1,14 @@
 //! Judging offices' applications to enrol, one at a time or a spreadsheet at once.
 
 use super::desk::Desk;
-use super::{Report, operator_named, site_name};
+use super::sites::{NewSites, Sites};
+use super::{Report, operator_named};
 use crate::spreadsheet::{self, Column, Row};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_flow::OperatorId;
 use splitmesh_node::settings::OfficeSettings;
+use splitmesh_roster::names::{Twins, check_new_name, spelling, spelt_out};
 use splitmesh_roster::{Card, Member, OfficeEntry, OfficeId, PublicKey, Roster};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -53,43 +55,42 @@ pub enum Outcome {
     Revoked,
 }
 
-pub fn enrolled<'a>(roster: &'a Roster, name: &str) -> Option<(OfficeId, &'a OfficeEntry)> {
-    let id = roster.office_named(name)?;
-    Some((id, roster.enrolled_office(id)?))
-}
-
-pub fn assess(roster: &Roster, application: &Application) -> Result<Outcome> {
+pub fn assess(roster: &Roster, application: &Application, sites: &mut Sites) -> Result<Outcome> {
     let Application { name, key, .. } = application;
-    let Some((id, office)) = enrolled(roster, name) else {
-        match roster.member(key) {
-            Some(Member::Office(id)) => {
-                let holder = roster.office(id).map_or("", |office| &office.name);
-                bail!("the key of {name:?} is already enrolled as {holder:?}");
-            }
-            Some(Member::Relay(_)) => bail!("the key of {name:?} is a relay's"),
-            None => ensure!(!roster.was_revoked(key), "the key of {name:?} was revoked under another name"),
+    let holder = match roster.member(key) {
+        Some(Member::Office(id)) => roster.enrolled_office(id).map(|office| (id, office)),
+        Some(Member::Relay(_)) => bail!("the key of {name:?} is a relay's"),
+        None => None,
+    };
+    let mut namesakes = roster.offices_spelt_like(name).map(|(_, office)| office);
+    let Some((id, office)) = holder else {
+        if roster.was_revoked(key) {
+            let had_key = namesakes.any(|office| office.key == *key || office.former_keys.contains(key));
+            ensure!(had_key, "the key of {name:?} was revoked under another name");
+            return Ok(Outcome::Revoked);
+        }
+        if let Some(office) = namesakes.next() {
+            bail!(
+                "{} is enrolled with another key; to replace it, use `splitmesh delegate succeed`, and for another \
+                 office, choose a name that reads differently",
+                spelt_out(&office.name)
+            );
         }
         let usual = Card { links: OfficeSettings::default().links, ..Card::default() };
-        let entry = OfficeEntry::new(name.clone(), *key, card(roster, application, &usual)?);
+        let entry = OfficeEntry::new(name.clone(), *key, card(roster, application, &usual, sites)?);
         entry.validate()?;
         return Ok(Outcome::New(entry));
     };
-    if office.former_keys.contains(key) || office.revoked && office.key == *key {
-        return Ok(Outcome::Revoked);
-    }
-    ensure!(
-        office.key == *key,
-        "{name:?} is enrolled with another key; to replace it, use `splitmesh delegate succeed`"
-    );
-    let entry = OfficeEntry { card: card(roster, application, &office.card)?, ..office.clone() };
+    ensure!(spelling(name) == spelling(&office.name), "the key of {name:?} is already enrolled as {:?}", office.name);
+    let entry = OfficeEntry { card: card(roster, application, &office.card, sites)?, ..office.clone() };
     entry.validate()?;
     Ok(if entry == *office { Outcome::Unchanged } else { Outcome::Changed(id, entry) })
 }
 
-fn card(roster: &Roster, application: &Application, old: &Card) -> Result<Card> {
+fn card(roster: &Roster, application: &Application, old: &Card, sites: &mut Sites) -> Result<Card> {
     let blocked = application.blocked.as_deref().map(|names| operators(roster, names)).transpose()?;
     Ok(Card {
-        site: application.site.as_deref().map_or_else(|| old.site.clone(), site_name),
+        site: application.site.as_deref().map_or_else(|| Ok(old.site.clone()), |site| sites.resolve(site))?,
         links: application.links.map_or(old.links, |links| links.0),
         blocked: blocked.or_else(|| old.blocked.clone()),
     })
@@ -124,24 +125,35 @@ fn application(row: &Row) -> Result<Application> {
     })
 }
 
-fn read(roster: &Roster, csv: &Path) -> Result<Vec<(String, Outcome)>> {
-    let (mut names, mut keys) = (BTreeMap::new(), BTreeMap::new());
+fn read(roster: &Roster, csv: &Path, sites: &mut Sites) -> Result<Vec<(String, Outcome)>> {
+    let (mut twins, mut keys) = (Twins::default(), BTreeMap::new());
+    roster.offices().for_each(|(_, office)| _ = twins.add(&office.name, (None, office.name.clone())));
     spreadsheet::read(csv, &COLUMNS, |row| {
         // Noted before anything else can fail, so that a repeat of a bad row is listed in the same run.
-        let first_with_name = *names.entry(row.text("name")?.to_lowercase()).or_insert(row.line);
-        let first_with_key = *keys.entry(row.text("key")?.to_lowercase()).or_insert(row.line);
+        let twin = twins.add(row.text("name")?, (Some(row.line), row.text("name")?.to_owned()));
+        let first_with_key = row.text("key")?.parse::<PublicKey>().map(|key| *keys.entry(key).or_insert(row.line));
         let application = application(row)?;
-        ensure!(first_with_name == row.line, "line {first_with_name} has the same name, {:?}", application.name);
+        let (name, first_with_key) = (application.name.clone(), first_with_key?);
+        if let Some((Some(line), twin)) = &twin {
+            bail!(
+                "line {line} has the same name, or one that reads the same: {} and {}",
+                spelt_out(twin),
+                spelt_out(&name)
+            );
+        }
         ensure!(first_with_key == row.line, "line {first_with_key} has the same key");
-        let outcome = assess(roster, &application)?;
-        Ok((application.name, outcome))
+        let outcome = assess(roster, &application, sites)?;
+        if let Outcome::New(_) = outcome {
+            check_new_name(&name, twin.as_ref().map(|(_, twin)| twin.as_str()))?;
+        }
+        Ok((name, outcome))
     })
 }
 
-pub fn run(mut desk: Desk, csv: &Path, dry_run: bool) -> Result<Report> {
-    let mut entries = BTreeMap::new();
+pub fn run(mut desk: Desk, csv: &Path, dry_run: bool, new_sites: NewSites) -> Result<Report> {
+    let (mut entries, mut sites) = (BTreeMap::new(), Sites::new(&desk.roster, new_sites));
     let (mut new, mut changed, mut unchanged, mut revoked) = (0, 0, 0, Vec::new());
-    for (name, outcome) in read(&desk.roster, csv)? {
+    for (name, outcome) in read(&desk.roster, csv, &mut sites)? {
         match outcome {
             Outcome::New(entry) => {
                 entries.insert(OfficeId(desk.roster.next_office_id().0 + new), entry);
@@ -155,9 +167,13 @@ pub fn run(mut desk: Desk, csv: &Path, dry_run: bool) -> Result<Report> {
             Outcome::Revoked => revoked.push(name),
         }
     }
-    let json = json!({ "new": new, "changed": changed, "unchanged": unchanged, "revoked": revoked });
+    let mut json = json!({ "new": new, "changed": changed, "unchanged": unchanged, "revoked": revoked });
+    if !sites.new_sites().is_empty() {
+        json["new_sites"] = json!(sites.new_sites());
+    }
     let mut report = Report::new(format!("Offices: {new} new, {changed} changed, {unchanged} unchanged."), json);
     report.lines.extend(revoked.iter().map(|name| format!("Passed over {name}: the key in its row was revoked.")));
+    report.lines.extend(sites.notes());
     if dry_run {
         report.lines.push("A dry run: nothing was signed.".into());
         return Ok(report);

@@ -1,7 +1,8 @@
 //! `splitmesh init`: a node's folder and private key, made on the host where it will run.
 
 use super::import::Links;
-use super::{Report, files, key, operator_named, roster, site_name};
+use super::sites::{NewSites, Sites};
+use super::{Report, files, key, operator_named, roster};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -57,6 +58,9 @@ pub struct RelayDetails {
     /// Where others reach it, as host:port. Needed unless it replaces a relay and keeps that one's
     #[arg(long)]
     address: Option<String>,
+    /// Another host:port that leads to it, usually on port 443, or "none" [default: the old relay's, with its address]
+    #[arg(long, value_name = "ADDRESS")]
+    second_address: Option<String>,
     /// Where it listens [default: the address's port, on every interface]
     #[arg(long)]
     listen: Option<SocketAddr>,
@@ -72,6 +76,8 @@ pub struct RelayDetails {
     /// What it can carry each way [default: the old relay's, or 1000]
     #[arg(long)]
     mbit_s: Option<u32>,
+    #[command(flatten)]
+    new_sites: NewSites,
 }
 
 /// All that a host needs to make a relay. The entry's key is filled in there.
@@ -143,6 +149,7 @@ impl RelayDetails {
         ensure!(!operator.removed, "operator {:?} was removed", operator.name);
         ensure!(slot.index < operator.slots, "operator {:?} has only slots 0 to {}", operator.name, operator.slots - 1);
         let old = roster.relay(slot).cloned();
+        let kept_second = old.as_ref().filter(|_| self.address.is_none()).and_then(|old| old.second_address.clone());
         let (address, name, site, mbit_s) = match old {
             Some(old) => (Some(old.address), old.name, old.site, old.mbit_s),
             None => (None, format!("{}-{}", operator.name, slot.index), String::new(), USUAL_MBIT_S),
@@ -151,7 +158,8 @@ impl RelayDetails {
             name: self.name.unwrap_or(name),
             key: PublicKey([0; 32]),
             address: self.address.or(address).context("say where others reach the relay, with --address HOST:PORT")?,
-            site: self.site.as_deref().map_or(site, site_name),
+            second_address: self.second_address.or(kept_second).filter(|address| address != "none"),
+            site: self.site.map_or(Ok(site), |site| Sites::new(roster, self.new_sites).resolve(&site))?,
             mbit_s: self.mbit_s.unwrap_or(mbit_s),
         };
         entry.validate()?;

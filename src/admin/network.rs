@@ -4,6 +4,7 @@ use super::draft::Draft;
 use super::{Report, operator_named, review, root};
 use anyhow::{Result, ensure};
 use splitmesh_flow::Policy;
+use splitmesh_roster::names::Twins;
 use splitmesh_roster::{Charter, OperatorEntry, Proposal, PublicKey, Roots};
 use std::path::{Path, PathBuf};
 
@@ -152,6 +153,11 @@ impl Edit {
     fn run(self) -> Result<Report> {
         match self {
             Self::AddOperator { target, name, key, slots, seeds } => target.edit(|charter| {
+                let mut twins = Twins::default();
+                charter.operators.iter().for_each(|operator| _ = twins.add(&operator.name, operator.name.clone()));
+                if let Some(twin) = twins.add(&name, name.clone()) {
+                    anyhow::bail!("there is already an operator named {twin:?}, and {name:?} reads the same");
+                }
                 charter.add_operator(name, key, slots, seeds);
                 Ok(())
             }),

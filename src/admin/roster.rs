@@ -6,7 +6,8 @@ use crate::output::count;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use splitmesh_node::folder::Folder;
-use splitmesh_roster::{Member, PublicKey, Roster, Signer, file};
+use splitmesh_roster::names::spelt_out;
+use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
@@ -70,7 +71,7 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
         publish(folder.path(), &roster)?;
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
-        file::save(&folder.roster_path(), &roster)?;
+        folder.roster_file()?.save(&roster)?;
     }
     let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
     let outcome = match (is_first, published) {
@@ -143,13 +144,26 @@ fn warnings(roster: &Roster) -> Vec<String> {
     let rotated = signers.filter(|(signer, _)| roster.awaits_reissue(*signer));
     let rotated = rotated.map(|(_, name)| format!("{name} has a new key, and has yet to `reissue` its list"));
     let contested = roster.contested_keys().map(|key| format!("two operators list the key {key}, so it holds no slot"));
-    rotated.chain(contested).collect()
+    rotated.chain(contested).chain(twin_warnings(roster)).collect()
+}
+
+pub fn twin_warnings(roster: &Roster) -> Vec<String> {
+    let describe = |(id, name): (OfficeId, &str)| format!("#{} {}", id.0, spelt_out(name));
+    let warning =
+        |[first, second]: [_; 2]| format!("the offices {} and {} read the same", describe(first), describe(second));
+    roster.twins().into_iter().map(warning).collect()
 }
 
 fn member_lines(roster: &Roster) -> impl Iterator<Item = String> {
     let relays = roster.relays().map(|(slot, relay)| {
         let operator = roster.operator_name(slot.operator).unwrap_or_default();
-        format!("relay     {}  {operator} slot {}: {} at {}", relay.key, slot.index, relay.name, relay.address)
+        format!(
+            "relay     {}  {operator} slot {}: {} at {}",
+            relay.key,
+            slot.index,
+            relay.name,
+            relay.addresses().collect::<Vec<_>>().join(" and ")
+        )
     });
     let offices = roster.offices().map(|(_, office)| {
         format!("office    {}  {}{}", office.key, office.name, if office.revoked { " (revoked)" } else { "" })
@@ -165,7 +179,8 @@ fn to_json(roster: &Roster, warnings: &[String]) -> Value {
     });
     let relays = roster.relays().map(|(slot, relay)| {
         json!({ "name": relay.name, "operator": name(slot.operator), "slot": slot.index, "key": relay.key.to_string(),
-                "address": relay.address, "site": relay.site, "mbit_s": relay.mbit_s })
+                "address": relay.address, "second_address": relay.second_address, "site": relay.site,
+                "mbit_s": relay.mbit_s })
     });
     let offices = roster.offices().map(|(id, office)| {
         let blocked = office.card.blocked.as_ref().map(|ids| ids.iter().map(|id| name(*id)).collect::<Vec<_>>());

@@ -57,6 +57,12 @@ pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Fi
     }
 }
 
+pub fn names(roster: &Roster) -> Option<Finding> {
+    let twins = crate::admin::twin_warnings(roster);
+    let advice = "Have the delegate rename one of each pair: splitmesh delegate rename --dir DIR '#NUMBER' NEW_NAME";
+    (!twins.is_empty()).then(|| Finding::bad("roster", "twin_names", twins.join("\n"), advice))
+}
+
 pub fn fleet(roster: &Roster) -> Finding {
     let relays = count(roster.relays().count(), "relay");
     match plan_over(roster, roster.relays()) {

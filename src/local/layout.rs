@@ -1,7 +1,7 @@
 //! A local network's folder: one subfolder a node, the signing keys, the logs, and the list of them all.
 
 use super::ports::Claim;
-use crate::durable;
+use crate::output;
 use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,7 @@ fn create(dir: &Path, size: Size) -> Result<Claim> {
     };
     parallel::map(&Vec::from_iter(0..size.relays), SYNCS_AT_ONCE, relay).into_iter().collect::<Result<()>>()?;
     parallel::map(&Vec::from_iter(0..size.offices), SYNCS_AT_ONCE, office).into_iter().collect::<Result<Vec<_>>>()?;
-    durable::replace_json(&dir.join(MANIFEST), &Manifest { size, port_blocks: claim.blocks()? })?;
+    output::replace_json(&dir.join(MANIFEST), &Manifest { size, port_blocks: claim.blocks()? })?;
     Ok(claim)
 }
 
@@ -136,7 +136,7 @@ fn save_signers(dir: &Path, network: &Founded) -> Result<()> {
     {
         let folder = Folder::at(dir.join("keys").join(name));
         folder.create_identity(key)?;
-        file::save(&folder.roster_path(), &network.roster)?;
+        folder.roster_file()?.save(&network.roster)?;
     }
     Ok(())
 }

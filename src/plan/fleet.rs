@@ -3,6 +3,7 @@
 use crate::spreadsheet::{self, Column, Row};
 use anyhow::{Result, bail, ensure};
 use splitmesh_flow::{End, Operator, OperatorId, Rules, Slot};
+use splitmesh_roster::names::spelling;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -46,8 +47,7 @@ impl Fleet {
         // One operator spelt two ways must not count as two, or the plan would look safer than it is.
         let mut by_operator = BTreeMap::<String, Vec<Relay>>::new();
         for relay in rows {
-            let words: Vec<_> = relay.operator.split_whitespace().collect();
-            by_operator.entry(words.join(" ").to_lowercase()).or_default().push(relay);
+            by_operator.entry(spelling(&relay.operator)).or_default().push(relay);
         }
         let mut fleet = Self { rules: Rules::default(), relays: by_operator.into_values().collect() };
         for (relays, id) in fleet.relays.iter_mut().zip((0..=u16::MAX).map(OperatorId)) {

@@ -46,7 +46,7 @@ impl OutFolder {
 
     /// Written under a hidden name first, so that no other program finds half a file.
     fn write(&self, body: &[u8]) -> Result<TempPath> {
-        let mut file = crate::durable::draft_in(&self.0)?;
+        let mut file = splitmesh_durable::draft_in(&self.0, splitmesh_durable::Access::Private)?;
         file.write_all(body)?;
         file.as_file().sync_all()?;
         Ok(file.into_temp_path())

@@ -2,7 +2,7 @@
 
 use crate::settings::{OfficeSettings, RelaySettings, Settings};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use splitmesh_roster::{Identity, Roster, file};
+use splitmesh_roster::{Identity, OwnFile, Roster};
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -70,7 +70,7 @@ impl Folder {
         settings.validate()?;
         self.create_identity(identity)?;
         self.create_settings(settings)?;
-        Ok(file::save(&self.roster_path(), roster)?)
+        Ok(self.roster_file()?.save(roster)?)
     }
 
     pub fn create_identity(&self, identity: &Identity) -> Result<()> {
@@ -103,7 +103,11 @@ impl Folder {
     }
 
     pub fn roster(&self) -> Result<Roster> {
-        Ok(file::load(&self.roster_path())?)
+        Ok(self.roster_file()?.load()?)
+    }
+
+    pub fn roster_file(&self) -> Result<OwnFile> {
+        Ok(OwnFile::new(self.roster_path(), None))
     }
 
     pub fn settings<S: Settings>(&self) -> Result<S> {

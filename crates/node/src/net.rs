@@ -17,6 +17,7 @@ mod links;
 mod notices;
 mod probe;
 mod resolver;
+mod roster_writer;
 mod session;
 mod tcp;
 mod threads;

@@ -61,6 +61,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let office =
         Office::new(&identity, roster.clone(), config(&settings), run, uptime::read(run), stored, clock.now())?;
 
+    let notices = Notices::new(folder.roster_file()?, roster.clone())?;
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();
     let (to_driver, events) = Mailbox::new(transport.waker());
@@ -72,7 +73,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
 
     let stop_committer = to_committer.clone();
-    let driver = Driver::new(office, Notices::new(folder.roster_path()), to_committer, workers, news);
+    let driver = Driver::new(office, notices, to_committer, workers, news);
     let driven = if settings.threads < FEWEST_LINK_THREADS {
         Links::new(&identity, transport, clock).and_then(|mut links| {
             links.gather_bursts(BURST_PERIOD);

@@ -1,4 +1,4 @@
-//! The relay process: one thread of links, and a second only if it serves metrics.
+//! The relay process: one thread of links, one that saves the roster, and a third only if it serves metrics.
 
 mod exporter;
 mod scheduling;
@@ -59,7 +59,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     let transport = wrap_tcp(Tcp::for_process(Some(settings.listen))?)?;
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
-    let mut notices = Notices::new(folder.roster_path());
+    let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 
     while !links.is_stopped() {

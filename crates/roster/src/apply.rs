@@ -170,8 +170,8 @@ impl Roster {
         }
     }
 
-    /// Takes in an update with no checks. [`Self::settle`] must follow.
-    fn admit(&mut self, update: &Update) {
+    /// Takes in an update with no checks. The digest and the contested keys are stale until [`Self::settle`].
+    pub(crate) fn admit(&mut self, update: &Update) {
         match &update.kind {
             Kind::Charter(proposal) => self.admit_charter(proposal),
             Kind::Relays(delta) => {

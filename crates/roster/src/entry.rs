@@ -23,19 +23,54 @@ pub enum Member {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SignedRelayEntry", into = "SignedRelayEntry")]
 pub struct RelayEntry {
     pub name: String,
     pub key: PublicKey,
     /// `host:port`
     pub address: String,
+    /// For offices that cannot reach the first: usually port 443.
+    pub second_address: Option<String>,
     pub site: String,
     pub mbit_s: u32,
 }
 
+/// Both addresses share one field, with a space between, so that an entry with only one keeps its signature.
+#[derive(Serialize, Deserialize)]
+struct SignedRelayEntry {
+    name: String,
+    key: PublicKey,
+    addresses: String,
+    site: String,
+    mbit_s: u32,
+}
+
+impl From<RelayEntry> for SignedRelayEntry {
+    fn from(entry: RelayEntry) -> Self {
+        let addresses = entry.addresses().collect::<Vec<_>>().join(" ");
+        Self { name: entry.name, key: entry.key, addresses, site: entry.site, mbit_s: entry.mbit_s }
+    }
+}
+
+impl From<SignedRelayEntry> for RelayEntry {
+    fn from(SignedRelayEntry { name, key, addresses, site, mbit_s }: SignedRelayEntry) -> Self {
+        let (address, second_address) = match addresses.split_once(' ') {
+            Some((first, second)) => (first.into(), Some(second.into())),
+            None => (addresses, None),
+        };
+        Self { name, key, address, second_address, site, mbit_s }
+    }
+}
+
 impl RelayEntry {
+    /// In the order to try them.
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
+        std::iter::once(self.address.as_str()).chain(self.second_address.as_deref())
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         check_name(&self.name)?;
-        check_address(&self.address)?;
+        self.addresses().try_for_each(check_address)?;
         check_text("site", &self.site)?;
         require!(self.mbit_s > 0, "a relay must carry at least 1 Mbit/s");
         Ok(())

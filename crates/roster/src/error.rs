@@ -55,6 +55,8 @@ pub enum Error {
     Format(u8),
     #[error("not a whole roster file ({0}): get a fresh copy")]
     Damaged(&'static str),
+    #[error("it is encrypted under an office's own key: get a plain copy with `splitmesh roster export`")]
+    Encrypted,
     #[error("{}: {cause}", path.display())]
     File { path: PathBuf, cause: Box<Error> },
     #[error("{0}")]

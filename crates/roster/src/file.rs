@@ -1,25 +1,27 @@
 //! Updates on disk: a node's own roster, and the files that people carry between machines.
 //!
 //! A file is a header (magic, format, length when it was last written whole) and then frames (length, update,
-//! checksum, length again). The second length lets [`append`] check the tail without reading the rest.
+//! checksum, length again). The second length lets a node check the tail without reading the rest.
 
 use crate::identity::encode;
-use crate::update::{FORMAT, Kind};
-use crate::{Error, MAX_UPDATE, Roster, Update, Versions};
+use crate::update::FORMAT;
+use crate::{Error, Roster, Update, Versions};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use splitmesh_durable::Access;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom, Write};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 
-const MAGIC: &[u8] = b"splitmesh roster";
-const HEADER_LEN: usize = MAGIC.len() + 1 + 4;
+const MAGIC_LEN: usize = 16;
+const PLAIN: &[u8; MAGIC_LEN] = b"splitmesh roster";
+const ENCRYPTED: &[u8; MAGIC_LEN] = b"splitmesh cipher";
+const HEADER_LEN: usize = MAGIC_LEN + 1 + 4;
 const CHECKSUM_LEN: usize = 8;
 const FRAMING_LEN: usize = 2 + CHECKSUM_LEN + 2;
 /// Well above the largest roster that the limits allow in practice.
 pub const MAX_FILE: u64 = 256 << 20;
-/// A file is written afresh once it has grown by its own length and this much.
-const GROWTH_ALLOWED: u64 = 64 << 10;
 
-/// Reads a file that this machine wrote. No signature is checked again: for others' files, see [`import`].
+/// Reads a plain file that this machine wrote. No signature is checked again: for others' files, see [`import`].
 pub fn load(path: &Path) -> Result<Roster, Error> {
     at(path, || decode_own(&read(path)?))
 }
@@ -41,12 +43,12 @@ pub fn read_updates(path: &Path) -> Result<Vec<Update>, Error> {
 
 /// Replaces the file in one durable step.
 pub fn save(path: &Path, roster: &Roster) -> Result<(), Error> {
-    at(path, || replace(path, &export(roster)))
+    save_updates(path, &roster.updates_since(&Versions::default()))
 }
 
 /// Like [`save`], for updates that need not apply yet.
 pub fn save_updates(path: &Path, updates: &[Update]) -> Result<(), Error> {
-    at(path, || replace(path, &encode_updates(updates)))
+    at(path, || Ok(splitmesh_durable::replace(path, Access::Public, &encode_updates(updates))?))
 }
 
 /// The bytes of the roster's file.
@@ -54,56 +56,99 @@ pub fn export(roster: &Roster) -> Vec<u8> {
     encode_updates(&roster.updates_since(&Versions::default()))
 }
 
-/// Adds an update that [`Roster::apply`] found new.
-pub fn append(path: &Path, update: &Update) -> Result<(), Error> {
-    at(path, || {
-        let mut file = File::options().read(true).append(true).open(path)?;
-        if !is_fit_to_grow(&mut file)? {
-            let mut updates = decode_updates(&read(path)?)?;
-            updates.push(update.clone());
-            return replace(path, &export(&Roster::trusted(&updates)?));
-        }
-        file.write_all(&frame(update))?;
-        // A revocation or a tighter policy must outlive a power cut. Churn is only fetched again.
-        if matches!(update.kind, Kind::Charter(_) | Kind::Offices(_)) {
-            file.sync_data()?;
-        }
-        Ok(())
-    })
-}
-
 pub fn encode_updates(updates: &[Update]) -> Vec<u8> {
-    let frames: Vec<u8> = updates.iter().flat_map(frame).collect();
-    [MAGIC, &[FORMAT], &((HEADER_LEN + frames.len()) as u32).to_le_bytes(), &frames].concat()
+    Form::Plain.encode(updates)
 }
 
 /// Reads updates, unchecked, from the bytes of a roster file or an updates file.
 pub fn decode_updates(bytes: &[u8]) -> Result<Vec<Update>, Error> {
-    let written_whole = parse_header(bytes)?;
-    let (mut updates, mut rest) = (Vec::new(), &bytes[HEADER_LEN..]);
-    while let Some(payload) = first_payload(rest) {
-        updates.push(postcard::from_bytes(payload).map_err(|_| Error::Damaged("an update cannot be read"))?);
-        rest = &rest[payload.len() + FRAMING_LEN..];
+    Form::Plain.decode(bytes)
+}
+
+pub(crate) enum Form {
+    Plain,
+    /// Each update by itself, in AES-256-GCM-SIV. Under its fixed nonce that mode shows only which updates are equal.
+    Encrypted(LessSafeKey),
+}
+
+impl Form {
+    pub fn encrypted(key: &[u8; 32]) -> Self {
+        let key = blake3::derive_key("splitmesh roster 1 file", key);
+        Self::Encrypted(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, &key).expect("any 32 bytes are a key")))
     }
-    // A crash can tear only what was appended, and leaves nothing whole behind it.
-    if ((bytes.len() - rest.len()) as u64) < written_whole || ends_with_frame(rest) {
-        return Err(Error::Damaged("it is cut short, or a checksum fails"));
+
+    fn magic(&self) -> &'static [u8] {
+        if let Self::Plain = self { PLAIN } else { ENCRYPTED }
     }
-    Ok(updates)
+
+    pub fn would_encrypt(&self, file: &[u8]) -> bool {
+        !file.starts_with(self.magic()) && file.starts_with(PLAIN)
+    }
+
+    pub fn encode(&self, updates: &[Update]) -> Vec<u8> {
+        let frames = self.frames(updates);
+        [self.magic(), &[FORMAT], &((HEADER_LEN + frames.len()) as u32).to_le_bytes(), &frames].concat()
+    }
+
+    pub fn frames(&self, updates: &[Update]) -> Vec<u8> {
+        updates.iter().map(|update| self.frame(update)).collect::<Vec<_>>().concat()
+    }
+
+    fn frame(&self, update: &Update) -> Vec<u8> {
+        let mut payload = encode(update);
+        if let Self::Encrypted(key) = self {
+            key.seal_in_place_append_tag(fixed_nonce(), Aad::empty(), &mut payload)
+                .expect("an update is never too long");
+        }
+        let length = (payload.len() as u16).to_le_bytes();
+        [&length[..], &payload, &blake3::hash(&payload).as_bytes()[..CHECKSUM_LEN], &length].concat()
+    }
+
+    pub fn decode(&self, bytes: &[u8]) -> Result<Vec<Update>, Error> {
+        let written_whole = parse_header(bytes)?;
+        let form = if bytes.starts_with(PLAIN) { &Self::Plain } else { self };
+        if !bytes.starts_with(form.magic()) {
+            return Err(Error::Encrypted);
+        }
+        let (mut updates, mut rest) = (Vec::new(), &bytes[HEADER_LEN..]);
+        while let Some(payload) = first_payload(rest) {
+            updates.push(form.update(payload)?);
+            rest = &rest[payload.len() + FRAMING_LEN..];
+        }
+        // A crash can tear only what was appended, and leaves nothing whole behind it.
+        if ((bytes.len() - rest.len()) as u64) < written_whole || ends_with_frame(rest) {
+            return Err(Error::Damaged("it is cut short, or a checksum fails"));
+        }
+        Ok(updates)
+    }
+
+    fn update(&self, payload: &[u8]) -> Result<Update, Error> {
+        let parse = |plain: &[u8]| postcard::from_bytes(plain).map_err(|_| Error::Damaged("an update cannot be read"));
+        let Self::Encrypted(key) = self else { return parse(payload) };
+        parse(key.open_in_place(fixed_nonce(), Aad::empty(), &mut payload.to_vec()).map_err(|_| Error::Encrypted)?)
+    }
+
+    /// The file's length when it was last written whole, if it is in this form and its tail is not torn.
+    pub fn appendable_since(&self, file: &mut File) -> Result<Option<u64>, Error> {
+        let (mut header, mut tail) = ([0; HEADER_LEN], Vec::new());
+        file.read_exact(&mut header)?;
+        let longest_frame = u64::from(u16::MAX) + FRAMING_LEN as u64;
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(longest_frame)))?;
+        file.read_to_end(&mut tail)?;
+        Ok((header.starts_with(self.magic()) && ends_with_frame(&tail)).then_some(parse_header(&header)?))
+    }
+}
+
+fn fixed_nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; NONCE_LEN])
 }
 
 fn parse_header(bytes: &[u8]) -> Result<u64, Error> {
-    match bytes.strip_prefix(MAGIC) {
+    match bytes.strip_prefix(PLAIN).or(bytes.strip_prefix(ENCRYPTED)) {
         Some(&[FORMAT, a, b, c, d, ..]) => Ok(u32::from_le_bytes([a, b, c, d]).into()),
         Some(&[format, ..]) if format != FORMAT => Err(Error::Format(format)),
         _ => Err(Error::Damaged("it does not start like one")),
     }
-}
-
-fn frame(update: &Update) -> Vec<u8> {
-    let payload = encode(update);
-    let length = (payload.len() as u16).to_le_bytes();
-    [&length[..], &payload, &blake3::hash(&payload).as_bytes()[..CHECKSUM_LEN], &length].concat()
 }
 
 fn first_payload(bytes: &[u8]) -> Option<&[u8]> {
@@ -118,34 +163,13 @@ fn ends_with_frame(bytes: &[u8]) -> bool {
     length.and_then(|length| first_payload(&bytes[bytes.len().checked_sub(length)?..])).is_some()
 }
 
-/// False if the tail is torn, or if overwritten entries may take up half of the file.
-fn is_fit_to_grow(file: &mut File) -> Result<bool, Error> {
-    let mut header = [0; HEADER_LEN];
-    file.read_exact(&mut header)?;
-    let length = file.metadata()?.len();
-    let mut tail = Vec::new();
-    file.seek(SeekFrom::Start(length.saturating_sub((MAX_UPDATE + FRAMING_LEN) as u64)))?;
-    file.read_to_end(&mut tail)?;
-    Ok(length <= 2 * parse_header(&header)? + GROWTH_ALLOWED && ends_with_frame(&tail))
-}
-
-fn read(path: &Path) -> Result<Vec<u8>, Error> {
+pub(crate) fn read(path: &Path) -> Result<Vec<u8>, Error> {
     if std::fs::metadata(path)?.len() > MAX_FILE {
         return Err(Error::Damaged("it is over 256 MiB"));
     }
     Ok(std::fs::read(path)?)
 }
 
-fn replace(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    // Opened as any new file is: a roster is public, and a temporary file would be private.
-    let mut draft = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    draft.persist(path).map_err(|error| error.error)?;
-    Ok(File::open(folder)?.sync_all()?)
-}
-
-fn at<T>(path: &Path, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+pub(crate) fn at<T>(path: &Path, work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     work().map_err(|cause| Error::File { path: path.to_owned(), cause: Box::new(cause) })
 }

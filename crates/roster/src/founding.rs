@@ -162,7 +162,7 @@ impl Founded {
 
     fn enrolment(&self, spec: &RelaySpec, identity: &Identity) -> Enrolment {
         let RelaySpec { name, slot, address, site, mbit_s } = spec.clone();
-        let entry = RelayEntry { name, key: identity.public(), address, site, mbit_s };
+        let entry = RelayEntry { name, key: identity.public(), address, second_address: None, site, mbit_s };
         Enrolment::new(identity, self.roster.network(), slot, entry)
     }
 

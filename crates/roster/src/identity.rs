@@ -1,5 +1,6 @@
 //! Keys and signatures.
 
+use crate::error::require;
 use crate::{Error, OfficeEntry};
 use ed25519_dalek::pkcs8::{EncodePrivateKey, KeypairBytes};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
-/// An Ed25519 public key, written as 64 hex digits.
+/// An Ed25519 public key, written as 64 hex digits, a dash and 8 more that check them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(pub [u8; 32]);
 
@@ -37,6 +38,11 @@ impl PublicKey {
         self.point().is_some()
     }
 
+    /// About half of all mistyped keys are other valid keys.
+    fn checksum(&self) -> String {
+        hex::encode(&blake3::derive_key("splitmesh public key checksum", &self.0)[..4])
+    }
+
     fn point(&self) -> Option<VerifyingKey> {
         VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
     }
@@ -49,7 +55,7 @@ impl PublicKey {
 
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(self.0))
+        write!(f, "{}-{}", hex::encode(self.0), self.checksum())
     }
 }
 
@@ -63,12 +69,16 @@ impl FromStr for PublicKey {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let mut key = Self([0; 32]);
-        match hex::decode_to_slice(text, &mut key.0) {
-            Ok(()) if key.is_usable() => Ok(key),
-            Ok(()) => Err(Error::Invalid("not an Ed25519 public key: copy it again".into())),
-            Err(_) => Err(Error::Invalid("a public key is 64 hex digits".into())),
-        }
+        // Mail programs wrap a long key, and word processors lengthen its dash.
+        let digits: String =
+            text.chars().filter(|c| !c.is_whitespace() && !matches!(c, '-' | '\u{2010}'..='\u{2015}')).collect();
+        let (mut key, (body, checksum)) = (Self([0; 32]), digits.split_at_checked(64).unwrap_or_default());
+        let is_whole = hex::decode_to_slice(body, &mut key.0).is_ok() && matches!(checksum.len(), 0 | 8);
+        require!(is_whole, "a public key is 64 hex digits, a dash and 8 more");
+        let is_checked = checksum.is_empty() || checksum.eq_ignore_ascii_case(&key.checksum());
+        require!(is_checked, "a digit of this key is wrong, since its checksum does not match: copy it again");
+        require!(key.is_usable(), "not an Ed25519 public key: copy it again");
+        Ok(key)
     }
 }
 

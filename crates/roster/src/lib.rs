@@ -4,7 +4,7 @@
 //! signs one list, of relays or of offices, and an office may sign its own [`Card`] and [`Epoch`]. Every change is
 //! an [`Update`], and nodes that are offered the same updates end with the same [`Roster`], whatever the order.
 //!
-//! Nothing here reads a clock, and only [`file`] touches a disk.
+//! Nothing here reads a clock, and only [`file`] and [`OwnFile`] touch a disk.
 
 mod apply;
 mod charter;
@@ -14,7 +14,10 @@ mod error;
 pub mod file;
 pub mod founding;
 mod identity;
+mod index;
 mod list;
+pub mod names;
+mod own_file;
 mod profile;
 mod roster;
 mod sign;
@@ -28,6 +31,8 @@ pub use charter::{Charter, MAX_OPERATORS, MAX_SLOTS, OperatorEntry, Proposal, Ro
 pub use entry::{Card, Enrolment, MAX_OFFICES, Member, OfficeEntry, OfficeId, RelayEntry, check_address, check_name};
 pub use error::{Error, Signer};
 pub use identity::{Identity, NetworkId, PublicKey};
+pub use names::NameError;
+pub use own_file::{OwnFile, Recorder};
 pub use profile::Epoch;
 pub use roster::Roster;
 pub use sync::Versions;

@@ -5,20 +5,33 @@
 //! So the signer adds a **seal**: the sum, over all places, of the version that last wrote each. A stale or empty
 //! place can only lower that sum, so it matches exactly when the list is whole.
 
+use crate::claims::short_hash;
 use crate::error::require;
 use crate::identity::Statement;
+use crate::index::{self, Index};
+use crate::names::spelling;
 use crate::update::Signed;
 use crate::{Applied, Enrolment, Error, Identity, NetworkId, OfficeEntry, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
 
 pub(crate) trait Item: Serialize + Clone + Eq {
     const PURPOSE: &'static str;
     /// A delta is kept while any of its items is current, so this bounds the dead weight that a signer can plant.
     const MOST_IN_A_DELTA: usize;
     fn key(&self) -> Option<PublicKey>;
-    fn name(&self) -> Option<&str>;
+
+    fn former_keys(&self) -> &[PublicKey] {
+        &[]
+    }
+
+    /// `None` unless it is looked up by name.
+    fn name(&self) -> Option<&str> {
+        None
+    }
 }
 
 impl Item for Option<Enrolment> {
@@ -27,10 +40,6 @@ impl Item for Option<Enrolment> {
 
     fn key(&self) -> Option<PublicKey> {
         self.as_ref().map(|relay| relay.entry.key)
-    }
-
-    fn name(&self) -> Option<&str> {
-        self.as_ref().map(|relay| relay.entry.name.as_str())
     }
 }
 
@@ -42,9 +51,22 @@ impl Item for OfficeEntry {
         Some(self.key)
     }
 
+    fn former_keys(&self) -> &[PublicKey] {
+        &self.former_keys
+    }
+
     fn name(&self) -> Option<&str> {
         Some(&self.name)
     }
+}
+
+/// The first bytes of each key that the item has or had.
+fn key_prefixes(item: &impl Item) -> Vec<u64> {
+    item.key().iter().chain(item.former_keys()).map(|key| short_hash(key.0)).collect()
+}
+
+fn spellings(item: &impl Item) -> Vec<String> {
+    item.name().map(spelling).into_iter().collect()
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +88,8 @@ impl<T: Item> Statement for Delta<T> {
 }
 
 impl<T: Item> Delta<T> {
-    fn stamp(&self) -> (u32, u32) {
-        (self.epoch, self.version)
+    fn mark(&self) -> Mark {
+        Mark { epoch: self.epoch, version: self.version }
     }
 
     fn item(&self, place: u32) -> Option<&T> {
@@ -86,7 +108,7 @@ impl<T: Item> Delta<T> {
     }
 }
 
-/// How far a copy of a list is known to be whole.
+/// A point in a list's history: a delta's, or how far a copy is known to be whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub epoch: u32,
@@ -103,19 +125,30 @@ pub(crate) struct List<T> {
     sum: u64,
     /// Entries that an earlier key signed stay until the new key's list is whole, so a rotation drops no link.
     has_leftovers: bool,
-    by_key: OnceLock<Vec<u32>>,
-    by_name: OnceLock<Vec<u32>>,
+    /// For each delta that is kept, by its mark, how many places it still writes.
+    kept: BTreeMap<Mark, (SignedDelta<T>, usize)>,
+    by_key: Index<u64>,
+    by_name: Index<String>,
 }
 
 impl<T: Item> List<T> {
     pub fn new(epoch: u32) -> Self {
-        let (whole, by_key, by_name) = (Mark { epoch, version: 0 }, OnceLock::new(), OnceLock::new());
-        Self { places: Vec::new(), whole, head: 0, seal: None, sum: 0, has_leftovers: false, by_key, by_name }
+        Self {
+            places: Vec::new(),
+            whole: Mark { epoch, version: 0 },
+            head: 0,
+            seal: None,
+            sum: 0,
+            has_leftovers: false,
+            kept: BTreeMap::new(),
+            by_key: Index::new(),
+            by_name: Index::new(),
+        }
     }
 
     pub fn begin_epoch(&mut self, epoch: u32) {
-        let places = std::mem::take(&mut self.places);
-        *self = Self { has_leftovers: !places.is_empty(), places, ..Self::new(epoch) };
+        let (places, kept) = (std::mem::take(&mut self.places), std::mem::take(&mut self.kept));
+        *self = Self { has_leftovers: !places.is_empty(), places, kept, ..Self::new(epoch) };
     }
 
     pub fn mark(&self) -> Mark {
@@ -148,41 +181,35 @@ impl<T: Item> List<T> {
         (0..self.end()).filter_map(|place| Some((place, self.get(place)?)))
     }
 
+    /// Of several, which only a list that is not whole can hold, the one written last.
     pub fn with_key(&self, key: PublicKey) -> Option<u32> {
-        self.find(&self.by_key, key, T::key)
+        let holders = self.ever_with_key(key).filter(|(_, item)| item.key() == Some(key));
+        holders.map(|(place, _)| place).max_by_key(|&place| self.writer(place).map(Delta::mark))
     }
 
-    /// Ignores letter case.
-    pub fn named(&self, name: &str) -> Option<u32> {
-        self.find(&self.by_name, name.to_lowercase(), |item| item.name().map(str::to_lowercase))
+    /// The items that have the key, or had it.
+    pub fn ever_with_key(&self, key: PublicKey) -> impl Iterator<Item = (u32, &T)> {
+        let places = index::places(self.by_key.entries(|| self.keyed_by(key_prefixes)), short_hash(key.0));
+        let items = places.filter_map(|place| Some((place, self.get(place)?)));
+        items.filter(move |(_, item)| item.key() == Some(key) || item.former_keys().contains(&key))
     }
 
-    /// Of several matches, which only a list that is not whole can hold, the one written last.
-    fn find<K: Ord>(&self, index: &OnceLock<Vec<u32>>, wanted: K, key_of: impl Fn(&T) -> Option<K>) -> Option<u32> {
-        let key_at = |place: u32| self.get(place).and_then(&key_of);
-        let index = index.get_or_init(|| {
-            let mut places: Vec<u32> = (0..self.end()).collect();
-            places.sort_by_cached_key(|&place| (key_at(place), self.writer(place).map(Delta::stamp)));
-            places
-        });
-        let wanted = Some(wanted);
-        let last = index[..index.partition_point(|&place| key_at(place) <= wanted)].last()?;
-        (key_at(*last) == wanted).then_some(*last)
+    /// Each name's [`spelling`], with its place.
+    pub fn spellings(&self) -> &BTreeSet<(String, u32)> {
+        self.by_name.entries(|| self.keyed_by(spellings))
+    }
+
+    fn keyed_by<K>(&self, keys_of: impl Fn(&T) -> Vec<K>) -> impl Iterator<Item = (K, u32)> {
+        self.iter().flat_map(move |(place, item)| keys_of(item).into_iter().map(move |key| (key, place)))
     }
 
     /// The deltas that a copy at the mark may lack, oldest first.
     pub fn since(&self, mark: Mark) -> Vec<SignedDelta<T>> {
-        let mark = (mark.epoch, mark.version);
-        if (self.whole.epoch, self.head) <= mark {
-            return Vec::new();
-        }
-        let later = self.places.iter().flatten().filter(|delta| delta.body.stamp() > mark);
-        let distinct: BTreeMap<_, _> = later.map(|delta| (delta.body.stamp(), delta)).collect();
-        distinct.into_values().cloned().collect()
+        self.kept.range((Bound::Excluded(mark), Bound::Unbounded)).map(|(_, (delta, _))| delta.clone()).collect()
     }
 
     fn is_written_by(&self, place: u32, delta: &Delta<T>) -> bool {
-        self.writer(place).is_none_or(|writer| writer.stamp() < delta.stamp())
+        self.writer(place).is_none_or(|writer| writer.mark() < delta.mark())
     }
 
     /// Decides whether a delta is news. The signature is checked only if the answer depends on it.
@@ -196,20 +223,19 @@ impl<T: Item> List<T> {
         if delta.epoch > self.whole.epoch {
             return Err(Error::Gap(signer));
         }
-        let mut writers = delta.items.iter().filter_map(|item| self.writer(item.0));
-        if writers.find(|writer| writer.stamp() == delta.stamp()) == Some(delta) {
+        let kept = self.kept.get(&delta.mark()).map(|(kept, _)| &kept.body);
+        if kept == Some(delta) {
             return Ok(Applied::Known);
         }
         if delta.epoch < self.whole.epoch {
             return Err(Error::Outdated { signer, version });
         }
-        let has_twin = version <= self.head && self.places.iter().flatten().any(|d| d.body.stamp() == delta.stamp());
         let writes = version > self.whole.version && delta.items.iter().any(|item| self.is_written_by(item.0, delta));
-        if !has_twin && !writes {
+        if kept.is_none() && !writes {
             return Err(Error::Outdated { signer, version });
         }
         verify()?;
-        if has_twin { Err(Error::Fork { signer, version }) } else { Ok(Applied::New) }
+        if kept.is_some() { Err(Error::Fork { signer, version }) } else { Ok(Applied::New) }
     }
 
     /// Returns the places that changed.
@@ -232,8 +258,19 @@ impl<T: Item> List<T> {
         let weight = self.weight(writer.as_ref().map(|signed| &signed.body));
         self.sum = self.sum - self.weight(self.writer(place)) + weight;
         self.places.resize(self.end().max(place + 1) as usize, None);
-        self.places[place as usize] = writer;
-        (self.by_key, self.by_name) = Default::default();
+        let old = std::mem::replace(&mut self.places[place as usize], writer.clone());
+        let [was, is] = [&old, &writer].map(|signed| signed.as_ref()?.body.item(place));
+        self.by_key.update(place, (was, is), key_prefixes);
+        self.by_name.update(place, (was, is), spellings);
+        if let Some(new) = writer {
+            self.kept.entry(new.body.mark()).or_insert((new, 0)).1 += 1;
+        }
+        if let Some(Entry::Occupied(mut kept)) = old.map(|old| self.kept.entry(old.body.mark())) {
+            kept.get_mut().1 -= 1;
+            if kept.get().1 == 0 {
+                kept.remove();
+            }
+        }
     }
 
     fn weight(&self, writer: Option<&Delta<T>>) -> u64 {

@@ -1,7 +1,9 @@
 //! The roster, and the questions that it answers.
 
 use crate::claims::Claims;
+use crate::index;
 use crate::list::List;
+use crate::names::{self, NameError, Twins};
 use crate::profile::EncodedProfile;
 use crate::{Card, Epoch};
 use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
@@ -9,6 +11,9 @@ use splitmesh_flow::{OperatorId, Rules, Slot};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
+
+/// In characters: room for the longest name with all its accents written apart.
+const LONGEST_LOOKUP: usize = 400;
 
 pub(crate) type RelayList = List<Option<Enrolment>>;
 
@@ -81,9 +86,44 @@ impl Roster {
         self.offices.get(id.0)
     }
 
-    /// Ignores letter case. A revoked office keeps its name, so that mail can wait for its successor.
+    /// The one office that a name means, in any ordinary [`spelling`](names::spelling).
+    ///
+    /// A revoked office keeps its name, so that mail can wait for its successor. Of twins, which an old roster may
+    /// hold, each answers only to its own characters, in any letter case.
+    pub fn find_office(&self, name: &str) -> Result<OfficeId, NameError> {
+        let name: String = name.chars().take(LONGEST_LOOKUP).collect();
+        let alike: Vec<_> = self.offices_spelt_like(&name).map(|(id, office)| (id, &office.name)).collect();
+        let exact: Vec<_> = alike.iter().filter(|(_, own)| own.to_lowercase() == name.to_lowercase()).collect();
+        match (&alike[..], &exact[..]) {
+            (_, [(id, _)]) | ([(id, _)], _) => Ok(*id),
+            ([], _) => {
+                let known = self.offices.spellings().iter().map(|(spelling, place)| (spelling, *place));
+                let nearest = names::nearest(&names::spelling(&name), known).into_iter();
+                let suggestions = nearest.filter_map(|place| Some(self.offices.get(place)?.name.clone())).collect();
+                Err(NameError::Unknown { name, suggestions })
+            }
+            _ => {
+                Err(NameError::Ambiguous { name, candidates: alike.into_iter().map(|(_, own)| own.clone()).collect() })
+            }
+        }
+    }
+
+    /// The offices, as enrolled, whose names have the same [`spelling`](names::spelling): one at most, but for twins.
+    pub fn offices_spelt_like(&self, name: &str) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
+        let places = index::places(self.offices.spellings(), names::spelling(name));
+        places.filter_map(|place| Some((OfficeId(place), self.offices.get(place)?)))
+    }
+
+    /// [`Self::find_office`], for callers that need no reason.
     pub fn office_named(&self, name: &str) -> Option<OfficeId> {
-        self.offices.named(name).map(OfficeId)
+        self.find_office(name).ok()
+    }
+
+    /// The pairs of offices whose names read alike, earlier one first. They can no longer be signed, but once could.
+    pub fn twins(&self) -> Vec<[(OfficeId, &str); 2]> {
+        let mut twins = Twins::default();
+        let offices = self.offices().map(|(id, office)| (id, office.name.as_str()));
+        offices.filter_map(|office| Some([twins.add(office.1, office)?, office])).collect()
     }
 
     /// The id that the next office to be enrolled gets.
@@ -106,7 +146,7 @@ impl Roster {
     /// Whether the key was an office's, and no longer is.
     pub fn was_revoked(&self, key: &PublicKey) -> bool {
         let has_lost = |office: &OfficeEntry| office.revoked && office.key == *key || office.former_keys.contains(key);
-        self.member(key).is_none() && self.offices.iter().any(|(_, office)| has_lost(office))
+        self.member(key).is_none() && self.offices.ever_with_key(*key).any(|(_, office)| has_lost(office))
     }
 
     /// Relay keys that countersigned for two operators. They hold no slot while both list them.

@@ -2,6 +2,7 @@
 
 use crate::claims::{Claim, Claims, Content, SignedClaim};
 use crate::error::require;
+use crate::names::{Twins, check_new_name};
 use crate::profile::Profile;
 use crate::update::{Kind, Signed};
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
@@ -77,6 +78,29 @@ impl Roster {
         delegate: &Identity,
         entries: BTreeMap<OfficeId, OfficeEntry>,
     ) -> Result<Vec<Update>, Error> {
+        self.refuse_new_twins(&entries)?;
+        self.sign_entries(delegate, entries)
+    }
+
+    /// Twins that are enrolled already can still be revoked, succeeded and renamed.
+    fn refuse_new_twins(&self, entries: &BTreeMap<OfficeId, OfficeEntry>) -> Result<(), Error> {
+        let is_new = |id: u32, entry: &OfficeEntry| self.offices.get(id).is_none_or(|old| old.name != entry.name);
+        let is_renamed = |id: u32| entries.get(&OfficeId(id)).is_some_and(|entry| is_new(id, entry));
+        let mut twins = Twins::default();
+        for (_, office) in self.offices.iter().filter(|(id, _)| !is_renamed(*id)) {
+            twins.add(&office.name, office.name.as_str());
+        }
+        for name in entries.iter().filter(|(id, entry)| is_new(id.0, entry)).map(|(_, entry)| entry.name.as_str()) {
+            check_new_name(name, twins.add(name, name))?;
+        }
+        Ok(())
+    }
+
+    fn sign_entries(
+        &self,
+        delegate: &Identity,
+        entries: BTreeMap<OfficeId, OfficeEntry>,
+    ) -> Result<Vec<Update>, Error> {
         let signer = self.as_signer(delegate, Signer::Delegate)?;
         self.check_offices(&entries)?;
         let items = entries.into_iter().map(|(id, entry)| (id.0, entry)).collect();
@@ -109,7 +133,7 @@ impl Roster {
         let Some(Signer::Operator(id)) = self.signer_with(identity.public()) else {
             let since = self.offices.iter().map(|(id, office)| (OfficeId(id), disowned(id, office)));
             let trusted = good.offices.iter().map(|(id, office)| (OfficeId(id), office.clone()));
-            return self.sign_offices(identity, since.chain(trusted).collect());
+            return self.sign_entries(identity, since.chain(trusted).collect());
         };
         let relay_at = |place| good.relays.get(usize::from(id.0))?.get(place)?.clone();
         let slots = 0..u32::from(self.charter().operators[usize::from(id.0)].slots);

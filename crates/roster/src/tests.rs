@@ -5,6 +5,7 @@ mod convergence;
 mod epochs;
 mod files;
 mod keys;
+mod names;
 mod refusals;
 
 use crate::founding::{Blueprint, Founded, Keys, RelaySpec};
@@ -30,7 +31,12 @@ fn relay_at(slot: Slot) -> RelaySpec {
 
 fn enrolment(roster: &Roster, relay: &Identity, slot: Slot) -> Enrolment {
     let RelaySpec { name, address, site, mbit_s, .. } = relay_at(slot);
-    Enrolment::new(relay, roster.network(), slot, RelayEntry { name, key: relay.public(), address, site, mbit_s })
+    Enrolment::new(
+        relay,
+        roster.network(),
+        slot,
+        RelayEntry { name, key: relay.public(), address, second_address: None, site, mbit_s },
+    )
 }
 
 /// An operator's signature on any entry in any slot, with none of the signing tool's checks.

@@ -60,6 +60,8 @@ pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
         tracing::warn!(%error, "passed over an outdated roster update from the API");
     }
     // The driver publishes the roster before each question, so the client's next request sees the change.
-    api.office.ask(|_, _, _| ()).await?;
+    let (reply, saved) = tokio::sync::oneshot::channel();
+    api.office.ask(|_, notices, _| notices.confirm_roster_saved(|outcome| drop(reply.send(outcome)))).await?;
+    saved.await.unwrap_or_else(|error| Err(error.to_string())).map_err(|cause| Error::new(Code::Internal, cause))?;
     Ok(Json(json!({ "new": new, "known": total - new })))
 }

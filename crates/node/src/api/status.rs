@@ -17,6 +17,8 @@ pub struct Status {
     #[serde(flatten)]
     pub office: OfficeStatus,
     pub store: StoreStatus,
+    /// Why changes to the roster are in force but not on disk.
+    pub roster_error: Option<String>,
     pub warnings: Vec<WarningCount>,
 }
 
@@ -60,7 +62,7 @@ pub async fn json(api: App) -> Result<Json<Status>> {
 }
 
 async fn gather(api: &Api) -> Result<Status> {
-    let (office, warnings) = (api.office)
+    let (office, roster_error, warnings) = (api.office)
         .ask(|office, notices, now| {
             let warnings = notices.counts().iter().zip(notices.latest().values());
             let warnings = warnings.map(|((&kind, &count), latest)| WarningCount {
@@ -68,11 +70,18 @@ async fn gather(api: &Api) -> Result<Status> {
                 message: latest.clone(),
                 count,
             });
-            (office.status(now), warnings.collect())
+            (office.status(now), notices.roster_error().map(str::to_owned), warnings.collect())
         })
         .await?;
     let name = api.office.office_name(api.office.id);
-    Ok(Status { name, version: env!("CARGO_PKG_VERSION").into(), office, store: store_status(api)?, warnings })
+    Ok(Status {
+        name,
+        version: env!("CARGO_PKG_VERSION").into(),
+        office,
+        store: store_status(api)?,
+        roster_error,
+        warnings,
+    })
 }
 
 fn store_status(api: &Api) -> Result<StoreStatus> {

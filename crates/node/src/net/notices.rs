@@ -1,21 +1,19 @@
 //! Acts on a machine's notices: roster updates go to the roster file, warnings to the log.
 
-use splitmesh_protocol::{Machine, Notice, Warning};
-use splitmesh_roster::{Update, file};
-use std::collections::{BTreeMap, VecDeque};
-use std::path::PathBuf;
+use super::roster_writer::{Outcome, RosterWriter};
+use anyhow::Result;
+use splitmesh_protocol::{Machine, Notice};
+use splitmesh_roster::{OwnFile, Recorder, Roster};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// Of each kind. Peers cause warnings, so they must not be able to fill the log.
 const LOGGED_A_MINUTE: u32 = 20;
 const MINUTE: Duration = Duration::from_secs(60);
-const SAVE_RETRY: Duration = Duration::from_secs(10);
 
 pub struct Notices {
-    roster_path: PathBuf,
-    /// Kept in order until the disk takes them, because the file must have no gaps.
-    unsaved: VecDeque<Update>,
-    save_failed: Option<Instant>,
+    roster_writer: RosterWriter,
+    roster_error: Option<String>,
     counts: BTreeMap<&'static str, u64>,
     latest: BTreeMap<&'static str, String>,
     /// When each kind's minute began, and its warnings since.
@@ -23,27 +21,41 @@ pub struct Notices {
 }
 
 impl Notices {
-    pub fn new(roster_path: PathBuf) -> Self {
-        Self {
-            roster_path,
-            unsaved: VecDeque::new(),
-            save_failed: None,
+    /// `roster` is what the file holds.
+    pub fn new(file: OwnFile, roster: Roster) -> Result<Self> {
+        file.encrypt()?;
+        Ok(Self {
+            roster_writer: RosterWriter::start(Recorder::new(file, roster))?,
+            roster_error: None,
             counts: BTreeMap::new(),
             latest: BTreeMap::new(),
             this_minute: BTreeMap::new(),
-        }
+        })
     }
 
     pub fn drain(&mut self, machine: &mut impl Machine) {
         while let Some(notice) = machine.poll_notice() {
             match notice {
-                Notice::RosterUpdated(update) => self.unsaved.push_back(update),
-                Notice::Warning(warning) => self.warn(&warning),
+                Notice::RosterUpdated(update) => self.roster_writer.save(update),
+                Notice::Warning(warning) => self.warn(warning.kind(), warning.to_string()),
             }
         }
-        if !self.unsaved.is_empty() && self.save_failed.is_none_or(|at| at.elapsed() >= SAVE_RETRY) {
-            self.save();
+        while let Some(outcome) = self.roster_writer.poll_outcome() {
+            self.roster_error = outcome.err();
+            if let Some(error) = self.roster_error.clone() {
+                self.warn("roster_unsaved", error);
+            }
         }
+    }
+
+    /// Calls back, on another thread, once every roster update that was drained is saved or has failed to be.
+    pub fn confirm_roster_saved(&self, reply: impl FnOnce(Outcome) + Send + 'static) {
+        self.roster_writer.confirm(reply);
+    }
+
+    /// Why the roster file lags behind the roster, while it does.
+    pub fn roster_error(&self) -> Option<&str> {
+        self.roster_error.as_deref()
     }
 
     /// Warnings so far, by kind.
@@ -56,29 +68,17 @@ impl Notices {
         &self.latest
     }
 
-    fn warn(&mut self, warning: &Warning) {
-        let count = self.counts.entry(warning.kind()).or_default();
+    fn warn(&mut self, kind: &'static str, detail: String) {
+        let count = self.counts.entry(kind).or_default();
         *count += 1;
-        let (began, recent) = self.this_minute.entry(warning.kind()).or_insert((Instant::now(), 0));
+        let (began, recent) = self.this_minute.entry(kind).or_insert((Instant::now(), 0));
         if began.elapsed() >= MINUTE {
             (*began, *recent) = (Instant::now(), 0);
         }
         if *recent < LOGGED_A_MINUTE {
             *recent += 1;
-            tracing::warn!(kind = warning.kind(), count = *count, detail = warning.to_string());
+            tracing::warn!(kind, count = *count, detail);
         }
-        self.latest.insert(warning.kind(), warning.to_string());
-    }
-
-    fn save(&mut self) {
-        while let Some(update) = self.unsaved.front() {
-            if let Err(error) = file::append(&self.roster_path, update) {
-                tracing::warn!(%error, path = ?self.roster_path, "cannot save a roster update; it is in force meanwhile");
-                self.save_failed = Some(Instant::now());
-                return;
-            }
-            self.unsaved.pop_front();
-        }
-        self.save_failed = None;
+        self.latest.insert(kind, detail);
     }
 }

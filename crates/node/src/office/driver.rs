@@ -100,6 +100,7 @@ impl Driver {
                 self.flushes.push(reply);
             }
             Event::Call(call) => {
+                self.notices.drain(&mut self.office);
                 self.publish_roster();
                 call(&mut self.office, &self.notices, now);
             }

@@ -1,6 +1,6 @@
 use super::*;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 fn saved(roster: &Roster) -> (tempfile::TempDir, PathBuf) {
     let folder = tempfile::tempdir().unwrap();
@@ -9,13 +9,18 @@ fn saved(roster: &Roster) -> (tempfile::TempDir, PathBuf) {
     (folder, path)
 }
 
+/// As a node does that has just started.
+fn append(path: &Path, update: &Update) -> Result<(), Error> {
+    Recorder::new(OwnFile::new(path.into(), None), file::load(path)?).record(std::slice::from_ref(update))
+}
+
 #[test]
 fn churn_grows_neither_the_roster_nor_its_file() {
     let mut net = network();
     let (_folder, path) = saved(&net.roster);
     let at_first = file::export(&net.roster).len();
     for turn in 0..2_000 {
-        file::append(&path, &net.enrol_relay(&relay_at(slot(turn % 3, turn % 4))).unwrap().1).unwrap();
+        append(&path, &net.enrol_relay(&relay_at(slot(turn % 3, turn % 4))).unwrap().1).unwrap();
         assert!(fs::metadata(&path).unwrap().len() < 80 << 10);
     }
     assert!(file::export(&net.roster).len() <= at_first + 100);
@@ -27,17 +32,17 @@ fn churn_grows_neither_the_roster_nor_its_file() {
 fn a_torn_tail_loses_only_the_last_update_and_the_file_grows_on() {
     let mut net = network();
     let (_folder, path) = saved(&net.roster);
-    file::append(&path, &net.revoke(OfficeId(0)).unwrap()).unwrap();
+    append(&path, &net.revoke(OfficeId(0)).unwrap()).unwrap();
     let (before, whole) = (net.roster.clone(), fs::read(&path).unwrap().len());
     let update = net.enrol_relay(&relay_at(slot(0, 0))).unwrap().1;
-    file::append(&path, &update).unwrap();
+    append(&path, &update).unwrap();
     let bytes = fs::read(&path).unwrap();
 
     for cut in (whole..bytes.len()).step_by(13) {
         for zeros in [0, 500] {
             fs::write(&path, [&bytes[..cut], &vec![0; zeros]].concat()).unwrap();
             assert_same(&file::load(&path).unwrap(), &before);
-            file::append(&path, &update).unwrap();
+            append(&path, &update).unwrap();
             assert_same(&file::load(&path).unwrap(), &net.roster);
         }
     }
@@ -48,9 +53,9 @@ fn damage_anywhere_before_the_tail_is_refused() {
     let mut net = network();
     let (_folder, path) = saved(&net.roster);
     let written_whole = fs::read(&path).unwrap().len();
-    file::append(&path, &net.revoke(OfficeId(0)).unwrap()).unwrap();
+    append(&path, &net.revoke(OfficeId(0)).unwrap()).unwrap();
     let tail = fs::read(&path).unwrap().len();
-    file::append(&path, &net.revoke(OfficeId(1)).unwrap()).unwrap();
+    append(&path, &net.revoke(OfficeId(1)).unwrap()).unwrap();
     let bytes = fs::read(&path).unwrap();
 
     for at in 21..tail {
@@ -79,7 +84,7 @@ fn a_newer_format_is_refused_by_name() {
 fn a_file_from_elsewhere_has_its_signatures_checked() {
     let net = network();
     let (_folder, path) = saved(&net.roster);
-    file::append(&path, &Proposal::new(net.roster.charter().next()).into_update()).unwrap();
+    append(&path, &Proposal::new(net.roster.charter().next()).into_update()).unwrap();
     assert!(file::import(&path).unwrap_err().to_string().contains("root signatures"));
 }
 
@@ -127,4 +132,49 @@ fn a_released_roster_and_its_cards_still_verify() {
     assert!(roster.office(OfficeId(1)).unwrap().revoked);
     assert_eq!((roster.relays().count(), roster.epoch(OfficeId(0))), (12, None));
     assert_eq!(file::export(&roster), bytes);
+}
+
+#[test]
+fn a_revocation_that_could_not_be_saved_is_saved_once_the_disk_allows() {
+    let mut net = network();
+    let (_folder, path) = saved(&net.roster);
+    let mut recorder = Recorder::new(OwnFile::new(path.clone(), None), net.roster.clone());
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert!(recorder.record(&[net.revoke(OfficeId(0)).unwrap()]).is_err());
+    assert!(recorder.record(&[]).is_err());
+    fs::remove_dir(&path).unwrap();
+    recorder.record(&[]).unwrap();
+    assert_same(&file::load(&path).unwrap(), &net.roster);
+}
+
+#[test]
+fn an_encrypted_file_shows_no_name_and_opens_only_with_its_key() {
+    let mut net = network();
+    let (_folder, path) = saved(&net.roster);
+    let own = |key| OwnFile::new(path.clone(), Some([key; 32]));
+    let shows_a_name = || fs::read(&path).unwrap().windows(7).any(|bytes| bytes == b"office-");
+    assert_same(&own(1).load().unwrap(), &net.roster);
+    assert!(shows_a_name());
+    own(1).encrypt().unwrap();
+    assert!(!shows_a_name());
+
+    Recorder::new(own(1), net.roster.clone()).record(&[net.revoke(OfficeId(0)).unwrap()]).unwrap();
+    assert!(!shows_a_name());
+    assert_same(&own(1).load().unwrap(), &net.roster);
+    for error in [own(2).load().unwrap_err(), file::import(&path).unwrap_err()] {
+        assert!(error.to_string().contains("roster export"), "{error}");
+    }
+}
+
+#[test]
+fn a_second_address_is_signed_and_kept() {
+    let mut net = network();
+    let first = enrolment(&net.roster, &identity(9), slot(0, 0)).entry;
+    let entry = RelayEntry { second_address: Some("new.invalid:443".into()), ..first };
+    let request = Enrolment::new(&identity(9), net.roster.network(), slot(0, 0), entry);
+    net.roster.apply(&net.roster.sign_relay(&net.operators[0], request).unwrap()).unwrap();
+    let (_folder, path) = saved(&net.roster);
+    let roster = file::import(&path).unwrap();
+    assert!(roster.relay(slot(0, 0)).unwrap().addresses().eq(["new.invalid:7400", "new.invalid:443"]));
 }

@@ -79,3 +79,18 @@ fn a_secret_key_stays_out_of_debug_output() {
     let shown = format!("{:?}", identity(0xab));
     assert!(shown.contains(&identity(0xab).public().to_string()) && !shown.contains("abab") && !shown.contains("171"));
 }
+
+#[test]
+fn every_mistyped_digit_of_a_printed_key_is_caught_and_bare_hex_still_reads() {
+    let key = identity(1).public();
+    let printed = key.to_string();
+    for same in [printed.clone(), printed.to_uppercase(), printed.replace('-', " \u{2013}\n"), hex::encode(key.0)] {
+        assert_eq!(same.parse::<PublicKey>().unwrap(), key);
+    }
+    for (at, digit) in (0..printed.len()).flat_map(|at| "0123456789abcdef".chars().map(move |digit| (at, digit))) {
+        let (before, after) = (&printed[..at], &printed[at + 1..]);
+        let mistyped = format!("{before}{digit}{after}");
+        assert!(mistyped == printed || mistyped.parse::<PublicKey>().is_err(), "{mistyped}");
+        assert!(at == 64 || format!("{before}{after}").parse::<PublicKey>().is_err());
+    }
+}

@@ -1,0 +1,87 @@
+//! The roster that a node or a signer keeps for itself.
+
+use crate::file::{self, Form, at};
+use crate::update::Kind;
+use crate::{Error, Roster, Update, Versions};
+use splitmesh_durable::Access;
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+/// A file is written afresh once it has grown by its own length and this much.
+const GROWTH_ALLOWED: u64 = 64 << 10;
+
+/// A file that only this machine writes, so no signature in it is checked again.
+pub struct OwnFile {
+    path: PathBuf,
+    form: Form,
+}
+
+impl OwnFile {
+    /// With a key it is written encrypted, and read whether it is encrypted or not.
+    pub fn new(path: PathBuf, key: Option<[u8; 32]>) -> Self {
+        Self { path, form: key.map_or(Form::Plain, |key| Form::encrypted(&key)) }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn load(&self) -> Result<Roster, Error> {
+        at(&self.path, || Roster::trusted(&self.form.decode(&file::read(&self.path)?)?))
+    }
+
+    /// Encrypts a file that is still plain, if there is a key to do it with.
+    pub fn encrypt(&self) -> Result<(), Error> {
+        let is_due = at(&self.path, || Ok(self.form.would_encrypt(&file::read(&self.path)?)))?;
+        if is_due { self.save(&self.load()?) } else { Ok(()) }
+    }
+
+    /// Replaces the file in one durable step.
+    pub fn save(&self, roster: &Roster) -> Result<(), Error> {
+        let bytes = self.form.encode(&roster.updates_since(&Versions::default()));
+        at(&self.path, || Ok(splitmesh_durable::replace(&self.path, Access::Public, &bytes)?))
+    }
+
+    /// Returns false if the file must be written afresh: its tail is torn, it is in the other form, or overwritten
+    /// entries may take up half of it.
+    fn append(&self, updates: &[Update]) -> Result<bool, Error> {
+        let mut file = File::options().read(true).append(true).open(&self.path)?;
+        let length = file.metadata()?.len();
+        let is_fit = self.form.appendable_since(&mut file)?.is_some_and(|whole| length <= 2 * whole + GROWTH_ALLOWED);
+        if is_fit {
+            file.write_all(&self.form.frames(updates))?;
+            // A revocation or a tighter policy must outlive a power cut. The rest is only fetched again.
+            if updates.iter().any(|update| matches!(update.kind, Kind::Charter(_) | Kind::Offices(_))) {
+                file.sync_data()?;
+            }
+        }
+        Ok(is_fit)
+    }
+}
+
+/// Keeps a running node's file level with its roster. It has a copy of the roster, so that it can write the file
+/// afresh after any failure, whatever became of the old one.
+pub struct Recorder {
+    file: OwnFile,
+    roster: Roster,
+    is_behind: bool,
+}
+
+impl Recorder {
+    /// `roster` is what the file holds now.
+    pub fn new(file: OwnFile, roster: Roster) -> Self {
+        Self { file, roster, is_behind: false }
+    }
+
+    /// Saves updates that [`Roster::apply`] found new, in that order, and all that an earlier call failed to save.
+    pub fn record(&mut self, updates: &[Update]) -> Result<(), Error> {
+        updates.iter().for_each(|update| self.roster.admit(update));
+        self.is_behind = self.is_behind || !updates.is_empty() && !matches!(self.file.append(updates), Ok(true));
+        if self.is_behind {
+            self.file.save(&self.roster)?;
+            self.is_behind = false;
+        }
+        Ok(())
+    }
+}

@@ -46,7 +46,7 @@ pub enum Command {
         #[arg(long)]
         slot: u16,
         #[command(flatten)]
-        details: RelayDetails,
+        details: Box<RelayDetails>,
     },
     /// The far end of `splitmesh operator --through`
     #[command(hide = true)]

@@ -59,6 +59,9 @@ class Facts:
         self._index_sends()
         self._index_answers()
         self.messages = list(self.by_id.values())
+        self.by_pair: dict[tuple[str, str], list[Message]] = defaultdict(list)
+        for message in self.messages:
+            self.by_pair[message.sender, message.part.to].append(message)
 
     def _message(self, message_id: str, name: str) -> Message:
         if message_id not in self.by_id:
@@ -123,6 +126,17 @@ class Facts:
     def starts(self, office: str, earliest: float, latest: float) -> list[float]:
         faults = self.history.faults
         return [f.end for f in faults if f.node == office and f.kind == "restart" and earliest <= f.end <= latest]
+
+    def clean_stop_before(self, office: str, start: float) -> float | None:
+        """When the run before this start ended, if it stopped cleanly and its disk was left alone."""
+        kinds = ("clean_stop", "restart", "rollback")
+        earlier = (f for f in self.history.faults if f.node == office and f.kind in kinds and f.end < start)
+        last = max(earlier, key=lambda fault: fault.end, default=None)
+        return last.end if last and last.kind == "clean_stop" else None
+
+    def crashes(self, office: str, earliest: float, latest: float) -> list[float]:
+        """The starts that followed no clean stop."""
+        return [at for at in self.starts(office, earliest, latest) if self.clean_stop_before(office, at) is None]
 
     def restarted(self, office: str, earliest: float, latest: float) -> bool:
         return bool(self.starts(office, earliest, latest))

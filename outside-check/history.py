@@ -92,7 +92,7 @@ class Collect(Call):
 
 @dataclass
 class Fault:
-    """`restart`, `rollback`, `revival` and `crash` happen at `end`. A rollback undoes all since `start`.
+    """`clean_stop`, `restart`, `rollback`, `revival` and `crash` happen at `end`. A rollback undoes all since `start`.
 
     A `revival` is a rollback that also brings back what an earlier one undid, as it was by `start`.
     An office runs the released binary from `start` to `end` of a `release`.

@@ -30,18 +30,32 @@ def is_breach(finding: str) -> bool:
 
 
 def needless_mark(facts: Facts, message: Message, mark: str, time: float) -> Breaches:
-    if not facts.restarted(message.part.to, 0, time):
-        starts = facts.starts(message.sender, message.first_tried, time)
-        admitted = not all(remembers_contact(facts, message.sender, message.part.to, start) for start in starts)
-        yield f"{ADMITTED * admitted}{message} is marked {mark}, though its recipient never restarted"
+    """Only a crash while it was under way leaves a message in doubt."""
+    crashes = facts.crashes(message.part.to, 0, time)
+    if not crashes or has_met(facts, message, max(crashes)):
+        starts = facts.crashes(message.sender, message.first_tried, time)
+        if all(remembers_contact(facts, message.sender, message.part.to, start) for start in starts):
+            yield f"{message} is marked {mark}, though it was under way in no crash"
+
+
+def has_met(facts: Facts, message: Message, start: float) -> bool:
+    """Before `message` was sent, its sender had got another through to the recipient's run that began at `start`."""
+    since = max([start, *facts.crashes(message.sender, 0, message.first_tried)])
+    others = facts.by_pair[message.sender, message.part.to]
+    return any(since < other.first_tried and other.shown_by(message.first_tried) for other in others)
+
+
+def may_have_outlived_a_run(facts: Facts, message: Message, time: float) -> bool:
+    """What is in the inbox at a start is marked, since the run before may have listed it."""
+    starts = facts.starts(message.part.to, message.first_tried, time)
+    return any(message.first_tried <= (facts.clean_stop_before(message.part.to, start) or inf) for start in starts)
 
 
 def remembers_contact(facts: Facts, sender: str, recipient: str, start: float) -> bool:
     """The disk that the sender started from had seen a delivery, so it has a note of the recipient's run."""
     return any(
         report.state in ARRIVED and report.end < start and not facts.forgot(sender, report.start, report.end, start)
-        for message in facts.messages
-        if (message.sender, message.part.to) == (sender, recipient)
+        for message in facts.by_pair[sender, recipient]
         for report in message.reports
     )
 
@@ -214,8 +228,7 @@ def lacks_proof(facts: Facts, message: Message, time: float) -> bool:
         upgraded < other.first_tried
         and other.shown_by(message.first_tried)
         and not facts.recipient_forgot(other, other.shown[0][0].end, time)
-        for other in facts.messages
-        if (other.sender, other.part.to) == (message.sender, message.part.to)
+        for other in facts.by_pair[message.sender, message.part.to]
     )
 
 
@@ -271,7 +284,7 @@ def redelivered(facts: Facts) -> Breaches:
         for listing, entry in message.shown:
             if not entry.redelivered and facts.restarted(listing.office, message.shown[0][0].end, listing.start):
                 yield f"{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
-            if entry.redelivered:
+            if entry.redelivered and not may_have_outlived_a_run(facts, message, listing.end):
                 yield from needless_mark(facts, message, "redelivered", listing.end)
 
 

@@ -128,6 +128,17 @@ def mark_x_late(history: History) -> None:
     history.faults.append(Fault("restart", "a", 6.5, 6.5))
 
 
+def mark_v_after_u(history: History) -> None:
+    """`u` is read before `v` is sent."""
+    history.sends += [Send(at, at + 0.1, "a", 202, [part(name)], None, [f"id-{name}"]) for at, name in LOST_THEN_LATER]
+    history.listings += [listing(11, "u"), listing(13, "v")]
+    history.listings[-1].entries[0].redelivered = True
+
+
+def stop_cleanly(node: str, stop: float, start: float) -> Doctor:
+    return both(fault("clean_stop", node, stop, stop), fault("restart", node, start, start))
+
+
 def change_the_ledger_of_x(history: History) -> None:
     history.audits[0].ledgers["id-x"] = "other"
 
@@ -227,6 +238,12 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("failures_have_causes", fail_x_in_doubt, fault("restart", "b", 10, 10), fault("restart", "c", 10, 10)),
     ("failures_have_causes", fail_x_in_doubt, fault("restart", "a", 10, 10), fault("restart", "a", 0.5, 0.5)),
     ("redelivered", mark_x, fault("restart", "a", 4, 4), fault("restart", "a", 0.5, 0.5)),
+    ("redelivered", mark_x, fault("restart", "a", 4, 4), stop_cleanly("a", 3.9, 4)),
+    ("redelivered", mark_x, fault("restart", "b", 4, 4), stop_cleanly("b", 0.5, 4)),
+    ("redelivered", mark_x, stop_cleanly("b", 1.5, 4), stop_cleanly("b", 0.5, 4)),
+    ("redelivered", both(mark_x, stop_cleanly("b", 0.5, 4)), fault("rollback", "b", 0, 3), fault("pause", "b", 0, 3)),
+    ("redelivered", mark_v_after_u, fault("restart", "b", 11.5, 11.5), fault("restart", "b", 9.5, 9.5)),
+    ("failures_have_causes", fail_x_in_doubt, fault("restart", "b", 10, 10), stop_cleanly("b", 9.9, 10)),
     ("never_weaker", fault("starved", "relays", 0.5, 7), fault("pause", "a", 0, 1.5), fault("pause", "b", 0, 1.5)),
     ("never_weaker", STARVE_JUST_BEFORE_Y, fault("cannot_send", "b", 1.9, 1.95), fault("cannot_send", "a", 1.9, 1.95)),
     ("redelivered", mark_x_late, fault("rollback", "a", 4, 6.4), fault("rollback", "a", 5.5, 6.4)),

@@ -75,9 +75,16 @@ impl<'a> Doubt<'a> {
     }
 
     /// The sender has met a start of its recipient once that has delivered a message which was due after it.
+    /// A crash of its own can make it forget that.
     fn met_by_ms(&self, message: &Message, start: &Start) -> f64 {
         let reads = &self.reads[&(message.from, message.to)];
-        let first_later = reads.partition_point(|&(due_ms, _)| due_ms <= start.down_ms + SLACK_MS);
+        let crashes = self
+            .history
+            .starts(message.from)
+            .iter()
+            .filter(|own| !own.clean && own.down_ms <= message.at_ms + SLACK_MS);
+        let since_ms = crashes.fold(start.down_ms, |since_ms, own| since_ms.max(own.down_ms));
+        let first_later = reads.partition_point(|&(due_ms, _)| due_ms <= since_ms + SLACK_MS);
         reads.get(first_later).map_or(f64::INFINITY, |&(_, read_ms)| read_ms)
     }
 

@@ -164,7 +164,7 @@ impl RelayDetails {
         };
         entry.validate()?;
         let listen = self.listen.map_or_else(|| listener_for(&entry.address), Ok)?;
-        let settings = RelaySettings { listen, metrics: self.metrics };
+        let settings = RelaySettings { listen, second_listen: None, metrics: self.metrics };
         settings.validate()?;
         Ok(RelayOrder { network: roster.network(), slot, entry, settings })
     }

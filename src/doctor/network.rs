@@ -8,7 +8,7 @@ use anyhow::Result;
 use splitmesh_flow::{End, NoPlan, Planner, Request, Slot};
 use splitmesh_node::api::Status;
 use splitmesh_node::folder::Folder;
-use splitmesh_node::net::{ProbeError, probe};
+use splitmesh_node::net::{ProbeError, Proxy, probe};
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
 use splitmesh_roster::{Identity, Member, PublicKey, RelayEntry, Roster};
@@ -89,10 +89,12 @@ pub fn probe_relays(roster: &Roster) -> Result<Vec<Probed<'_>>> {
 }
 
 fn fault_at(stranger: &Identity, address: &str, expected: PublicKey) -> Option<Fault> {
-    match probe(stranger, address, TIMEOUT) {
+    match probe(stranger, address, &Proxy::default(), TIMEOUT) {
         Ok(key) => (key != expected).then_some(Fault::WrongKey),
         Err(ProbeError::Resolve(_)) => Some(Fault::NoName),
-        Err(ProbeError::Connect(_)) => Some(Fault::NoConnection),
+        Err(ProbeError::Connect(_) | ProbeError::ProxyUnreachable(_) | ProbeError::Proxy(_)) => {
+            Some(Fault::NoConnection)
+        }
         Err(ProbeError::Silent(_) | ProbeError::Tls(_)) => Some(Fault::NoTls),
     }
 }

@@ -114,7 +114,7 @@ fn create(dir: &Path, size: Size) -> Result<Claim> {
 
     save_signers(dir, &network)?;
     let relay = |&n: &u16| {
-        let settings = RelaySettings { listen: listeners[usize::from(n)], metrics: None };
+        let settings = RelaySettings { listen: listeners[usize::from(n)], second_listen: None, metrics: None };
         Folder::at(dir.join(relay_name(n))).create_relay(&network.relays[usize::from(n)], &network.roster, &settings)
     };
     let office = |&n: &u16| {

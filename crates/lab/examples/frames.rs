@@ -131,8 +131,10 @@ fn create_folders(options: &Options, dir: &Path) -> Result<[Vec<String>; 2]> {
     let mut names = [Vec::new(), Vec::new()];
     for (kind, (prefix, identities)) in [("relay", &network.relays), ("office", &network.offices)].iter().enumerate() {
         for (index, identity) in (0..).zip(*identities) {
-            let (name, settings) =
-                (format!("{prefix}-{index}"), RelaySettings { listen: address(index), metrics: None });
+            let (name, settings) = (
+                format!("{prefix}-{index}"),
+                RelaySettings { listen: address(index), second_listen: None, metrics: None },
+            );
             Folder::at(dir.join(&name)).create_relay(identity, &network.roster, &settings)?;
             names[kind].push(name);
         }

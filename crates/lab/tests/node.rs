@@ -31,7 +31,7 @@ impl Setup {
         let network = Founded::new(&blueprint, Keys::Seeded(1)).unwrap();
 
         let dir = tempfile::tempdir().unwrap();
-        let settings = RelaySettings { listen, metrics: Some(metrics) };
+        let settings = RelaySettings { listen, second_listen: None, metrics: Some(metrics) };
         Folder::at(dir.path().join("node")).create_relay(&network.relays[0], &network.roster, &settings).unwrap();
         let spec = Spec {
             role: Role::Relay,

@@ -10,12 +10,14 @@
 
 mod alarm;
 mod clock;
+mod dialler;
 mod gathering;
 mod handover;
 mod link;
 mod links;
 mod notices;
 mod probe;
+mod proxy;
 mod resolver;
 mod roster_writer;
 mod session;
@@ -23,11 +25,14 @@ mod tcp;
 mod threads;
 mod tls;
 mod transport;
+mod tunnel;
 
 pub use clock::Clock;
 pub use links::{Carrier, LinkStats, Links};
 pub use notices::Notices;
 pub use probe::{ProbeError, probe};
+pub use proxy::Proxy;
 pub use tcp::Tcp;
 pub use threads::LinkThreads;
 pub use transport::{Event, SocketId, Transport, Waker};
+pub use tunnel::TunnelError;

@@ -56,7 +56,9 @@ pub fn run_with<T: Transport, R: Relaying>(
     if let Err(error) = scheduling::wake_without_preempting() {
         tracing::debug!(%error, "cannot choose the scheduling policy");
     }
-    let transport = wrap_tcp(Tcp::for_process(Some(settings.listen))?)?;
+    let mut tcp = Tcp::for_process(Some(settings.listen))?;
+    settings.second_listen.into_iter().try_for_each(|address| tcp.listen(address))?;
+    let transport = wrap_tcp(tcp)?;
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;

@@ -23,6 +23,8 @@ pub trait Settings: Serialize + DeserializeOwned {
 pub struct RelaySettings {
     /// Where offices and other relays connect.
     pub listen: SocketAddr,
+    /// Where they connect to its second address, if that has another port.
+    pub second_listen: Option<SocketAddr>,
     /// Where to serve `/metrics` and `/healthz`, if anywhere.
     pub metrics: Option<SocketAddr>,
 }
@@ -30,6 +32,10 @@ pub struct RelaySettings {
 impl Settings for RelaySettings {
     fn validate(&self) -> Result<()> {
         ensure!(self.listen.port() != 0, "`listen` needs a fixed port, the one in this relay's roster entry");
+        ensure!(
+            self.second_listen.is_none_or(|second| second.port() != 0 && second != self.listen),
+            "`second_listen` needs a fixed port of its own, the one in this relay's second address"
+        );
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The link loop over real sockets and TLS, with a machine that only records.
 
-use splitmesh_node::net::{Carrier, Clock, LinkThreads, Links, ProbeError, Tcp, probe};
+use splitmesh_node::net::{Carrier, Clock, LinkThreads, Links, ProbeError, Proxy, Tcp, probe};
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Time};
 use splitmesh_roster::{Identity, PublicKey};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -203,11 +203,12 @@ fn what_is_not_tls_is_closed_and_counted() {
 fn a_probe_tells_a_node_from_a_port_that_says_nothing() {
     let (identity, mut server) = (Identity::from_seed([1; 32]), Node::new(2));
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let unanswered = probe(&identity, &silent.local_addr().unwrap().to_string(), Duration::from_millis(200));
+    let unanswered =
+        probe(&identity, &silent.local_addr().unwrap().to_string(), &Proxy::default(), Duration::from_millis(200));
     assert!(matches!(unanswered, Err(ProbeError::Silent(_))), "{unanswered:?}");
 
     let address = server.address.to_string();
-    let probing = std::thread::spawn(move || probe(&identity, &address, PATIENCE));
+    let probing = std::thread::spawn(move || probe(&identity, &address, &Proxy::default(), PATIENCE));
     run_until([&mut server], |_| probing.is_finished());
     assert_eq!(probing.join().unwrap().unwrap(), server.key);
 }

@@ -45,7 +45,7 @@ impl Run<'_> {
     }
 
     pub(super) fn create_relay(&self, relay: usize, identity: &Identity, roster: &Roster) -> Result<()> {
-        let settings = RelaySettings { listen: self.layout.listen(relay), metrics: None };
+        let settings = RelaySettings { listen: self.layout.listen(relay), second_listen: None, metrics: None };
         self.folder(Node::Relay(relay)).create_relay(identity, roster, &settings)
     }
 

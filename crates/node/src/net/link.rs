@@ -7,7 +7,6 @@ use super::transport::{SocketId, Transport};
 use splitmesh_protocol::{LinkId, Machine, Time};
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::net::SocketAddr;
 
 /// A machine is told to hold back once a link has more than this unsent, and until it has none.
 pub const PRESSURE: usize = 64 << 10;
@@ -43,8 +42,6 @@ pub struct Link {
     pub id: LinkId,
     /// `None` while TCP connects, so that a dead address costs no key generation.
     session: Option<Box<Session>>,
-    /// Addresses not yet tried, the next one last. Empty once TCP has connected.
-    pub addresses: Vec<SocketAddr>,
     /// The start of a frame whose rest has not come.
     unfinished: Vec<u8>,
     /// Frames not yet encrypted.
@@ -65,7 +62,6 @@ impl Link {
         Self {
             id,
             session,
-            addresses: Vec::new(),
             unfinished: Vec::new(),
             frames: Vec::new(),
             records: Vec::new(),
@@ -76,15 +72,6 @@ impl Link {
             in_write_queue: false,
             pressured: false,
         }
-    }
-
-    pub fn to(self, addresses: Vec<SocketAddr>) -> Self {
-        Self { addresses, ..self }
-    }
-
-    /// The same link, with what is queued on it, for another attempt to connect.
-    pub fn afresh(self) -> Self {
-        Self { frames: self.frames, addresses: self.addresses, pressured: self.pressured, ..Self::new(self.id, None) }
     }
 
     pub fn unsent(&self) -> usize {
@@ -117,7 +104,6 @@ impl Link {
     pub fn on_writable(&mut self, tls: &Tls) -> Result<(), LinkError> {
         self.socket_full = false;
         if self.session.is_none() {
-            self.addresses = Vec::new();
             self.session = Some(Session::client(tls, &mut self.records)?);
         }
         Ok(())

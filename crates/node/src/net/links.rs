@@ -1,9 +1,10 @@
 //! The link loop: carries out a machine's actions, sleeps, and feeds it what arrives.
 
 use super::clock::Clock;
+use super::dialler::Dialler;
 use super::gathering::Gathering;
 use super::link::{Link, LinkError, PRESSURE, Scratch};
-use super::resolver::Resolver;
+use super::proxy::Proxy;
 use super::session::Session;
 use super::tls::Tls;
 use super::transport::{Event, SocketId, Transport, Waker};
@@ -46,8 +47,7 @@ pub struct Links<T> {
     tls: Tls,
     clock: Clock,
     waker: Waker,
-    resolver: Resolver,
-    resolving: FxHashMap<LinkId, Link>,
+    dialler: Dialler,
     /// Indexed by socket.
     links: Vec<Option<Link>>,
     sockets: FxHashMap<LinkId, SocketId>,
@@ -83,6 +83,9 @@ impl<T: Transport> Carrier for Links<T> {
             self.write(socket, machine);
         }
 
+        self.advance_dials(machine);
+
+        let due = due.min(self.dialler.due());
         let busy = mem::take(&mut self.machine_has_news) || !self.read_queue.is_empty();
         let sleep = if busy { Duration::ZERO } else { self.pause_for_burst(due).min(LONGEST_SLEEP) };
         let mut events = mem::take(&mut self.events);
@@ -95,7 +98,6 @@ impl<T: Transport> Carrier for Links<T> {
         self.events = events;
         self.gathering.on_turn(now, self.read_queue.len());
         self.read_in_turns(machine, now);
-        self.dial_resolved(machine);
         self.machine_has_news = false;
         Ok(())
     }
@@ -108,9 +110,8 @@ impl<T: Transport> Links<T> {
             transport,
             tls: Tls::new(identity).context("cannot use the node's key for TLS")?,
             clock,
-            resolver: Resolver::new(waker.clone()),
+            dialler: Dialler::new(waker.clone()),
             waker,
-            resolving: FxHashMap::default(),
             links: Vec::new(),
             sockets: FxHashMap::default(),
             events: Vec::new(),
@@ -126,6 +127,10 @@ impl<T: Transport> Links<T> {
     /// For an office, whose frames come in bursts: during one, turns start at least `period` apart.
     pub fn gather_bursts(&mut self, period: Duration) {
         self.gathering = Gathering::every(period);
+    }
+
+    pub fn use_proxy(&mut self, proxy: Proxy) {
+        self.dialler.proxy = proxy;
     }
 
     pub fn stats(&self) -> LinkStats {
@@ -144,18 +149,12 @@ impl<T: Transport> Links<T> {
         match action {
             LinkAction::Send { link, frame } => self.send(link, frame, machine),
             LinkAction::Close { link } => self.close(link),
-            LinkAction::Dial { link, address } => match address.parse() {
-                Ok(address) => self.dial(Link::new(link, None).to(vec![address]), machine),
-                Err(_) => {
-                    self.resolving.insert(link, Link::new(link, None));
-                    self.resolver.look_up(link, address);
-                }
-            },
+            LinkAction::Dial { link, address } => self.dialler.start(self.clock.now(), link, &[address]),
         }
     }
 
     fn send(&mut self, id: LinkId, frame: Vec<u8>, machine: &mut impl Machine) {
-        let Some(&socket) = self.sockets.get(&id) else { return self.send_when_resolved(id, frame, machine) };
+        let Some(&socket) = self.sockets.get(&id) else { return self.send_when_connected(id, frame, machine) };
         let Some(link) = link_at(&mut self.links, socket) else { return };
         match link.queue(frame) {
             Err(error) => self.fail(socket, &error, machine),
@@ -164,8 +163,8 @@ impl<T: Transport> Links<T> {
         }
     }
 
-    fn send_when_resolved(&mut self, id: LinkId, frame: Vec<u8>, machine: &mut impl Machine) {
-        let Some(link) = self.resolving.get_mut(&id) else { return };
+    fn send_when_connected(&mut self, id: LinkId, frame: Vec<u8>, machine: &mut impl Machine) {
+        let Some(link) = self.dialler.link(id) else { return };
         if link.queue(frame).is_err() {
             self.close(id);
             self.report_closed(id, machine);
@@ -185,6 +184,10 @@ impl<T: Transport> Links<T> {
     }
 
     fn on_event(&mut self, event: Event, machine: &mut impl Machine, now: Time) {
+        if let Some(link) = self.dialler.on_event(now, event, &mut self.transport) {
+            self.insert(event.socket(), link);
+            return self.on_event(Event::Writable(event.socket()), machine, now);
+        }
         match event {
             Event::Accepted(socket) => match machine.on_incoming(now) {
                 Some(id) => self.accept(id, socket, machine),
@@ -240,28 +243,14 @@ impl<T: Transport> Links<T> {
         }
     }
 
-    fn dial_resolved(&mut self, machine: &mut impl Machine) {
-        while let Some((id, addresses)) = self.resolver.poll() {
-            if let Some(link) = self.resolving.remove(&id) {
-                self.dial(link.to(addresses), machine);
-            }
+    fn advance_dials(&mut self, machine: &mut impl Machine) {
+        for id in self.dialler.advance(self.clock.now(), &mut self.transport) {
+            self.report_closed(id, machine);
         }
-    }
-
-    fn dial(&mut self, mut link: Link, machine: &mut impl Machine) {
-        while let Some(address) = link.addresses.pop() {
-            match self.transport.dial(address) {
-                Ok(socket) => return self.insert(socket, link),
-                Err(error) => tracing::debug!(%address, %error, "cannot dial"),
-            }
-        }
-        self.report_closed(link.id, machine);
     }
 
     fn close(&mut self, id: LinkId) {
-        if self.resolving.remove(&id).is_some() {
-            self.resolver.cancel(id);
-        }
+        self.dialler.take(id, &mut self.transport);
         let Some(&socket) = self.sockets.get(&id) else { return };
         if let Some(link) = link_at(&mut self.links, socket) {
             // A failure changes nothing: the link is ending anyway.
@@ -274,8 +263,7 @@ impl<T: Transport> Links<T> {
         let Some(link) = self.remove(socket) else { return };
         tracing::debug!(link = link.id.0, %error, "link lost");
         self.stats.tls_errors += u64::from(matches!(error, LinkError::Tls(_)));
-        // With no address left to try, this reports the link closed.
-        self.dial(link.afresh(), machine);
+        self.report_closed(link.id, machine);
     }
 
     fn report_closed(&mut self, id: LinkId, machine: &mut impl Machine) {

@@ -1,7 +1,10 @@
 //! One blocking handshake, to tell a blocked port from a wrong peer.
 
+use super::proxy::Proxy;
+use super::resolver::alternate_families;
 use super::session::Session;
 use super::tls::Tls;
+use super::tunnel::{Step, Tunnel, TunnelError};
 use splitmesh_roster::{Identity, PublicKey};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -13,15 +16,25 @@ pub enum ProbeError {
     Resolve(io::Error),
     #[error("TCP does not connect: {0}")]
     Connect(io::Error),
+    #[error("the proxy cannot be reached: {0}")]
+    ProxyUnreachable(Box<ProbeError>),
+    #[error(transparent)]
+    Proxy(#[from] TunnelError),
     #[error("TCP connects, but the handshake gets no answer: {0}")]
     Silent(io::Error),
     #[error("TCP connects, but TLS fails: {0}")]
     Tls(#[from] rustls::Error),
 }
 
-/// Returns the key that the node at `address` proves. Connecting and the handshake each get `timeout`.
-pub fn probe(identity: &Identity, address: &str, timeout: Duration) -> Result<PublicKey, ProbeError> {
-    let mut stream = connect(address, timeout)?;
+/// Returns the key that the node at `address` proves. Connecting, the proxy and the handshake each get `timeout`.
+pub fn probe(identity: &Identity, address: &str, proxy: &Proxy, timeout: Duration) -> Result<PublicKey, ProbeError> {
+    let mut stream = match proxy.route(address) {
+        (address, None) => connect(&address, timeout)?,
+        (proxy, Some(tunnel)) => {
+            let stream = connect(&proxy, timeout).map_err(|error| ProbeError::ProxyUnreachable(Box::new(error)))?;
+            open_tunnel(stream, tunnel, Instant::now() + timeout)?
+        }
+    };
     let deadline = Instant::now() + timeout;
     let (mut wire, mut received) = (Vec::new(), [0; 4096]);
     let mut session = Session::client(&Tls::new(identity)?, &mut wire)?;
@@ -37,13 +50,26 @@ pub fn probe(identity: &Identity, address: &str, timeout: Duration) -> Result<Pu
 
 fn connect(address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
     let mut failure = ProbeError::Resolve(ErrorKind::NotFound.into());
-    for address in address.to_socket_addrs().map_err(ProbeError::Resolve)? {
+    for address in alternate_families(address.to_socket_addrs().map_err(ProbeError::Resolve)?) {
         match TcpStream::connect_timeout(&address, timeout) {
             Ok(stream) => return Ok(stream),
             Err(error) => failure = ProbeError::Connect(error),
         }
     }
     Err(failure)
+}
+
+/// A proxy is silent for as long as its own connection does not go through.
+fn open_tunnel(mut stream: TcpStream, mut tunnel: Tunnel, deadline: Instant) -> Result<TcpStream, ProbeError> {
+    let (mut step, mut received) = (Step::Send(tunnel.opening.clone()), [0; 1024]);
+    while step != Step::Open {
+        if let Step::Send(message) = step {
+            stream.write_all(&message).map_err(ProbeError::Connect)?;
+        }
+        let len = read_before(&mut stream, deadline, &mut received).map_err(ProbeError::Connect)?;
+        step = tunnel.on_bytes(&received[..len])?;
+    }
+    Ok(stream)
 }
 
 fn read_before(stream: &mut TcpStream, deadline: Instant, buffer: &mut [u8]) -> io::Result<usize> {

@@ -1,22 +1,30 @@
-//! Looks host names up on short-lived threads, because the system's resolver blocks.
+//! Looks host names up on short-lived threads, because the system's resolver blocks. It remembers each name's last
+//! addresses, so that known relays can be dialled while DNS is down.
 
 use super::transport::Waker;
-use splitmesh_protocol::LinkId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use splitmesh_protocol::Time;
 use std::collections::VecDeque;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 
-/// Enough that a few names that never answer do not hold up the rest.
-const MAX_LOOKUPS: usize = 16;
+/// A lookup that gets no answer holds its thread for many seconds. This is enough for several whole operators' names.
+const MAX_LOOKUPS: usize = 256;
+/// An answer older than this is still used, but looked up again.
+const FRESH_FOR: Time = Time::from_secs(10);
+/// Past this many names, the half that were answered longest ago are forgotten.
+const MAX_REMEMBERED: usize = 16_384;
 
-/// No addresses if the name has none.
-type Answer = (LinkId, Vec<SocketAddr>);
+/// A name as host:port, and its addresses, if it has any.
+pub type Answer = (String, Vec<SocketAddr>);
 
 pub struct Resolver {
     waker: Waker,
-    waiting: VecDeque<(LinkId, String)>,
-    running: usize,
+    remembered: FxHashMap<String, (Time, Vec<SocketAddr>)>,
+    /// Those that are waiting or running.
+    asked: FxHashSet<String>,
+    waiting: VecDeque<String>,
     sender: Sender<Answer>,
     answers: Receiver<Answer>,
 }
@@ -24,39 +32,60 @@ pub struct Resolver {
 impl Resolver {
     pub fn new(waker: Waker) -> Self {
         let (sender, answers) = channel();
-        Self { waker, waiting: VecDeque::new(), running: 0, sender, answers }
+        Self {
+            waker,
+            remembered: FxHashMap::default(),
+            asked: FxHashSet::default(),
+            waiting: VecDeque::new(),
+            sender,
+            answers,
+        }
     }
 
-    pub fn look_up(&mut self, link: LinkId, name: String) {
-        self.waiting.push_back((link, name));
-        self.start_waiting();
+    /// The addresses that are known now. If there are none, an answer will come from [`Self::poll`].
+    pub fn resolve(&mut self, now: Time, name: &str) -> Vec<SocketAddr> {
+        if let Ok(address) = name.parse() {
+            return vec![address];
+        }
+        let known = self.remembered.get(name).cloned();
+        if known.as_ref().is_none_or(|(at, _)| now >= *at + FRESH_FOR) && self.asked.insert(name.to_owned()) {
+            self.waiting.push_back(name.to_owned());
+            self.start_waiting();
+        }
+        known.unwrap_or_default().1
     }
 
-    /// A lookup that has started still answers.
-    pub fn cancel(&mut self, link: LinkId) {
-        self.waiting.retain(|(waiting, _)| *waiting != link);
-    }
-
-    pub fn poll(&mut self) -> Option<Answer> {
-        if self.running == 0 {
+    pub fn poll(&mut self, now: Time) -> Option<Answer> {
+        if self.asked.is_empty() {
             return None;
         }
-        let answer = self.answers.try_recv().ok()?;
-        self.running -= 1;
+        let (name, addresses) = self.answers.try_recv().ok()?;
+        self.asked.remove(&name);
         self.start_waiting();
-        Some(answer)
+        if !addresses.is_empty() {
+            self.make_room();
+            self.remembered.insert(name.clone(), (now, addresses.clone()));
+        }
+        Some((name, addresses))
+    }
+
+    fn make_room(&mut self) {
+        if self.remembered.len() >= MAX_REMEMBERED {
+            let mut times: Vec<Time> = self.remembered.values().map(|(at, _)| *at).collect();
+            let median = *times.select_nth_unstable(MAX_REMEMBERED / 2).1;
+            self.remembered.retain(|_, (at, _)| *at > median);
+        }
     }
 
     fn start_waiting(&mut self) {
-        while self.running < MAX_LOOKUPS
-            && let Some((link, name)) = self.waiting.pop_front()
+        while self.asked.len() - self.waiting.len() < MAX_LOOKUPS
+            && let Some(name) = self.waiting.pop_front()
         {
-            self.running += 1;
-            let (sender, waker) = (self.sender.clone(), self.waker.clone());
-            let lookup = move || answer(&sender, &waker, (link, addresses_of(&name, link)));
+            let (sender, waker, copy) = (self.sender.clone(), self.waker.clone(), name.clone());
+            let lookup = move || answer(&sender, &waker, look_up(copy));
             if let Err(error) = thread::Builder::new().name("resolver".into()).spawn(lookup) {
                 tracing::warn!(%error, "cannot start a thread to look up a name");
-                answer(&self.sender, &self.waker, (link, Vec::new()));
+                answer(&self.sender, &self.waker, (name, Vec::new()));
             }
         }
     }
@@ -68,11 +97,19 @@ fn answer(sender: &Sender<Answer>, waker: &Waker, answer: Answer) {
     }
 }
 
-/// Attempts start at different addresses, so that one that stays silent cannot use up every attempt.
-fn addresses_of(name: &str, link: LinkId) -> Vec<SocketAddr> {
+fn look_up(name: String) -> Answer {
     let found = name.to_socket_addrs().inspect_err(|error| tracing::debug!(name, %error, "cannot resolve"));
-    let mut addresses: Vec<_> = found.into_iter().flatten().collect();
-    let first = link.0.checked_rem(addresses.len() as u64).unwrap_or(0);
-    addresses.rotate_left(first as usize);
+    let addresses = alternate_families(found.into_iter().flatten());
+    (name, addresses)
+}
+
+/// Keeps the system's preference for the first, so that a family that is a black hole costs only one turn.
+pub fn alternate_families(addresses: impl Iterator<Item = SocketAddr>) -> Vec<SocketAddr> {
+    let (mut addresses, mut seen): (Vec<_>, _) = (addresses.collect(), [0; 2]);
+    addresses.sort_by_cached_key(|address| {
+        let rank = &mut seen[usize::from(address.is_ipv6())];
+        *rank += 1;
+        *rank
+    });
     addresses
 }

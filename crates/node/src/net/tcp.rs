@@ -9,9 +9,9 @@ use mio::{Events, Interest, Poll, Token};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook_mio::v1_0::Signals;
 use slab::Slab;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
@@ -30,13 +30,19 @@ const BACKLOG: i32 = 4096;
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT: u32 = 32 << 10;
 
+/// Some address translators forget a connection that has been idle for four minutes. The kernel's probe costs 52 bytes
+/// each way, where a ping would cost three times that and wake the relay.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(220)).with_interval(Duration::from_secs(5)).with_retries(12);
+
 pub struct Tcp {
     poll: Poll,
     events: Events,
     waker: Waker,
     alarm: Alarm,
     signals: Option<Signals>,
-    listener: Option<TcpListener>,
+    listeners: Vec<TcpListener>,
+    last_listener: usize,
     /// Set while connections may be left in the backlog, of which the poll will not tell again.
     accept_within: Option<Duration>,
     streams: Slab<TcpStream>,
@@ -59,12 +65,9 @@ impl Tcp {
         let waker = Waker::new(mio::Waker::new(poll.registry(), WAKER)?);
         let alarm = Alarm::new().context("cannot create a timer")?;
         poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
-        let listener = listen.map(|address| {
-            listen_on(&poll, address)
-                .with_context(|| format!("cannot listen on {address}; check `listen` in the settings"))
-        });
-        Ok(Self {
-            listener: listener.transpose()?,
+        let mut tcp = Self {
+            listeners: Vec::new(),
+            last_listener: 0,
             poll,
             events: Events::with_capacity(EVENTS_PER_WAIT),
             waker,
@@ -72,11 +75,26 @@ impl Tcp {
             signals: None,
             accept_within: None,
             streams: Slab::new(),
-        })
+        };
+        listen.into_iter().try_for_each(|address| tcp.listen(address))?;
+        Ok(tcp)
+    }
+
+    /// `[::]` is every interface, on IPv6 and IPv4.
+    pub fn listen(&mut self, address: SocketAddr) -> Result<()> {
+        let listener = match listen_on(&self.poll, address) {
+            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) && address.ip() == Ipv6Addr::UNSPECIFIED => {
+                listen_on(&self.poll, (Ipv4Addr::UNSPECIFIED, address.port()).into())
+            }
+            listener => listener,
+        };
+        let context = || format!("cannot listen on {address}; check `listen` and `second_listen` in the settings");
+        self.listeners.push(listener.with_context(context)?);
+        Ok(())
     }
 
     pub fn listening_on(&self) -> Option<SocketAddr> {
-        self.listener.as_ref()?.local_addr().ok()
+        self.listeners.first()?.local_addr().ok()
     }
 
     /// True if `wait` has work that its descriptor does not show.
@@ -100,8 +118,7 @@ impl Tcp {
     fn accept(&mut self, events: &mut Vec<Event>) {
         let was_failing = self.accept_within.replace(Duration::ZERO) == Some(ACCEPT_RETRY);
         for _ in 0..ACCEPTS_PER_WAIT {
-            let Some(listener) = &self.listener else { return };
-            match listener.accept().and_then(|(stream, _)| self.adopt(stream)) {
+            match self.accept_one().and_then(|(stream, _)| self.adopt(stream)) {
                 Ok(socket) => events.push(Event::Accepted(socket)),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -117,6 +134,19 @@ impl Tcp {
                 }
             }
         }
+    }
+
+    /// The listeners take turns, so that a flood on one cannot starve another.
+    fn accept_one(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
+        let would_block =
+            |accepted: &io::Result<_>| accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+        self.last_listener += 1;
+        let turns =
+            self.listeners.iter().cycle().skip(self.last_listener % self.listeners.len()).take(self.listeners.len());
+        turns
+            .map(TcpListener::accept)
+            .find(|accepted| !would_block(accepted))
+            .unwrap_or(Err(ErrorKind::WouldBlock.into()))
     }
 
     fn stream(&self, socket: SocketId) -> io::Result<&TcpStream> {
@@ -162,6 +192,7 @@ impl Transport for Tcp {
 
     fn dial(&mut self, address: SocketAddr) -> io::Result<SocketId> {
         let socket = tuned_socket(address)?;
+        socket.set_tcp_keepalive(&KEEPALIVE)?;
         match socket.connect(&address.into()) {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
             _ => self.adopt(TcpStream::from_std(socket.into())),
@@ -192,6 +223,9 @@ impl AsFd for Tcp {
 fn listen_on(poll: &Poll, address: SocketAddr) -> io::Result<TcpListener> {
     let socket = tuned_socket(address)?;
     socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     let mut listener = TcpListener::from_std(socket.into());

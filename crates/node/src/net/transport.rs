@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// A small index, which is used again after [`Transport::close`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SocketId(pub usize);
 
 /// Each is reported once, when it becomes true.
@@ -20,6 +20,13 @@ pub enum Event {
     Writable(SocketId),
     /// Read until the end or an error, which is now certain to come.
     HungUp(SocketId),
+}
+
+impl Event {
+    pub fn socket(self) -> SocketId {
+        let (Self::Accepted(socket) | Self::Readable(socket) | Self::Writable(socket) | Self::HungUp(socket)) = self;
+        socket
+    }
 }
 
 /// Non-blocking sockets. The product has only [`Tcp`](super::Tcp); the lab wraps that to shape it.

@@ -1,10 +1,13 @@
 //! A client of one office's HTTP API.
 
+mod connector;
+
+use crate::output::plain;
 use crate::parallel::SYNCS_AT_ONCE;
 use anyhow::{Context, Result, ensure};
+use connector::{ProvenConnector, Unproven};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use splitmesh_node::api::ExposureView;
+use splitmesh_node::api::{Code, ErrorBody, Ids, InboxEntry, Message, Messages, Receipt};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
 use std::io::Read;
@@ -12,6 +15,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use ureq::http::Response;
+use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body, RequestBuilder};
 
 /// The longest that the office is asked to hold one request.
@@ -28,43 +32,13 @@ pub struct OfficeDir {
 pub enum Error {
     #[error("the office at {url} does not answer: {cause}. Is `splitmesh office --dir {}` running?", dir.display())]
     Unreachable { url: String, dir: PathBuf, cause: std::io::Error },
-    #[error("the office refused: {message}")]
-    Refused { message: String },
-    #[error("what answers at {url} is not this folder's office (HTTP {status}); give the office another `api` port")]
-    Stranger { url: String, status: u16 },
-}
-
-#[derive(Deserialize, Serialize)]
-pub struct Accepted {
-    pub id: String,
-    pub state: String,
-}
-
-#[derive(Deserialize)]
-pub struct Sent {
-    pub id: String,
-    pub to: String,
-    pub state: String,
-    pub reason: Option<String>,
-    #[serde(default)]
-    pub maybe_delivered: bool,
-    pub exposure: Option<ExposureView>,
-}
-
-#[derive(Deserialize, Serialize)]
-pub struct Received {
-    pub id: String,
-    pub from: String,
-    pub bytes: u64,
-    pub filename: Option<String>,
-    pub content_type: Option<String>,
-    pub cursor: String,
-    pub redelivered: bool,
-}
-
-#[derive(Deserialize)]
-pub struct Page<T> {
-    pub messages: Vec<T>,
+    #[error("{}{}", if .0.error == Code::OutcomeUnknown { "" } else { "the office refused: " }, plain(&.0.message))]
+    Refused(ErrorBody),
+    #[error(
+        "what answers at {url} is not this folder's office, so it was told nothing. Another program has that port, \
+        or the file `token` has changed since the office started"
+    )]
+    Stranger { url: String },
 }
 
 #[derive(Default)]
@@ -105,15 +79,17 @@ impl Client {
             .max_idle_connections(SYNCS_AT_ONCE)
             .max_idle_connections_per_host(SYNCS_AT_ONCE)
             .http_status_as_error(false)
-            .timeout_connect(Some(Duration::from_secs(5)))
+            .timeout_connect(Some(4 * LONGEST_WAIT))
             .timeout_send_body(Some(2 * LONGEST_WAIT))
             .timeout_recv_response(Some(4 * LONGEST_WAIT));
-        let url = format!("http://{}", local_address(settings.api));
-        Ok(Self { agent: config.build().into(), dir: dir.to_owned(), url, token })
+        let address = local_address(settings.api);
+        let connector = ProvenConnector { address, token: token.clone() };
+        let agent = Agent::with_parts(config.build(), connector, DefaultResolver::default());
+        Ok(Self { agent, dir: dir.to_owned(), url: format!("http://{address}"), token })
     }
 
     /// Hands a message over, and returns the answer once it is durable.
-    pub fn send(&self, draft: &Draft) -> Result<Accepted> {
+    pub fn send(&self, draft: &Draft) -> Result<Receipt> {
         let mut request = self.authorised(self.agent.post(self.url_of("messages"))).query("to", draft.to);
         request = request.query_pairs(draft.filename.map(|name| ("filename", name)));
         request = request.query_pairs(draft.deadline.map(|deadline| ("deadline_s", deadline.as_secs().to_string())));
@@ -126,29 +102,29 @@ impl Client {
     }
 
     /// Looks a message up, waiting up to `wait` for its delivery or failure.
-    pub fn message<T: DeserializeOwned>(&self, id: &str, wait: Duration) -> Result<T> {
+    pub fn message(&self, id: &str, wait: Duration) -> Result<Message> {
         self.get(&path_of("messages", id)?, &[("wait_s", &wait.as_secs().to_string())])
     }
 
-    pub fn cancel<T: DeserializeOwned>(&self, id: &str) -> Result<T> {
+    pub fn cancel(&self, id: &str) -> Result<Message> {
         self.parse(self.answer(self.authorised(self.agent.delete(self.url_of(&path_of("messages", id)?))).call())?)
     }
 
-    pub fn inbox(&self, after: Option<&str>, limit: usize, wait: Duration) -> Result<Vec<Received>> {
+    pub fn inbox(&self, after: Option<&str>, limit: usize, wait: Duration) -> Result<Vec<InboxEntry>> {
         let (limit, wait) = (limit.to_string(), wait.as_secs().to_string());
         let mut query = vec![("limit", limit.as_str()), ("wait_s", &wait)];
         query.extend(after.map(|cursor| ("after", cursor)));
-        Ok(self.get::<Page<Received>>("inbox", &query)?.messages)
+        Ok(self.get::<Messages<InboxEntry>>("inbox", &query)?.messages)
     }
 
     pub fn content(&self, id: &str) -> Result<Vec<u8>> {
         self.read_all(self.stream(&path_of("inbox", id)?, &[])?)
     }
 
-    pub fn collect(&self, messages: &[Received]) -> Result<()> {
-        let ids: Vec<&str> = messages.iter().map(|message| message.id.as_str()).collect();
+    pub fn collect(&self, messages: &[InboxEntry]) -> Result<()> {
+        let ids = Ids { ids: messages.iter().map(|message| message.id.clone()).collect() };
         let request = self.authorised(self.agent.post(self.url_of("collect"))).content_type("application/json");
-        self.answer(request.send(serde_json::json!({ "ids": ids }).to_string())).map(drop)
+        self.answer(request.send(serde_json::to_string(&ids)?)).map(drop)
     }
 
     pub fn post(&self, path: &str, body: &[u8]) -> Result<()> {
@@ -172,13 +148,12 @@ impl Client {
     }
 
     fn answer(&self, outcome: Result<Response<Body>, ureq::Error>) -> Result<impl Read + use<>> {
-        #[derive(Deserialize)]
-        struct Refusal {
-            message: String,
-        }
         let response = match outcome {
             Ok(response) => response,
             Err(cause @ ureq::Error::Http(_)) => return Err(cause).context("an argument cannot be sent over HTTP"),
+            Err(ureq::Error::Other(cause)) if cause.is::<Unproven>() => {
+                return Err(Error::Stranger { url: self.url.clone() }.into());
+            }
             Err(cause) => return Err(self.unreachable(cause.into_io()).into()),
         };
         let status = response.status();
@@ -186,10 +161,7 @@ impl Client {
         if status.is_success() {
             return Ok(body);
         }
-        Err(match self.parse(body) {
-            Ok(Refusal { message }) if status != 401 => Error::Refused { message },
-            _ => Error::Stranger { url: self.url.clone(), status: status.as_u16() },
-        })?
+        Err(Error::Refused(self.parse(body).with_context(|| format!("the office answered {status}"))?).into())
     }
 
     fn parse<T: DeserializeOwned>(&self, body: impl Read) -> Result<T> {

@@ -1,11 +1,12 @@
 //! `splitmesh demo`.
 
-use crate::client::{Client, Draft, Sent};
+use crate::client::{Client, Draft};
 use crate::describe;
 use crate::local::{Interrupt, Layout, Network, Size};
 use crate::output::{self, say};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
+use splitmesh_node::api::Message;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -56,20 +57,24 @@ impl Demo {
         Ok(())
     }
 
-    fn carry(&self, from: usize, to: usize, bytes: usize) -> Result<Sent> {
+    fn carry(&self, from: usize, to: usize, bytes: usize) -> Result<Message> {
         let ((from, sender), (to, recipient)) = (&self.offices[from], &self.offices[to]);
         let mut body = vec![0; bytes];
         getrandom::fill(&mut body)?;
         let started = Instant::now();
         let progress = output::spinner("sending");
         let id = sender.send(&Draft { to, body: &body, ..Draft::default() })?.id;
-        let mut message: Sent = sender.message(&id, Duration::ZERO)?;
+        let mut message = sender.message(&id, Duration::ZERO)?;
         while !message.has_arrived() {
-            ensure!(!message.has_failed() && started.elapsed() < PATIENCE, "not delivered: {message}");
+            ensure!(
+                !message.has_failed() && started.elapsed() < PATIENCE,
+                "not delivered: {}",
+                describe::message(&message)
+            );
             let answer = sender.message(&message.id, Duration::from_secs(1));
             self.interrupt.check()?;
             message = answer?;
-            progress.set_message(message.state_and_reason());
+            progress.set_message(describe::state(&message));
         }
         let ms = started.elapsed().as_millis();
         drop(progress);

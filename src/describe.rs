@@ -1,35 +1,21 @@
 //! A sent message's state and exposure, for a person to read.
 
-use crate::client::Sent;
 use crate::output::plain;
-use splitmesh_node::api::ExposureView;
-use std::fmt;
+use splitmesh_node::api::{ExposureView, Message};
 
 const BAR_WIDTH: usize = 40;
 
-impl Sent {
-    pub fn has_arrived(&self) -> bool {
-        matches!(self.state.as_str(), "delivered" | "collected")
-    }
-
-    pub fn has_failed(&self) -> bool {
-        self.state == "failed"
-    }
-
-    /// Such as `waiting (no_safe_plan)`.
-    pub fn state_and_reason(&self) -> String {
-        let doubt = if self.maybe_delivered { ", but it may have been delivered" } else { "" };
-        match &self.reason {
-            Some(reason) => format!("{} ({reason}){doubt}", self.state),
-            None => format!("{}{doubt}", self.state),
-        }
+/// Such as `waiting (no_safe_plan)`.
+pub fn state(message: &Message) -> String {
+    let doubt = if message.maybe_delivered { ", but it may have been delivered" } else { "" };
+    match &message.reason {
+        Some(reason) => format!("{} ({reason}){doubt}", message.state),
+        None => format!("{}{doubt}", message.state),
     }
 }
 
-impl fmt::Display for Sent {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} to {}: {}", self.id, plain(&self.to), self.state_and_reason())
-    }
+pub fn message(message: &Message) -> String {
+    format!("{} to {}: {}", message.id, plain(&message.to), state(message))
 }
 
 /// A bar for each operator, drawn against the cap.

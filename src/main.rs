@@ -19,6 +19,7 @@ mod recv;
 mod send;
 mod spreadsheet;
 mod status;
+mod token;
 mod up;
 
 use clap::{Parser, Subcommand};
@@ -56,6 +57,9 @@ enum Command {
     Cancel(send::CancelArgs),
     /// Print the link to an office's web page
     Page(client::OfficeDir),
+    /// Create, list and revoke tokens that open only some channels and actions
+    #[command(subcommand)]
+    Token(token::Command),
     /// Find why an office or a relay is not working; exit 1 if something is wrong
     Doctor(doctor::Args),
     /// Export an office's exposure ledgers, or check them offline
@@ -84,6 +88,7 @@ impl Command {
             Self::Plan(args) => plan::run(args),
             Self::Cancel(args) => send::cancel(args),
             Self::Page(args) => page::run(args),
+            Self::Token(command) => token::run(command),
             Self::Doctor(args) => doctor::run(args),
             Self::Audit(command) => audit::run(command),
             Self::Backup(args) => backup::backup(args),

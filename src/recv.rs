@@ -2,12 +2,13 @@
 
 mod files;
 
-use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Received};
+use crate::client::{self, Client, LONGEST_WAIT, OfficeDir};
 use crate::exit;
 use crate::output::{self, say};
 use anyhow::{Context, Result, ensure};
 use files::OutFolder;
 use indicatif::{HumanBytes, ProgressBar};
+use splitmesh_node::api::InboxEntry;
 use splitmesh_node::folder::Folder;
 use std::fs::File;
 use std::io::{IsTerminal, Write};
@@ -103,7 +104,7 @@ impl Reader {
     fn round(&mut self, patient: bool) -> Result<usize> {
         let messages = self.take()?;
         self.taken += messages.len() as u64;
-        self.taken_bytes += messages.iter().map(|message| message.bytes).sum::<u64>();
+        self.taken_bytes += messages.iter().map(|message| u64::from(message.bytes)).sum::<u64>();
         let so_far = format!("{}, {}", output::count(self.taken, "message"), HumanBytes(self.taken_bytes));
         if messages.is_empty() && patient {
             self.progress.set_message(format!("{so_far}; waiting"));
@@ -118,7 +119,7 @@ impl Reader {
         Ok(messages.len())
     }
 
-    fn take(&mut self) -> Result<Vec<Received>> {
+    fn take(&mut self) -> Result<Vec<InboxEntry>> {
         if let Mode::List { after } = &mut self.mode {
             let messages = self.client.inbox(after.as_deref(), LISTED_AT_ONCE, Duration::ZERO)?;
             *after = messages.last().map(|message| message.cursor.clone()).or(after.take());
@@ -134,7 +135,7 @@ impl Reader {
         messages
     }
 
-    fn pipe(&self) -> Result<Vec<Received>> {
+    fn pipe(&self) -> Result<Vec<InboxEntry>> {
         let messages = self.client.inbox(None, 1, Duration::ZERO)?;
         if let [message] = messages.as_slice() {
             let mut out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
@@ -147,7 +148,7 @@ impl Reader {
         Ok(messages)
     }
 
-    fn save(&self, folder: &OutFolder) -> Result<Vec<Received>> {
+    fn save(&self, folder: &OutFolder) -> Result<Vec<InboxEntry>> {
         let mut messages = self.client.inbox(None, SAVED_AT_ONCE, Duration::ZERO)?;
         let (paths, outcome) = folder.save(&messages, &self.client);
         messages.truncate(paths.len());
@@ -158,7 +159,7 @@ impl Reader {
         outcome.map(|()| messages)
     }
 
-    fn print<'a>(&self, rows: impl Iterator<Item = (&'a Received, Option<&'a Path>)>) -> Result<()> {
+    fn print<'a>(&self, rows: impl Iterator<Item = (&'a InboxEntry, Option<&'a Path>)>) -> Result<()> {
         let lines = rows.map(|(message, path)| line(message, path, self.json)).collect::<Result<Vec<_>>>()?;
         self.progress.suspend(|| {
             if !lines.is_empty() {
@@ -169,11 +170,11 @@ impl Reader {
     }
 }
 
-fn line(message: &Received, path: Option<&Path>, json: bool) -> Result<String> {
+fn line(message: &InboxEntry, path: Option<&Path>, json: bool) -> Result<String> {
     #[derive(serde::Serialize)]
     struct Row<'a> {
         #[serde(flatten)]
-        message: &'a Received,
+        message: &'a InboxEntry,
         #[serde(skip_serializing_if = "Option::is_none")]
         path: Option<&'a Path>,
     }
@@ -183,7 +184,7 @@ fn line(message: &Received, path: Option<&Path>, json: bool) -> Result<String> {
         None => {
             let name = output::plain(message.filename.as_deref().unwrap_or("-"));
             let again = if message.redelivered { "  (may have been shown before)" } else { "" };
-            let size = HumanBytes(message.bytes).to_string();
+            let size = HumanBytes(message.bytes.into()).to_string();
             format!("{}  from {}  {size:>10}  {name}{again}", message.id, output::plain(&message.from))
         }
     })

@@ -1,12 +1,10 @@
 //! `splitmesh send` and `splitmesh cancel`.
 
-use crate::client::{self, Client, Draft, OfficeDir, Sent};
-use crate::exit;
+use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
+use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanBytes;
-use serde::Deserialize;
-use serde_json::Value;
 use splitmesh_sharing::MAX_BODY;
 use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
@@ -81,12 +79,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
-    let answer: Value = Client::open(&args.office.dir)?.cancel(&args.id)?;
-    let message = Sent::deserialize(&answer)?;
+    let message = Client::open(&args.office.dir)?.cancel(&args.id)?;
     if args.json {
-        output::json(&answer)?;
+        output::json(&message)?;
     } else {
-        say!("{message}");
+        say!("{}", describe::message(&message));
     }
     if !message.has_failed() {
         eprintln!("The recipient may have it already. `splitmesh status` will tell, once the recipient answers.");
@@ -120,24 +117,23 @@ fn read_body(file: Option<&Path>) -> Result<Vec<u8>> {
 fn wait(client: &Client, id: &str, args: &Args) -> Result<ExitCode> {
     let started = Instant::now();
     let progress = output::spinner("accepted");
-    let (answer, message) = loop {
-        let answer = client.message::<Value>(id, POLL);
+    let message = loop {
+        let answer = client.message(id, POLL);
         let timed_out = args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
         if !timed_out && answer.as_ref().is_err_and(client::is_unreachable) {
             progress.set_message("the office is not running; the message goes on when it starts");
             std::thread::sleep(POLL);
             continue;
         }
-        let answer = answer?;
-        let message = Sent::deserialize(&answer)?;
+        let message = answer?;
         if timed_out || message.has_arrived() || message.has_failed() {
-            break (answer, message);
+            break message;
         }
-        progress.set_message(message.state_and_reason());
+        progress.set_message(describe::state(&message));
     };
     drop(progress);
     if args.json {
-        output::json(&answer)?;
+        output::json(&message)?;
     }
     if message.has_arrived() {
         if std::io::stderr().is_terminal() {
@@ -145,6 +141,6 @@ fn wait(client: &Client, id: &str, args: &Args) -> Result<ExitCode> {
         }
         return Ok(ExitCode::SUCCESS);
     }
-    eprintln!("splitmesh: {message}");
+    eprintln!("splitmesh: {}", describe::message(&message));
     Ok(if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into())
 }

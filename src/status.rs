@@ -1,12 +1,11 @@
 //! `splitmesh status`.
 
-use crate::client::{Client, OfficeDir, Page, Sent};
+use crate::client::{Client, OfficeDir};
+use crate::describe;
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use serde::Deserialize;
-use serde_json::Value;
-use splitmesh_node::api::Status;
+use splitmesh_node::api::{Message, Messages, Status};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -43,20 +42,20 @@ pub fn has_tried_its_links(status: &Status) -> bool {
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     match (&args.id, &args.state) {
-        (Some(id), _) if args.json => output::json(&client.message::<Value>(id, Duration::ZERO)?)?,
+        (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
         (Some(id), _) => show_message(&client.message(id, Duration::ZERO)?)?,
         (None, Some(state)) => list(&client, state, args.json)?,
-        (None, None) if args.json => output::json(&client.get::<Value>("status", &[])?)?,
+        (None, None) if args.json => output::json(&client.get::<Status>("status", &[])?)?,
         (None, None) => show_office(&client.get("status", &[])?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn show_message(message: &Sent) -> Result<()> {
-    say!("{message}");
+fn show_message(message: &Message) -> Result<()> {
+    say!("{}", describe::message(message));
     match &message.exposure {
-        Some(exposure) => say!("{}", crate::describe::picture(exposure)),
-        None => say!("No share of it has left this office."),
+        Some(exposure) => say!("{}", describe::picture(exposure)),
+        None => say!("This office has no record of any share of it leaving."),
     }
     Ok(())
 }
@@ -66,15 +65,15 @@ fn list(client: &Client, state: &str, json: bool) -> Result<()> {
     loop {
         let mut query = vec![("state", state), ("limit", "10000")];
         query.extend(after.as_deref().map(|cursor| ("after", cursor)));
-        let page: Page<Value> = client.get("messages", &query)?;
+        let page: Messages<Message> = client.get("messages", &query)?;
         for message in &page.messages {
             if json {
                 output::json(message)?;
             } else {
-                say!("{}", Sent::deserialize(message)?);
+                say!("{}", describe::message(message));
             }
         }
-        let Some(cursor) = page.messages.last().and_then(|message| message["cursor"].as_str()) else { return Ok(()) };
+        let Some(cursor) = page.messages.last().map(|message| &message.cursor) else { return Ok(()) };
         after = Some(cursor.to_owned());
     }
 }
@@ -83,9 +82,9 @@ fn show_office(status: &Status) -> Result<()> {
     let Status { name, office, store, warnings, .. } = status;
     say!("{}: {}", plain(name), verdict(status));
     let waiting = match office.undelivered {
-        0 => "all delivered".to_owned(),
+        0 => "none waits to be delivered".to_owned(),
         n => format!(
-            "{n} undelivered, the oldest for {}",
+            "{n} undelivered, the oldest for at least {}",
             HumanDuration(Duration::from_secs(office.oldest_waiting_s as u64))
         ),
     };

@@ -2,9 +2,11 @@
 
 mod common;
 
-use common::{Network, Process, run, seeded_bytes, splitmesh};
+use common::{Network, Office, Process, run, seeded_bytes, splitmesh};
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -145,6 +147,86 @@ fn bad_input_is_refused_with_its_cause_and_sends_nothing() {
     send(&["--key", "k"], b"one").ok();
     send(&["--key", "k"], b"another").fails_with("refused");
     assert_eq!(sender.get("/v1/messages")["messages"].as_array().unwrap().len(), 1);
+}
+
+/// Listens where the office would, answers each request with `answer`, and gives all that it was sent.
+fn overheard_at(office: &Office, answer: impl Fn(&str) -> String + Sync, commands: impl FnOnce()) -> String {
+    let address = office.api.trim_start_matches("http://");
+    let listener = TcpListener::bind(address).unwrap();
+    std::thread::scope(|scope| {
+        let squatter = scope.spawn(|| {
+            let mut heard = String::new();
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                let mut request = [0; 1 << 16];
+                while let Ok(len @ 1..) = stream.read(&mut request) {
+                    let request = String::from_utf8_lossy(&request[..len]);
+                    if request == "stop" {
+                        return heard;
+                    }
+                    heard += &request;
+                    let _ = stream.write_all(answer(&request).as_bytes());
+                }
+            }
+            heard
+        });
+        let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(commands));
+        TcpStream::connect(address).unwrap().write_all(b"stop").unwrap();
+        let heard = squatter.join().unwrap();
+        assert!(outcome.is_ok(), "it heard: {heard}");
+        heard
+    })
+}
+
+#[test]
+fn another_program_on_the_offices_port_gets_neither_token_nor_mail() {
+    let network = Network::up(2, 0);
+    let (office, recipient) = network.pair();
+    let try_all = || {
+        for command in [&["send", "--to", &recipient.name][..], &["recv", "--peek"], &["status"], &["page"]] {
+            let ran = run(&mut office.command(command), b"the secret");
+            assert_eq!(ran.stdout(), "");
+            ran.fails_with("is not this folder's office");
+        }
+    };
+    office.kill();
+    let agreeable = |_: &str| "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".to_owned();
+    let mut heard = overheard_at(office, agreeable, try_all);
+
+    // It may also pass each request on to the real office, when that listens elsewhere.
+    let (settings, elsewhere) = (office.dir.join("settings.toml"), office.api.replace("127.0.0.1", "127.0.0.2"));
+    let original = fs::read_to_string(&settings).unwrap();
+    fs::write(&settings, original.replace("127.0.0.1", "127.0.0.2")).unwrap();
+    let _moved = Office { api: elsewhere.clone(), ..office.clone() }.start();
+    fs::write(&settings, original).unwrap();
+    let forward = |request: &str| {
+        let mut stream = TcpStream::connect(elsewhere.trim_start_matches("http://")).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut answer = [0; 1 << 16];
+        let len = stream.read(&mut answer).unwrap();
+        String::from_utf8_lossy(&answer[..len]).into_owned()
+    };
+    heard += &overheard_at(office, forward, try_all);
+    assert!(heard.contains("HTTP/1.1") && !heard.contains(&office.token) && !heard.contains("the secret"), "{heard}");
+}
+
+#[test]
+fn a_token_works_from_its_creation_until_it_is_revoked() {
+    let network = Network::up(2, 0);
+    let office = &network.offices[0];
+    let token = office.run(&["token", "create", "prometheus", "--can", "metrics"]).ok().stdout();
+    office.run(&["token", "create", "hr", "--can", "send,read", "--channel", "pay", "--channel", "leave"]).ok();
+    let status_of = |path| Office { token: token.clone(), ..office.clone() }.http("GET", path, &[], b"").status;
+    assert_eq!([status_of("/metrics"), status_of("/v1/inbox")], [200, 403]);
+    let listed = office.run(&["token", "list"]).ok().stdout();
+    assert_eq!(listed, "hr          can send, read on channels leave, pay\nprometheus  can metrics on all channels");
+    assert!(!fs::read_to_string(office.dir.join("token-prometheus.toml")).unwrap().contains(&token[11..]));
+
+    office.run(&["token", "create", "hr", "--can", "admin"]).fails_with("already");
+    office.run(&["token", "create", "../x", "--can", "admin"]).fails_with("a token's name");
+    office.run(&["token", "create", "x", "--can", "everything"]).code(2);
+    office.run(&["token", "revoke", "prometheus"]).ok();
+    office.run(&["token", "revoke", "prometheus"]).fails_with("no token named");
+    assert_eq!(status_of("/metrics"), 401);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Saving messages under names that their senders chose.
 
-use crate::client::{Client, Received};
+use crate::client::Client;
 use crate::output::is_deceptive;
 use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result};
+use splitmesh_node::api::InboxEntry;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -26,7 +27,7 @@ impl OutFolder {
     }
 
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
-    pub fn save(&self, messages: &[Received], client: &Client) -> (Vec<PathBuf>, Result<()>) {
+    pub fn save(&self, messages: &[InboxEntry], client: &Client) -> (Vec<PathBuf>, Result<()>) {
         let drafts = parallel::map(messages, SYNCS_AT_ONCE, |message| self.write(&client.content(&message.id)?));
         let mut paths = Vec::new();
         let outcome = messages.iter().zip(drafts).try_for_each(|(message, draft)| {
@@ -40,7 +41,7 @@ impl OutFolder {
         }
     }
 
-    fn cannot_save(&self, message: &Received) -> String {
+    fn cannot_save(&self, message: &InboxEntry) -> String {
         format!("cannot save {} in {}, so it stays in the inbox", message.id, self.0.display())
     }
 
@@ -52,7 +53,7 @@ impl OutFolder {
         Ok(file.into_temp_path())
     }
 
-    fn name(&self, mut file: TempPath, message: &Received) -> std::io::Result<PathBuf> {
+    fn name(&self, mut file: TempPath, message: &InboxEntry) -> std::io::Result<PathBuf> {
         let mut attempt = 0;
         loop {
             let path = self.0.join(file_name(message.filename.as_deref(), &message.id, attempt));

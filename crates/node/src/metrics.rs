@@ -1,69 +1,92 @@
-//! Prometheus's text format.
+//! One scrape's answer, from figures that are kept elsewhere.
 
-use std::fmt::Display;
+use prometheus_client::encoding::prometheus_text::encode;
+use prometheus_client::encoding::{EncodeCounterValue, EncodeGaugeValue, EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::{Metric, Registry};
+use std::fmt::{self, Debug, Display};
 
-pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 
-/// One scrape's answer. Names are written as given.
 #[derive(Default)]
 pub struct Metrics {
-    text: String,
+    registry: Registry,
 }
 
+pub trait Number: EncodeGaugeValue + EncodeCounterValue + Copy + Debug + Send + Sync + 'static {}
+
+impl<N: EncodeGaugeValue + EncodeCounterValue + Copy + Debug + Send + Sync + 'static> Number for N {}
+
 impl Metrics {
-    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) -> &mut Self {
-        self.family(name, help, "gauge").sample(name, value)
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Number) -> &mut Self {
+        self.register(name, help, ConstGauge::new(value))
     }
 
-    pub fn counter(&mut self, name: &str, help: &str, value: impl Display) -> &mut Self {
-        self.family(name, help, "counter").sample(name, value)
+    pub fn counter(&mut self, name: &str, help: &str, value: impl Number) -> &mut Self {
+        self.register(name, help, ConstCounter::new(value))
     }
 
     pub fn gauges(
         &mut self,
         name: &str,
         help: &str,
-        label: &str,
-        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
+        label: &'static str,
+        samples: impl IntoIterator<Item = (impl Display, impl Number)>,
     ) -> &mut Self {
-        self.family(name, help, "gauge").labelled(name, label, samples)
+        self.register(name, help, Labelled::new(MetricType::Gauge, label, samples, ConstGauge::new))
     }
 
     pub fn counters(
         &mut self,
         name: &str,
         help: &str,
-        label: &str,
-        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
+        label: &'static str,
+        samples: impl IntoIterator<Item = (impl Display, impl Number)>,
     ) -> &mut Self {
-        self.family(name, help, "counter").labelled(name, label, samples)
+        self.register(name, help, Labelled::new(MetricType::Counter, label, samples, ConstCounter::new))
     }
 
     pub fn finish(&mut self) -> String {
-        std::mem::take(&mut self.text)
+        let mut text = String::new();
+        encode(&mut text, &self.registry).expect("a string takes any text");
+        text
     }
 
-    fn family(&mut self, name: &str, help: &str, kind: &str) -> &mut Self {
-        self.text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
+    /// Callers write names and help as a scrape shows them, and the registry adds both endings again.
+    fn register(&mut self, name: &str, help: &str, metric: impl Metric) -> &mut Self {
+        self.registry.register(name.trim_end_matches("_total"), help.trim_end_matches('.'), metric);
         self
     }
+}
 
-    fn sample(&mut self, series: &str, value: impl Display) -> &mut Self {
-        self.text += &format!("{series} {value}\n");
-        self
+/// Samples that differ in one label, in the order given.
+#[derive(Debug)]
+struct Labelled<M> {
+    kind: MetricType,
+    samples: Vec<([(&'static str, String); 1], M)>,
+}
+
+impl<M> Labelled<M> {
+    fn new<N>(
+        kind: MetricType,
+        label: &'static str,
+        samples: impl IntoIterator<Item = (impl Display, N)>,
+        metric: fn(N) -> M,
+    ) -> Self {
+        let samples = samples.into_iter().map(|(text, value)| ([(label, text.to_string())], metric(value)));
+        Self { kind, samples: samples.collect() }
+    }
+}
+
+impl<M: EncodeMetric> EncodeMetric for Labelled<M> {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.samples.iter().try_for_each(|(labels, metric)| metric.encode(encoder.encode_family(labels)?))
     }
 
-    fn labelled(
-        &mut self,
-        name: &str,
-        label: &str,
-        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
-    ) -> &mut Self {
-        for (text, value) in samples {
-            let text = text.to_string().replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-            self.sample(&format!("{name}{{{label}=\"{text}\"}}"), value);
-        }
-        self
+    fn metric_type(&self) -> MetricType {
+        self.kind
     }
 }
 
@@ -73,7 +96,7 @@ mod tests {
 
     #[test]
     fn a_label_stays_text() {
-        let text = Metrics::default().counters("bad_total", "Bad.", "operator", [("a\"} 1\nb\\", 2)]).finish();
+        let text = Metrics::default().counters("bad_total", "Bad.", "operator", [("a\"} 1\nb\\", 2u64)]).finish();
         assert_eq!(
             text,
             "# HELP bad_total Bad.\n# TYPE bad_total counter\nbad_total{operator=\"a\\\"} 1\\nb\\\\\"} 2\n"

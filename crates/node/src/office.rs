@@ -48,7 +48,7 @@ pub fn run(dir: &Path) -> Result<()> {
 pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let folder = Folder::at(dir);
     let _lock = folder.lock_patiently()?;
-    let (identity, roster, token) = (folder.identity()?, folder.roster()?, folder.token()?);
+    let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;
     let id = office_id(identity.public(), &roster)?;
     let run = RunId(getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?);
@@ -67,7 +67,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (to_driver, events) = Mailbox::new(transport.waker());
     let handle = Handle::new(id, run, &store, news.clone(), to_committer.clone(), to_driver.clone())?;
     let name = handle.office_name(id);
-    let server = api::Server::start(handle, &settings, &token)?;
+    let server = api::Server::start(handle, &folder, &settings)?;
     let committer = Committer::start(store, requests, to_driver.clone(), news.clone())?;
     let workers = Workers::start(settings.threads, &to_driver)?;
     tracing::info!(name, api = %server.address(), outbox, inbox, "office started");

@@ -1,31 +1,17 @@
 //! The ledgers of keyed messages, for checking offline. They hold nothing of any message's content.
 
+use super::access::Access;
 use super::error::Result;
 use super::listing::{self, Page, Source};
-use super::messages::{self, ExposureView, MessageView, State};
+use super::messages;
 use super::params::Query;
+use super::types::{AuditEntry, Message};
 use super::{Api, App};
 use crate::store::{Error, Filter, SentRow};
 use axum::response::Response;
-use serde::{Deserialize, Serialize};
-use splitmesh_flow::Ledger;
-use splitmesh_sharing::Shape;
+use serde::Deserialize;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-
-/// `sharing`, `shape` and `ledger` are null if the stored ledger fails its checksum.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct AuditEntry {
-    pub id: String,
-    pub to: String,
-    pub state: State,
-    pub cursor: String,
-    pub accepted_at: u64,
-    pub exposure: ExposureView,
-    pub sharing: Option<String>,
-    pub shape: Option<Shape>,
-    pub ledger: Option<Ledger>,
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,7 +20,8 @@ pub struct AuditQuery {
     limit: Option<NonZeroUsize>,
 }
 
-pub async fn export(api: App, Query(query): Query<AuditQuery>) -> Result<Response> {
+pub async fn export(api: App, access: Access, Query(query): Query<AuditQuery>) -> Result<Response> {
+    access.require_all_channels()?;
     let after = query.after.map(|after| messages::order_of(&api, &after)).transpose()?;
     listing::respond("ledgers", Ledgers(api.0), after, query.limit).await
 }
@@ -42,8 +29,8 @@ pub async fn export(api: App, Query(query): Query<AuditQuery>) -> Result<Respons
 struct Ledgers(Arc<Api>);
 
 impl Ledgers {
-    fn entry(&self, row: &SentRow, view: MessageView) -> Result<Option<AuditEntry>> {
-        let MessageView { id, to, state, cursor, accepted_at, exposure: Some(exposure), .. } = view else {
+    fn entry(&self, row: &SentRow, view: Message) -> Result<Option<AuditEntry>> {
+        let Message { id, to, state, cursor, accepted_at, exposure: Some(exposure), .. } = view else {
             return Ok(None);
         };
         let stored = match self.0.office.reader().ledger(row) {

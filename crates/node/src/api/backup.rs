@@ -1,7 +1,9 @@
 //! Streams a backup of the running store.
 
 use super::App;
-use super::error::{Code, Error, Result};
+use super::access::Access;
+use super::error::{Error, Result};
+use super::types::Code;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -11,7 +13,8 @@ use tokio::sync::mpsc;
 
 const CHUNK: usize = 256 << 10;
 
-pub async fn stream(api: App) -> Result<impl IntoResponse> {
+pub async fn stream(api: App, access: Access) -> Result<impl IntoResponse> {
+    access.require_all_channels()?;
     let turn = api.backups.clone().try_acquire_owned();
     let turn =
         turn.map_err(|_| Error::new(Code::Busy, "another backup is being taken: try again when it has ended"))?;

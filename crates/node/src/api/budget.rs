@@ -1,25 +1,31 @@
-//! Bounds the memory of all requests together. One that does not fit waits its turn.
+//! Bounds the memory of all bodies together. One that does not fit waits its turn.
+//!
+//! A turn is short, however slow the client: a body that outlasts it moves to a spool on disk.
 
-use super::error::{Code, Error, Result};
-use axum::body::{Body, BodyDataStream, HttpBody};
-use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
+use super::error::{Error, Result};
+use super::spool::Spool;
+use super::types::Code;
+use splitmesh_sharing::MAX_BODY;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 const UNIT: usize = 1024;
-const SMALL: usize = 256 << 10;
+pub const SMALL: usize = 256 << 10;
 const LONGEST_QUEUE: Duration = Duration::from_secs(60);
-/// A client that stops or trickles must not keep its reservation.
-const LONGEST_SILENCE: Duration = Duration::from_secs(20);
-const SLOWEST_BYTES_A_SECOND: u64 = 8 << 10;
+/// For a body of up to the largest message's size.
+const TURN: Duration = Duration::from_millis(100);
+const MOST_SPOOLED: usize = 1 << 30;
 
 /// Small bodies have a pool of their own, so that they never wait behind a large one.
 pub struct Budget {
     small: Pool,
     large: Pool,
+    spool_dir: PathBuf,
+    spool_room: Arc<Semaphore>,
 }
 
 struct Pool {
@@ -28,9 +34,10 @@ struct Pool {
 }
 
 impl Budget {
-    pub fn new(bytes: usize) -> Self {
+    pub fn new(bytes: usize, spool_dir: PathBuf) -> Self {
         let pool = |bytes| Pool { units: bytes / UNIT, free: Arc::new(Semaphore::new(bytes / UNIT)) };
-        Self { small: pool(bytes / 4), large: pool(bytes / 4 * 3) }
+        let spool_room = Arc::new(Semaphore::new(MOST_SPOOLED));
+        Self { small: pool(bytes / 4), large: pool(bytes / 4 * 3), spool_dir, spool_room }
     }
 
     /// What is larger than its whole pool takes all of it, and so goes alone.
@@ -42,84 +49,47 @@ impl Budget {
         permit.ok().and_then(|permit| permit.ok()).ok_or_else(busy)
     }
 
-    /// Reserves memory for a body of up to `limit` bytes. One of unknown length is taken to be small until it is not.
-    pub async fn admit(&self, body: Body, limit: usize) -> Result<Upload<'_>> {
-        let reserved = body.size_hint().exact().map_or(SMALL, |len| len as usize);
-        if reserved > limit {
-            return Err(too_large(limit));
-        }
-        let memory = self.reserve(reserved).await?;
-        Ok(Upload {
-            budget: self,
-            body: body.into_data_stream(),
-            limit,
-            reserved,
-            seen: 0,
-            began: Instant::now(),
-            memory,
+    pub fn spool(&self) -> Result<Spooled> {
+        let spool = Spool::create(&self.spool_dir).map_err(spool_failed)?;
+        Ok(Spooled { spool, room: take_room(&self.spool_room, 0)? })
+    }
+}
+
+/// Until when a body may keep the memory that it has just been given.
+pub fn end_of_turn(bytes: usize) -> Instant {
+    Instant::now() + TURN * bytes.div_ceil(MAX_BODY).max(1) as u32
+}
+
+/// A spool that counts against the budget.
+pub struct Spooled {
+    spool: Spool,
+    room: OwnedSemaphorePermit,
+}
+
+impl Spooled {
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.room.merge(take_room(self.room.semaphore(), bytes.len())?);
+        self.spool.write_all(bytes).map_err(spool_failed)
+    }
+
+    /// The function gives the next so many bytes.
+    pub fn replay(self) -> Result<impl FnMut(usize) -> Result<Vec<u8>> + Send> {
+        let (mut replay, room) = (self.spool.replay().map_err(spool_failed)?, self.room);
+        Ok(move |len| {
+            let (mut bytes, _still_counted) = (vec![0; len], &room);
+            replay.read_exact(&mut bytes).map_err(spool_failed)?;
+            Ok(bytes)
         })
     }
-
-    pub async fn read(&self, body: Body, limit: usize) -> Result<(Vec<u8>, OwnedSemaphorePermit)> {
-        let expected = body.size_hint().lower() as usize;
-        let mut upload = self.admit(body, limit).await?;
-        let mut bytes = Vec::with_capacity(expected);
-        while let Some(chunk) = upload.chunk().await? {
-            bytes.extend_from_slice(&chunk);
-        }
-        bytes.shrink_to_fit();
-        Ok((bytes, upload.memory))
-    }
 }
 
-pub struct Upload<'a> {
-    budget: &'a Budget,
-    body: BodyDataStream,
-    limit: usize,
-    reserved: usize,
-    seen: usize,
-    began: Instant,
-    pub memory: OwnedSemaphorePermit,
+fn take_room(room: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit> {
+    let busy = |_| Error::new(Code::Busy, "slow requests hold all the disk that this office lends them: try again");
+    room.clone().try_acquire_many_owned(bytes as u32).map_err(busy)
 }
 
-impl Upload<'_> {
-    pub fn chunks(&mut self) -> impl Stream<Item = Result<Bytes>> + Send {
-        stream::try_unfold(self, |upload| async move { Ok(upload.chunk().await?.map(|chunk| (chunk, upload))) })
-    }
-
-    async fn chunk(&mut self) -> Result<Option<Bytes>> {
-        let earned = self.began + Duration::from_secs(self.seen as u64 / SLOWEST_BYTES_A_SECOND);
-        let chunk = timeout_at(earned.min(Instant::now()) + LONGEST_SILENCE, self.body.next()).await;
-        let chunk = chunk.map_err(|_| Error::new(Code::Timeout, "the request's body is coming too slowly"))?;
-        let chunk = chunk.transpose().map_err(|error| Error::bad_request(format!("the body is broken: {error}")))?;
-        self.seen += chunk.as_ref().map_or(0, Bytes::len);
-        if self.seen > self.limit {
-            return Err(too_large(self.limit));
-        }
-        if self.seen > self.reserved {
-            drop(self.memory.split(self.memory.num_permits()));
-            self.memory = self.budget.reserve(self.limit).await?;
-            (self.reserved, self.began) = (self.limit, Instant::now());
-        }
-        Ok(chunk)
-    }
-}
-
-pub fn too_large(limit: usize) -> Error {
-    Error::new(Code::TooLarge, format!("over the limit of {} MiB ({limit} bytes): send it in pieces", limit >> 20))
-}
-
-/// Bytes that stay charged to a budget until the connection has sent them.
-pub fn charged(bytes: Vec<u8>, memory: OwnedSemaphorePermit) -> Bytes {
-    struct Charged(Vec<u8>, #[expect(dead_code, reason = "held until the bytes are dropped")] OwnedSemaphorePermit);
-
-    impl AsRef<[u8]> for Charged {
-        fn as_ref(&self) -> &[u8] {
-            &self.0
-        }
-    }
-
-    Bytes::from_owner(Charged(bytes, memory))
+fn spool_failed(error: io::Error) -> Error {
+    Error::new(Code::DiskFull, format!("this office cannot use its disk: {error}"))
 }
 
 #[cfg(test)]
@@ -129,34 +99,15 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn arriving(chunk: usize, every: Duration) -> Body {
-        Body::from_stream(stream::repeat(()).then(move |()| async move {
-            tokio::time::sleep(every).await;
-            Ok::<_, Error>(vec![0; chunk])
-        }))
-    }
-
     #[tokio::test(start_paused = true)]
     async fn large_bodies_take_turns_and_small_ones_pass_them() {
-        let budget = Budget::new(12 * MIB);
+        let budget = Budget::new(12 * MIB, std::env::temp_dir());
         let first = budget.reserve(8 * MIB).await.unwrap();
         let mut second = Box::pin(budget.reserve(8 * MIB));
         assert!((&mut second).now_or_never().is_none());
         assert!(budget.reserve(SMALL).now_or_never().is_some());
         drop(first);
         let _second = second.await.unwrap();
-        assert!(
-            budget.read(arriving(SMALL, Duration::ZERO), 8 * MIB).await.unwrap_err().to_string().contains("memory")
-        );
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_body_that_trickles_or_never_ends_gives_its_memory_back() {
-        let budget = Budget::new(12 * MIB);
-        for (chunk, refusal) in [(1, "too slowly"), (MIB, "over the limit")] {
-            let error = budget.read(arriving(chunk, Duration::from_secs(1)), 8 * MIB).await.unwrap_err();
-            assert!(error.to_string().contains(refusal), "{error}");
-        }
-        assert!([&budget.small, &budget.large].iter().all(|pool| pool.free.available_permits() == pool.units));
+        assert!(budget.reserve(8 * MIB).await.unwrap_err().to_string().contains("memory"));
     }
 }

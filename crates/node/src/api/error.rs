@@ -1,45 +1,28 @@
 //! Every failure is `{"error": CODE, "message": TEXT}`.
 
+use super::types::Code;
+pub use super::types::ErrorBody as Error;
 use crate::office::{Handle, Stopping};
 use crate::store::{self, Refusal};
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
-#[derive(Clone, Copy, Debug, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Code {
-    BadRequest,
-    Unauthorized,
-    NotFound,
-    UnknownRecipient,
-    UnknownMessage,
-    MethodNotAllowed,
-    Timeout,
-    IdempotencyConflict,
-    TooLate,
-    TooLarge,
-    RosterRefused,
-    Corrupt,
-    Internal,
-    Busy,
-    OutcomeUnknown,
-    OutboxFull,
-    DiskFull,
-}
+/// In characters. A message may quote a request, which may be of any length.
+const LONGEST_MESSAGE: usize = 400;
 
 impl Code {
     fn status(self) -> StatusCode {
         match self {
             Self::BadRequest => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Forbidden | Self::Revoked => StatusCode::FORBIDDEN,
             Self::NotFound | Self::UnknownRecipient | Self::UnknownMessage => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Timeout => StatusCode::REQUEST_TIMEOUT,
-            Self::IdempotencyConflict | Self::TooLate => StatusCode::CONFLICT,
+            Self::AmbiguousRecipient | Self::IdempotencyConflict | Self::TooLate => StatusCode::CONFLICT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -49,16 +32,15 @@ impl Code {
     }
 }
 
-#[derive(Debug, Serialize, thiserror::Error)]
-#[error("{message}")]
-pub struct Error {
-    error: Code,
-    message: String,
-}
-
 impl Error {
     pub fn new(code: Code, message: impl Into<String>) -> Self {
-        Self { error: code, message: message.into() }
+        let mut message = message.into();
+        let starts: Vec<_> = message.char_indices().map(|(at, _)| at).take(LONGEST_MESSAGE + 1).collect();
+        if starts.len() > LONGEST_MESSAGE {
+            let tail = message.char_indices().nth_back(LONGEST_MESSAGE / 2).map_or(0, |(at, _)| at);
+            message = format!("{}...{}", &message[..starts[LONGEST_MESSAGE / 2]], &message[tail..]);
+        }
+        Self { error: code, message }
     }
 
     pub fn bad_request(message: impl Into<String>) -> Self {
@@ -113,6 +95,7 @@ impl From<Stopping> for Error {
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        (self.error.status(), Json(self)).into_response()
+        let challenge = (self.error == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.error.status(), challenge, Json(self)).into_response()
     }
 }

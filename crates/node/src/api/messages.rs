@@ -1,13 +1,15 @@
 //! The state of messages that this office has accepted.
 
-use super::error::{Code, Error, Result};
-use super::listing::{self, Page, Source};
+use super::access::Access;
+use super::error::{Error, Result};
+use super::listing::{self, Order, Page, Source};
 use super::params::{self, Id, Query, Seconds};
+use super::types::{Code, ExposureView, Message, OperatorShares, State};
 use super::{Api, App};
 use crate::store::{Filter, SentRow, Stage};
 use axum::Json;
 use axum::response::Response;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::{Activity, MessageId, Progress};
 use splitmesh_roster::Roster;
@@ -15,108 +17,69 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum State {
-    Waiting,
-    Sending,
-    Overdue,
-    Delivered,
-    Collected,
-    Failed,
-}
-
-impl State {
-    fn stage(self) -> Stage {
-        match self {
-            Self::Waiting | Self::Sending => Stage::Pending,
-            Self::Overdue => Stage::Overdue,
-            Self::Delivered => Stage::Delivered,
-            Self::Collected => Stage::Collected,
-            Self::Failed => Stage::Failed,
-        }
+fn stage(state: State) -> Stage {
+    match state {
+        State::Waiting | State::Sending => Stage::Pending,
+        State::Overdue => Stage::Overdue,
+        State::Delivered => Stage::Delivered,
+        State::Collected => Stage::Collected,
+        State::Failed => Stage::Failed,
     }
 }
 
-#[derive(Serialize)]
-pub struct MessageView {
-    pub id: String,
-    pub to: String,
-    pub state: State,
-    reason: Option<&'static str>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    maybe_delivered: bool,
-    pub exposure: Option<ExposureView>,
-    bytes: u32,
-    filename: Option<String>,
-    pub accepted_at: u64,
-    pub cursor: String,
+fn exposure_view(exposure: &Exposure, roster: &Roster) -> ExposureView {
+    let by_operator = (exposure.by_operator.iter())
+        .map(|&(id, shares)| OperatorShares { operator: super::roster::operator_name(roster, id), shares })
+        .collect();
+    ExposureView { z: exposure.z, k: exposure.k, worst_coalition: exposure.worst_coalition, by_operator }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ExposureView {
-    pub z: u16,
-    pub k: u16,
-    pub worst_coalition: u16,
-    pub by_operator: Vec<OperatorShares>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OperatorShares {
-    pub operator: String,
-    pub shares: u16,
-}
-
-impl ExposureView {
-    fn new(exposure: &Exposure, roster: &Roster) -> Self {
-        let by_operator = (exposure.by_operator.iter())
-            .map(|&(id, shares)| OperatorShares { operator: super::roster::operator_name(roster, id), shares })
-            .collect();
-        Self { z: exposure.z, k: exposure.k, worst_coalition: exposure.worst_coalition, by_operator }
-    }
-}
-
-impl MessageView {
-    fn new(api: &Api, row: &SentRow, activity: Option<Activity>) -> Self {
-        let (state, reason) = match (row.progress, activity) {
-            (Progress::Pending, Some(Activity::Waiting(reason))) => (State::Waiting, Some(reason.code())),
-            (Progress::Pending, _) => (State::Sending, None),
-            (Progress::Overdue(reason), _) => (State::Overdue, Some(reason.code())),
-            (Progress::Delivered, _) => (State::Delivered, None),
-            (Progress::DeliveredButLost, _) => (State::Delivered, Some("lost_by_recipient")),
-            (Progress::Collected, _) => (State::Collected, None),
-            (Progress::Failed { reason, .. }, _) => (State::Failed, Some(reason.code())),
-        };
-        Self {
-            id: row.id.to_string(),
-            to: api.office.office_name(row.id.to),
-            state,
-            reason,
-            maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
-            exposure: row.exposure.as_ref().map(|exposure| ExposureView::new(exposure, &api.office.roster())),
-            bytes: row.bytes(),
-            filename: api.office.reader().filename(row),
-            accepted_at: row.accepted_at,
-            cursor: row.order.to_string(),
-        }
-    }
-}
+type Standing = (State, Option<&'static str>);
 
 /// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
-pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<MessageView>> {
-    let is_pending = |row: &SentRow| Stage::from(row.progress) == Stage::Pending;
-    let pending: Vec<MessageId> = rows.iter().filter(|row| is_pending(row)).map(|row| row.id).collect();
+async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
+    let pending: Vec<_> = rows.iter().filter(|row| row.progress == Progress::Pending).map(|row| row.id).collect();
     let mut activities = Vec::new();
-    if !pending.is_empty() {
+    if !pending.is_empty() && !api.is_revoked() {
         activities =
             api.office.ask(move |office, _, _| pending.iter().map(|&id| office.activity(id)).collect()).await?;
     }
     let mut activities = activities.into_iter();
-    let view = |row| MessageView::new(api, row, if is_pending(row) { activities.next() } else { None });
-    Ok(rows.iter().map(view).collect())
+    let standing = |row: &SentRow| match row.progress {
+        Progress::Pending => match activities.next() {
+            Some(Activity::Waiting(reason)) => (State::Waiting, Some(reason.code())),
+            Some(Activity::Sending) => (State::Sending, None),
+            None => (State::Waiting, Some("sender_revoked")),
+        },
+        Progress::Overdue(reason) => (State::Overdue, Some(reason.code())),
+        Progress::Delivered => (State::Delivered, None),
+        Progress::DeliveredButLost => (State::Delivered, Some("lost_by_recipient")),
+        Progress::Collected => (State::Collected, None),
+        Progress::Failed { reason, .. } => (State::Failed, Some(reason.code())),
+    };
+    Ok(rows.iter().map(standing).collect())
 }
 
-pub async fn view(api: &Api, id: MessageId) -> Result<MessageView> {
+fn message(api: &Api, row: &SentRow, (state, reason): Standing) -> Message {
+    Message {
+        id: row.id.to_string(),
+        to: api.office.office_name(row.id.to),
+        state,
+        reason: reason.map(str::to_owned),
+        maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
+        exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
+        bytes: row.bytes(),
+        filename: api.office.reader().filename(row),
+        accepted_at: row.accepted_at,
+        cursor: row.order.to_string(),
+    }
+}
+
+pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
+    Ok(rows.iter().zip(standings(api, rows).await?).map(|(row, standing)| message(api, row, standing)).collect())
+}
+
+pub async fn view(api: &Api, id: MessageId) -> Result<Message> {
     Ok(views(api, &[row(api, id)?]).await?.remove(0))
 }
 
@@ -136,7 +99,8 @@ pub struct ShowQuery {
     wait_s: Seconds,
 }
 
-pub async fn show(api: App, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<MessageView>> {
+pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
+    access.require_channel(None)?;
     let end = query.wait_s.end_of_wait();
     let mut watch = api.office.news.watch(id);
     while Instant::now() < end && is_undecided(&row(&api, id)?) {
@@ -145,7 +109,8 @@ pub async fn show(api: App, Id(id): Id, Query(query): Query<ShowQuery>) -> Resul
     view(&api, id).await.map(Json)
 }
 
-pub async fn cancel(api: App, Id(id): Id) -> Result<Json<MessageView>> {
+pub async fn cancel(api: App, access: Access, Id(id): Id) -> Result<Json<Message>> {
+    access.require_channel(None)?;
     if is_undecided(&row(&api, id)?) {
         api.office.cancel(id).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     }
@@ -154,14 +119,6 @@ pub async fn cancel(api: App, Id(id): Id) -> Result<Json<MessageView>> {
         State::Delivered | State::Collected => Err(Error::new(Code::TooLate, format!("{id} has been delivered"))),
         _ => Ok(Json(view)),
     }
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Order {
-    #[default]
-    Oldest,
-    Newest,
 }
 
 #[derive(Deserialize)]
@@ -175,10 +132,11 @@ pub struct ListQuery {
     order: Order,
 }
 
-pub async fn list(api: App, Query(query): Query<ListQuery>) -> Result<Response> {
-    let to = query.to.map(|name| params::recipient(&api, &name)).transpose()?;
+pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<Response> {
+    access.require_channel(None)?;
+    let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
     let after = query.after.map(|after| order_of(&api, &after)).transpose()?;
-    let filter = Filter { stage: query.state.map(State::stage), to, after, newest_first: query.order == Order::Newest };
+    let filter = Filter { stage: query.state.map(stage), to, after, newest_first: query.order == Order::Newest };
     listing::respond("messages", Sent { api: api.0, filter, state: query.state }, after, query.limit).await
 }
 
@@ -198,12 +156,14 @@ struct Sent {
 }
 
 impl Source for Sent {
-    type Item = MessageView;
+    type Item = Message;
 
-    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<MessageView>> {
+    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
         let rows = self.api.office.reader().list_sent(Filter { after, ..self.filter }, asked)?;
-        let mut items = views(&self.api, &rows).await?;
-        items.retain(|view| self.state.is_none_or(|state| state == view.state));
+        let items = (rows.iter().zip(standings(&self.api, &rows).await?))
+            .filter(|(_, (state, _))| self.state.is_none_or(|wanted| wanted == *state))
+            .map(|(row, standing)| message(&self.api, row, standing))
+            .collect();
         Ok(Page { items, resume_after: listing::resume_after(&rows, asked, |row| row.order) })
     }
 }

@@ -1,13 +1,16 @@
 //! Extractors whose refusals are JSON like every other error.
 
 use super::Api;
-use super::error::{Code, Error, Result};
+use super::access::Access;
+use super::error::{Error, Result};
+use super::types::{Code, check_channel};
 use axum::extract::{self, FromRequestParts};
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use splitmesh_protocol::MessageId;
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{NameError, OfficeId};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -56,8 +59,20 @@ impl Seconds {
     }
 }
 
-pub fn recipient(api: &Api, name: &str) -> Result<OfficeId> {
-    api.office.roster().office_named(name).ok_or_else(|| {
-        Error::new(Code::UnknownRecipient, format!("no office is named {name:?}: /v1/offices lists them all"))
+pub fn office(api: &Api, name: &str) -> Result<OfficeId> {
+    api.office.roster().find_office(name).map_err(|error| match error {
+        NameError::Unknown { .. } => Error::new(Code::UnknownRecipient, error.to_string()),
+        NameError::Ambiguous { .. } => Error::new(Code::AmbiguousRecipient, error.to_string()),
     })
+}
+
+pub fn channel(name: String) -> Result<String> {
+    check_channel(&name).map(|()| name).map_err(Error::bad_request)
+}
+
+/// The channels that a list covers: the one asked for, or else those of the token. `None` for all.
+pub fn channels(access: &Access, asked: Option<String>) -> Result<Option<BTreeSet<String>>> {
+    let Some(name) = asked.map(channel).transpose()? else { return Ok(access.channels().cloned()) };
+    access.require_channel(Some(&name))?;
+    Ok(Some(BTreeSet::from([name])))
 }

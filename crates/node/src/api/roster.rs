@@ -1,7 +1,8 @@
 //! Who is in the network, and handing it signed changes.
 
 use super::App;
-use super::error::{Code, Error, Result};
+use super::error::{Error, Result};
+use super::types::Code;
 use axum::Json;
 use axum::body::Body;
 use axum::http::header;

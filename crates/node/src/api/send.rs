@@ -1,18 +1,22 @@
 //! Accepting messages, one or many.
 
-use super::budget::too_large;
-use super::error::{Code, Error, Result};
-use super::messages::{self, State};
+use super::access::Access;
+use super::error::{Error, Result};
+use super::messages;
 use super::params::{self, Query, Seconds};
+use super::types::{Code, Messages, Receipt, State};
+use super::upload::Upload;
 use super::{Api, App};
 use crate::store::{Admission, Draft, RetryKey};
 use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
-use serde::{Deserialize, Serialize};
+use futures_util::{TryStreamExt, future};
+use serde::Deserialize;
 use splitmesh_protocol::Content;
 use splitmesh_sharing::{Envelope, MAX_BODY};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -21,113 +25,128 @@ const LONGEST_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
+/// The most that the parser may be fed while it looks for the end of a part's headers.
+const MAX_PART_HEAD: usize = 64 << 10;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Options {
-    to: Option<String>,
-    deadline_s: Option<Seconds>,
-    filename: Option<String>,
-}
-
-#[derive(Serialize)]
-struct Receipt {
-    id: String,
-    state: State,
+    pub to: Option<String>,
+    pub deadline_s: Option<Seconds>,
+    pub filename: Option<String>,
+    /// In place of the header, for clients that cannot choose theirs.
+    pub content_type: Option<String>,
 }
 
 pub async fn one(
     api: App,
-    Query(options): Query<Options>,
+    access: Access,
+    Query(mut options): Query<Options>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let blank = blank_draft(&api, options, &headers)?;
-    let key = idempotency_key(&headers)?;
+    options.content_type = options.content_type.or(text(&headers, header::CONTENT_TYPE.as_str())?);
+    let blank = blank_draft(&api, &access, options)?;
+    let key = idempotency_key(&access, &headers)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    let mut receipts = accept(&api, vec![fill(blank, key, body)], memory).await?;
+    access.confirm(&api)?;
+    let mut receipts = accept(&api, vec![fill(blank, key.as_deref(), body)], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
 }
 
 pub async fn batch(
     api: App,
+    access: Access,
     Query(defaults): Query<Options>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
     let boundary = boundary(&headers)?;
-    let batch_key = idempotency_key(&headers)?;
-    let mut upload = api.uploads.admit(body, MAX_BATCH_BYTES).await?;
-    let mut parts = multer::Multipart::new(upload.chunks(), boundary);
-    let mut drafts = Vec::new();
-    while let Some(part) = parts.next_field().await? {
-        let index = drafts.len();
+    let batch_key = idempotency_key(&access, &headers)?;
+    let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
+    // The parser has no limit of its own on headers, and would hold all that it is fed.
+    let room_for_head = AtomicUsize::new(MAX_PART_HEAD);
+    let chunks = chunks.and_then(|chunk| {
+        let room =
+            room_for_head.fetch_update(Relaxed, Relaxed, |room| (room > 0).then(|| room.saturating_sub(chunk.len())));
+        future::ready(room.map(|_| chunk).map_err(|_| Error::new(Code::TooLarge, "a part's headers are over 64 KiB")))
+    });
+    let mut parts = multer::Multipart::new(chunks, boundary);
+    let mut blanks = Vec::new();
+    while let Some(part) = upload.wait_for(parts.next_field()).await?? {
+        let index = blanks.len();
         if index == MAX_BATCH_PARTS {
             return Err(Error::new(Code::TooLarge, format!("a batch has at most {MAX_BATCH_PARTS} parts")));
         }
-        // A header cannot hold a zero byte, so this is no client's own key.
-        let key = batch_key.map(|key| [key, &[0], &index.to_be_bytes()].concat());
-        drafts.push(read_part(&api, part, defaults.clone(), key).await.map_err(|error| error.in_part(index))?);
+        let in_part = |error: Error| error.in_part(index);
+        let options = part_options(&part, defaults.clone()).map_err(in_part)?;
+        let key = part_key(&access, part.headers(), batch_key.as_deref(), index).map_err(in_part)?;
+        blanks.push((blank_draft(&api, &access, options).map_err(in_part)?, key));
+        room_for_head.store(usize::MAX, Relaxed);
+        upload.add_part(part.map_err(Error::from), 0, MAX_BODY).await.map_err(in_part)?;
+        room_for_head.store(MAX_PART_HEAD, Relaxed);
     }
-    if drafts.is_empty() {
+    if blanks.is_empty() {
         return Err(Error::bad_request("a batch needs at least one part"));
     }
     drop(parts);
-    let count = drafts.len();
+    let (bodies, memory) = upload.finish().await?;
+    access.confirm(&api)?;
+    let count = blanks.len();
+    let mut drafts: Vec<_> =
+        blanks.into_iter().zip(bodies).map(|((blank, key), body)| fill(blank, key.as_deref(), body)).collect();
     for draft in drafts.iter_mut().filter(|_| batch_key.is_some()) {
         draft.retry = draft.retry.map(|key| key.among(count));
     }
-    let receipts = accept(&api, drafts, upload.memory).await?;
-    Ok((StatusCode::ACCEPTED, Json(serde_json::json!({ "messages": receipts }))))
+    Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
 }
 
-async fn read_part(api: &Api, mut part: multer::Field<'_>, defaults: Options, key: Option<Vec<u8>>) -> Result<Draft> {
-    let headers = part.headers();
-    let options = Options {
-        to: text(headers, "to")?.or(defaults.to).or(part.name().map(str::to_owned)),
-        deadline_s: text(headers, "deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
+fn part_options(part: &multer::Field<'_>, defaults: Options) -> Result<Options> {
+    let header = |name| text(part.headers(), name);
+    Ok(Options {
+        to: header("to")?.or(defaults.to).or(part.name().map(str::to_owned)),
+        deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
         filename: part.file_name().map(str::to_owned).or(defaults.filename),
-    };
-    let blank = blank_draft(api, options, headers)?;
-    let key = match (idempotency_key(headers)?, key) {
-        (Some(_), Some(_)) => {
-            return Err(Error::bad_request("put `Idempotency-Key` on the batch or its parts, not both"));
-        }
-        (own, from_batch) => own.map(<[u8]>::to_vec).or(from_batch),
-    };
-    let (mut chunks, mut len) = (Vec::new(), 0);
-    while let Some(chunk) = part.chunk().await? {
-        len += chunk.len();
-        if len > MAX_BODY {
-            return Err(too_large(MAX_BODY));
-        }
-        chunks.push(chunk);
+        content_type: defaults.content_type.or(header("content-type")?),
+    })
+}
+
+fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, index: usize) -> Result<Option<Vec<u8>>> {
+    match (idempotency_key(access, headers)?, batch_key) {
+        (Some(_), Some(_)) => Err(Error::bad_request("put `Idempotency-Key` on the batch or its parts, not both")),
+        // A header cannot hold a zero byte, so this is no client's own key.
+        (None, Some(key)) => Ok(Some([key, &[0], &index.to_be_bytes()].concat())),
+        (own, None) => Ok(own),
     }
-    Ok(fill(blank, key.as_deref(), chunks.concat()))
 }
 
 /// All that can be checked before the body is read.
-fn blank_draft(api: &Api, options: Options, headers: &HeaderMap) -> Result<Draft> {
+pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft> {
     let name = options.to.ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
-    let to = params::recipient(api, &name)?;
+    access.require_channel(None)?;
+    let to = params::office(api, &name)?;
     let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
         return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));
     }
-    let filename = options.filename.filter(|name| !name.is_empty());
-    let envelope = Envelope { filename, content_type: text(headers, header::CONTENT_TYPE.as_str())? };
+    let envelope =
+        Envelope { filename: options.filename.filter(|name| !name.is_empty()), content_type: options.content_type };
     envelope.validate().map_err(|error| Error::bad_request(error.to_string()))?;
     Ok(Draft { to, content: Content { envelope, body: Default::default() }, deadline, retry: None })
 }
 
-fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
+/// `key` comes from [`Access::own_key`].
+pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
     draft.retry = key.map(|key| RetryKey::new(key, &body));
     draft.content.body = body.into();
     draft
 }
 
-async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+    if api.is_revoked() {
+        return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
+    }
     let admissions =
         api.office.accept(drafts, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     let mut receipts = Vec::with_capacity(admissions.len());
@@ -151,12 +170,12 @@ fn seconds(text: &str) -> Result<Seconds> {
     seconds.ok_or_else(|| Error::bad_request("`Deadline-S` must be a number of seconds"))
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
+pub fn idempotency_key(access: &Access, headers: &HeaderMap) -> Result<Option<Vec<u8>>> {
     match headers.get(IDEMPOTENCY_KEY).map(|key| key.as_bytes()) {
         Some(key) if key.is_empty() || key.len() > MAX_KEY_LEN => {
             Err(Error::bad_request(format!("`Idempotency-Key` must have 1 to {MAX_KEY_LEN} bytes")))
         }
-        key => Ok(key),
+        key => Ok(key.map(|key| access.own_key(key))),
     }
 }
 

@@ -1,15 +1,22 @@
 //! The API's thread and its connections.
 
 use super::budget::Budget;
-use super::{Api, router};
+use super::connections::{Connection, Connections, Holder};
+use super::routes::router;
+use super::state::Api;
+use super::tokens::{Digest, TokenFiles};
+use crate::folder::Folder;
 use crate::office::Handle;
 use crate::settings::OfficeSettings;
 use anyhow::{Context, Result};
 use axum::Router;
+use futures_util::future::select;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -17,9 +24,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
-const MAX_CONNECTIONS: usize = 4096;
+const MAX_CONNECTIONS: u64 = 4096;
 const BACKLOG: u32 = 1024;
-/// A connection's buffer, which also limits a request's headers.
+const LONGEST_HEAD: usize = 32 << 10;
 const CONNECTION_BUFFER: usize = 128 << 10;
 const IDLE_CONNECTION: Duration = Duration::from_secs(600);
 /// A client that stops reading holds memory, or keeps a backup open, for no longer than this.
@@ -37,23 +44,30 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(office: Handle, settings: &OfficeSettings, token: &str) -> Result<Self> {
+    pub fn start(office: Handle, folder: &Folder, settings: &OfficeSettings) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime
             .block_on(async { listen(settings.api) })
             .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
+        let key = office.roster().office(office.id).context("this office is not in its roster")?.key;
         let router = router(Arc::new(Api {
             office,
-            token: blake3::hash(token.as_bytes()),
-            uploads: Budget::new(budget),
-            downloads: Budget::new(budget),
+            key,
+            own_token: Digest::of(&folder.token()?),
+            scoped_tokens: TokenFiles::of(folder),
+            uploads: Budget::new(budget, folder.data_path()),
+            downloads: Budget::new(budget, folder.data_path()),
+            leases: Default::default(),
             backups: Arc::new(Semaphore::new(1)),
         }));
+        // The links and the store need files too.
+        let (most_files, _) = rlimit::Resource::NOFILE.get()?;
+        let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
-            runtime.spawn(accept(listener, router));
+            runtime.spawn(accept(listener, router, connections));
             let _ = runtime.block_on(stopped);
         })?;
         Ok(Self { address, stop, thread })
@@ -89,16 +103,17 @@ fn tune(socket: &socket2::Socket, address: SocketAddr) -> std::io::Result<()> {
     socket.set_tcp_user_timeout(Some(LONGEST_UNREAD))
 }
 
-async fn accept(listener: TcpListener, router: Router) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                let router = router.clone();
+async fn accept(listener: TcpListener, router: Router, connections: Connections) {
+    loop {
+        match listener.accept().await.and_then(|(stream, client)| Ok((stream.local_addr()?, stream, client))) {
+            Ok((office, stream, client)) => {
+                let (router, (connection, evicted)) = (router.clone(), connections.open(client, office));
                 tokio::spawn(async move {
-                    serve(stream, router).await;
-                    drop(place);
+                    select(evicted, pin!(serve_once_it_speaks(stream, router, &connection))).await;
+                    connection.closed();
                 });
+                // Those who have just come may then show their tokens before a crowd pushes them out.
+                tokio::task::yield_now().await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
@@ -108,12 +123,26 @@ async fn accept(listener: TcpListener, router: Router) {
     }
 }
 
-async fn serve(mut stream: TcpStream, router: Router) {
+async fn serve_once_it_speaks(stream: TcpStream, router: Router, connection: &Connection) {
+    if timeout(IDLE_CONNECTION, stream.readable()).await.is_ok() {
+        // Boxed, so that a silent connection takes no memory for it.
+        Box::pin(serve(stream, router, connection)).await;
+    }
+}
+
+async fn serve(mut stream: TcpStream, router: Router, connection: &Connection) {
+    connection.belongs_to(Holder::Stranger);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(connection.clone());
+        router.call(request)
+    });
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_CONNECTION)
+        .max_header_size(LONGEST_HEAD)
         .max_buf_size(CONNECTION_BUFFER)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(&mut stream), service)
         .await;
     match served {
         // Closing on a body that is still coming would reset the connection, and the client would never see the error.

@@ -1,64 +1,39 @@
 //! How the office is doing, as JSON and for Prometheus.
 
+use super::access::Access;
 use super::error::Result;
+use super::types::{Right, Status, StoreStatus, TokenInfo, WarningCount};
 use super::{Api, App};
 use crate::metrics::{CONTENT_TYPE, Metrics};
 use axum::Json;
 use axum::http::header;
 use axum::response::IntoResponse;
-use serde::{Deserialize, Serialize};
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
-
-/// The answer to `GET /v1/status`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Status {
-    pub name: String,
-    pub version: String,
-    #[serde(flatten)]
-    pub office: OfficeStatus,
-    pub store: StoreStatus,
-    /// Why changes to the roster are in force but not on disk.
-    pub roster_error: Option<String>,
-    pub warnings: Vec<WarningCount>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreStatus {
-    pub outbox_messages: u64,
-    pub outbox_bytes: u64,
-    pub inbox_messages: u64,
-    pub inbox_bytes: u64,
-    pub commits: u64,
-    /// An office of version 0.1 reports no history.
-    #[serde(default)]
-    pub history_bytes: u64,
-    #[serde(default)]
-    pub history_limit_bytes: u64,
-    #[serde(default)]
-    pub history_forgotten_early: u64,
-    pub disk_free_bytes: u64,
-    pub disk_full: bool,
-    /// Why keys, receipts or deliveries are not being stored.
-    pub write_error: Option<String>,
-    /// Why a message was refused in the last minute, unless one has been accepted since.
-    pub disk_refusal: Option<String>,
-}
-
-/// One kind of warning since the start, such as a rollback, with the latest of them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WarningCount {
-    pub kind: String,
-    pub message: String,
-    pub count: u64,
-}
 
 pub async fn json(api: App) -> Result<Json<Status>> {
     let mut status = gather(&api).await?;
-    if status.store.disk_full {
-        status.office.can_send = false;
-        status.office.why_not = Some("this office's disk is full: free some space".into());
+    let disk_trouble = match &status.store.write_error {
+        Some(cause) => Some(format!("this office cannot write to its disk: {cause}")),
+        None => status.store.disk_full.then(|| "this office's disk is full: free some space".into()),
+    };
+    if disk_trouble.is_some() && !status.office.revoked {
+        (status.office.can_send, status.office.why_not) = (false, disk_trouble);
     }
     Ok(Json(status))
+}
+
+/// What any token may know: its own scope, and whether mail can leave.
+pub async fn of_token(api: App, access: Access) -> Result<Json<TokenInfo>> {
+    let Json(Status { name: office, office: OfficeStatus { can_send, why_not, .. }, .. }) = json(api).await?;
+    let rights = [Right::Send, Right::Read, Right::Metrics, Right::Admin];
+    Ok(Json(TokenInfo {
+        name: access.name().map(str::to_owned),
+        can: rights.into_iter().filter(|right| access.can(*right)).collect(),
+        channels: access.channels().map(|channels| channels.iter().cloned().collect()),
+        office,
+        can_send,
+        why_not,
+    }))
 }
 
 async fn gather(api: &Api) -> Result<Status> {
@@ -118,7 +93,7 @@ pub async fn metrics(api: App) -> Result<impl IntoResponse> {
 fn sending_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
     let counters = &office.counters;
     metrics
-        .gauge("splitmesh_safe_plan", "1 if the live links allow a safe plan.", u8::from(office.can_send))
+        .gauge("splitmesh_safe_plan", "1 if the live links allow a safe plan.", u32::from(office.can_send))
         .gauge("splitmesh_undelivered_messages", "Messages neither delivered nor failed.", office.undelivered)
         .gauge("splitmesh_oldest_waiting_seconds", "The longest wait among them, in this run.", office.oldest_waiting_s)
         .gauge("splitmesh_memory_bytes", "Memory held for messages in flight.", office.memory_bytes)
@@ -161,6 +136,6 @@ fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {
         .gauge("splitmesh_history_limit_bytes", "The limit on that space.", store.history_limit_bytes)
         .counter("splitmesh_history_forgotten_early_total", "Ledgers that it cut short.", store.history_forgotten_early)
         .gauge("splitmesh_disk_free_bytes", "Free space on the store's disk.", store.disk_free_bytes)
-        .gauge("splitmesh_disk_full", "1 while new messages are refused for lack of disk.", u8::from(store.disk_full))
+        .gauge("splitmesh_disk_full", "1 while new messages are refused for lack of disk.", u32::from(store.disk_full))
         .counter("splitmesh_commits_total", "Commits in the life of the store.", store.commits);
 }

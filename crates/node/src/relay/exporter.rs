@@ -84,6 +84,6 @@ fn render(relay: &RelayStats, links: LinkStats, notices: &Notices) -> String {
         .counters("splitmesh_relay_dropped_frames_total", "Frames dropped.", "reason", drops)
         .counter("splitmesh_relay_refused_links_total", "Connections refused.", relay.refused_links)
         .counter("splitmesh_relay_tls_errors_total", "Connections ended by a TLS error.", links.tls_errors)
-        .counters("splitmesh_relay_warnings_total", "Warnings, logged or not.", "kind", notices.counts())
+        .counters("splitmesh_relay_warnings_total", "Warnings, logged or not.", "kind", notices.counts().clone())
         .finish()
 }

@@ -86,3 +86,18 @@ fn a_long_list_is_filtered_and_paged() {
     assert_eq!(list(&format!("after={}", text(&office.message(&sent[1197])["cursor"]))), sent[1198..]);
     assert_eq!(list("order=newest&limit=1"), sent[1199..]);
 }
+
+#[test]
+fn a_revoked_office_refuses_new_mail_with_the_cause() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    let (path, key) = ("/v1/messages?to=office-1", &[("Idempotency-Key", "before")]);
+    let id = text(&office.post(path, key, b"x").json(202)["id"]);
+    let revocation = network.founded.revoke(splitmesh_roster::OfficeId(0)).unwrap();
+    office.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&[revocation])).json(200);
+
+    assert!(office.post(path, &[], b"x").error(403, "revoked").contains("revoked"));
+    office.batch("", &multipart([("To: office-1\r\n", vec![])])).error(403, "revoked");
+    assert_eq!(office.message(&id)["reason"], "sender_revoked");
+    assert!(text(&office.get("/v1/status").json(200)["why_not"]).contains("revoked"));
+}

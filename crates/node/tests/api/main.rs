@@ -4,6 +4,9 @@
 mod harness;
 
 mod accepting;
+mod crowding;
 mod delivering;
 mod keeping;
+mod scopes;
 mod surface;
+mod workers;

@@ -105,8 +105,8 @@ fn check_against_description(method: &str, path: &str, answer: &Answer) {
     let Some(content) = resolve(response).get("content") else { return assert!(answer.body.is_empty()) };
     let media_type = answer.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
     let media = content.get(media_type).unwrap_or_else(|| panic!("{method} {path}: {media_type} is not described"));
-    if let Some(schema) = media.get("schema") {
-        check_schema(schema, answer);
+    if media_type == "application/json" {
+        check_schema(&media["schema"], answer);
     }
 }
 

@@ -7,6 +7,7 @@ mod client;
 pub use client::{Client, multipart};
 
 use serde_json::Value;
+use splitmesh_node::api::{Right, Scope, TokenFiles};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::{Carrier, Clock, Links, Tcp, Transport, Waker};
 use splitmesh_node::settings::OfficeSettings;
@@ -119,6 +120,17 @@ impl Office {
     pub fn has_on_disk(&self, bytes: &[u8]) -> bool {
         let holds = |file: Vec<u8>| file.windows(bytes.len()).any(|window| window == bytes);
         std::fs::read_dir(self.data()).unwrap().any(|file| holds(std::fs::read(file.unwrap().path()).unwrap()))
+    }
+
+    /// A client with a new scoped token.
+    pub fn scoped(&self, name: &str, can: &[Right], channels: &[&str]) -> Client {
+        let channels = (!channels.is_empty()).then(|| channels.iter().map(|name| name.to_string()).collect());
+        let token = self.tokens().create(name, Scope { can: can.iter().copied().collect(), channels });
+        Client::new(self.address, token.unwrap())
+    }
+
+    pub fn tokens(&self) -> TokenFiles {
+        TokenFiles::of(&Folder::at(self.dir.path()))
     }
 
     pub fn send(&self, to: &str, body: &[u8]) -> String {

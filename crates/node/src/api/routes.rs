@@ -1,0 +1,59 @@
+//! Every path, and the right that it needs.
+
+use super::access::{self, Access};
+use super::error::{Error, Result};
+use super::types::{Code, Right};
+use super::{Api, audit, backup, claim, inbox, messages, roster, send, status};
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::{from_fn_with_state, map_request_with_state};
+use axum::routing::{get, post};
+use std::sync::Arc;
+
+const OPENAPI: &str = include_str!("openapi.json");
+
+pub fn router(api: Arc<Api>) -> Router {
+    let sending = Router::new()
+        .route("/v1/messages", post(send::one).get(messages::list))
+        .route("/v1/messages/{id}", get(messages::show).delete(messages::cancel))
+        .route("/v1/batch", post(send::batch));
+    let reading = Router::new()
+        .route("/v1/inbox", get(inbox::list))
+        .route("/v1/inbox/bodies", get(inbox::bodies))
+        .route("/v1/inbox/claim", post(claim::claim))
+        .route("/v1/inbox/{id}", get(inbox::bytes).delete(inbox::collect))
+        .route("/v1/collect", post(inbox::collect_many));
+    let administering = Router::new()
+        .route("/v1/roster", post(roster::submit).get(roster::export))
+        .route("/v1/audit", get(audit::export))
+        .route("/v1/backup", get(backup::stream));
+    let directory = Router::new().route("/v1/offices", get(roster::offices));
+
+    let wrong_method =
+        async || Error::new(Code::MethodNotAllowed, "this path takes other methods: see the Allow header");
+    let open = crate::page::router().route("/healthz", get(access::health)).method_not_allowed_fallback(wrong_method);
+    Router::new()
+        .merge(needing(&[Right::Send], sending))
+        .merge(needing(&[Right::Read], reading))
+        .merge(needing(&[Right::Admin], administering))
+        .merge(needing(&[Right::Send, Right::Read, Right::Admin], directory))
+        .merge(needing(&[Right::Metrics], Router::new().route("/metrics", get(status::metrics))))
+        .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", get(status::json))))
+        .route("/v1/token", get(status::of_token))
+        .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .method_not_allowed_fallback(wrong_method)
+        .fallback(async || Error::new(Code::NotFound, "no such path: /v1/openapi.json lists them all"))
+        .layer(from_fn_with_state(api.clone(), access::guard))
+        .merge(open)
+        .with_state(api)
+}
+
+/// Any one of the rights will do.
+fn needing(rights: &'static [Right], routes: Router<Arc<Api>>) -> Router<Arc<Api>> {
+    async fn check(State(rights): State<&'static [Right]>, access: Access, request: Request) -> Result<Request> {
+        let held = rights.iter().find(|right| access.can(**right));
+        access.require(*held.unwrap_or(&rights[0])).map(|()| request)
+    }
+    routes.route_layer(map_request_with_state(rights, check))
+}

@@ -1,0 +1,115 @@
+//! Bytes that wait on disk: in a file with no name, under a key that only this process's memory ever holds.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use std::fs::File;
+use std::io::{self, Read, Seek, Write};
+use std::path::Path;
+
+const RECORD: usize = 64 << 10;
+
+pub struct Spool {
+    file: File,
+    key: LessSafeKey,
+    /// Numbers the nonces.
+    records: u64,
+    record: Vec<u8>,
+    len: u64,
+}
+
+impl Spool {
+    pub fn create(dir: &Path) -> io::Result<Self> {
+        let mut key = [0; 32];
+        aws_lc_rs::rand::fill(&mut key).map_err(io::Error::other)?;
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).map_err(io::Error::other)?);
+        Ok(Self { file: tempfile::tempfile_in(dir)?, key, records: 0, record: Vec::new(), len: 0 })
+    }
+
+    /// Reads back all that was written.
+    pub fn replay(mut self) -> io::Result<impl Read + Send + use<>> {
+        self.write_record()?;
+        self.file.rewind()?;
+        self.records = 0;
+        Ok(Replay { spool: self, offset: 0 })
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        self.records += 1;
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&self.records.to_le_bytes());
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    fn write_record(&mut self) -> io::Result<()> {
+        let nonce = self.next_nonce();
+        self.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut self.record).map_err(io::Error::other)?;
+        let written = self.file.write_all(&self.record);
+        self.record.clear();
+        written
+    }
+
+    fn read_record(&mut self) -> io::Result<()> {
+        let (len, nonce) = (self.len.min(RECORD as u64) as usize, self.next_nonce());
+        self.record.resize(len + AES_256_GCM.tag_len(), 0);
+        self.file.read_exact(&mut self.record)?;
+        let opened = self.key.open_in_place(nonce, Aad::empty(), &mut self.record);
+        opened.map_err(|_| io::Error::other("the disk gave back other bytes than it was given"))?;
+        self.record.truncate(len);
+        self.len -= len as u64;
+        Ok(())
+    }
+}
+
+impl Write for Spool {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.record.len() == RECORD {
+            self.write_record()?;
+        }
+        let taken = bytes.len().min(RECORD - self.record.len());
+        self.record.extend_from_slice(&bytes[..taken]);
+        self.len += taken as u64;
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Replay {
+    spool: Spool,
+    /// In the present record.
+    offset: usize,
+}
+
+impl Read for Replay {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.offset == self.spool.record.len() && self.spool.len > 0 {
+            self.offset = 0;
+            self.spool.read_record()?;
+        }
+        let len = (&self.spool.record[self.offset..]).read(buffer)?;
+        self.offset += len;
+        Ok(len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    #[test]
+    fn bytes_come_back_as_they_were_or_not_at_all_and_never_lie_in_the_clear() {
+        for (len, is_damaged) in [(0, false), (RECORD, false), (2 * RECORD + 1, false), (2 * RECORD, true)] {
+            let mut spool = Spool::create(&std::env::temp_dir()).unwrap();
+            let (file, bytes) = (spool.file.try_clone().unwrap(), vec![b'x'; len]);
+            spool.write_all(&bytes).unwrap();
+            let (mut replay, mut read, mut first) = (spool.replay().unwrap(), Vec::new(), [0; 16]);
+            file.read_exact_at(&mut first, 0).unwrap();
+            assert_ne!(first, [b'x'; 16]);
+            file.write_all_at(&[first[0] ^ u8::from(is_damaged)], 0).unwrap();
+            assert_eq!(replay.read_to_end(&mut read).is_err(), is_damaged);
+            assert!(is_damaged || read == bytes);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! What all requests share.
+
+use super::budget::Budget;
+use super::leases::Leases;
+use super::tokens::{Digest, TokenFiles};
+use crate::office::Handle;
+use splitmesh_roster::PublicKey;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+pub struct Api {
+    pub office: Handle,
+    pub key: PublicKey,
+    /// Of the file `token`.
+    pub own_token: Digest,
+    pub scoped_tokens: TokenFiles,
+    pub uploads: Budget,
+    pub downloads: Budget,
+    pub leases: Leases,
+    /// One at a time, since each takes a thread and keeps settled messages from being erased.
+    pub backups: Arc<Semaphore>,
+}
+
+pub type App = axum::extract::State<Arc<Api>>;
+
+impl Api {
+    /// Also true of a key that a successor has replaced.
+    pub fn is_revoked(&self) -> bool {
+        self.office.roster().member(&self.key).is_none()
+    }
+}

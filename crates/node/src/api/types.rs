@@ -1,0 +1,228 @@
+//! The JSON that the API reads and writes. The node, the command and the lab all use these types.
+
+use serde::{Deserialize, Serialize};
+use splitmesh_flow::Ledger;
+use splitmesh_protocol::OfficeStatus;
+use splitmesh_sharing::Shape;
+
+/// The channel of a message that names none.
+pub const DEFAULT_CHANNEL: &str = "default";
+const LONGEST_CHANNEL: usize = 64;
+
+pub fn check_channel(name: &str) -> Result<(), String> {
+    let is_sound =
+        (1..=LONGEST_CHANNEL).contains(&name.len()) && name.trim() == name && !name.contains(char::is_control);
+    let rule =
+        || format!("a channel's name has 1 to {LONGEST_CHANNEL} bytes, no control character, and no space at an end");
+    is_sound.then_some(()).ok_or_else(rule)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Messages<T> {
+    pub messages: Vec<T>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Waiting,
+    Sending,
+    Overdue,
+    Delivered,
+    Collected,
+    Failed,
+}
+
+/// The answer to a send.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub id: String,
+    pub state: State,
+}
+
+/// A message that this office has accepted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub id: String,
+    pub to: String,
+    pub state: State,
+    pub reason: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub maybe_delivered: bool,
+    pub exposure: Option<ExposureView>,
+    pub bytes: u32,
+    pub filename: Option<String>,
+    /// Unix seconds.
+    pub accepted_at: u64,
+    pub cursor: String,
+}
+
+impl Message {
+    pub fn has_arrived(&self) -> bool {
+        matches!(self.state, State::Delivered | State::Collected)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state == State::Failed
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExposureView {
+    pub z: u16,
+    pub k: u16,
+    pub worst_coalition: u16,
+    pub by_operator: Vec<OperatorShares>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OperatorShares {
+    pub operator: String,
+    pub shares: u16,
+}
+
+/// A message that has been delivered here, and not collected.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InboxEntry {
+    pub id: String,
+    pub from: String,
+    pub bytes: u32,
+    pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub channel: String,
+    pub sender_revoked: bool,
+    pub cursor: String,
+    pub redelivered: bool,
+}
+
+/// The body of `POST /v1/collect`.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ids {
+    pub ids: Vec<String>,
+}
+
+/// `sharing`, `shape` and `ledger` are null if the stored ledger fails its checksum.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub id: String,
+    pub to: String,
+    pub state: State,
+    pub cursor: String,
+    pub accepted_at: u64,
+    pub exposure: ExposureView,
+    pub sharing: Option<String>,
+    pub shape: Option<Shape>,
+    pub ledger: Option<Ledger>,
+}
+
+/// The answer to `GET /v1/status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub version: String,
+    #[serde(flatten)]
+    pub office: OfficeStatus,
+    pub store: StoreStatus,
+    /// Why changes to the roster are in force but not on disk.
+    pub roster_error: Option<String>,
+    pub warnings: Vec<WarningCount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreStatus {
+    pub outbox_messages: u64,
+    pub outbox_bytes: u64,
+    pub inbox_messages: u64,
+    pub inbox_bytes: u64,
+    pub commits: u64,
+    pub history_bytes: u64,
+    pub history_limit_bytes: u64,
+    pub history_forgotten_early: u64,
+    pub disk_free_bytes: u64,
+    pub disk_full: bool,
+    /// Why keys, receipts or deliveries are not being stored.
+    pub write_error: Option<String>,
+    /// Why a message was refused in the last minute, unless one has been accepted since.
+    pub disk_refusal: Option<String>,
+}
+
+/// One kind of warning since the start, such as a rollback, with the latest of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WarningCount {
+    pub kind: String,
+    pub message: String,
+    pub count: u64,
+}
+
+/// What a token may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Right {
+    Send,
+    Read,
+    Metrics,
+    Admin,
+}
+
+/// The answer to `GET /v1/token`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokenInfo {
+    /// `None` for the file `token`.
+    pub name: Option<String>,
+    pub can: Vec<Right>,
+    /// `None` for all.
+    pub channels: Option<Vec<String>>,
+    pub office: String,
+    pub can_send: bool,
+    pub why_not: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ErrorBody {
+    pub error: Code,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    BadRequest,
+    Unauthorized,
+    Forbidden,
+    Revoked,
+    NotFound,
+    UnknownRecipient,
+    UnknownMessage,
+    MethodNotAllowed,
+    Timeout,
+    AmbiguousRecipient,
+    IdempotencyConflict,
+    TooLate,
+    TooLarge,
+    RosterRefused,
+    Corrupt,
+    Internal,
+    Busy,
+    OutcomeUnknown,
+    OutboxFull,
+    DiskFull,
+}
+
+/// Gives enums the spelling that they have in JSON.
+macro_rules! display_as_in_json {
+    ($($name:ty),*) => {$(
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.serialize(f)
+            }
+        }
+    )*};
+}
+display_as_in_json!(State, Right);
+
+/// Reads an enum by the spelling that it has in JSON.
+pub fn parse_name<T: serde::de::DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {
+    T::deserialize(serde::de::value::StrDeserializer::new(name))
+}

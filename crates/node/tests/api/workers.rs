@@ -1,0 +1,84 @@
+//! Claims, and reading many messages in one request.
+
+use crate::harness::{Network, Office, SAFE_FLEET, ids, multipart, noise, text};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::io::{BufRead, Read};
+use std::sync::Mutex;
+
+fn claim(office: &Office, query: &str) -> Vec<Value> {
+    office.post(&format!("/v1/inbox/claim?{query}"), &[], b"").json(200)["messages"].as_array().unwrap().clone()
+}
+
+fn send_all(sender: &Office, bodies: impl IntoIterator<Item = Vec<u8>>) -> Vec<String> {
+    let parts = multipart(bodies.into_iter().map(|body| ("To: office-1\r\n", body)));
+    ids(sender.batch("", &parts).json(202)["messages"].as_array().unwrap())
+}
+
+#[test]
+fn four_workers_handle_each_message_once_and_each_senders_in_order() {
+    let network = Network::start(SAFE_FLEET);
+    let (senders, recipient) = ([network.office(0), network.office(2)], network.office(1));
+    let sent = senders.each_ref().map(|sender| send_all(sender, vec![vec![]; 150]));
+    recipient.await_inbox(300);
+    let handled = Mutex::new(BTreeMap::<String, Vec<String>>::new());
+    let work = || {
+        while !recipient.list("/v1/inbox?limit=1").is_empty() {
+            for message in claim(&recipient, "limit=7&wait_s=0.05&lease_s=600") {
+                handled.lock().unwrap().entry(text(&message["from"])).or_default().push(text(&message["id"]));
+                recipient.delete(&format!("/v1/inbox/{}", text(&message["id"]))).bytes(204);
+            }
+        }
+    };
+    std::thread::scope(|scope| drop([(); 4].map(|()| scope.spawn(work))));
+    assert_eq!(handled.into_inner().unwrap().into_values().collect::<Vec<_>>(), sent);
+}
+
+#[test]
+fn a_worker_that_dies_holds_only_its_senders_channel_and_only_until_its_lease_ends() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, other, recipient) = (network.office(0), network.office(2), network.office(1));
+    let sent = send_all(&sender, vec![vec![]; 4]);
+    recipient.await_inbox(4);
+    let from_other = other.send("office-1", b"");
+    recipient.await_inbox(5);
+
+    assert_eq!(ids(&claim(&recipient, "limit=2&lease_s=0.3")), sent[..2]);
+    recipient.delete(&format!("/v1/inbox/{}", sent[0])).bytes(204);
+    let again = claim(&recipient, "limit=2&from=office-0&wait_s=90&lease_s=600");
+    assert_eq!(ids(&again), sent[1..3]);
+    assert_eq!(again.iter().map(|message| &message["redelivered"]).collect::<Vec<_>>(), [true, false]);
+    assert_eq!(ids(&claim(&recipient, "")), [from_other]);
+    assert!(claim(&recipient, "").is_empty());
+
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| claim(&recipient, "from=office-0&wait_s=90"));
+        recipient.post("/v1/collect", &[], serde_json::json!({ "ids": sent[1..3] }).to_string().as_bytes()).bytes(204);
+        assert_eq!(ids(&waiting.join().unwrap()), sent[3..]);
+    });
+    recipient.post("/v1/inbox/claim?lease_s=0", &[], b"").error(400, "bad_request");
+}
+
+#[test]
+fn one_request_gives_many_messages_with_their_bytes() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let bodies = [vec![], b"{}\n\n".to_vec(), noise(1, 3 << 20), noise(2, 64 << 10), noise(3, 5)];
+    send_all(&sender, bodies.clone());
+    let inbox = recipient.await_inbox(5);
+    let read = |query: &str| {
+        let answer = recipient.get(&format!("/v1/inbox/bodies?{query}")).bytes(200);
+        let (mut rest, mut line, mut messages) = (&answer[..], String::new(), Vec::new());
+        while rest.read_line(&mut line).unwrap() > 0 {
+            let entry: Value = serde_json::from_str(&std::mem::take(&mut line)).unwrap();
+            let mut body = vec![0; entry["bytes"].as_u64().unwrap() as usize];
+            rest.read_exact(&mut body).unwrap();
+            messages.push((entry, body));
+        }
+        messages
+    };
+    let all: Vec<_> = inbox.iter().cloned().zip(bodies).collect();
+    assert!(read("") == all);
+    assert!(read(&format!("after={}&limit=2", text(&inbox[0]["cursor"]))) == all[1..3]);
+    assert!(read("from=office-2&wait_s=0.05").is_empty());
+}

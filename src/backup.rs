@@ -5,7 +5,7 @@ use crate::output::{self, say};
 use anyhow::{Context, Result};
 use indicatif::HumanBytes;
 use splitmesh_node::folder::Folder;
-use splitmesh_node::store;
+use splitmesh_node::{office, store};
 use std::fs::File;
 use std::io::Seek;
 use std::path::PathBuf;
@@ -46,10 +46,9 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
 pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     let folder = Folder::at(&args.office.dir);
     folder.token().context("a backup holds only data, so put the office's own folder in place first")?;
-    let _lock = folder.lock().context("stop the office before restoring it")?;
     let backup = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
     let progress = output::spinner("restoring");
-    store::restore(backup, &folder.data_path())?;
+    office::restore(&folder, backup, None)?;
     drop(progress);
     say!("Restored {}. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)

@@ -105,6 +105,7 @@ pub fn run(command: Command) -> Result<Report> {
             let folder = Folder::at(dir);
             let key = key::create(&folder)?;
             folder.create_settings(&settings)?;
+            folder.prepare_first_store()?;
             folder.create_token()?;
             Ok(key::report(key))
         }

@@ -1,16 +1,19 @@
 //! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`.
 
 use crate::settings::{OfficeSettings, RelaySettings, Settings};
+use crate::store;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use splitmesh_durable::Access;
 use splitmesh_roster::{Identity, OwnFile, Roster};
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Keys, tokens and settings are a few lines each.
 const MAX_TEXT: u64 = 64 << 10;
+const ROOT: u32 = 0;
 const SHORTEST_TOKEN: usize = 16;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
 const LOCK_TRIES: u32 = 40;
@@ -63,7 +66,26 @@ impl Folder {
     /// Returns the new API token.
     pub fn create_office(&self, identity: &Identity, roster: &Roster, settings: &OfficeSettings) -> Result<String> {
         self.create_node(identity, roster, settings)?;
+        self.prepare_first_store()?;
         self.create_token()
+    }
+
+    /// For an office whose key is new. Any other store that it makes is taken to replace one that was lost.
+    pub fn prepare_first_store(&self) -> Result<()> {
+        create_private(&self.data_path().join(store::FIRST_STORE_MARK), "")?;
+        self.give_data_to_owner()
+    }
+
+    /// Otherwise the office could not use what root has made for it.
+    pub fn give_data_to_owner(&self) -> Result<()> {
+        let (owner, data) = (self.path.metadata()?, self.data_path());
+        for path in fs::read_dir(&data)?.map(|file| Ok(file?.path())).chain([io::Result::Ok(data.clone())]) {
+            let path = path?;
+            if path.symlink_metadata()?.uid() == ROOT && owner.uid() != ROOT {
+                lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+            }
+        }
+        Ok(())
     }
 
     fn create_node(&self, identity: &Identity, roster: &Roster, settings: &impl Settings) -> Result<()> {
@@ -154,11 +176,7 @@ fn create_private(path: &Path, text: &str) -> Result<()> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let create = || -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
-        draft.write_all(text.as_bytes())?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(path)?;
-        File::open(dir)?.sync_all()
+        splitmesh_durable::create(path, Access::Private, |file| file.write_all(text.as_bytes()))
     };
     match create() {
         Err(error) if error.kind() == ErrorKind::AlreadyExists && path.symlink_metadata().is_ok() => {
@@ -180,7 +198,6 @@ fn read_text(path: &Path) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     #[test]

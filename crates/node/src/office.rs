@@ -1,8 +1,8 @@
 //! The office process: the protocol's [`Office`] with a disk, links and an HTTP API around it.
 //!
 //! ```text
-//! api ──accept, collect──▶ committer ◀──writes, loads── driver ◀──▶ links
-//!  │                          └──accepted, durable, loaded──▶ │ ◀──▶ workers
+//! api ──accept, collect, cancel──▶ committer ◀──commands, loads── driver ◀──▶ links
+//!  │                                  └──────changes, messages──────▶ │ ◀──▶ workers
 //!  └──reads the store through a connection of its own
 //! ```
 
@@ -10,24 +10,28 @@ mod committer;
 mod driver;
 mod handle;
 mod heap;
+mod mailbox;
 mod news;
-mod uptime;
+mod upkeep;
 mod workers;
 
+pub(crate) use committer::Failure;
 pub(crate) use handle::{Handle, Stopping};
 
 use crate::api;
 use crate::folder::Folder;
 use crate::net::{LinkThreads, Links, Notices, Tcp, Transport};
 use crate::settings::OfficeSettings;
-use crate::store::{Error, Limits, Store};
-use anyhow::{Result, anyhow, bail};
+use crate::store::{self, DiskKey, Error, Limits, Store};
+use anyhow::{Context, Result, anyhow, bail};
 use committer::{Committer, Request};
-use driver::{Driver, Mailbox};
+use driver::Driver;
+use mailbox::Mailbox;
 use news::News;
-use splitmesh_protocol::{Office, OfficeConfig, RunId, Stored};
+use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
 use splitmesh_roster::{OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
+use std::io::Read;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -51,29 +55,30 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;
     let id = office_id(identity.public(), &roster)?;
-    let run = RunId(getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?);
+    let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
     // A limit on file size is then one more way for a disk to be full, and not fatal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
 
-    let (store, stored) = open_store(&folder.data_path(), &roster, id, run, &settings)?;
-    let (outbox, inbox) = (stored.outbox.len(), stored.inbox.len());
-    let clock = store.clock();
-    let office =
-        Office::new(&identity, roster.clone(), config(&settings), run, uptime::read(run), stored, clock.now())?;
+    let (data, owner) = (folder.data_path(), ((roster.network(), id), &DiskKey::of(&identity)));
+    let (store, stored) =
+        Store::open(&data, owner, incarnation, limits(&settings)).map_err(|error| explain(error, &data))?;
+    let (outbox, inbox, clock) = (stored.header.outbox_messages, stored.header.inbox_messages, store.clock());
+    let office = Office::new(&identity, roster.clone(), config(&settings), incarnation, stored, clock.now())?;
 
     let notices = Notices::new(folder.roster_file()?, roster.clone())?;
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();
     let (to_driver, events) = Mailbox::new(transport.waker());
-    let handle = Handle::new(id, run, &store, news.clone(), to_committer.clone(), to_driver.clone())?;
+    let handle = Handle::new(id, incarnation, &store, news.clone(), to_committer.clone(), to_driver.clone())?;
     let name = handle.office_name(id);
-    let server = api::Server::start(handle, &folder, &settings)?;
-    let committer = Committer::start(store, requests, to_driver.clone(), news.clone())?;
     let workers = Workers::start(settings.threads, &to_driver)?;
+    let mut driver = Driver::new(office, notices, to_committer.clone(), workers, news.clone());
+    // The office's first command must come before any client's.
+    driver.hand_out_tasks(clock.now());
+    let server = api::Server::start(handle, &folder, &settings)?;
+    let committer = Committer::start(store, requests, to_driver, news)?;
     tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
 
-    let stop_committer = to_committer.clone();
-    let driver = Driver::new(office, notices, to_committer, workers, news);
     let driven = if settings.threads < FEWEST_LINK_THREADS {
         Links::new(&identity, transport, clock).and_then(|mut links| {
             links.gather_bursts(BURST_PERIOD);
@@ -84,10 +89,19 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
             .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
     };
     // A committer that has gone already reports why.
-    let _ = stop_committer.send(vec![Request::Stop]);
+    let _ = to_committer.send(vec![Request::Stop { is_clean: driven.is_ok() }]);
     let committed = committer.join().map_err(|_| anyhow!("the store's thread panicked"))?;
     server.stop();
-    committed.map_err(|error| explain(error, &folder.data_path())).and(driven)
+    committed.map_err(|error| explain(error, &data)).and(driven)
+}
+
+/// Fills the stopped office's empty data folder. A backup that was made under another key needs that one's `recovery_key`.
+pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<()> {
+    let _lock = folder.lock().context("stop the office before restoring it")?;
+    let (identity, roster) = (folder.identity()?, folder.roster()?);
+    let owner = (roster.network(), office_id(identity.public(), &roster)?);
+    store::restore(backup, &folder.data_path(), (owner, &DiskKey::of(&identity)), recovery_key)?;
+    folder.give_data_to_owner()
 }
 
 /// A revoked office still starts, so that its status can say so and its inbox can be read.
@@ -100,16 +114,6 @@ fn office_id(key: PublicKey, roster: &Roster) -> Result<OfficeId> {
         }
         None => bail!("this office's key is not in its roster: have it enrolled first"),
     }
-}
-
-fn open_store(
-    dir: &Path,
-    roster: &Roster,
-    id: OfficeId,
-    run: RunId,
-    settings: &OfficeSettings,
-) -> Result<(Store, Stored)> {
-    Store::open(dir, (roster.network(), id), run, limits(settings)).map_err(|error| explain(error, dir))
 }
 
 fn explain(error: Error, dir: &Path) -> anyhow::Error {
@@ -134,11 +138,14 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
 fn limits(settings: &OfficeSettings) -> Limits {
     let bytes = |mb: u64| mb.saturating_mul(1 << 20);
     let quarter = (bytes(settings.outbox_mb) / 4).max(MAX_BODY as u64);
-    Limits {
+    let outbox = splitmesh_protocol::store::Limits {
         messages: settings.outbox_messages,
         bytes: bytes(settings.outbox_mb),
         messages_per_recipient: settings.outbox_messages_per_recipient.unwrap_or(settings.outbox_messages.div_ceil(4)),
         bytes_per_recipient: settings.outbox_mb_per_recipient.map_or(quarter, bytes),
+    };
+    Limits {
+        outbox,
         retention: Duration::from_secs(u64::from(settings.ledger_retention_days) * 24 * 3600),
         history_bytes: bytes(settings.history_mb),
     }

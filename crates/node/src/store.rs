@@ -30,14 +30,15 @@ mod upgrade;
 mod tests;
 
 pub use backup::{Backups, restore, verify_backup};
-pub(crate) use cipher::{Aead, random};
 pub use cipher::DiskKey;
+pub(crate) use cipher::random;
 pub use commit::Commit;
 pub use disk::Disk;
 pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use keys::{among, retry_key};
 pub use reader::{Filter, HistoryUse, InboxFilter, Reader};
+pub use recover::FIRST_STORE_MARK;
 pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
 
 use crate::net::Clock;
@@ -86,6 +87,10 @@ impl Store {
 
     pub fn totals(&self) -> Totals {
         self.totals
+    }
+
+    pub fn disk(&self) -> Result<Disk> {
+        Ok(self.bodies.file().disk(self.totals.space)?)
     }
 
     pub fn reader(&self) -> Result<Reader> {

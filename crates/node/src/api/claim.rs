@@ -62,7 +62,8 @@ fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Ins
     let (mut rows, mut after) = (Vec::new(), Some(0));
     while let Some(position) = after.filter(|_| rows.len() < limit) {
         let page = selection.page(api, Some(position), 500)?;
-        let queue = |(row, _): &(crate::store::InboxRow, _)| (row.id.from, super::types::DEFAULT_CHANNEL.into());
+        let queue =
+            |(row, _): &(crate::store::InboxRow, _)| (row.message.id.from, super::types::DEFAULT_CHANNEL.into());
         rows.extend(page.items.into_iter().filter(|item| !is_held(&queue(item))));
         after = page.resume_after;
     }
@@ -72,12 +73,12 @@ fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Ins
     let mut entries = Vec::new();
     for (row, envelope) in rows {
         let mut entry = entry(api, &row, envelope);
-        let queue = (row.id.from, entry.channel.clone());
+        let queue = (row.message.id.from, entry.channel.clone());
         let earlier = leases.get(&queue).map(|lease| lease.furthest);
-        entry.redelivered |= earlier.is_some_and(|(position, _)| row.position <= position);
-        let furthest = earlier.unwrap_or((row.position, row.id)).max((row.position, row.id));
+        entry.redelivered |= earlier.is_some_and(|(position, _)| row.message.order <= position);
+        let furthest = earlier.unwrap_or((row.message.order, row.message.id)).max((row.message.order, row.message.id));
         let lease = taken.entry(queue).or_insert(Lease { messages: Vec::new(), until, furthest });
-        lease.messages.push(row.id);
+        lease.messages.push(row.message.id);
         lease.furthest = furthest;
         entries.push(entry);
     }

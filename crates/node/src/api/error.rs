@@ -2,11 +2,12 @@
 
 use super::types::Code;
 pub use super::types::ErrorBody as Error;
-use crate::office::{Handle, Stopping};
-use crate::store::{self, Refusal};
+use crate::office::{Failure, Handle, Stopping};
+use crate::store;
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use splitmesh_protocol::store::{MAX_CHANNELS, Refusal};
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -51,28 +52,37 @@ impl Error {
         Self::new(self.error, format!("part {}: {}", index + 1, self.message))
     }
 
-    pub fn refused(refusal: Refusal, office: &Handle) -> Self {
+    pub fn refused(failure: Failure, office: &Handle) -> Self {
         let advice = "wait for some to be collected, cancel some, or raise the limit in the settings";
-        match refusal {
-            Refusal::KeyConflict(index) => Self::new(
+        match failure {
+            Failure::Refused(Refusal::KeyConflict(index)) => Self::new(
                 Code::IdempotencyConflict,
                 format!("the idempotency key of message {} was used for other bytes, recipient or batch", index + 1),
             ),
-            Refusal::OutboxFull => Self::new(Code::OutboxFull, format!("the outbox is full: {advice}")),
-            Refusal::RecipientFull(to) => Self::new(
+            Failure::Refused(Refusal::OutboxFull) => {
+                Self::new(Code::OutboxFull, format!("the outbox is full: {advice}"))
+            }
+            Failure::Refused(Refusal::RecipientFull(to)) => Self::new(
                 Code::OutboxFull,
                 format!("the outbox holds all that it may for {}: {advice}", office.office_name(to)),
             ),
-            Refusal::Disk(cause) => {
+            Failure::Refused(Refusal::TooManyChannels(to)) => Self::new(
+                Code::OutboxFull,
+                format!(
+                    "{MAX_CHANNELS} channels of that priority have mail for {}: use one of those, or wait",
+                    office.office_name(to)
+                ),
+            ),
+            Failure::Refused(Refusal::NoRoom(cause)) => {
                 Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
             }
-            Refusal::OutcomeUnknown(cause) => Self::new(
+            Failure::OutcomeUnknown(cause) => Self::new(
                 Code::OutcomeUnknown,
                 format!(
                     "this office's disk failed ({cause}), and the request may have taken effect: try again, under the same idempotency key"
                 ),
             ),
-            Refusal::Damaged(what) => store::Error::Damaged(what).into(),
+            Failure::Damaged(what) => store::Error::Damaged(what).into(),
         }
     }
 }

@@ -7,12 +7,12 @@ use super::listing::{self, Page, Source};
 use super::params::{self, Id, Query, Seconds};
 use super::types::{Code, DEFAULT_CHANNEL, Ids, InboxEntry};
 use super::{Api, App};
-use crate::store::{self, InboxRow};
+use crate::store::{self, InboxFilter, InboxRow};
 use axum::body::Body;
 use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use splitmesh_protocol::{MessageId, RunId};
+use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeSet;
@@ -39,10 +39,10 @@ impl Selection {
     }
 
     pub fn page(&self, api: &Api, after: Option<u64>, asked: usize) -> Result<Page<(InboxRow, Envelope)>> {
-        let rows = api.office.reader().list_inbox(after.unwrap_or(0), asked)?;
-        let resume_after = listing::resume_after(&rows, asked, |row| row.position);
+        let rows = api.office.reader().list_inbox(InboxFilter { after, ..InboxFilter::default() }, asked)?;
+        let resume_after = listing::resume_after(&rows, asked, |row| row.message.order);
         let mut items = Vec::new();
-        for row in rows.into_iter().filter(|row| self.from.is_none_or(|from| from == row.id.from)) {
+        for row in rows.into_iter().filter(|row| self.from.is_none_or(|from| from == row.message.id.from)) {
             let is_wanted = |_: &Envelope| self.channels.as_ref().is_none_or(|names| names.contains(DEFAULT_CHANNEL));
             items.extend(envelope(api, &row)?.filter(is_wanted).map(|envelope| (row, envelope)));
         }
@@ -61,17 +61,17 @@ fn envelope(api: &Api, row: &InboxRow) -> Result<Option<Envelope>> {
 
 pub fn entry(api: &Api, row: &InboxRow, envelope: Envelope) -> InboxEntry {
     let office = &api.office;
-    let sender_revoked = office.roster().office(row.id.from).is_some_and(|sender| sender.revoked);
+    let sender_revoked = office.roster().office(row.message.id.from).is_some_and(|sender| sender.revoked);
     InboxEntry {
-        id: row.id.to_string(),
-        from: office.office_name(row.id.from),
-        bytes: row.bytes(),
+        id: row.message.id.to_string(),
+        from: office.office_name(row.message.id.from),
+        bytes: row.message.body_len,
         filename: envelope.filename,
         content_type: envelope.content_type,
         channel: DEFAULT_CHANNEL.into(),
         sender_revoked,
-        cursor: format!("{:016x}-{}", office.run.0, row.position),
-        redelivered: row.is_redelivered(office.run),
+        cursor: format!("{:016x}-{}", office.incarnation.0, row.message.order),
+        redelivered: row.message.is_redelivered(office.incarnation),
     }
 }
 
@@ -96,7 +96,7 @@ impl Inbox {
     async fn open(api: Arc<Api>, access: &Access, query: ListQuery) -> Result<(Self, Option<u64>)> {
         let selection = Selection::new(&api, access, query.channel, query.from)?;
         let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
-        let after = cursor.map(|cursor| position(cursor, api.office.run)).transpose()?.flatten();
+        let after = cursor.map(|cursor| position(cursor, api.office.incarnation)).transpose()?.flatten();
         let (end, mut arrivals) = (query.wait_s.end_of_wait(), api.office.news.inbox.subscribe());
         while Instant::now() < end && is_empty(&api, &selection, after)? {
             let _ = timeout_at(end, arrivals.changed()).await;
@@ -127,10 +127,10 @@ impl Source for Inbox {
 }
 
 /// Another run may have had another disk, so its cursor starts the list again and can hide nothing.
-fn position(cursor: &str, run: RunId) -> Result<Option<u64>> {
+fn position(cursor: &str, run: Incarnation) -> Result<Option<u64>> {
     let parsed = cursor
         .split_once('-')
-        .and_then(|(run, position)| Some((RunId(u64::from_str_radix(run, 16).ok()?), position.parse().ok()?)));
+        .and_then(|(run, position)| Some((Incarnation(u64::from_str_radix(run, 16).ok()?), position.parse().ok()?)));
     let (issued_by, position) =
         parsed.ok_or_else(|| Error::bad_request("`after` must be a `cursor` from this list"))?;
     Ok((issued_by == run).then_some(position))
@@ -178,7 +178,7 @@ async fn next_body(api: &Api, entries: &mut listing::Walk<Inbox>) -> Result<Opti
 
 /// `None` if the message has just been collected.
 async fn load(api: &Api, row: &InboxRow) -> Result<Option<Loaded>> {
-    let memory = api.downloads.reserve(row.bytes() as usize).await?;
+    let memory = api.downloads.reserve(row.message.body_len as usize).await?;
     Ok(api.office.reader().body(row)?.map(|body| (body, memory)))
 }
 
@@ -224,7 +224,7 @@ pub async fn collect_all(api: &Api, access: &Access, mut ids: Vec<MessageId>) ->
     if access.channels().is_some() {
         // Ids can be guessed, and one that is absent now may arrive on another channel before the commit.
         let rows = ids.iter().map(|&id| opened(api, access, id)).collect::<Result<Vec<_>>>()?;
-        ids = rows.into_iter().flatten().map(|row| row.id).collect();
+        ids = rows.into_iter().flatten().map(|row| row.message.id).collect();
     }
     api.office.collect(ids).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     api.leases.collected.send_replace(());

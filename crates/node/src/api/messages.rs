@@ -11,7 +11,8 @@ use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
-use splitmesh_protocol::{Activity, MessageId, Progress};
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::{Activity, MessageId};
 use splitmesh_roster::Roster;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -136,7 +137,8 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     access.require_channel(None)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
     let after = query.after.map(|after| order_of(&api, &after)).transpose()?;
-    let filter = Filter { stage: query.state.map(stage), to, after, newest_first: query.order == Order::Newest };
+    let filter =
+        Filter { channels: None, stage: query.state.map(stage), to, after, newest_first: query.order == Order::Newest };
     listing::respond("messages", Sent { api: api.0, filter, state: query.state }, after, query.limit).await
 }
 
@@ -151,7 +153,7 @@ pub fn order_of(api: &Api, after: &str) -> Result<u64> {
 
 struct Sent {
     api: Arc<Api>,
-    filter: Filter,
+    filter: Filter<'static>,
     state: Option<State>,
 }
 

@@ -7,14 +7,14 @@ use super::params::{self, Query, Seconds};
 use super::types::{Code, Messages, Receipt, State};
 use super::upload::Upload;
 use super::{Api, App};
-use crate::store::{Admission, Draft, RetryKey};
+use crate::store::{among, retry_key};
 use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{TryStreamExt, future};
 use serde::Deserialize;
-use splitmesh_protocol::Content;
+use splitmesh_protocol::store::{Admission, Content, Draft};
 use splitmesh_sharing::{Envelope, MAX_BODY};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -97,7 +97,7 @@ pub async fn batch(
     let mut drafts: Vec<_> =
         blanks.into_iter().zip(bodies).map(|((blank, key), body)| fill(blank, key.as_deref(), body)).collect();
     for draft in drafts.iter_mut().filter(|_| batch_key.is_some()) {
-        draft.retry = draft.retry.map(|key| key.among(count));
+        draft.retry = draft.retry.map(|key| among(key, count));
     }
     Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
 }
@@ -130,15 +130,18 @@ pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
         return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));
     }
-    let envelope =
-        Envelope { filename: options.filename.filter(|name| !name.is_empty()), content_type: options.content_type };
+    let envelope = Envelope {
+        filename: options.filename.filter(|name| !name.is_empty()),
+        content_type: options.content_type,
+        ..Envelope::default()
+    };
     envelope.validate().map_err(|error| Error::bad_request(error.to_string()))?;
     Ok(Draft { to, content: Content { envelope, body: Default::default() }, deadline, retry: None })
 }
 
 /// `key` comes from [`Access::own_key`].
 pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
-    draft.retry = key.map(|key| RetryKey::new(key, &body));
+    draft.retry = key.map(|key| retry_key(key, &body));
     draft.content.body = body.into();
     draft
 }
@@ -152,7 +155,7 @@ pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit)
     let mut receipts = Vec::with_capacity(admissions.len());
     for admission in admissions {
         let (id, state) = match admission {
-            Admission::New(outgoing) => (outgoing.id, State::Waiting),
+            Admission::New(outgoing, _) => (outgoing.id, State::Waiting),
             Admission::Repeat(id) => (id, messages::view(api, id).await?.state),
         };
         receipts.push(Receipt { id: id.to_string(), state });

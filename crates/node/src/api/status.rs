@@ -64,10 +64,10 @@ fn store_status(api: &Api) -> Result<StoreStatus> {
     let (totals, disk, history) = (reader.totals()?, reader.disk()?, reader.history_use()?);
     let write_error = api.office.news.stall.borrow().clone();
     Ok(StoreStatus {
-        outbox_messages: totals.outbox_messages,
-        outbox_bytes: totals.outbox_bytes,
-        inbox_messages: totals.inbox_messages,
-        inbox_bytes: totals.inbox_bytes,
+        outbox_messages: totals.header.outbox_messages,
+        outbox_bytes: totals.header.outbox_bytes,
+        inbox_messages: totals.header.inbox_messages,
+        inbox_bytes: totals.header.inbox_bytes,
         commits: totals.commits,
         history_bytes: history.bytes,
         history_limit_bytes: history.limit_bytes,

@@ -28,7 +28,9 @@ pub enum Request {
     /// A reader found that this inbox message's checksum is wrong.
     Damaged(MessageId),
     /// With `is_clean`, the office has issued its last command.
-    Stop { is_clean: bool },
+    Stop {
+        is_clean: bool,
+    },
 }
 
 pub struct Client {

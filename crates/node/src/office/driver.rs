@@ -1,52 +1,15 @@
 //! The machine's thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
 
-use super::committer::{FlushReply, Request};
+use super::committer::Request;
 use super::heap::Trimmer;
+use super::mailbox::Event;
 use super::news::News;
 use super::workers::Workers;
-use crate::net::{Carrier, Notices, Waker};
+use crate::net::{Carrier, Notices};
 use anyhow::Result;
-use splitmesh_protocol::{Content, Corrupt, Done, Keying, Machine, MessageId, Office, Outgoing, Task, Time};
+use splitmesh_protocol::{Machine, Office, Task, Time};
 use splitmesh_sharing::OsEntropy;
 use std::sync::{Arc, mpsc};
-use tokio::sync::OwnedSemaphorePermit;
-
-pub type Call = Box<dyn FnOnce(&mut Office, &Notices, Time) + Send>;
-
-pub enum Event {
-    /// The permit keeps the request's memory charged until the protocol has taken the content.
-    Accepted(Vec<(Outgoing, Content)>, OwnedSemaphorePermit),
-    Collected(MessageId, u32),
-    Durable(u64),
-    Loaded(MessageId, Box<Result<(Content, Option<Keying>), Corrupt>>),
-    Done(Done),
-    Cancel(MessageId, FlushReply),
-    Call(Call),
-}
-
-/// Reaches the driver from other threads. What is posted after it has stopped is dropped.
-#[derive(Clone)]
-pub struct Mailbox {
-    events: mpsc::Sender<Event>,
-    waker: Waker,
-}
-
-impl Mailbox {
-    pub fn new(waker: Waker) -> (Self, mpsc::Receiver<Event>) {
-        let (events, receiver) = mpsc::channel();
-        (Self { events, waker }, receiver)
-    }
-
-    pub fn post(&self, events: impl IntoIterator<Item = Event>) {
-        if events.into_iter().filter_map(|event| self.events.send(event).ok()).count() > 0 {
-            self.waker.wake();
-        }
-    }
-
-    pub fn stop(&self) {
-        self.waker.stop();
-    }
-}
 
 pub struct Driver {
     office: Office,
@@ -54,7 +17,6 @@ pub struct Driver {
     committer: mpsc::Sender<Vec<Request>>,
     workers: Option<Workers>,
     news: Arc<News>,
-    flushes: Vec<FlushReply>,
 }
 
 impl Driver {
@@ -65,7 +27,7 @@ impl Driver {
         workers: Option<Workers>,
         news: Arc<News>,
     ) -> Self {
-        Self { office, notices, committer, workers, news, flushes: Vec::new() }
+        Self { office, notices, committer, workers, news }
     }
 
     /// Runs until the links are stopped.
@@ -81,24 +43,20 @@ impl Driver {
             self.publish_roster();
             links.exchange(&mut self.office, if has_news { now } else { due })?;
         }
+        self.hand_out_tasks(links.now());
         Ok(())
     }
 
     fn on_event(&mut self, event: Event, now: Time) {
         match event {
-            Event::Accepted(messages, _permit) => {
-                for (outgoing, content) in messages {
-                    self.office.on_accepted(now, outgoing, Some(content));
-                }
+            Event::Durable { changes, commands, memory } => {
+                changes.into_iter().for_each(|change| self.office.on_change(now, change));
+                self.office.on_durable(now, commands);
+                drop(memory);
             }
-            Event::Collected(id, bytes) => self.office.on_collected(now, id, bytes),
-            Event::Durable(writes) => self.office.on_durable(now, writes),
-            Event::Loaded(id, loaded) => self.office.on_loaded(now, id, *loaded),
+            Event::Loaded(request, loaded) => self.office.on_loaded(now, &request, loaded),
+            Event::InboxRoom(bytes) => self.office.set_inbox_room(now, bytes),
             Event::Done(done) => self.office.on_done(now, done),
-            Event::Cancel(id, reply) => {
-                self.office.cancel(now, id);
-                self.flushes.push(reply);
-            }
             Event::Call(call) => {
                 self.notices.drain(&mut self.office);
                 self.publish_roster();
@@ -108,13 +66,13 @@ impl Driver {
     }
 
     /// Says whether a job ran here, in which case the machine must advance again before any sleep.
-    fn hand_out_tasks(&mut self, now: Time) -> bool {
+    pub fn hand_out_tasks(&mut self, now: Time) -> bool {
         let mut requests = Vec::new();
         let mut has_news = false;
         while let Some(task) = self.office.poll_task() {
             match (task, &self.workers) {
-                (Task::Write(write), _) => requests.push(Request::Write(write)),
-                (Task::Load(id), _) => requests.push(Request::Load(id)),
+                (Task::Apply(command), _) => requests.push(Request::Apply(command)),
+                (Task::Load(load), _) => requests.push(Request::Load(load)),
                 (Task::Work(job), Some(workers)) => workers.submit(job),
                 (Task::Work(job), None) => {
                     // The disk works while this thread does.
@@ -124,7 +82,6 @@ impl Driver {
                 }
             }
         }
-        requests.extend(self.flushes.drain(..).map(Request::Flush));
         self.send(requests);
         has_news
     }

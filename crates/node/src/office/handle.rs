@@ -1,24 +1,25 @@
 //! A running office, as its API sees it.
 
-use super::committer::{ClientRequest, Request};
-use super::driver::{Event, Mailbox};
+use super::committer::{Client, Failure, Request, Wish};
+use super::mailbox::{Event, Mailbox};
 use super::news::News;
 use crate::net::Notices;
-use crate::store::{self, Admission, Backups, Draft, Reader, Refusal, Store};
+use crate::store::{self, Backups, DocumentEdit, Reader, Store};
 use parking_lot::{Mutex, MutexGuard};
-use splitmesh_protocol::{MessageId, Office, RunId, Time};
+use splitmesh_protocol::store::{Admission, Command, Draft};
+use splitmesh_protocol::{Incarnation, MessageId, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
 use std::sync::{Arc, mpsc};
-use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
 /// The office stopped before it answered.
 pub struct Stopping;
 
-type Answer<T> = Result<Result<T, Refusal>, Stopping>;
+type Answer<T> = Result<Result<T, Failure>, Stopping>;
 
 pub struct Handle {
     pub id: OfficeId,
-    pub run: RunId,
+    pub incarnation: Incarnation,
     pub news: Arc<News>,
     pub backups: Backups,
     reader: Mutex<Reader>,
@@ -29,13 +30,15 @@ pub struct Handle {
 impl Handle {
     pub(super) fn new(
         id: OfficeId,
-        run: RunId,
+        incarnation: Incarnation,
         store: &Store,
         news: Arc<News>,
         committer: mpsc::Sender<Vec<Request>>,
         driver: Mailbox,
     ) -> store::Result<Self> {
-        Ok(Self { id, run, news, backups: store.backups(), reader: Mutex::new(store.reader()?), committer, driver })
+        let to_committer = committer.clone();
+        let reader = store.reader()?.reporting_to(move |id| drop(to_committer.send(vec![Request::Damaged(id)])));
+        Ok(Self { id, incarnation, news, backups: store.backups(), reader: Mutex::new(reader), committer, driver })
     }
 
     pub fn reader(&self) -> MutexGuard<'_, Reader> {
@@ -51,23 +54,21 @@ impl Handle {
         self.roster().office(id).map_or_else(|| format!("#{}", id.0), |office| office.name.clone())
     }
 
-    pub async fn accept(&self, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Answer<Vec<Admission>> {
-        let (reply, answer) = oneshot::channel();
-        self.request(ClientRequest::Accept { drafts, memory, reply })?;
-        answer.await.map_err(|_| Stopping)
+    /// `memory` is held until the office has taken the content.
+    pub async fn accept(&self, drafts: Vec<Draft>, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
+        self.request(Wish::Apply(Command::Accept(drafts)), memory).await
     }
 
     pub async fn collect(&self, ids: Vec<MessageId>) -> Answer<()> {
-        let (reply, answer) = oneshot::channel();
-        self.request(ClientRequest::Collect { ids, reply })?;
-        answer.await.map_err(|_| Stopping)
+        Ok(self.request(Wish::Apply(Command::Collect(ids)), ()).await?.map(drop))
     }
 
-    /// Returns once whatever the protocol made of it is durable.
     pub async fn cancel(&self, id: MessageId) -> Answer<()> {
-        let (reply, answer) = oneshot::channel();
-        self.driver.post([Event::Cancel(id, reply)]);
-        answer.await.map_err(|_| Stopping)
+        Ok(self.request(Wish::Apply(Command::Cancel(id)), ()).await?.map(drop))
+    }
+
+    pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
+        Ok(self.request(Wish::EditDocuments(edits), ()).await?.map(drop))
     }
 
     /// Runs `question` on the link thread, so it must be brief.
@@ -81,7 +82,10 @@ impl Handle {
         answer.await.map_err(|_| Stopping)
     }
 
-    fn request(&self, request: ClientRequest) -> Result<(), Stopping> {
-        self.committer.send(vec![Request::Client(request)]).map_err(|_| Stopping)
+    async fn request(&self, wish: Wish, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
+        let (reply, answer) = oneshot::channel();
+        let client = Client { wish, memory: Box::new(memory), reply: Some(reply) };
+        self.committer.send(vec![Request::Client(client)]).map_err(|_| Stopping)?;
+        answer.await.map_err(|_| Stopping)
     }
 }

@@ -1,7 +1,7 @@
 //! What the driver and the committer tell the API without being asked.
 
 use parking_lot::Mutex;
-use splitmesh_protocol::MessageId;
+use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ pub struct News {
     pub roster: watch::Sender<Roster>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
-    /// Why the protocol's writes are not getting onto the disk, while that lasts.
+    /// Why the office's commands are not getting onto the disk, while that lasts.
     pub stall: watch::Sender<Option<String>>,
     /// When and why a message was last refused for lack of disk, unless one has been accepted since.
     disk_refusal: Mutex<Option<(Instant, String)>>,
@@ -49,14 +49,14 @@ impl News {
         MessageWatch { news: self, id, changes }
     }
 
-    pub fn is_watched(&self, id: MessageId) -> bool {
-        self.watched.lock().contains_key(&id)
+    /// Whether a client may be waiting on a message of this outgoing queue.
+    pub fn is_watching(&self, queue: QueueId) -> bool {
+        self.watched.lock().keys().any(|id| (id.to, id.run) == (queue.peer, queue.incarnation))
     }
 
-    pub fn progressed(&self, id: MessageId) {
-        if let Some(watchers) = self.watched.lock().get(&id) {
-            watchers.send_replace(());
-        }
+    pub fn progressed(&self, ids: &[MessageId]) {
+        let watched = self.watched.lock();
+        ids.iter().filter_map(|id| watched.get(id)).for_each(|watchers| watchers.send_replace(()));
     }
 }
 

@@ -1,6 +1,6 @@
 //! A hub's extra threads, which split and join messages. Those that are idle help with a large one.
 
-use super::driver::{Event, Mailbox};
+use super::mailbox::{Event, Mailbox};
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use splitmesh_protocol::Job;
 use splitmesh_sharing::Crew;

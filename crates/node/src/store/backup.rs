@@ -4,7 +4,7 @@
 use super::bodies::{self, Pins};
 use super::cipher::{Cipher, DiskKey, encode};
 use super::database::{self, Database, NewDatabase, Schema, for_each};
-use super::recover::read_live_rows;
+use super::recover::{FIRST_STORE_MARK, read_live_rows};
 use super::{Error, Result, upgrade};
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, params_from_iter};
@@ -129,7 +129,7 @@ pub fn restore(
     (owner, key): ((NetworkId, OfficeId), &DiskKey),
     recovery_key: Option<&DiskKey>,
 ) -> Result<()> {
-    if fs::read_dir(dir).is_ok_and(|mut files| files.next().is_some()) {
+    if fs::read_dir(dir).is_ok_and(|files| files.flatten().any(|file| file.file_name() != FIRST_STORE_MARK)) {
         return Err(Error::Backup(format!("{} is not empty: move it aside first", dir.display())));
     }
     let restored = fill(backup, dir).and_then(|(new, db)| {

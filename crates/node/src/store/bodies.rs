@@ -106,7 +106,10 @@ impl BodyFile {
             // The next chunk overwrites this one's tag.
             let sealed = &mut bytes[start..len.min(start + CHUNK) + TAG_LEN];
             read_at(&self.file, sealed, extent.offset + u64::from(index) * (CHUNK + TAG_LEN) as u64, what)?;
-            self.cipher.content.open((extent.nonce, index), sealed).ok_or_else(|| Error::checksum(&what.to_string()))?;
+            self.cipher
+                .content
+                .open((extent.nonce, index), sealed)
+                .ok_or_else(|| Error::checksum(&what.to_string()))?;
         }
         bytes.truncate(len);
         Ok(bytes)
@@ -192,7 +195,10 @@ impl Bodies {
 
     pub fn write_content(&mut self, content: &Content) -> io::Result<StoredContent> {
         let envelope = content.envelope.encode().map_err(io::Error::other)?;
-        Ok(StoredContent { body: self.write_with(&content.body, Some(&envelope))?, envelope_len: envelope.len() as u16 })
+        Ok(StoredContent {
+            body: self.write_with(&content.body, Some(&envelope))?,
+            envelope_len: envelope.len() as u16,
+        })
     }
 
     fn write_with(&mut self, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<Extent> {

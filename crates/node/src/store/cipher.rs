@@ -126,7 +126,8 @@ impl Cipher {
 
 pub fn random<const LEN: usize>() -> io::Result<[u8; LEN]> {
     let mut bytes = [0; LEN];
-    getrandom::fill(&mut bytes).map_err(|error| io::Error::other(format!("the system's random source failed: {error}")))?;
+    getrandom::fill(&mut bytes)
+        .map_err(|error| io::Error::other(format!("the system's random source failed: {error}")))?;
     Ok(bytes)
 }
 

@@ -5,12 +5,14 @@ use super::{Error, Result};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, Params, Row};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::ops::Deref;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 pub const FILE: &str = "store.db";
 pub const LOG_FILE: &str = "store.db-wal";
@@ -188,6 +190,18 @@ pub fn scan(db: &Connection, table: &str, expected: u64, mut visit: impl FnMut(&
         return Err(Error::damaged(format!("the table `{table}` has {found} rows of {expected}")));
     }
     Ok(())
+}
+
+/// Copying a file changes this, and moving it within its file system does not.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileId {
+    inode: u64,
+    born: Option<SystemTime>,
+}
+
+pub fn file_id(dir: &Path) -> io::Result<FileId> {
+    let file = dir.join(FILE).metadata()?;
+    Ok(FileId { inode: file.ino(), born: file.created().ok().filter(|born| *born >= SystemTime::UNIX_EPOCH) })
 }
 
 pub fn open_private(path: &Path) -> io::Result<File> {

@@ -31,6 +31,11 @@ impl Disk {
         self.free >= self.reserve / 8 && self.free + self.reusable >= bytes + self.reserve
     }
 
+    /// Leaves the office a reserve's worth for its own messages.
+    pub fn inbox_room(self) -> u64 {
+        (self.free + self.reusable).saturating_sub(2 * self.reserve)
+    }
+
     /// Unused space at the end of the file of bodies that is kept for the next messages.
     pub(super) fn spare_to_keep(self) -> u64 {
         self.reserve / 2

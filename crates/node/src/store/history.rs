@@ -74,7 +74,8 @@ pub fn list(db: &Database, filter: Filter, within: RangeInclusive<u64>, limit: u
         return Ok(found);
     }
     let mut statement = db.prepare_cached(&spans_to_list(filter))?;
-    let values = params![filter.to.map(|to| db.cipher.recipient_column(to)), within.start() / SPAN, within.end() / SPAN];
+    let values =
+        params![filter.to.map(|to| db.cipher.recipient_column(to)), within.start() / SPAN, within.end() / SPAN];
     let (mut spans, mut last) = (statement.query_map(values, |row| row.get(0))?, None);
     while found.len() < limit
         && let Some(span) = spans.next().transpose()?

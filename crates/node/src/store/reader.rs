@@ -166,7 +166,8 @@ impl Reader {
         let (beyond, direction, after) = paging(filter.after, filter.newest_first);
         let channel = if filter.channels.is_some() { "AND channel = ?2" } else { "" };
         let sender = if filter.from.is_some() { "AND sender = ?3" } else { "" };
-        let sql = format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} {sender} ORDER BY ord {direction} LIMIT ?4");
+        let sql =
+            format!("SELECT row FROM inbox WHERE ord {beyond} ?1 {channel} {sender} ORDER BY ord {direction} LIMIT ?4");
         let (cipher, mut rows) = (&self.db.cipher, Vec::<InboxRow>::new());
         let sender = filter.from.map(|from| cipher.sender_column(from));
         // One snapshot for all channels, or a cursor could pass a message that arrives between two of them.
@@ -200,7 +201,8 @@ impl Reader {
     }
 
     fn channel_columns(&self) -> Result<Vec<i64>> {
-        let mut next = self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;
+        let mut next =
+            self.db.prepare_cached("SELECT channel FROM inbox WHERE channel >= ? ORDER BY channel LIMIT 1")?;
         let mut columns: Vec<i64> = Vec::new();
         while let Some(from) = columns.last().map_or(Some(i64::MIN), |last| last.checked_add(1))
             && let Some(column) = next.query_row([from], |row| row.get::<_, i64>(0)).optional()?

@@ -17,6 +17,9 @@ use splitmesh_roster::{NetworkId, OfficeId};
 use std::ops::Range;
 use std::path::Path;
 
+/// A file that waits in the folder of an office whose key is new, until its first store is made.
+pub const FIRST_STORE_MARK: &str = "first";
+
 impl Store {
     /// Opens the store in `dir`, or creates one. An existing store opens on a full disk, unless it needs upgrading.
     pub fn open(
@@ -28,13 +31,18 @@ impl Store {
         upgrade::resume(dir)?;
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, Standing::First)?, key)?;
-        let totals = db.totals()?;
+        let mut totals = db.totals()?;
         if totals.owner != owner {
             return Err(Error::Foreign);
+        }
+        let file = database::file_id(dir)?;
+        if totals.file.replace(file).is_some_and(|written_in| written_in != file) {
+            totals.header.standing = Standing::Old;
         }
         let commit_count = CommitCount::open(dir, totals.commits)?;
         let mut used = RangeSet::new();
         let mut stored = read_live_rows(&db, &totals, |bytes| used.insert(bodies::blocks(bytes)))?;
+        upgrade::shred(&dir.join(FIRST_STORE_MARK))?;
         database::make_log_durable(dir)?;
         let store = Self {
             dir: dir.to_owned(),
@@ -72,7 +80,9 @@ fn ensure_database(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey) -> R
     }
     let (new, db) = NewDatabase::begin(dir, &database::SCHEMA)?;
     let db = Database::lock(db, key)?;
-    db.change("INSERT INTO totals VALUES (?)", [db.cipher.seal(&Totals::new(owner))])?;
+    let mut totals = Totals::new(owner);
+    totals.header.standing = if len(FIRST_STORE_MARK)?.is_some() { Standing::First } else { Standing::New };
+    db.change("INSERT INTO totals VALUES (?)", [db.cipher.seal(&totals)])?;
     new.finish(db.into_connection())
 }
 

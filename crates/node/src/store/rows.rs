@@ -2,7 +2,7 @@
 
 use super::bodies::{Extent, StoredContent};
 use super::cipher::Cipher;
-use super::database::Database;
+use super::database::{Database, FileId};
 use super::{Error, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub struct Totals {
     pub header: Header,
     pub commits: u64,
     pub(super) owner: (NetworkId, OfficeId),
+    /// Tells the database that it was written in from a copy. `None` until the store is first opened.
+    pub(super) file: Option<FileId>,
     pub(super) running_time: Time,
     pub(super) records: u64,
     pub(super) documents: u64,
@@ -29,7 +31,16 @@ pub struct Totals {
 
 impl Totals {
     pub(super) fn new(owner: (NetworkId, OfficeId)) -> Self {
-        Self { header: Header::default(), commits: 0, owner, running_time: Time::ZERO, records: 0, documents: 0, space: 0 }
+        Self {
+            header: Header::default(),
+            commits: 0,
+            owner,
+            file: None,
+            running_time: Time::ZERO,
+            records: 0,
+            documents: 0,
+            space: 0,
+        }
     }
 }
 

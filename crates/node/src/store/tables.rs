@@ -112,8 +112,12 @@ impl Tables for Commit<'_> {
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
             let key = self.store.bodies.write(key.as_bytes())?;
             self.written.push(key.bytes());
-            row.keying = Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
-            self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(&row), row.message.order))?;
+            row.keying =
+                Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
+            self.execute(
+                "UPDATE sent SET row = ? WHERE ord = ?",
+                (self.store.db.cipher.seal(&row), row.message.order),
+            )?;
         }
         Ok(())
     }

@@ -217,7 +217,8 @@ impl HeadModel {
             Some(guess.wrapping_add((folded >> 1) ^ (folded & 1).wrapping_neg()))
         })?;
         let value = |field: Field| self.last[field as usize];
-        let Kind { from, run, progress, codec, channel, priority } = block.kinds.get(value(Field::Kind) as usize)?.clone();
+        let Kind { from, run, progress, codec, channel, priority } =
+            block.kinds.get(value(Field::Kind) as usize)?.clone();
         let [n, z, k, first_wave, worst] =
             [Field::N, Field::Z, Field::K, Field::FirstWave, Field::WorstCoalition].map(|field| value(field) as u16);
         let shape = Shape { codec, n, z, k, share_len: value(Field::ShareLen) as u32 };

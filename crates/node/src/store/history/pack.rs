@@ -1,9 +1,9 @@
 //! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
 use super::{Block, SPAN, Settled, orders};
+use crate::store::database::{blob, for_each};
 use crate::store::error::unless_damaged;
 use crate::store::rows::{Filed, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
-use crate::store::database::{blob, for_each};
 use crate::store::{Commit, Result};
 use rusqlite::params;
 use splitmesh_protocol::Time;
@@ -24,8 +24,12 @@ impl Commit<'_> {
 
     fn unsettled(&self, span: u64) -> Result<u64> {
         let (first, last) = orders(span).into_inner();
-        let mut count = self.store.db.prepare_cached("SELECT count(*) FROM sent WHERE ord BETWEEN ? AND ? AND +queue IS NOT NULL")?;
-        Ok(count.query_row([first, last], |row| row.get::<_, u64>(0))? + last.saturating_sub(self.totals.header.accepted))
+        let mut count = self
+            .store
+            .db
+            .prepare_cached("SELECT count(*) FROM sent WHERE ord BETWEEN ? AND ? AND +queue IS NOT NULL")?;
+        Ok(count.query_row([first, last], |row| row.get::<_, u64>(0))?
+            + last.saturating_sub(self.totals.header.accepted))
     }
 
     /// Packing rewrites the whole block, so it waits until half of what is left has settled. Says if it packed.
@@ -87,7 +91,9 @@ impl Commit<'_> {
         let sql = "SELECT row, ord FROM sent WHERE ord BETWEEN ? AND ? AND queue IS NULL";
         for_each(db, (sql, orders(span).into_inner()), |columns| {
             let (order, row) = (columns.get::<_, u64>(1)?, db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT));
-            sound.extend(row.ok().filter(|OutboxRow { message, .. }| message.order == order && message.progress.is_settled()));
+            sound.extend(
+                row.ok().filter(|OutboxRow { message, .. }| message.order == order && message.progress.is_settled()),
+            );
             Ok(())
         })?;
         Ok(sound)
@@ -107,10 +113,16 @@ impl Commit<'_> {
         let wanted = index(messages);
         let cipher = &self.store.db.cipher;
         for &(to, order, _) in indexed.difference(&wanted) {
-            self.execute("DELETE FROM history_index WHERE recipient = ? AND ord = ?", (cipher.recipient_column(to), order))?;
+            self.execute(
+                "DELETE FROM history_index WHERE recipient = ? AND ord = ?",
+                (cipher.recipient_column(to), order),
+            )?;
         }
         for &(to, order, seq) in wanted.difference(indexed) {
-            self.execute("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", (cipher.recipient_column(to), order, seq))?;
+            self.execute(
+                "INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)",
+                (cipher.recipient_column(to), order, seq),
+            )?;
         }
         self.execute("DELETE FROM history WHERE span = ?", [span])?;
         if !messages.is_empty() {

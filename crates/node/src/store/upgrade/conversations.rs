@@ -18,19 +18,18 @@ const STARTS: RecordKey = (OfficeId(u32::MAX), None);
 /// A boot and the time since, by which format 2 ordered starts.
 type Uptime = ([u8; 8], u64);
 
+/// The fields that follow these have no use now.
 #[derive(Deserialize)]
 struct Place {
     rank: u64,
     next: u64,
     passed: Ranges,
     known_from: u64,
-    closed: bool,
 }
 
 #[derive(Deserialize)]
 enum PlaceRecord {
     First(Place),
-    /// An uptime follows.
     Second(Place),
 }
 
@@ -90,7 +89,9 @@ impl Conversations {
             }
             (peer, Some(incarnation)) => {
                 let (PlaceRecord::First(place) | PlaceRecord::Second(place)) = decode(value)?;
-                Some(Record::Cursor(QueueId { peer, stream: Stream::DEFAULT, incarnation }, place.into()))
+                // One with no rank only marked mail as overtaken, which the ranks of the others now show.
+                let queue = QueueId { peer, stream: Stream::DEFAULT, incarnation };
+                (place.rank > 0).then(|| Record::Cursor(queue, place.into()))
             }
         })
     }
@@ -114,8 +115,7 @@ impl Conversations {
 }
 
 impl From<Place> for Cursor {
-    fn from(Place { rank, next, passed, known_from, closed }: Place) -> Self {
-        let _ = closed;
+    fn from(Place { rank, next, passed, known_from }: Place) -> Self {
         let last_seq = Ranges::from(0..next).difference(&passed).end().saturating_sub(1);
         Self { next, skipped: passed, known_from, rank, era: Era::default(), last_seq }
     }

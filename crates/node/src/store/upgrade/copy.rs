@@ -42,9 +42,18 @@ pub fn copy(
         return Err(Error::Foreign);
     }
     CommitCount::open(from, counts.commits)?;
-    let released::Totals { accepted, received, outbox_messages, outbox_bytes, inbox_messages, inbox_bytes, .. } = counts;
-    let header =
-        Header { accepted, received, outbox_messages, outbox_bytes, inbox_messages, inbox_bytes, standing, ..Header::default() };
+    let released::Totals { accepted, received, outbox_messages, outbox_bytes, inbox_messages, inbox_bytes, .. } =
+        counts;
+    let header = Header {
+        accepted,
+        received,
+        outbox_messages,
+        outbox_bytes,
+        inbox_messages,
+        inbox_bytes,
+        standing,
+        ..Header::default()
+    };
     let totals = Totals { header, commits: counts.commits, running_time: counts.running_time, ..Totals::new(owner) };
 
     let (new, db) = NewDatabase::begin(to, &database::SCHEMA)?;
@@ -54,7 +63,11 @@ pub fn copy(
     let mut copy = Copy { old: &old, old_bodies, db, bodies, totals };
     copy.live_rows(&counts)?;
     copy.settled()?;
-    if database::format(&old)? == 1 { copy.first_keys()? } else { copy.history()? }
+    if database::format(&old)? == 1 {
+        copy.first_keys()?
+    } else {
+        copy.history()?
+    }
 
     copy.db.change("INSERT INTO totals VALUES (?)", [copy.db.cipher.seal(&copy.totals)])?;
     copy.bodies.sync()?;
@@ -139,13 +152,16 @@ impl Copy<'_> {
             key = if bytes.is_some() { stored } else { stored.spoilt() };
         }
         let mut find = self.old.prepare_cached("SELECT row FROM ledgers WHERE ord = ?")?;
-        let row = find.query_row([old.order], |row| Ok(unchecksummed::<LedgerRow>(row.get_ref(0)?.as_blob().unwrap_or_default(), "")));
+        let row = find.query_row([old.order], |row| {
+            Ok(unchecksummed::<LedgerRow>(row.get_ref(0)?.as_blob().unwrap_or_default(), ""))
+        });
         let ledger = row.optional()?.and_then(Result::ok).filter(|ledger| ledger.id == old.id);
         if let Some(LedgerRow { ledger, .. }) = &ledger {
             self.db.insert_ledger(old.order, 1, ledger)?;
         }
         let (sharing, shape) = ledger.map_or((Incarnation(0), NO_SHAPE), |ledger| (ledger.sharing, ledger.shape));
-        let exposure = old.exposure.clone().ok_or_else(|| Error::damaged(format!("message {} has no exposure", old.id)))?;
+        let exposure =
+            old.exposure.clone().ok_or_else(|| Error::damaged(format!("message {} has no exposure", old.id)))?;
         Ok(StoredKeying { sharing, shape, exposure, key, ledger: old.order })
     }
 
@@ -155,7 +171,8 @@ impl Copy<'_> {
                 return self.sent(row);
             }
             let id = released::id_from_column(columns.get(2).unwrap_or_default());
-            let ([conversation, seq], recipient) = (self.db.cipher.id_columns(id), self.db.cipher.recipient_column(id.to));
+            let ([conversation, seq], recipient) =
+                (self.db.cipher.id_columns(id), self.db.cipher.recipient_column(id.to));
             let sql = "INSERT OR IGNORE INTO sent VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, x'')";
             self.db.change(sql, [columns.get(1)?, conversation, seq, recipient, columns.get(3).unwrap_or(0)]).map(drop)
         })

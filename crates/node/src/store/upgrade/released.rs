@@ -112,8 +112,18 @@ pub fn upgrade_block(block: HistoryBlock) -> Block {
         |(from, run, progress, codec)| Kind { from, run, progress, codec, channel: channel.clone(), priority },
         |(SentRow { id, order, progress, exposure, accepted_at, changed, content, .. }, ledger)| {
             let (channel, bytes, content) = (channel.clone(), content.body.len, None);
-            let row =
-                crate::store::SentRow { id, order, progress, exposure, accepted_at, channel, priority, bytes, changed, content };
+            let row = crate::store::SentRow {
+                id,
+                order,
+                progress,
+                exposure,
+                accepted_at,
+                channel,
+                priority,
+                bytes,
+                changed,
+                content,
+            };
             Settled { row, ledger }
         },
     )
@@ -150,9 +160,11 @@ impl BodyFile {
     pub fn content(&self, id: MessageId, StoredContent { body, envelope_len }: StoredContent) -> Result<Content> {
         let mut envelope = Envelope::default();
         if envelope_len > 0 {
-            let extent = Extent { offset: body.offset + u64::from(body.len) + TAG_LEN as u64, len: envelope_len.into() };
-            (envelope.filename, envelope.content_type) = postcard::from_bytes(&self.read(id, Part::Envelope, extent)?)
-                .map_err(|_| Error::damaged(format!("the envelope of message {id} is malformed")))?;
+            let extent =
+                Extent { offset: body.offset + u64::from(body.len) + TAG_LEN as u64, len: envelope_len.into() };
+            (envelope.filename, envelope.content_type) =
+                postcard::from_bytes(&self.read(id, Part::Envelope, extent)?)
+                    .map_err(|_| Error::damaged(format!("the envelope of message {id} is malformed")))?;
         }
         Ok(Content { envelope, body: self.read(id, Part::Body, body)?.into() })
     }

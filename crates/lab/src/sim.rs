@@ -9,12 +9,15 @@ mod explore;
 mod faults;
 mod figures;
 mod host;
+mod keys;
+mod request;
 mod network;
 mod office;
 mod pipe;
 mod play;
 mod relay;
 mod sockets;
+mod thief;
 mod users;
 mod world;
 
@@ -23,6 +26,8 @@ pub use explore::{ExploreArgs, Findings, explore, explore_seed};
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};
 pub use pipe::Pipe;
+pub use thief::Thief;
+pub use users::Mail;
 pub use play::{SimArgs, simulate};
 pub use world::{Options, Sim};
 

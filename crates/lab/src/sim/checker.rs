@@ -1,57 +1,63 @@
 //! Sees every client, disk and tap, and holds each step against the promises as it happens.
 
 mod delivery;
-mod disks;
+mod marks;
 mod outcome;
 mod secrecy;
+mod starts;
 
-pub use disks::report_of_start;
-pub use secrecy::report_of_frame;
+pub use secrecy::{Keyed, report_of_frame};
+pub use starts::report_of_start;
 
-use super::context::Report;
-use super::disk::Disk;
-use super::events::{MILLISECOND, Nanos};
-use super::office::Request;
+use super::events::{MILLISECOND, Nanos, nanos};
+use super::request::Request;
 use crate::check::{Breach, Promise};
 use crate::record::Observed;
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use splitmesh_flow::Rules;
-use splitmesh_protocol::{MessageId, RunId, Time, Write};
-use splitmesh_roster::{OfficeId, Roster};
+use splitmesh_protocol::store::{Era, Outgoing};
+use splitmesh_protocol::{Incarnation, MessageId, Stream};
+use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One fault can breach a promise with every frame.
 const MAX_BREACHES: usize = 50;
 
+pub type Report = Box<dyn FnOnce(&mut Checker) + Send>;
+
+/// Sender, recipient and stream: the messages among which order is promised.
+type Channel = (OfficeId, OfficeId, Stream);
+
 /// One message under one id. A client that retries across a lost disk can give a row several.
 #[derive(Default)]
 struct MessageFacts {
     row: usize,
-    /// Its place in the order of submission.
+    /// Its place in the order of acceptance.
     serial: usize,
-    deadline: Time,
-    accepted: bool,
+    /// In true time.
+    deadline: Nanos,
     cancelled: bool,
     damaged: bool,
+    damaged_in_inbox: bool,
     keyed_at: Option<Nanos>,
+    /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.
+    keyed_for_start: Option<u32>,
     /// The shares of its latest first wave.
     wave_bytes: u64,
+    sender_went_back: bool,
+    /// After it was first delivered.
+    recipient_went_back: bool,
     /// A rollback has taken it from its sender's disk, though another may have brought it back.
     forgotten: bool,
     /// Reported failed, and every disk of its sender since then has said so.
     failed: bool,
-    /// Its sender started from a disk that held it, and had seen no delivery to its recipient.
-    restarted_before_contact: bool,
-    /// The start of its recipient that its sender had had a receipt from when it was submitted.
-    recipient_met: Option<u32>,
-    /// The start of its recipient that first stored it.
-    first_stored_by: Option<u32>,
     /// Its sender has stopped offering it.
     let_go: bool,
     /// It was forgotten or let go, and then a restore brought it back.
     resurrected: bool,
-    delivered: bool,
+    /// With its sender's era at the last delivery.
+    delivered: Option<Era>,
     shown: bool,
     /// Its application has read it and not yet been told that it is collected.
     being_collected: bool,
@@ -60,8 +66,11 @@ struct MessageFacts {
 
 #[derive(Clone, Default)]
 struct OfficeFacts {
+    /// Starts are numbered from 1.
     starts: u32,
-    rollbacks: u32,
+    crashed: BTreeSet<u32>,
+    /// The last start before its disk last went back.
+    went_back_after: Option<u32>,
     /// Until it has a successor.
     revoked: bool,
     /// A sender may hear of a revocation after the succession.
@@ -75,8 +84,8 @@ pub struct Reading {
     pub row: usize,
     /// Kept only if they differ from those sent.
     pub wrong_bytes: Option<Bytes>,
+    pub redelivered: bool,
     pub at: Nanos,
-    pub marked: bool,
 }
 
 #[derive(Default)]
@@ -91,18 +100,24 @@ pub struct Checker {
     pub faults_ended_at: Option<Nanos>,
     pub rules_tightened: bool,
     messages: FxHashMap<MessageId, MessageFacts>,
+    /// What clients have been told is accepted.
+    accepted: FxHashSet<MessageId>,
     offices: Vec<OfficeFacts>,
-    runs: FxHashMap<RunId, disks::RunFacts>,
-    /// What the senders' present disks hold as pending: sender, recipient and serial.
-    pending: BTreeSet<(OfficeId, OfficeId, usize)>,
-    /// By sender and recipient: the recipient's last start that the sender's present disk has a receipt from.
-    met: BTreeMap<(OfficeId, OfficeId), u32>,
-    /// The latest in send order that each pair has ever delivered.
-    furthest: FxHashMap<(u32, u32), MessageId>,
-    sharings: FxHashMap<(MessageId, RunId), secrecy::Sharing>,
+    incarnations: FxHashMap<Incarnation, starts::IncarnationFacts>,
+    /// By sender and recipient.
+    contacts: BTreeMap<(OfficeId, OfficeId), marks::Contacts>,
+    /// What the senders' present disks hold as pending, with its serial.
+    pending: BTreeSet<(Channel, usize)>,
+    /// The latest in send order that each channel has ever delivered.
+    furthest: FxHashMap<Channel, MessageId>,
+    sharings: FxHashMap<(MessageId, Incarnation), secrecy::Sharing>,
+    /// Samples of every key that was ever stored.
+    key_samples: FxHashSet<u128>,
     rules: Vec<Rules>,
     pub observed: Observed,
     pub readings: Vec<Reading>,
+    /// The offices that started again by themselves after a crash point, and when.
+    pub unplanned_starts: Vec<(usize, Nanos)>,
     pub breaches: Vec<Breach>,
     /// How often each outcome and rare case came up.
     pub counts: BTreeMap<&'static str, u64>,
@@ -114,6 +129,7 @@ impl Checker {
     }
 
     pub fn breach(&mut self, promise: Promise, what: impl std::fmt::Display) {
+        self.trace(format_args!("BREACH: {what}"));
         if self.breaches.len() < MAX_BREACHES {
             self.breaches.push(Breach { promise, detail: format!("at {:.0} ms, {what}", self.ms(self.now)) });
         }
@@ -134,16 +150,19 @@ impl Checker {
         }
     }
 
-    pub fn submitted(&mut self, id: MessageId, row: usize, deadline: Time) {
-        let recipient_met = self.met.get(&(id.from, id.to)).copied();
-        let facts =
-            MessageFacts { row, serial: self.messages.len(), deadline, recipient_met, ..MessageFacts::default() };
-        self.pending.insert((id.from, id.to, facts.serial));
-        self.messages.insert(id, facts);
+    /// A store has taken `row`, which its client handed over at `submitted`.
+    pub fn admitted(&mut self, message: &Outgoing, row: usize, submitted: Nanos) {
+        let (id, serial) = (message.id, self.messages.len());
+        self.trace(format_args!("row {row} is {id}, position {} of {:x?}", message.position, message.stream));
+        let deadline = submitted.saturating_add(nanos(self.requests[row].deadline));
+        if self.messages.insert(id, MessageFacts { row, serial, deadline, ..MessageFacts::default() }).is_some() {
+            self.breach(Promise::ExactlyOnce, format_args!("two messages have the id {id}"));
+        }
+        self.pending.insert((self.channel(id), serial));
     }
 
     pub fn accepted(&mut self, id: MessageId) {
-        self.messages.entry(id).and_modify(|facts| facts.accepted = true);
+        self.accepted.insert(id);
     }
 
     pub fn cancelled(&mut self, id: MessageId) {
@@ -152,6 +171,10 @@ impl Checker {
 
     pub fn damaged(&mut self, id: MessageId) {
         self.messages.entry(id).and_modify(|facts| facts.damaged = true);
+    }
+
+    pub fn damaged_in_inbox(&mut self, id: MessageId) {
+        self.messages.entry(id).and_modify(|facts| facts.damaged_in_inbox = true);
     }
 
     pub fn revoked(&mut self, office: usize) {
@@ -172,6 +195,11 @@ impl Checker {
         self.messages.get(&id).map_or(0, |facts| facts.wave_bytes)
     }
 
+    /// By what its client asked for, and not by what the store made of that.
+    fn channel(&self, id: MessageId) -> Channel {
+        (id.from, id.to, Stream::of(&self.requests[self.messages[&id].row].envelope()))
+    }
+
     fn sender(&self, id: MessageId) -> &OfficeFacts {
         &self.offices[id.from.0 as usize]
     }
@@ -179,34 +207,4 @@ impl Checker {
     fn recipient(&self, id: MessageId) -> &OfficeFacts {
         &self.offices[id.to.0 as usize]
     }
-}
-
-/// `write` is about to become durable on `disk`, at the office's running time `clock`.
-pub fn report_of_write(disk: &Disk, clock: Time, roster: &Roster, write: &Write) -> Option<Report> {
-    Some(match *write {
-        Write::Key { id, ref keying, ref exposure } => {
-            let keying = secrecy::Keyed {
-                is_first: disk
-                    .sent
-                    .get(&id)
-                    .is_some_and(|sent| !sent.outgoing.keyed && !sent.outgoing.progress.is_settled()),
-                sharing: keying.sharing,
-                needed: keying.shape.needed(),
-                share_len: keying.shape.share_len,
-                ledger: keying.ledger.clone(),
-                claimed: exposure.worst_coalition,
-            };
-            let roster = roster.clone();
-            Box::new(move |checker| checker.keyed(id, keying, roster.rules()))
-        }
-        Write::Progress { id, progress } => {
-            let before = disk.progress(id);
-            Box::new(move |checker| checker.progressed(clock, id, before, progress))
-        }
-        Write::Deliver { id, .. } => {
-            let known = disk.history.about(id);
-            Box::new(move |checker| checker.delivered(id, known))
-        }
-        Write::Record { .. } => return None,
-    })
 }

@@ -1,12 +1,14 @@
 //! One host's own time, luck and events, and its line to the checker.
 
-use super::checker::Checker;
-use super::events::{EventQueue, MILLISECOND, Nanos};
+use super::checker::{Checker, Report};
+use super::events::{EventQueue, Nanos};
 use super::office::OfficeEvent;
 use super::sockets::{Connection, Segment};
 use splitmesh_protocol::Time;
-use splitmesh_protocol::wire::Uptime;
 use std::time::Duration;
+
+/// The true time when a simulation begins, since 1970.
+const BEGINNING: Duration = Duration::from_secs(1_800_000_000);
 
 pub enum Event {
     /// A packet reaches the far side of the downlink.
@@ -21,6 +23,8 @@ pub enum Event {
     Stray(Connection, Vec<u8>),
     Wake,
     Start,
+    /// After a crash point.
+    Restart,
     /// An office's clients have something for it.
     Serve,
     /// For the process of this start only.
@@ -38,8 +42,6 @@ pub struct CrashPoint {
 /// Going on, unless the crash point is reached.
 pub type Step = Result<(), CrashPoint>;
 
-pub type Report = Box<dyn FnOnce(&mut Checker) + Send>;
-
 pub struct Context {
     pub events: EventQueue<Event>,
     pub random: fastrand::Rng,
@@ -47,16 +49,16 @@ pub struct Context {
     pub starts: u32,
     pub started_at: Nanos,
     pub clock_at_start: Time,
-    boots: u64,
-    booted_at: Nanos,
+    /// How far ahead its wall clock is.
+    pub skew_ms: i64,
     pub reports: Vec<(Nanos, Report)>,
     pub tracing: bool,
 }
 
 impl Context {
     pub fn new(random: fastrand::Rng, tracing: bool) -> Self {
-        let (events, starts, started_at, clock_at_start, boots, booted_at, reports) = Default::default();
-        Self { events, random, crash: None, starts, started_at, clock_at_start, boots, booted_at, reports, tracing }
+        let (events, starts, started_at, clock_at_start, skew_ms, reports) = Default::default();
+        Self { events, random, crash: None, starts, started_at, clock_at_start, skew_ms, reports, tracing }
     }
 
     pub fn now(&self) -> Nanos {
@@ -72,12 +74,9 @@ impl Context {
         self.clock_at(self.now())
     }
 
-    pub fn reboot(&mut self) {
-        (self.boots, self.booted_at) = (self.boots + 1, self.now());
-    }
-
-    pub fn uptime(&self) -> Uptime {
-        Uptime { boot: self.boots, ms: (self.now() - self.booted_at) / MILLISECOND }
+    pub fn wall_clock(&self) -> Duration {
+        let true_time = BEGINNING + Duration::from_nanos(self.now());
+        Duration::from_millis((true_time.as_millis() as u64).saturating_add_signed(self.skew_ms))
     }
 
     /// Called before each step that the world could see.

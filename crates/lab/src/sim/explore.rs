@@ -2,15 +2,18 @@
 //! everything settle.
 
 mod fleet;
+mod isolation;
 mod load;
 mod schedule;
 
+use super::context::Event;
 use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
 use load::Load;
 use schedule::Schedule;
-use splitmesh_protocol::{Activity, Outgoing, Progress, Reason};
+use splitmesh_protocol::{Activity, MessageId};
+use splitmesh_protocol::store::{Outgoing, Progress, Reason, Sent};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -107,14 +110,18 @@ fn panicked(seed: u64) -> Findings {
 /// Runs one seed on this thread.
 pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
-    let (fleet, mut sim) = fleet::draw(seed, trace, &mut random)?;
-    let mut schedule = Schedule::draw(fleet, random, seed);
-    schedule.play(&mut sim)?;
-    let members = schedule.end_faults(&mut sim)?;
-    if sim.checker.breaches.is_empty() && settles(&mut sim, &members) {
-        let everyone = schedule.appoint_successors(&mut sim)?;
-        if rosters_agree(&mut sim) && settles(&mut sim, &everyone) {
-            check_conversations_go_on(&mut sim, &everyone);
+    let tests_isolation = seed % 6 == 2;
+    let (fleet, mut sim) = fleet::draw(seed, trace, tests_isolation, &mut random)?;
+    if tests_isolation {
+        isolation::play(&mut sim, &fleet, &mut random)?;
+        check_recovery(&mut sim);
+    } else {
+        let mut schedule = Schedule::draw(fleet, random, seed);
+        schedule.play(&mut sim)?;
+        let members = schedule.end_faults(&mut sim)?;
+        if sim.checker.breaches.is_empty() && settles(&mut sim, &members) {
+            schedule.appoint_successors(&mut sim)?;
+            check_recovery(&mut sim);
         }
     }
     Ok(Findings {
@@ -125,10 +132,20 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     })
 }
 
+fn check_recovery(sim: &mut Sim) {
+    let everyone: Vec<usize> = (0..sim.offices()).collect();
+    if sim.checker.breaches.is_empty() && rosters_agree(sim) && settles(sim, &everyone) {
+        check_conversations_go_on(sim, &everyone);
+    }
+}
+
 /// Only a link that cannot carry its load in [`SETTLING_TIME`] earns more, and then only for that link's messages.
 fn settles(sim: &mut Sim, members: &[usize]) -> bool {
     let (start, load) = (sim.now(), Load::of(sim, members));
-    sim.run_until(SETTLING_TIME, |sim| first_unsettled(sim, members, |_| false).is_none());
+    while sim.now() - start < SETTLING_TIME && first_unsettled(sim, members, |_| false).is_some() {
+        discard_what_cannot_heal(sim, members);
+        sim.run_until(SETTLING_TIME / 40, |sim| first_unsettled(sim, members, |_| false).is_none());
+    }
     while first_unsettled(sim, members, |_| false).is_some() {
         let waited = sim.now() - start;
         if let Some(what) = first_unsettled(sim, members, |sent| waited < load.time_allowed(sim, sent.id)) {
@@ -139,6 +156,24 @@ fn settles(sim: &mut Sim, members: &[usize]) -> bool {
         sim.run_for(Duration::from_secs(1));
     }
     true
+}
+
+/// A damaged inbox message holds up its reader. It must heal while its sender has a good copy that it may send.
+fn discard_what_cannot_heal(sim: &mut Sim, members: &[usize]) {
+    let can_heal = |id: MessageId| {
+        let sent = sim.office_node(id.from.0 as usize).disk.tables.sent.get(&id);
+        let is_offered = |sent: &Sent| matches!(sent.message.progress, Progress::Pending | Progress::Delivered);
+        members.contains(&(id.from.0 as usize)) && sent.is_some_and(|sent| is_offered(sent) && sent.content.is_some())
+    };
+    let inboxes = members.iter().flat_map(|&office| sim.office_node(office).disk.tables.inbox.values());
+    let damaged = inboxes.filter(|received| received.message.damaged).map(|received| received.message.id);
+    for id in damaged.filter(|id| !can_heal(*id)).collect::<Vec<_>>() {
+        sim.checker.count("damaged at both ends");
+        sim.at_office(id.to.0 as usize, |node, context| {
+            node.discard(id);
+            context.events.after(0, Event::Serve);
+        });
+    }
 }
 
 /// Every update, wherever it was handed over, reaches every node.
@@ -183,7 +218,7 @@ fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) ->
     })
 }
 
-/// R11: whatever has happened, a new message between any two members goes through.
+/// Whatever has happened, a new message between any two members goes through.
 fn check_conversations_go_on(sim: &mut Sim, offices: &[usize]) {
     let pairs =
         offices.iter().flat_map(|&from| offices.iter().map(move |&to| (from, to))).filter(|(from, to)| from != to);

@@ -2,7 +2,7 @@
 
 use super::context::{CrashPoint, Event};
 use super::disk::Disk;
-use super::host::{Host, Role};
+use super::host::{Ending, Host, Role};
 use super::network::{Filter, Impairment, Network};
 use super::office::MachineFaults;
 use super::pipe::Packet;
@@ -14,6 +14,7 @@ use crate::workload::{Action, Fault, Node, Relay, Target};
 use anyhow::Result;
 use splitmesh_flow::OperatorId;
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Standing;
 use splitmesh_roster::{Identity, OfficeId, Update};
 
 impl Sim {
@@ -24,10 +25,11 @@ impl Sim {
             Action::Honest { relay } => self.at_relay(relay, |node| node.jam(Jamming::default())),
             Action::Leave { relay } => self.set_present(relay, false),
             Action::Join { relay } => self.join(relay)?,
-            Action::Kill(target) | Action::Stop(target) => {
-                let power_cut = self.kills_cut_power;
-                self.each(target, |host, network| host.stop(network, power_cut));
+            Action::Kill(target) => {
+                let how = if self.kills_cut_power { Ending::PowerCut } else { Ending::Kill };
+                self.each(target, |host, network| host.stop(network, how));
             }
+            Action::Stop(target) => self.each(target, |host, network| host.stop(network, Ending::Clean)),
             Action::Start(target) => self.each(target, Host::start),
             Action::Pause(target) => self.each(target, |host, _| host.paused = host.role.machine().is_some()),
             Action::Resume(target) => self.each(target, |host, network| {
@@ -39,11 +41,10 @@ impl Sim {
             Action::Heal(target) => self.set_cut(target, false, false),
             Action::Snapshot { office } => self.at_office(office, |node, _| node.snapshot = Some(node.disk.clone())),
             Action::Restore { office } => {
-                self.roll_back(office, self.office_node(office).snapshot.clone().unwrap_or_default())
+                self.roll_back(office, self.office_node(office).snapshot.clone().unwrap_or_else(Disk::replacement))
             }
-            Action::Wipe { office } => self.roll_back(office, Disk::default()),
-            // The machines are never given a wall clock, so there is nothing to shift.
-            Action::Skew { .. } => {}
+            Action::Wipe { office } => self.roll_back(office, Disk::replacement()),
+            Action::Skew { office, ms } => self.skew_clock(Node::Office(office), ms),
         }
         Ok(())
     }
@@ -84,7 +85,7 @@ impl Sim {
         self.at_relay(relay, |node| node.present = present);
         self.at_host(
             Node::Relay(relay),
-            |host, network| if present { host.start(network) } else { host.stop(network, false) },
+            |host, network| if present { host.start(network) } else { host.stop(network, Ending::Kill) },
         );
     }
 
@@ -116,16 +117,53 @@ impl Sim {
     }
 
     fn roll_back(&mut self, office: usize, disk: Disk) {
-        self.at_host(Node::Office(office), |host, network| host.stop(network, false));
+        self.at_host(Node::Office(office), |host, network| host.stop(network, Ending::Kill));
         self.checker.rolled_back(office, &disk);
         self.at_office(office, |node, _| node.disk = disk);
         self.at_host(Node::Office(office), Host::start);
     }
 
+    /// Goes back to the snapshot by the `restore` command, which unlike a copied folder tells the store that it is old.
+    pub fn restore_backup(&mut self, office: usize) {
+        self.note(Action::Restore { office });
+        let mut disk = self.office_node(office).snapshot.clone().unwrap_or_default();
+        disk.tables.header.standing = Standing::Old;
+        self.roll_back(office, disk);
+    }
+
+    /// Starts a copy of the office's folder on another machine, in place of any earlier copy.
+    pub fn start_twin(&mut self, office: usize) {
+        self.stop_twin(office);
+        self.checker.trace(format_args!("a twin of Office({office}) starts"));
+        let (original, index) = (self.host(Node::Office(office)), self.hosts.len());
+        let (identity, roster) = (original.identity.clone(), original.roster_file.clone());
+        self.add_office_host(office, self.office_node(office).twin(), identity);
+        self.twin_hosts.insert(office, index);
+        self.hosts[index].roster_file = roster;
+        self.at_index(index, Host::start);
+    }
+
+    pub fn stop_twin(&mut self, office: usize) {
+        if let Some(index) = self.twin_hosts.remove(&office) {
+            self.checker.trace(format_args!("the twin of Office({office}) is killed"));
+            self.at_index(index, |host, network| host.stop(network, Ending::Kill));
+        }
+    }
+
+    /// Puts a node's wall clock ahead of the true time.
+    pub fn skew_clock(&mut self, node: Node, ms: i64) {
+        self.at_host(node, |host, _| {
+            host.context.skew_ms = ms;
+            if let Role::Relay(relay) = &mut host.role {
+                relay.set_wall_clock(&host.context);
+            }
+        });
+    }
+
     /// Stops a node with no word to its peers.
     pub fn cut_power(&mut self, node: Node) {
         self.note(Action::Kill(Target::Node(node)));
-        self.at_host(node, |host, network| host.stop(network, true));
+        self.at_host(node, |host, network| host.stop(network, Ending::PowerCut));
     }
 
     /// The node crashes a few steps from now, or into its next start, and then starts again by itself.
@@ -156,8 +194,9 @@ impl Sim {
         });
     }
 
-    pub fn set_uplink(&mut self, node: Node, mbit_s: f64) {
-        self.at_host(node, |host, _| host.sockets.up.mbit_s = mbit_s);
+    /// Changes a link's true rates, and not what its office has declared.
+    pub fn set_rates(&mut self, node: Node, up_mbit_s: f64, down_mbit_s: f64) {
+        self.at_host(node, |host, _| (host.sockets.up.mbit_s, host.sockets.down.mbit_s) = (up_mbit_s, down_mbit_s));
     }
 
     pub fn set_impairment(&mut self, impairment: Impairment) {
@@ -184,8 +223,17 @@ impl Sim {
     /// Flips a bit in a stored message, so that its checksum fails from now on.
     pub fn damage(&mut self, id: MessageId) {
         self.checker.damaged(id);
-        self.at_office(id.from.0 as usize, |node, _| {
-            _ = node.disk.sent.entry(id).and_modify(|sent| sent.damaged = true)
+        self.at_office(id.from.0 as usize, |node, _| _ = node.disk.tables.sent.entry(id).and_modify(|sent| sent.content = None));
+    }
+
+    /// The same for a message in its recipient's inbox, if it is there.
+    pub fn damage_in_inbox(&mut self, id: MessageId) {
+        self.checker.trace(format_args!("{id} is damaged in the inbox"));
+        self.at_office(id.to.0 as usize, |node, context| {
+            if let Some(received) = node.disk.tables.inbox.values_mut().find(|received| received.message.id == id) {
+                received.content = None;
+                context.report(move |checker| checker.damaged_in_inbox(id));
+            }
         });
     }
 

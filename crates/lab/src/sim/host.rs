@@ -19,6 +19,14 @@ const TURN: Nanos = 10 * MICROSECOND;
 /// A machine that asks for this many turns in a row would burn a real core.
 const MAX_SPINS: u32 = 20_000;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Clean,
+    Kill,
+    /// Its peers hear nothing.
+    PowerCut,
+}
+
 pub enum Role {
     Office(Box<OfficeNode>),
     Relay(Box<RelayNode>),
@@ -94,7 +102,7 @@ impl Host {
 
     fn handle(&mut self, network: &Network, event: Event) {
         let is_held_up = match &event {
-            Event::Arrive(_) | Event::Resend(_) | Event::UplinkTurns | Event::Start => false,
+            Event::Arrive(_) | Event::Resend(_) | Event::UplinkTurns | Event::Start | Event::Restart => false,
             Event::Land(Segment { packet: Packet::Data(_) | Packet::Close, .. }) => self.paused || self.not_reading,
             _ => self.paused,
         };
@@ -112,6 +120,12 @@ impl Host {
             }
             Event::Wake => self.wake(network),
             Event::Start => self.start(network),
+            Event::Restart => {
+                if let (Node::Office(office), None) = (self.node, self.role.machine()) {
+                    self.context.report(move |checker| checker.unplanned_starts.push((office, checker.now)));
+                }
+                self.start(network);
+            }
             Event::Serve => self.at_office(network, OfficeNode::serve_clients),
             Event::Office(start, event) if start == self.context.starts => {
                 self.at_office(network, |node, context| node.handle(context, event));
@@ -148,20 +162,19 @@ impl Host {
         }
         (context.started_at, context.starts) = (context.now(), context.starts + 1);
         context.events.after(0, Event::Serve);
+        if let Role::Relay(node) = &mut self.role {
+            node.set_wall_clock(context);
+        }
         self.sockets.listening = true;
         self.drive(network);
     }
 
-    /// After a power cut its peers hear nothing. Either way, any prefix of its unsynced writes survives.
-    pub fn stop(&mut self, network: &Network, power_cut: bool) {
+    pub fn stop(&mut self, network: &Network, how: Ending) {
         match &mut self.role {
-            Role::Office(node) => node.stop(&mut self.context),
+            Role::Office(node) => node.stop(&mut self.context, how == Ending::Clean),
             Role::Relay(node) => node.stop(&mut self.context),
         }
-        self.sockets.shut_down(&mut self.context, network, !power_cut);
-        if power_cut {
-            self.context.reboot();
-        }
+        self.sockets.shut_down(&mut self.context, network, how != Ending::PowerCut);
         (self.paused, self.alarm, self.wake_at, self.spins) = (false, Nanos::MAX, Nanos::MAX, 0);
         self.backlog.clear();
     }
@@ -171,8 +184,8 @@ impl Host {
         self.context.trace(|| format!("{node:?} crashes"));
         self.context.count("crash between two steps");
         self.sockets.flush(&mut self.context, network);
-        self.stop(network, crash.power_cut);
-        self.context.events.after(nanos(crash.down_for), Event::Start);
+        self.stop(network, if crash.power_cut { Ending::PowerCut } else { Ending::Kill });
+        self.context.events.after(nanos(crash.down_for), Event::Restart);
     }
 
     fn land(&mut self, network: &Network, Segment { on, packet }: Segment) {
@@ -331,7 +344,14 @@ impl Host {
         let first = self.sockets.connection(link).and_then(|on| network.sites[on.peer()].slot);
         let lane: Vec<String> = first.into_iter().chain(via).map(|slot| slot.to_string()).collect();
         let what = match Body::parse(body) {
-            Ok(Body::Share(header, _)) => format!("share {} of {:016x}-{}", header.index, header.run.0, header.seq),
+            Ok(Body::Shares(shares)) => {
+                let of = shares.manifest().map(|manifest| (format!("{:016x}", manifest.incarnation.0), manifest.seqs));
+                format!("share {}, stripe {} of {of:?}", shares.index, shares.stripe)
+            }
+            Ok(Body::Control(sealed)) => {
+                let key = self.role.roster().and_then(|roster| super::keys::between(&self.identity, roster, to));
+                format!("{:x?}", key.and_then(|key| sealed.open(&key)))
+            }
             other => format!("{other:x?}"),
         };
         let node = self.node;

@@ -8,7 +8,7 @@ use splitmesh_protocol::wire::Frame;
 use splitmesh_roster::PublicKey;
 use std::time::Duration;
 
-/// Offices come first, and then relays, so that relays can be added.
+/// Offices come first. Relays and twins follow, in the order that they were added.
 pub type HostIndex = usize;
 
 /// Even on one machine.

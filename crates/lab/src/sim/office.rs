@@ -1,16 +1,18 @@
 //! What a real office does around its machine: jobs, and a store with group commit.
 
 mod clients;
+mod commit;
 
-pub use clients::{Answer, Reader, Request, content};
+pub use clients::{Answer, Reader};
 
 use super::checker;
 use super::context::{Context, Event, Step};
 use super::disk::Disk;
 use super::events::{MICROSECOND, Nanos, nanos};
-use splitmesh_protocol::{
-    Content, Corrupt, Done, Keying, MessageId, Office, OfficeConfig, Outgoing, RunId, StartError, Task, Write,
-};
+use super::request::Request;
+use crate::check::Promise;
+use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded};
+use splitmesh_protocol::{Done, Incarnation, MessageId, Office, OfficeConfig, StartError, Task};
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use splitmesh_sharing::Entropy;
 use std::collections::{BTreeMap, VecDeque};
@@ -21,11 +23,18 @@ const SYNC: Nanos = 250 * MICROSECOND;
 const SYNC_PER_BYTE: Nanos = 2;
 const JOB: Nanos = 20 * MICROSECOND;
 const JOB_PER_BYTE: Nanos = 1;
+const UNLIMITED: Limits =
+    Limits { messages: u64::MAX, bytes: u64::MAX, messages_per_recipient: u64::MAX, bytes_per_recipient: u64::MAX };
 
 /// What can be wrong with an office's own machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct MachineFaults {
+    /// No write becomes durable.
     pub disk_full: bool,
+    /// The bytes that the inbox may hold.
+    pub inbox_limit: Option<u64>,
+    /// The chance that a read of queued messages fails.
+    pub failing_reads: f64,
     pub no_randomness: bool,
     /// Each sync and job takes up to this much longer.
     pub slowness: Duration,
@@ -51,35 +60,42 @@ pub struct OfficeNode {
     pub answers: BTreeMap<usize, Answer>,
     /// Whether the checker is shown every share that leaves.
     thorough: bool,
+    /// A copy that was started while the office itself runs.
+    is_twin: bool,
     process: Option<Process>,
 }
 
 /// All that a crash loses.
 struct Process {
     office: Office,
-    run: RunId,
+    incarnation: Incarnation,
     queue: VecDeque<Operation>,
     syncing: bool,
-    durable_writes: u64,
+    durable_commands: u64,
+    inbox_room: u64,
     cursors: clients::Cursors,
 }
 
+#[derive(Clone, Copy)]
+enum Issuer {
+    Office,
+    /// The sending client, with the row and when it was handed over.
+    Sender(usize, Nanos),
+    Client,
+}
+
 enum Operation {
-    Accept(usize, Outgoing, Content),
-    Collect(MessageId),
-    Write(Box<Write>),
-    Load(MessageId),
+    Apply(Issuer, Box<Command>),
+    Load(Load),
 }
 
 impl Operation {
     fn bytes(&self) -> usize {
-        match self {
-            Self::Accept(_, _, content) => content.body.len(),
-            Self::Write(write) => match &**write {
-                Write::Deliver { content, .. } => content.body.len(),
-                Write::Key { keying, .. } => keying.key.as_bytes().len(),
-                _ => 0,
-            },
+        let Self::Apply(_, command) = self else { return 0 };
+        match &**command {
+            Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
+            Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
+            Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
             _ => 0,
         }
     }
@@ -87,10 +103,8 @@ impl Operation {
 
 /// What the machine and the clients are told once a commit is durable.
 enum Outcome {
-    Accepted(usize, Outgoing, Content),
-    Collected(MessageId, Option<u32>),
-    Written,
-    Loaded(MessageId, Box<Result<(Content, Option<Keying>), Corrupt>>),
+    Applied(Issuer, Vec<Change>),
+    Loaded(Load, Option<Loaded>),
 }
 
 /// `None` fails.
@@ -103,10 +117,27 @@ impl Entropy for Randomness<'_> {
     }
 }
 
+impl Process {
+    fn issue(&mut self, issuer: Issuer, command: Command) {
+        self.queue.push_back(Operation::Apply(issuer, Box::new(command)));
+    }
+
+    fn store_context(&self, context: &Context) -> store::Context {
+        let (office, incarnation) = (self.office.id(), self.incarnation);
+        store::Context { office, incarnation, now: context.clock(), wall_clock: context.wall_clock(), limits: UNLIMITED }
+    }
+}
+
 impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
         let (disk, snapshot, faults, requests, answers, process) = Default::default();
-        Self { id, config, disk, snapshot, faults, requests, answers, thorough, process }
+        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, process }
+    }
+
+    /// A copy of its folder, on a machine with no clients.
+    pub fn twin(&self) -> Self {
+        let (disk, faults) = (self.disk.clone(), MachineFaults { reader: Reader::Away, ..MachineFaults::default() });
+        Self { disk, faults, is_twin: true, ..Self::new(self.id, self.config.clone(), false) }
     }
 
     pub fn office(&self) -> Option<&Office> {
@@ -118,56 +149,72 @@ impl OfficeNode {
     }
 
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
-        let (id, disk, run) = (self.id, &self.disk, RunId(context.random.u64(..)));
-        let uptime = context.uptime();
-        let office = Office::new(identity, roster, self.config.clone(), run, uptime, disk.stored(), disk.running_time)?;
-        context.clock_at_start = disk.running_time;
-        context.report(checker::report_of_start(id, disk, run, uptime.boot));
-        context.trace(|| format!("Office({}) starts run {:016x}", id.0, run.0));
-        let cursors = clients::Cursors::new(disk);
-        self.process =
-            Some(Process { office, run, queue: VecDeque::new(), syncing: false, durable_writes: 0, cursors });
+        let (id, incarnation, stored) = (self.id, Incarnation(context.random.u64(..)), self.disk.tables.open());
+        let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
+        let office = Office::new(identity, roster, self.config.clone(), incarnation, stored, self.disk.running_time)?;
+        context.clock_at_start = self.disk.running_time;
+        if !self.is_twin {
+            context.report(report);
+        }
+        context.trace(|| format!("Office({}) starts as {:016x}", id.0, incarnation.0));
+        let (queue, syncing, durable_commands, cursors) = Default::default();
+        self.process = Some(Process { office, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors });
         Ok(())
     }
 
-    pub fn stop(&mut self, context: &mut Context) {
-        let queued = self.process.as_ref().map_or(0, |process| process.queue.len());
-        let kept = if self.faults.disk_full { 0 } else { context.random.usize(..=queued) };
+    /// A crash keeps any prefix of the queued writes. A clean stop keeps all, and records that it did.
+    pub fn stop(&mut self, context: &mut Context, cleanly: bool) {
+        let Some(process) = &mut self.process else { return };
+        let cleanly = cleanly && !self.faults.disk_full;
+        if cleanly {
+            while let Some(task) = process.office.poll_task() {
+                if let Task::Apply(command) = task {
+                    process.issue(Issuer::Office, command);
+                }
+            }
+            process.issue(Issuer::Client, Command::Stop);
+        }
+        let queued = process.queue.len();
+        let kept = match (cleanly, self.faults.disk_full) {
+            (true, _) => queued,
+            (false, true) => 0,
+            (false, false) => context.random.usize(..=queued),
+        };
         if kept < queued {
             context.count("unsynced writes lost");
         }
         self.commit(context, kept);
         self.process = None;
+        if let (id, false) = (self.id, cleanly || self.is_twin) {
+            context.report(move |checker| checker.crashed(id));
+        }
     }
 
     pub fn handle(&mut self, context: &mut Context, event: OfficeEvent) -> Step {
-        let Some(Process { office, .. }) = &mut self.process else { return Ok(()) };
+        let Some(process) = &mut self.process else { return Ok(()) };
         match event {
             OfficeEvent::Synced(count) => self.synced(context, count)?,
-            OfficeEvent::Done(done) => office.on_done(context.clock(), *done),
+            OfficeEvent::Done(done) => process.office.on_done(context.clock(), *done),
             OfficeEvent::Read => self.read_inbox(context),
-            OfficeEvent::Cancel(id) => {
-                office.cancel(context.clock(), id);
-                context.report(move |checker| checker.cancelled(id));
-            }
+            OfficeEvent::Cancel(id) => process.issue(Issuer::Client, Command::Cancel(id)),
         }
         Ok(())
     }
 
     pub fn watch_frame(&self, context: &mut Context, frame: &[u8]) {
-        if let Some(office) = self.office().filter(|_| self.thorough) {
-            checker::report_of_frame(office, frame).into_iter().for_each(|report| context.report(report));
+        if let Some(office) = self.office().filter(|_| self.thorough || self.is_twin) {
+            checker::report_of_frame(office, frame, self.is_twin).into_iter().for_each(|report| context.report(report));
         }
     }
 
-    /// Starts the machine's jobs, queues its writes and loads, and commits all that is queued unless a commit is under way.
+    /// Starts the machine's jobs, queues its commands and loads, and commits the queue unless a commit is under way.
     pub fn take_tasks(&mut self, context: &mut Context) -> Step {
         let (Some(process), faults) = (&mut self.process, self.faults) else { return Ok(()) };
         while let Some(task) = process.office.poll_task() {
             context.step()?;
             match task {
-                Task::Write(write) => process.queue.push_back(Operation::Write(Box::new(write))),
-                Task::Load(id) => process.queue.push_back(Operation::Load(id)),
+                Task::Apply(command) => process.issue(Issuer::Office, command),
+                Task::Load(load) => process.queue.push_back(Operation::Load(load)),
                 Task::Work(job) => {
                     let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;
                     let done = job.run(&mut Randomness((!faults.no_randomness).then_some(&mut context.random)));
@@ -175,8 +222,7 @@ impl OfficeNode {
                 }
             }
         }
-        let can_go =
-            |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
+        let can_go = |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
         let batch = process.queue.iter().take_while(can_go);
         let (count, bytes) = batch.fold((0, 0), |(count, bytes), operation| (count + 1, bytes + operation.bytes()));
         if count > 0 {
@@ -192,8 +238,18 @@ impl OfficeNode {
             context.step()?;
             self.announce(context, outcome);
         }
+        self.measure_disk(context);
         self.call_reader(context);
         Ok(())
+    }
+
+    fn measure_disk(&mut self, context: &Context) {
+        let used = self.disk.tables.header.inbox_bytes;
+        let room = self.faults.inbox_limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
+        if let Some(process) = self.process.as_mut().filter(|process| process.inbox_room != room) {
+            process.inbox_room = room;
+            process.office.set_inbox_room(context.clock(), room);
+        }
     }
 
     fn commit(&mut self, context: &mut Context, count: usize) -> Vec<Outcome> {
@@ -202,43 +258,58 @@ impl OfficeNode {
         if !self.faults.disk_full {
             disk.running_time = context.clock();
         }
+        let store = process.store_context(context);
         let apply = |operation| match operation {
-            Operation::Accept(row, outgoing, content) => {
-                disk.accept(row, outgoing, content.clone());
-                Outcome::Accepted(row, outgoing, content)
+            Operation::Apply(issuer, command) if self.is_twin => {
+                if let Command::Key { .. } | Command::Deliver { .. } | Command::Skip(..) = *command {
+                    let what = format!("a twin of office {} did not stand down: {command:?}", store.office.0);
+                    context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
+                }
+                Outcome::Applied(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
             }
-            Operation::Collect(id) => {
-                context.report(move |checker| checker.collected(id, false));
-                Outcome::Collected(id, disk.collect(id))
+            Operation::Apply(issuer, command) => {
+                let changes = commit::apply(disk, context, &store, process.office.roster(), &command);
+                if let (Issuer::Sender(row, at), [Change::Accepted(admissions)]) = (issuer, &changes[..])
+                    && let [Admission::New(message, _)] = admissions[..]
+                {
+                    context.report(move |checker| checker.admitted(&message, row, at));
+                }
+                Outcome::Applied(issuer, changes)
             }
-            Operation::Write(write) => {
-                context.trace(|| format!("Office({}) stores {}", self.id.0, describe(&write)));
-                let report = checker::report_of_write(disk, context.clock(), process.office.roster(), &write);
-                report.into_iter().for_each(|report| context.report(report));
-                disk.apply(process.run, *write);
-                Outcome::Written
+            Operation::Load(load) if context.random.f64() < self.faults.failing_reads => {
+                context.count("failed read");
+                Outcome::Loaded(load, None)
             }
-            Operation::Load(id) => Outcome::Loaded(id, Box::new(disk.load(id))),
+            Operation::Load(load) => {
+                let loaded = store::load(&mut disk.tables, &load).ok();
+                Outcome::Loaded(load, loaded)
+            }
         };
         process.queue.drain(..count).map(apply).collect()
     }
 
     fn announce(&mut self, context: &mut Context, outcome: Outcome) {
         let (Some(process), now) = (&mut self.process, context.clock()) else { return };
-        match outcome {
-            Outcome::Accepted(row, outgoing, content) => {
-                process.office.on_accepted(now, outgoing, Some(content));
-                self.answer(context, row, Some(outgoing.id));
+        let (issuer, changes) = match outcome {
+            Outcome::Loaded(load, loaded) => return process.office.on_loaded(now, &load, loaded),
+            Outcome::Applied(issuer, changes) => (issuer, changes),
+        };
+        let mut accepted = None;
+        for change in changes {
+            match change {
+                Change::Accepted(ref admissions) => accepted = admissions.first().map(Admission::id),
+                Change::Collected(message) => context.report(move |checker| checker.collected(message.id, true)),
+                _ => {}
             }
-            Outcome::Collected(id, bytes) => {
-                bytes.into_iter().for_each(|bytes| process.office.on_collected(now, id, bytes));
-                context.report(move |checker| checker.collected(id, true));
+            process.office.on_change(now, change);
+        }
+        match issuer {
+            Issuer::Office => {
+                process.durable_commands += 1;
+                process.office.on_durable(now, process.durable_commands);
             }
-            Outcome::Written => {
-                process.durable_writes += 1;
-                process.office.on_durable(now, process.durable_writes);
-            }
-            Outcome::Loaded(id, loaded) => process.office.on_loaded(now, id, *loaded),
+            Issuer::Sender(row, _) => self.answer(context, row, accepted),
+            Issuer::Client => {}
         }
     }
 }
@@ -247,14 +318,5 @@ impl MachineFaults {
     fn after_work(self, context: &mut Context, work: Nanos, event: OfficeEvent) {
         let extra = context.random.u64(..=nanos(self.slowness));
         context.events.after(work + extra, Event::Office(context.starts, event));
-    }
-}
-
-fn describe(write: &Write) -> String {
-    match write {
-        Write::Key { id, keying, .. } => format!("the key of {id}: {:?}", keying.shape),
-        Write::Progress { id, progress } => format!("{id} as {progress:?}"),
-        Write::Record { key, value } => format!("{key:x?} = {value:?}"),
-        Write::Deliver { id, redelivered, .. } => format!("{id} in its inbox, redelivered: {redelivered}"),
     }
 }

@@ -2,8 +2,8 @@
 
 use super::events::Nanos;
 use super::figures::Figures;
-use super::office::{Answer, content};
-use super::users::DEFAULT_DEADLINE;
+use super::office::Answer;
+use super::users::Mail;
 use super::world::{Options, Sim, from_ms};
 use crate::record::{NodeUse, Received, Record, RunFacts, Sent, State};
 use crate::run::bytes_since;
@@ -12,7 +12,8 @@ use crate::{deployment, report};
 use anyhow::{Context as _, Result};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use splitmesh_protocol::{Activity, Progress};
+use splitmesh_protocol::Activity;
+use splitmesh_protocol::store::Progress;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -99,13 +100,8 @@ impl Sim {
         let (origin, mut traffic) = (self.checker.origin, workload.traffic.iter().peekable());
         for fault in workload.faults.iter().map(Some).chain([None]) {
             while let Some(message) = traffic.next_if(|message| fault.is_none_or(|fault| message.at_ms < fault.at_ms)) {
-                self.send_at(
-                    origin + from_ms(message.at_ms),
-                    message.from,
-                    message.to,
-                    message.bytes,
-                    DEFAULT_DEADLINE,
-                );
+                let mail = Mail { channel: message.channel, priority: message.priority, ..Mail::default() };
+                self.send_at(origin + from_ms(message.at_ms), (message.from, message.to), message.bytes, mail);
             }
             self.run_to(origin + from_ms(fault.map_or(workload.last_due_ms(), |fault| fault.at_ms)));
             fault.map(|fault| self.act(fault.action)).transpose()?;
@@ -117,7 +113,7 @@ impl Sim {
     /// The run so far. Nothing here measures a processor or memory, so those columns are 0.
     pub fn record(&self) -> Record {
         let digests: Vec<[u8; 32]> =
-            self.checker.requests.par_iter().map(|request| Sha256::digest(content(request).body).into()).collect();
+            self.checker.requests.par_iter().map(|request| Sha256::digest(request.body()).into()).collect();
         let sent: Vec<Sent> = digests.into_iter().enumerate().map(|(row, sha256)| self.sent(row, sha256)).collect();
         let name = |office: splitmesh_roster::OfficeId| self.workload.offices[office.0 as usize].name.clone();
         let received = self.checker.readings.iter().map(|reading| Received {
@@ -126,7 +122,7 @@ impl Sim {
             id: reading.id.to_string(),
             sha256: reading.wrong_bytes.as_ref().map_or(sent[reading.row].sha256, |bytes| Sha256::digest(bytes).into()),
             at_ms: self.checker.ms(reading.at),
-            redelivered: reading.marked,
+            redelivered: reading.redelivered,
         });
         let received = received.collect();
         let mut observed = self.checker.observed.clone();
@@ -138,6 +134,9 @@ impl Sim {
             setup_s: Duration::from_nanos(self.checker.origin).as_secs_f64(),
             bytes_by_purpose: bytes_since(&self.bytes_at_origin, &self.bytes_by_purpose()),
             reasons: self.reasons(),
+            unplanned_starts: (self.checker.unplanned_starts.iter())
+                .map(|&(office, at)| (self.workload.offices[office].name.clone(), self.checker.ms(at)))
+                .collect(),
             ..RunFacts::default()
         };
         Record { sent, received, observed, nodes: self.workload.nodes().map(|node| self.node_use(node)).collect(), run }

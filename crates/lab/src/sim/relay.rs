@@ -42,6 +42,12 @@ impl RelayNode {
         Ok(())
     }
 
+    pub fn set_wall_clock(&mut self, context: &Context) {
+        if let Some(tap) = &mut self.process {
+            tap.inner_mut().relay_mut().set_wall_clock(context.clock(), context.wall_clock());
+        }
+    }
+
     pub fn stop(&mut self, context: &mut Context) {
         self.read_tap(context);
         self.jammed_in_earlier_runs = self.jammed();

@@ -2,19 +2,36 @@
 
 use super::context::Event;
 use super::events::{MILLISECOND, Nanos, nanos};
-use super::office::{Answer, OfficeEvent, Request};
+use super::office::{Answer, OfficeEvent};
+use super::request::Request;
 use super::pipe::Pipe;
 use super::world::Sim;
 use crate::check::Breach;
-use crate::workload::{Message, Node};
-use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Outgoing, Progress, Relay, RelayStats};
+use crate::workload::{Message, Node, Priority};
+use splitmesh_protocol::store::{Outgoing, Progress};
+use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Relay, RelayStats};
+use splitmesh_sharing::TagKey;
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::Founded;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
+const DEFAULT_DEADLINE: Duration = Duration::from_secs(7 * 24 * 3600);
 const LONGEST_SETUP: Duration = Duration::from_secs(120);
+
+/// What a client may say of a message, besides its recipient and bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Mail {
+    pub deadline: Duration,
+    pub channel: Option<usize>,
+    pub priority: Priority,
+}
+
+impl Default for Mail {
+    fn default() -> Self {
+        Self { deadline: DEFAULT_DEADLINE, channel: None, priority: Priority::Normal }
+    }
+}
 
 impl Sim {
     /// Takes effect at the office's next start.
@@ -53,18 +70,25 @@ impl Sim {
 
     /// A client hands a message to an office, and keeps trying while that is down. Returns its row.
     pub fn send(&mut self, from: usize, to: usize, bytes: usize) -> usize {
-        self.send_within(from, to, bytes, DEFAULT_DEADLINE)
+        self.send_as(from, to, bytes, Mail::default())
     }
 
     pub fn send_within(&mut self, from: usize, to: usize, bytes: usize, deadline: Duration) -> usize {
-        self.send_at(self.now, from, to, bytes, deadline)
+        self.send_as(from, to, bytes, Mail { deadline, ..Mail::default() })
+    }
+
+    pub fn send_as(&mut self, from: usize, to: usize, bytes: usize, mail: Mail) -> usize {
+        self.send_at(self.now, (from, to), bytes, mail)
     }
 
     /// Rows must be given in the order that they are due.
-    pub(super) fn send_at(&mut self, due: Nanos, from: usize, to: usize, bytes: usize, deadline: Duration) -> usize {
-        let row = self.workload.traffic.len();
-        self.workload.traffic.push(Message { at_ms: self.checker.ms(due), from, to, bytes, ..Message::default() });
-        let request = Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline };
+    pub(super) fn send_at(&mut self, due: Nanos, (from, to): (usize, usize), bytes: usize, mail: Mail) -> usize {
+        let (row, Mail { deadline, channel, priority }) = (self.workload.traffic.len(), mail);
+        let unnamed = self.workload.channels.len()..channel.map_or(0, |channel| channel + 1);
+        self.workload.channels.extend(unnamed.map(|channel| format!("channel-{channel}")));
+        self.workload.traffic.push(Message { at_ms: self.checker.ms(due), from, to, bytes, channel, priority });
+        let priority = splitmesh_sharing::Priority::ALL[priority as usize];
+        let request = Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline, channel, priority };
         self.checker.requests.push(request);
         self.at_office(from, |node, context| {
             node.requests.insert(row, request);
@@ -109,6 +133,12 @@ impl Sim {
         self.checker.readings.iter().map(move |reading| (reading.row, since_origin(reading.at)))
     }
 
+    /// From when a row was due until it was first read.
+    pub fn wait_of(&self, row: usize) -> Option<Duration> {
+        let reading = self.checker.readings.iter().find(|reading| reading.row == row)?;
+        Some(Duration::from_nanos(reading.at - self.checker.requests[row].due))
+    }
+
     pub fn unsettled(&self, office: usize) -> impl Iterator<Item = Outgoing> {
         self.office_node(office).disk.unsettled()
     }
@@ -137,6 +167,12 @@ impl Sim {
     /// The newest roster, and the keys that the network was founded with.
     pub fn founded(&self) -> &Founded {
         &self.deployment.network
+    }
+
+    /// The key of what one office sends another.
+    pub fn key_between(&self, from: usize, to: usize) -> Option<TagKey> {
+        let identity = &self.host(Node::Office(from)).identity;
+        super::keys::between(identity, &self.deployment.network.roster, OfficeId(to as u32))
     }
 
     /// How often each outcome, warning and rare case has come up.

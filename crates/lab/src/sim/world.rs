@@ -52,6 +52,9 @@ pub struct Sim {
     pub(super) deployment: Deployment,
     pub(super) network: Network,
     pub(super) hosts: Vec<Host>,
+    relay_hosts: Vec<HostIndex>,
+    /// By office.
+    pub(super) twin_hosts: BTreeMap<usize, HostIndex>,
     /// When each host next has something to do.
     next_at: Vec<Nanos>,
     pub(super) checker: Checker,
@@ -76,6 +79,8 @@ impl Sim {
             deployment,
             network: Network { region_delays, ..Network::default() },
             hosts: Vec::new(),
+            relay_hosts: Vec::new(),
+            twin_hosts: BTreeMap::new(),
             next_at: Vec::new(),
             checker: Checker::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
@@ -91,15 +96,19 @@ impl Sim {
     }
 
     fn add_office(&mut self, index: usize) {
-        let (office, setup) = (self.workload.offices[index].clone(), self.deployment.offices[index]);
+        let setup = self.deployment.offices[index];
         let config = OfficeConfig {
             links: setup.links,
             uplink_kbit_s: setup.uplink_kbit_s,
             downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
         };
-        let role = Role::Office(Box::new(OfficeNode::new(OfficeId(index as u32), config, self.options.thorough)));
-        let identity = self.deployment.network.offices[index].clone();
+        let node = OfficeNode::new(OfficeId(index as u32), config, self.options.thorough);
+        self.add_office_host(index, node, self.deployment.network.offices[index].clone());
+    }
+
+    pub(super) fn add_office_host(&mut self, index: usize, node: OfficeNode, identity: Identity) {
+        let (office, role) = (self.workload.offices[index].clone(), Role::Office(Box::new(node)));
         let place =
             self.add_host(Node::Office(index), role, identity, office.region, [office.up_mbit_s, office.down_mbit_s]);
         (place.access_delay, place.blocked_operators) = (from_ms(office.delay_ms), office.blocked_operators);
@@ -110,6 +119,7 @@ impl Sim {
         let (slot, present) =
             (Slot { operator: OperatorId(relay.operator as u16), index: relay.slot }, !relay.joins_later);
         let node = RelayNode::new(slot, self.checker.observed.relay(&relay.name)?, self.options.observe, present);
+        self.relay_hosts.push(self.hosts.len());
         // One that joins later gets its key then.
         let identity =
             self.deployment.network.relays.get(index).cloned().unwrap_or_else(|| Identity::from_seed([0; 32]));
@@ -160,7 +170,7 @@ impl Sim {
     pub(super) fn index_of(&self, node: Node) -> HostIndex {
         match node {
             Node::Office(office) => office,
-            Node::Relay(relay) => self.offices() + relay,
+            Node::Relay(relay) => self.relay_hosts[relay],
         }
     }
 
@@ -184,7 +194,10 @@ impl Sim {
 
     /// Does something to a host now, between two windows.
     pub(super) fn at_host<T>(&mut self, node: Node, action: impl FnOnce(&mut Host, &Network) -> T) -> T {
-        let index = self.index_of(node);
+        self.at_index(self.index_of(node), action)
+    }
+
+    pub(super) fn at_index<T>(&mut self, index: HostIndex, action: impl FnOnce(&mut Host, &Network) -> T) -> T {
         self.hosts[index].run_to(&self.network, self.now);
         let result = action(&mut self.hosts[index], &self.network);
         self.hand_on(index);

@@ -4,7 +4,8 @@ use crate::support::*;
 use splitmesh_lab::sim::{Answer, CrashPoint, Reader};
 use splitmesh_lab::workload::{Action, Node};
 use splitmesh_protocol::wire::Frame;
-use splitmesh_protocol::{Activity, Progress, Reason};
+use splitmesh_protocol::Activity;
+use splitmesh_protocol::store::{Progress, Reason};
 
 #[test]
 fn a_power_cut_at_both_offices_after_the_last_of_1000_accepted_loses_nothing() {
@@ -108,28 +109,33 @@ fn no_share_is_made_while_the_random_source_fails() {
 }
 
 #[test]
-fn deadlines_count_running_time_so_a_late_start_expires_nothing() {
+fn a_read_that_fails_is_tried_again_and_fails_no_message() {
     let mut sim = network(2);
+    sim.set_faults(SENDER, |office| office.failing_reads = 1.0);
     act(&mut sim, [Action::Cut(office(SENDER))]);
-    sim.send_within(SENDER, RECIPIENT, 1_000, minutes(5));
-    sim.run_for(seconds(10));
-    act(&mut sim, [Action::Kill(office(SENDER)), Action::Heal(office(SENDER))]);
-    sim.run_for(minutes(20));
-    act(&mut sim, [Action::Start(office(SENDER))]);
-    assert_all_delivered(&mut sim, minutes(1));
+    send_many(&mut sim, 5, 2_000);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Kill(office(SENDER)), Action::Heal(office(SENDER)), Action::Start(office(SENDER))]);
+    sim.run_for(minutes(2));
+    assert!((2..1_000).contains(&count_of(&sim, "failed read")), "{:?}", sim.counts());
+    sim.set_faults(SENDER, |office| office.failing_reads = 0.0);
+    assert_all_delivered(&mut sim, minutes(2));
 }
 
 #[test]
-fn a_keyed_message_past_its_deadline_is_overdue_until_its_recipient_answers() {
-    let mut sim = network(2);
-    introduce(&mut sim);
-    act(&mut sim, [Action::Cut(office(RECIPIENT))]);
-    let row = sim.send_within(SENDER, RECIPIENT, 1_000, seconds(5));
-    sim.run_for(minutes(20));
-    assert_eq!(sim.progress(row), Some(Progress::Overdue(Reason::Deadline)));
-
-    act(&mut sim, [Action::Heal(office(RECIPIENT))]);
-    assert!(sim.settle(minutes(2)));
-    assert_eq!(sim.progress(row) == Some(Progress::Collected), rows_read(&sim).contains(&row));
-    assert_no_breach(&mut sim);
+fn a_damaged_inbox_body_is_fetched_again_unaided() {
+    for restarts in [false, true] {
+        let mut sim = network(2);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+        let rows = send_many(&mut sim, 3, 20_000);
+        assert!(sim.run_until(seconds(10), |sim| sim.progress(rows[2]) == Some(Progress::Delivered)));
+        sim.run_for(minutes(60));
+        sim.damage_in_inbox(sim.id(rows[0]).unwrap());
+        if restarts {
+            [SENDER, RECIPIENT].into_iter().for_each(|which| restart(&mut sim, which));
+        }
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+        assert_all_delivered(&mut sim, seconds(30));
+        assert_eq!(count_of(&sim, "damaged body fetched again"), 1);
+    }
 }

@@ -3,7 +3,6 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
-use splitmesh_protocol::{Activity, Progress, Reason};
 use std::time::Duration;
 
 const HUB: usize = 0;
@@ -41,29 +40,28 @@ fn narrow_sender(recipients_memory: usize) -> Sim {
 }
 
 #[test]
-fn a_message_too_large_for_its_recipient_waits_unkeyed_until_its_sender_has_more_links() {
+fn a_message_whose_shares_exceed_its_recipients_memory_is_delivered() {
     let mut sim = narrow_sender(40 << 20);
     let row = sim.send(SENDER, RECIPIENT, 8 << 20);
-    sim.run_for(minutes(30));
-    assert_eq!(sim.activity(row), Some(Activity::Waiting(Reason::NoSafePlan)));
-    assert!(sim.unsettled(SENDER).all(|message| !message.keyed));
-    assert!(count_of(&sim, "too_large") > 0);
-    sim.configure(SENDER, |config| config.links = Some(240));
-    restart(&mut sim, SENDER);
+    let is_read = |sim: &Sim| {
+        assert!(sim.status(RECIPIENT).unwrap().memory_bytes <= 40 << 20);
+        sim.wait_of(row).is_some()
+    };
+    assert!(sim.run_until(minutes(1), is_read));
     assert_all_delivered(&mut sim, minutes(1));
 }
 
 #[test]
-fn a_message_keyed_too_large_for_its_recipient_fails_and_the_conversation_goes_on() {
-    let mut sim = narrow_sender(256 << 20);
-    let row = sim.send(SENDER, RECIPIENT, 8 << 20);
-    assert!(sim.run_until(minutes(1), |sim| sim.unsettled(SENDER).any(|message| message.keyed)));
-    sim.configure(RECIPIENT, |config| config.memory_bytes = 40 << 20);
-    restart(&mut sim, RECIPIENT);
-    let next = sim.send(SENDER, RECIPIENT, 10);
-    assert!(sim.settle(minutes(12)));
-    assert!(matches!(sim.progress(row), Some(Progress::Failed { .. })));
-    assert_eq!(rows_read(&sim), [next]);
+fn a_message_keyed_on_few_relays_outlives_a_restart_of_its_recipient_with_less_memory() {
+    for bytes in [2_000_000, 8 << 20] {
+        let mut sim = narrow_sender(256 << 20);
+        sim.send(SENDER, RECIPIENT, bytes);
+        assert!(sim.run_until(minutes(1), |sim| sim.unsettled(SENDER).any(|message| message.keyed)));
+        sim.configure(RECIPIENT, |config| config.memory_bytes = 40 << 20);
+        restart(&mut sim, RECIPIENT);
+        sim.send(SENDER, RECIPIENT, 10);
+        assert_all_delivered(&mut sim, minutes(1));
+    }
 }
 
 #[test]

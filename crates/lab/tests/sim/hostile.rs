@@ -1,12 +1,11 @@
-//! One peer misbehaves, and must cost the others neither memory nor time (R9).
+//! One peer misbehaves, and must cost the others neither memory nor time.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Sim, uniform_workload};
+use splitmesh_lab::sim::{Sim, Thief, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node};
-use splitmesh_protocol::RunId;
-use splitmesh_protocol::wire::{Body, Frame, Offer, PART_LEN, RunOffer, Seqs, ShareHeader, Stamp, Tail, Talk, tag_key};
-use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Shape, TagKey};
+use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer};
+use splitmesh_protocol::{Incarnation, Ranges, Stream};
+use splitmesh_sharing::Shape;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -69,73 +68,42 @@ fn an_honest_sender_with_50000_messages_one_share_short_slows_nobody() {
     assert_no_breach(&mut sim);
 }
 
-/// Holds `SENDER`'s key, and the last talk that it sent, so its frames pass every check of who and when.
-struct Thief {
-    key: TagKey,
-    talk: Box<Talk>,
-    frames: usize,
+/// Also returns the last control frame that `SENDER` sent, so that the thief passes every check of who and when.
+fn steal(sim: &mut Sim) -> (Thief, Control) {
+    let overheard = Arc::new(Mutex::new(None));
+    let last = overheard.clone();
+    filter_control(sim, SENDER, RECIPIENT, move |control| {
+        *last.lock().unwrap() = Some(control);
+        true
+    });
+    introduce(sim);
+    sim.set_filter(None);
+    let control = overheard.lock().unwrap().take().unwrap();
+    (Thief::new(sim, SENDER, RECIPIENT).unwrap(), control)
 }
 
-impl Thief {
-    fn steal(sim: &mut Sim) -> Self {
-        let overheard = Arc::new(Mutex::new(None));
-        let ear = overheard.clone();
-        sim.set_filter(Some(Box::new(move |at, frame| {
-            if let (Node::Office(RECIPIENT), Frame::Deliver { body, .. }) = (at, frame)
-                && let Ok(Body::Talk(talk)) = Body::parse(body)
-            {
-                *ear.lock().unwrap() = Some(talk);
-            }
-            true
-        })));
-        introduce(sim);
-        sim.set_filter(None);
-        let (network, [from, to]) = (sim.founded(), [SENDER, RECIPIENT].map(|office| OfficeId(office as u32)));
-        let secret = network.offices[SENDER].agree(network.roster.office(to).unwrap()).unwrap();
-        Self {
-            key: tag_key(&secret, network.roster.network(), from, to),
-            talk: overheard.lock().unwrap().take().unwrap(),
-            frames: 0,
-        }
-    }
-
-    fn say(&mut self, sim: &mut Sim, body: &Body) {
-        let frame = Frame::Forward { to: OfficeId(RECIPIENT as u32), via: None, body: &body.seal(&self.key) }.encode();
-        self.frames += 1;
-        sim.speak_as(SENDER, self.frames, &frame);
-    }
-
-    fn share(&mut self, sim: &mut Sim, seq: u64, shape: Shape, index: u16) {
-        let run = self.talk.stamp.run;
-        let data = vec![0; PART_LEN.min(shape.share_len as usize)];
-        self.say(sim, &Body::Share(ShareHeader { run, seq, sharing: run, shape, index, part: 0 }, &data));
-    }
-
-    /// Claims `runs` new runs of endless messages before its true one, and asks for every byte there is.
-    fn offer(&mut self, sim: &mut Sim, runs: std::ops::Range<u64>) {
-        let mut wanted = Seqs::default();
-        wanted.insert(1..u64::MAX - 1);
-        let claim = |run| {
-            let (wanted, end) = (wanted.clone(), u64::MAX - 1);
-            RunOffer { run, floor: 0, from: 0, wanted, end, tail: Tail::Open, doubt_below: end, delivered_below: end }
-        };
-        let runs = runs.map(RunId).chain([self.talk.stamp.run]).map(claim).collect();
-        let offer = Offer { runs, least_grant: u64::MAX, full_grant: u64::MAX, ..Offer::default() };
-        self.talk.stamp = Stamp { count: self.talk.stamp.count + 1, ..self.talk.stamp };
-        self.say(sim, &Body::Talk(Box::new(Talk { offer: Some(offer), ask: 1, ..*self.talk.clone() })));
-    }
+/// Claims `ended` incarnations of endless messages before the true one, and asks for every byte there is.
+fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
+    let mut owed = Ranges::default();
+    owed.insert(1..u64::MAX - 1);
+    let (end, stream) = (u64::MAX - 1, Stream::DEFAULT);
+    let (audit_from, doubt_below, delivered_below) = (Some(0), Some(end), Some(end));
+    let claim = |ended| {
+        let owed = owed.clone();
+        QueueOffer { stream, ended, owed, end, is_cut: false, ask_from: 0, audit_from, doubt_below, delivered_below, after: None }
+    };
+    let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();
+    Offer { queues, demand: Some(Demand { next: u32::MAX, all: u32::MAX, is_urgent: true }), ..Offer::default() }
 }
 
 #[test]
 fn a_thief_who_leaves_50000_messages_one_share_short_gets_bounded_memory_and_slows_nobody() {
     let mut sim = fast_network(3);
-    let (usual, mut thief) = (usual_wait(&mut sim, BYSTANDER, RECIPIENT), Thief::steal(&mut sim));
-    let (shape, mut seqs, mut most) = (Shape::new(4, 1, 2, 4_096).unwrap(), 1.., 0);
+    let (usual, (mut thief, _)) = (usual_wait(&mut sim, BYSTANDER, RECIPIENT), steal(&mut sim));
+    let mut most = 0;
     let growth = heap_growth(|| {
         let flood = |sim: &mut Sim| {
-            for seq in seqs.by_ref().take(5_000) {
-                (0..2).for_each(|index| thief.share(sim, seq, shape, index));
-            }
+            thief.leave_messages_incomplete(sim, 5_000 * 4_096);
             sim.run_for(ms(200));
             most = most.max(memory(sim, RECIPIENT));
         };
@@ -149,22 +117,17 @@ fn a_thief_who_leaves_50000_messages_one_share_short_gets_bounded_memory_and_slo
 #[test]
 fn a_thief_who_lies_about_every_size_gets_bounded_memory_and_slows_nobody() {
     let mut sim = fast_network(3);
-    let (usual, mut thief) = (usual_wait(&mut sim, BYSTANDER, RECIPIENT), Thief::steal(&mut sim));
+    let (usual, (mut thief, mut control)) = (usual_wait(&mut sim, BYSTANDER, RECIPIENT), steal(&mut sim));
     let largest = Shape::new(60, 40, 1, 8 << 20).unwrap();
-    let shapes = [
-        largest,
-        Shape::new(2_048, 2_000, 1, 8 << 20).unwrap_or(largest),
-        Shape { share_len: u32::MAX, ..largest },
-        Shape { n: 0, k: 0, ..largest },
-    ];
+    let shapes = [largest, Shape::new(2_048, 2_000, 1, 8 << 20).unwrap_or(largest)];
     let mut round = 0;
     let growth = heap_growth(|| {
         let lie = |sim: &mut Sim| {
             round += 1;
-            thief.offer(sim, if round % 2 == 0 { round * 1_000..round * 1_000 + 199 } else { 0..0 });
-            for (seq, shape) in (1..200).chain([u64::MAX - 2, u64::MAX]).zip(shapes.into_iter().cycle()) {
-                thief.share(sim, seq, shape, round as u16);
-            }
+            control.serial.count += 1;
+            let offer = endless_offer(if round % 2 == 0 { round * 1_000..round * 1_000 + 199 } else { 0..0 });
+            thief.send_control(sim, &Control { offer: Some(offer), ask: 1, ..control.clone() });
+            shapes.into_iter().cycle().take(200).for_each(|shape| thief.send_shares(sim, shape, 0..1));
             sim.run_for(ms(200));
         };
         assert_not_slowed(longest_wait(&mut sim, BYSTANDER, RECIPIENT, lie), usual);
@@ -176,7 +139,7 @@ fn a_thief_who_lies_about_every_size_gets_bounded_memory_and_slows_nobody() {
 #[test]
 fn an_office_that_never_reads_or_sends_a_byte_a_second_fills_no_relay_and_slows_nobody() {
     let faults: [fn(&mut Sim); 2] =
-        [|sim| sim.stop_reading(Node::Office(RECIPIENT), true), |sim| sim.set_uplink(Node::Office(RECIPIENT), 8e-6)];
+        [|sim| sim.stop_reading(Node::Office(RECIPIENT), true), |sim| sim.set_rates(Node::Office(RECIPIENT), 8e-6, 10_000.0)];
     for fault in faults {
         let mut sim = fast_network(3);
         introduce(&mut sim);

@@ -1,27 +1,17 @@
-//! Conversations with more in them than one talk can describe.
+//! Conversations with more in them than one control frame can describe.
 
 use crate::support::*;
-use splitmesh_flow::Policy;
-use splitmesh_lab::sim::{Options, Reader, Sim, uniform_workload};
+use splitmesh_lab::sim::Reader;
 use splitmesh_lab::workload::Action;
-use splitmesh_protocol::Progress;
-use splitmesh_protocol::wire::Talk;
-
-/// Six relays under a small policy, since only the talks matter here.
-fn small_network() -> Sim {
-    let mut options = Options::new(1);
-    options.deployment.policy = Policy { spies: 1, jammers: 1 };
-    let mut sim = Sim::new(&uniform_workload(3, 6, 2), options).unwrap();
-    sim.bring_up();
-    sim
-}
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::wire::Control;
 
 #[test]
 fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
-    let mut sim = small_network();
+    let mut sim = small_network(2);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Picks);
     act(&mut sim, [Action::Cut(office(SENDER))]);
-    let rows = send_many(&mut sim, 10 * Talk::MAX_RANGES, 10);
+    let rows = send_many(&mut sim, 10 * Control::MAX_RANGES, 10);
     sim.run_for(seconds(1));
     restart(&mut sim, SENDER);
     let (cancelled, kept): (Vec<usize>, Vec<usize>) = rows.iter().partition(|row| *row % 2 == 0);
@@ -38,8 +28,8 @@ fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
 }
 
 #[test]
-fn mail_from_more_runs_than_an_offer_holds_is_delivered_though_none_is_collected() {
-    let mut sim = small_network();
+fn mail_from_more_incarnations_than_an_offer_holds_is_delivered_though_none_is_collected() {
+    let mut sim = small_network(2);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     act(&mut sim, [Action::Kill(office(RECIPIENT))]);
     let send_and_restart = |_| {
@@ -48,7 +38,7 @@ fn mail_from_more_runs_than_an_offer_holds_is_delivered_though_none_is_collected
         restart(&mut sim, SENDER);
         row
     };
-    let rows: Vec<usize> = (0..2 * Talk::MAX_RUNS + 50).map(send_and_restart).collect();
+    let rows: Vec<usize> = (0..2 * Control::MAX_QUEUES + 50).map(send_and_restart).collect();
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
     sim.run_until(minutes(5), |sim| sim.readings().len() == rows.len());
     assert_eq!(rows_read(&sim).len(), rows.len());
@@ -57,4 +47,14 @@ fn mail_from_more_runs_than_an_offer_holds_is_delivered_though_none_is_collected
     assert!(sim.settle(minutes(30)));
     assert_eq!(rows_read(&sim), rows);
     assert!(sim.breaches().is_empty());
+}
+
+#[test]
+fn a_sender_hears_of_every_second_one_of_10000_being_collected() {
+    let mut sim = small_network(2);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Picks);
+    let rows = send_many(&mut sim, 10_000, 10);
+    assert!(sim.run_until(minutes(10), |sim| sim.readings().len() == rows.len()));
+    sim.run_for(minutes(1));
+    assert_eq!(rows.iter().filter(|&&row| sim.progress(row) == Some(Progress::Collected)).count(), 5_000);
 }

@@ -1,11 +1,10 @@
 //! Thin, cut and partly blocked access links.
 
 use crate::support::*;
-use splitmesh_flow::Policy;
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node};
-use splitmesh_protocol::wire::{Body, Frame};
-use splitmesh_protocol::{Activity, Progress, Reason};
+use splitmesh_protocol::Activity;
+use splitmesh_protocol::store::{Progress, Reason};
 use std::time::Duration;
 
 fn sent_bytes(sim: &Sim, which: usize) -> u64 {
@@ -16,10 +15,7 @@ fn sent_bytes(sim: &Sim, which: usize) -> u64 {
 fn losing_every_receipt_through_20_cuts_repeats_nothing_and_exposes_no_more() {
     let mut sim = network(2);
     introduce(&mut sim);
-    sim.set_filter(Some(Box::new(|_, frame| match frame {
-        Frame::Deliver { body, .. } => !matches!(Body::parse(body), Ok(Body::Talk(talk)) if talk.account.is_some()),
-        _ => true,
-    })));
+    filter_control(&mut sim, RECIPIENT, SENDER, |control| control.ack.is_none());
     for round in 0..20 {
         send_many(&mut sim, 2, 2_000);
         sim.run_for(ms(40));
@@ -91,7 +87,7 @@ fn a_sender_that_does_not_know_how_thin_its_link_is_finds_out() {
     assert_all_delivered(&mut sim, minutes(20));
 }
 
-/// Each sender paces itself to the whole link, so shares queue for minutes, and talks queue behind them.
+/// Each sender paces itself to the whole link, so shares queue for minutes, and control frames queue behind them.
 #[test]
 fn five_senders_share_one_thin_link_without_collapsing_it() {
     for rate_known in [true, false] {
@@ -149,10 +145,7 @@ fn nothing_is_sent_to_an_office_that_reaches_one_operator() {
 /// A small policy and six relays keep a week of pings affordable.
 #[test]
 fn an_office_offline_for_7_days_gets_its_mail_in_order_and_costs_next_to_nothing() {
-    let mut options = Options::new(1);
-    options.deployment.policy = Policy { spies: 1, jammers: 1 };
-    let mut sim = Sim::new(&uniform_workload(3, 6, 3), options).unwrap();
-    sim.bring_up();
+    let mut sim = small_network(3);
     let mut rows = vec![introduce(&mut sim)];
     act(&mut sim, [Action::Kill(office(RECIPIENT))]);
     let day = minutes(24 * 60);

@@ -1,12 +1,17 @@
 //! The production protocol under the simulator. Every time in these tests is virtual, so none depends on the machine.
 
+mod channels;
 mod command;
+mod deadlines;
+mod epochs;
+mod isolation;
+mod marks;
+mod twins;
 mod crashes;
 mod crowds;
 mod explored;
 mod hostile;
 mod limits;
-mod lineage;
 mod links;
 mod planted;
 mod recovery;

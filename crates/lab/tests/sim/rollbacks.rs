@@ -1,9 +1,10 @@
-//! Old and empty disks (R11), and offices that lose their keys.
+//! Old and empty disks, and offices that lose their keys.
 
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
 use splitmesh_lab::workload::{Action, Node, Target};
-use splitmesh_protocol::{Activity, Progress, Reason};
+use splitmesh_protocol::Activity;
+use splitmesh_protocol::store::{Progress, Reason};
 
 /// Leaves five messages delivered and not yet collected.
 fn deliver_five_unread(sim: &mut Sim) -> Vec<usize> {
@@ -129,7 +130,7 @@ fn nothing_more_reaches_a_revoked_office_and_its_mail_fails_visibly_or_waits_for
 }
 
 #[test]
-fn a_run_that_a_restore_revives_is_not_shown_after_a_later_one_even_to_a_wiped_recipient() {
+fn an_incarnation_that_a_restore_revives_is_not_shown_after_a_later_one_even_to_a_wiped_recipient() {
     let mut sim = network(2);
     let mut rows = deliver_five_unread(&mut sim);
     sim.run_for(seconds(1));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 const OFFICES: usize = 12;
 
-/// Also returns the last spacing that a relay was asked for. Relays of 0.1.0 do not hear such a request.
+/// Also returns the last spacing that a relay was asked for.
 fn far_offices(relays_hear: bool) -> (Sim, Arc<AtomicU8>) {
     let mut workload = uniform_workload(12, 240, OFFICES);
     workload.delays_ms = vec![vec![30.0]];

@@ -1,8 +1,9 @@
+use splitmesh_flow::Policy;
 use splitmesh_lab::check::check;
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target, Workload};
-use splitmesh_protocol::Progress;
-use splitmesh_protocol::wire::{Frame, ShareHeader};
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::wire::{Body, Control, Frame};
 use std::time::Duration;
 
 pub const SENDER: usize = 0;
@@ -35,6 +36,15 @@ pub fn network(offices: usize) -> Sim {
     up(&uniform_workload(12, 72, offices))
 }
 
+/// Six relays under a small policy, for tests that are not about plans.
+pub fn small_network(offices: usize) -> Sim {
+    let mut options = Options::new(1);
+    options.deployment.policy = Policy { spies: 1, jammers: 1 };
+    let mut sim = Sim::new(&uniform_workload(3, 6, offices), options).unwrap();
+    sim.bring_up();
+    sim
+}
+
 pub fn act(sim: &mut Sim, actions: impl IntoIterator<Item = Action>) {
     actions.into_iter().for_each(|action| sim.act(action).unwrap());
 }
@@ -62,22 +72,29 @@ pub fn count_of(sim: &Sim, mark: &str) -> u64 {
     sim.counts().get(mark).copied().unwrap_or(0)
 }
 
-/// The share in a frame that a relay hands to an office.
-pub fn delivered_share(frame: &Frame) -> Option<ShareHeader> {
-    match frame {
-        Frame::Deliver { body, .. } => ShareHeader::peek(body),
-        _ => None,
-    }
-}
-
 /// Lets no message of `SENDER` get its last share, however often that is sent.
 pub fn keep_one_share_short(sim: &mut Sim) {
-    sim.set_filter(Some(Box::new(|_, frame| match (frame, delivered_share(frame)) {
-        (Frame::Deliver { from, .. }, Some(share)) if from.0 as usize == SENDER => {
-            usize::from(share.index) + 1 < share.shape.needed()
-        }
-        _ => true,
+    sim.set_filter(Some(Box::new(|_, frame| {
+        let Frame::Deliver { from, body, .. } = frame else { return true };
+        let Ok(Body::Shares(shares)) = Body::parse(body) else { return true };
+        from.0 as usize != SENDER || usize::from(shares.index) + 1 < shares.manifest().unwrap().train.shape().needed()
     })));
+}
+
+/// Lets through only those control frames from one office to the other that `passes`.
+pub fn filter_control(sim: &mut Sim, from: usize, to: usize, passes: impl Fn(Control) -> bool + Send + Sync + 'static) {
+    let key = sim.key_between(from, to).unwrap();
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        let Frame::Deliver { body, .. } = frame else { return true };
+        let Ok(Body::Control(sealed)) = Body::parse(body) else { return true };
+        sealed.open(&key).is_none_or(|control| passes(control.unwrap()))
+    })));
+}
+
+#[track_caller]
+pub fn assert_read_within(sim: &mut Sim, row: usize, limit: Duration) {
+    sim.run_until(limit + minutes(10), |sim| sim.wait_of(row).is_some());
+    assert!(sim.wait_of(row).is_some_and(|wait| wait <= limit), "{:?}, {:?}", sim.wait_of(row), sim.activity(row));
 }
 
 /// By the simulator's checker, and by the lab's own check of the record.

@@ -1,20 +1,20 @@
-//! Promises 1, 2 and 4 at the recipient, and the `redelivered` mark.
+//! At the recipient: each message comes once, whole and in order, and is marked only if it may be a repeat.
 
 use super::{Checker, Reading};
 use crate::check::Promise;
 use crate::sim::disk::Known;
-use crate::sim::office::content;
-use splitmesh_protocol::{Content, MessageId};
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Content, Era};
 
 impl Checker {
-    pub(super) fn delivered(&mut self, id: MessageId, known: Known) {
+    pub fn delivered(&mut self, id: MessageId, known: Known, in_doubt: bool, era: Era) {
         let Some(facts) = self.messages.get(&id) else {
             if !self.sender(id).stolen {
                 self.breach(Promise::SameBytes, format_args!("{id} was delivered, and nobody sent it"));
             }
             return;
         };
-        let first_time = !facts.delivered;
+        let first_time = facts.delivered.is_none();
         // A revoked office answers to nobody.
         if facts.failed && !self.recipient(id).revoked {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
@@ -25,16 +25,15 @@ impl Checker {
         if let Some(later) = known.last_delivered.filter(|&last| self.is_before(id, last)) {
             self.breach(Promise::Order, format_args!("{id} was delivered after {later}"));
         }
+        if in_doubt && !self.may_be_in_doubt(id) {
+            self.breach(Promise::ExactlyOnce, format_args!("{id} is marked `redelivered`, and cannot be a repeat"));
+        }
         if first_time {
             self.check_first_order(id);
         } else {
             self.count("delivered again after a rollback");
         }
-        let start = self.recipient(id).starts;
-        self.messages.entry(id).and_modify(|facts| {
-            facts.delivered = true;
-            facts.first_stored_by.get_or_insert(start);
-        });
+        self.messages.entry(id).and_modify(|facts| facts.delivered = Some(era));
     }
 
     fn is_before(&self, id: MessageId, other: MessageId) -> bool {
@@ -45,12 +44,11 @@ impl Checker {
     /// Order must also hold across the recipient's disks, unless the sender's has gone back too.
     /// That its disk then knows of no later delivery follows from `check_known_order`.
     fn check_first_order(&mut self, id: MessageId) {
-        let furthest = *self.furthest.entry((id.from.0, id.to.0)).or_insert(id);
+        let channel = self.channel(id);
+        let furthest = *self.furthest.entry(channel).or_insert(id);
         if !self.is_before(id, furthest) {
-            self.furthest.insert((id.from.0, id.to.0), id);
-            return;
-        }
-        if self.messages[&id].resurrected {
+            self.furthest.insert(channel, id);
+        } else if self.messages[&id].resurrected {
             self.count("first shown after later ones that both disks forgot");
         } else {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
@@ -61,35 +59,30 @@ impl Checker {
     pub fn shown(&mut self, id: MessageId, shown: &Content, marked: bool) {
         let Some(facts) = self.messages.get(&id) else { return };
         let (row, seen_before, repeat) = (facts.row, facts.shown, facts.being_collected);
-        let intact = *shown == content(&self.requests[row]);
+        let intact = self.requests[row].is_carried_by(shown);
         if !intact {
             self.breach(Promise::SameBytes, format_args!("{id} was read with other bytes than were sent"));
         }
-        if seen_before && !marked {
-            self.breach(Promise::ExactlyOnce, format_args!("{id} was shown again, and not marked `redelivered`"));
-        }
-        if marked && !self.may_be_in_doubt(id) {
-            self.breach(
-                Promise::ExactlyOnce,
-                format_args!("{id} is marked `redelivered`, and its sender knows that nobody has seen it"),
-            );
-        }
-        if seen_before {
-            self.count("shown again, and marked");
-        } else if marked {
-            self.count("marked, though shown for the first time");
+        match (seen_before, marked) {
+            (true, true) => self.count("shown again, and marked"),
+            (true, false) if self.both_went_back(id) => self.count("shown again unmarked, after both disks went back"),
+            (true, false) => {
+                self.breach(Promise::ExactlyOnce, format_args!("{id} was shown again, and not marked `redelivered`"));
+            }
+            (false, true) => self.count("marked, though shown for the first time"),
+            (false, false) => {}
         }
         self.messages.entry(id).and_modify(|facts| (facts.shown, facts.being_collected) = (true, true));
         if !repeat {
             let wrong_bytes = (!intact).then(|| shown.body.clone());
-            self.readings.push(Reading { id, row, wrong_bytes, at: self.now, marked });
+            self.readings.push(Reading { id, row, wrong_bytes, redelivered: marked, at: self.now });
         }
     }
 
     /// Its collection is durable. With `answered`, the reader has been told so.
     pub fn collected(&mut self, id: MessageId, answered: bool) {
         self.messages.entry(id).and_modify(|facts| {
-            facts.collected = true;
+            facts.collected |= facts.shown;
             facts.being_collected &= !answered;
         });
     }

@@ -1,55 +1,81 @@
-//! Promises 3 and 5: ledgers as they are written, shares as they leave, and what the relays' taps saw.
+//! Secrecy and safe plans: keys and ledgers as they are written, shares as they leave, and what the relays' taps saw.
 
-use super::Checker;
+use super::{Checker, Report};
 use crate::check::{Promise, worst_coalition};
 use crate::record::{self, RelayRef, SharingRef};
-use crate::sim::context::Report;
 use crate::tap::Observation;
 use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
-use splitmesh_protocol::wire::{Frame, ShareHeader};
-use splitmesh_protocol::{MessageId, Office, RunId};
+use splitmesh_protocol::store::Keying;
+use splitmesh_protocol::wire::{Body, Frame};
+use splitmesh_protocol::{MessageId, Office, Incarnation};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 pub struct Sharing {
-    ledger: Ledger,
+    ledger: Arc<Ledger>,
     /// The worst coalition, as its sender told its client.
     claimed: u16,
     /// The rules that its sender knew when it last sent a share. Nothing can take back what went before.
     rules: usize,
     in_record: Option<SharingRef>,
-    /// A hash of each frame, by index and part.
+    /// A hash of its part of each frame, by index and stripe.
     frames: FxHashMap<(u16, u16), u64>,
 }
 
-/// A ledger that is being written.
+/// A key and a ledger that are being written.
 pub struct Keyed {
-    /// The message is in the outbox, and has no other.
-    pub is_first: bool,
-    pub sharing: RunId,
-    pub needed: usize,
-    pub share_len: u32,
-    pub ledger: Ledger,
-    pub claimed: u16,
+    /// The message has no other.
+    is_first: bool,
+    sharing: Incarnation,
+    needed: usize,
+    share_len: u32,
+    ledger: Arc<Ledger>,
+    claimed: u16,
+    key_samples: Vec<u128>,
+}
+
+impl Keyed {
+    pub fn new(keying: &Keying, is_first: bool, claimed: u16) -> Self {
+        let (Keying { sharing, shape, ledger, .. }, key) = (keying.clone(), keying.key.as_bytes());
+        let ends = key.first_chunk().into_iter().chain(key.last_chunk().filter(|_| key.len() >= 32));
+        let key_samples = ends.copied().map(u128::from_le_bytes).collect();
+        Self { is_first, sharing, needed: shape.needed(), share_len: shape.share_len, ledger, claimed, key_samples }
+    }
 }
 
 /// `office` hands `frame` to one of its links.
-pub fn report_of_frame(office: &Office, frame: &[u8]) -> Option<Report> {
+pub fn report_of_frame(office: &Office, frame: &[u8], is_twin: bool) -> Option<Report> {
     let Ok(Frame::Forward { to, body, .. }) = Frame::parse(frame) else { return None };
-    let header = ShareHeader::peek(body)?;
-    let (id, roster) = (MessageId { from: office.id(), to, run: header.run, seq: header.seq }, office.roster().clone());
-    // The tag is left out, since it changes when either office gets a new key.
-    let hash = FxBuildHasher.hash_one(&body[..body.len() - splitmesh_sharing::TAG_LEN]);
-    Some(Box::new(move |checker| checker.sent(id, &header, hash, roster.rules())))
+    let Ok(Body::Shares(shares)) = Body::parse(body) else { return None };
+    let (from, roster, manifest) = (office.id(), office.roster().clone(), shares.manifest().ok()?);
+    if is_twin {
+        return Some(Box::new(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("a twin of office {} sent shares", from.0))));
+    }
+    // Each message of a train is judged by itself, since a later attempt may put it in another train.
+    let mut rest = shares.data;
+    let part = |(&seq, shape): (&u64, &splitmesh_sharing::Shape)| {
+        let own;
+        (own, rest) = rest.split_at(rest.len().min(shape.share_len as usize));
+        (MessageId { from, to, run: manifest.incarnation, seq }, FxBuildHasher.hash_one(own))
+    };
+    let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
+    let (sharing, place) = (manifest.sharing, (shares.index, shares.stripe));
+    Some(Box::new(move |checker| {
+        parts.into_iter().for_each(|(id, hash)| checker.sent((id, sharing), place, hash, roster.rules()));
+    }))
 }
 
 impl Checker {
-    pub(super) fn keyed(&mut self, id: MessageId, keyed: Keyed, rules: &Rules) {
-        let Keyed { is_first, sharing: keyed_by, needed, share_len, ledger, claimed } = keyed;
+    pub fn keyed(&mut self, id: MessageId, keyed: Keyed, rules: &Rules) {
+        let Keyed { is_first, sharing: keyed_by, needed, share_len, ledger, claimed, key_samples } = keyed;
+        if !key_samples.into_iter().all(|sample| self.key_samples.insert(sample)) {
+            self.breach(Promise::Secrecy, format_args!("{id} has a key that has served before"));
+        }
         if !is_first {
-            self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already or was settled"));
+            self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already"));
         }
         let jammers = usize::from(rules.policy.jammers);
         if surviving_shares(&ledger, jammers) < needed {
@@ -59,7 +85,11 @@ impl Checker {
             self.count("shared afresh after a restore");
         }
         let wave_bytes = u64::from(ledger.first_wave()) * u64::from(share_len);
-        self.messages.entry(id).and_modify(|facts| facts.wave_bytes = wave_bytes);
+        let met = self.last_start_met(id);
+        self.messages.entry(id).and_modify(|facts| {
+            facts.wave_bytes = wave_bytes;
+            facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
+        });
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert((id, keyed_by), sharing);
@@ -72,15 +102,15 @@ impl Checker {
         })
     }
 
-    fn sent(&mut self, id: MessageId, header: &ShareHeader, hash: u64, rules: &Rules) {
+    fn sent(&mut self, (id, keyed_by): (MessageId, Incarnation), (index, stripe): (u16, u16), hash: u64, rules: &Rules) {
         let rules = self.number_of(rules);
-        let Some(sharing) = self.sharings.get_mut(&(id, header.sharing)) else {
+        let Some(sharing) = self.sharings.get_mut(&(id, keyed_by)) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
         };
         sharing.rules = sharing.rules.max(rules);
-        match sharing.frames.insert((header.index, header.part), hash) {
+        match sharing.frames.insert((index, stripe), hash) {
             Some(earlier) if earlier != hash => {
-                self.breach(Promise::Secrecy, format_args!("share {} of {id} changed its bytes", header.index));
+                self.breach(Promise::Secrecy, format_args!("share {index} of {id} changed its bytes"));
             }
             Some(_) => self.count("share sent again"),
             None => {}

@@ -3,6 +3,7 @@
 //! Most have a small policy, so that a dozen relays are as tight as 36 are under the real one.
 
 use crate::sim::{Options, Sim, uniform_workload};
+use crate::workload::Claims;
 use anyhow::Result;
 use fastrand::Rng;
 use splitmesh_flow::Policy;
@@ -12,6 +13,8 @@ pub struct Fleet {
     pub policy: Policy,
     pub offices: usize,
     pub operators: usize,
+    /// As many relays as may jam. In a test of isolation they may have lied about themselves.
+    pub jammers: Vec<usize>,
     /// How many relays of each operator every office links to, at the least.
     links_each: usize,
     blocked: Vec<Option<usize>>,
@@ -36,16 +39,17 @@ fn fewest_relays(policy: Policy) -> usize {
     policy.coalition_relays() + usize::from(policy.jammers) + 1
 }
 
-pub fn draw(seed: u64, trace: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
+pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
     let policy = if random.u8(..40) == 0 {
         Policy::default()
     } else {
         Policy { spies: random.u16(1..=3), jammers: random.u16(1..=2) }
     };
-    let (operators, offices) = (random.usize(2..=6), random.usize(2..=4));
+    let (operators, offices) = (random.usize(2..=6), random.usize(2..=4) + usize::from(tests_isolation));
     let links_each = fewest_relays(policy).div_ceil(operators - 1) + [0, 0, 1, 2, 3][random.usize(..5)];
     let slots_each = links_each + [0, 0, 1, links_each.min(4)][random.usize(..4)];
-    let mut fleet = Fleet { policy, offices, operators, links_each, blocked: vec![None; offices] };
+    let jammers = random.choose_multiple(0..operators * slots_each, policy.jammers.into());
+    let mut fleet = Fleet { policy, offices, operators, jammers, links_each, blocked: vec![None; offices] };
     let apart: Vec<usize> = (0..operators).collect();
     for office in 0..offices {
         fleet.blocked[office] = (random.u8(..3) == 0).then(|| random.usize(..operators));
@@ -63,6 +67,12 @@ pub fn draw(seed: u64, trace: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
         let links = [(1000.0, 1000.0, 0.5), (20.0, 20.0, 5.0), (5.0, 20.0, 30.0), (2.0, 8.0, 300.0), (0.4, 0.4, 50.0)];
         (office.up_mbit_s, office.down_mbit_s, office.delay_ms) = links[random.usize(..links.len())];
         (office.region, office.blocked_operators) = (random.usize(..2), blocked.iter().copied().collect());
+    }
+
+    if tests_isolation && random.bool() {
+        for &relay in &fleet.jammers {
+            workload.relays[relay].claims = Claims { site: Some(format!("site-{relay}")), mbit_s: Some(100_000.0) };
+        }
     }
 
     let mut options = Options { trace, ..Options::new(seed) };
@@ -83,7 +93,7 @@ pub fn draw(seed: u64, trace: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
         sim.checker.trace(format_args!("{setup:?}, {config:?}"));
     }
     sim.checker.trace(format_args!("{policy:?}, {operators} operators of {slots_each}, {:?}", sim.options.deployment));
-    if random.u8(..4) == 0 {
+    if random.u8(..4) == 0 && !tests_isolation {
         sim.start_all()
     } else {
         sim.bring_up()

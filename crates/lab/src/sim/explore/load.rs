@@ -2,7 +2,8 @@
 
 use crate::shaper::wire_bytes;
 use crate::sim::Sim;
-use splitmesh_protocol::{MessageId, Progress};
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::Progress;
 use std::time::Duration;
 
 pub struct Load(Vec<MessageId>);

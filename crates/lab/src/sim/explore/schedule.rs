@@ -2,11 +2,11 @@
 
 use super::fleet::Fleet;
 use crate::sim::disk::Disk;
-use crate::sim::{CrashPoint, Impairment, MachineFaults, Reader, Sim};
-use crate::workload::{Action, Jam, Node, Target};
+use crate::sim::{CrashPoint, Impairment, MachineFaults, Mail, Reader, Sim};
+use crate::workload::{Action, Jam, Node, Priority, Target};
 use anyhow::Result;
 use fastrand::Rng;
-use splitmesh_protocol::Progress;
+use splitmesh_protocol::store::Progress;
 use splitmesh_roster::Update;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +14,12 @@ use std::time::Duration;
 type Fault = fn(&mut Schedule, &mut Sim) -> Result<()>;
 
 /// With how often each is drawn, in a seed that has it.
-const FAULTS: [(Fault, usize); 20] = [
+const FAULTS: [(Fault, usize); 25] = [
+    (Schedule::stop_cleanly, 3),
+    (Schedule::fail_reads, 2),
+    (Schedule::damage_inbox, 2),
+    (Schedule::shrink_disk, 2),
+    (Schedule::skew_clock, 1),
     (Schedule::change_impairment, 2),
     (Schedule::jam, 3),
     (Schedule::crash_between_steps, 6),
@@ -38,7 +43,8 @@ const FAULTS: [(Fault, usize); 20] = [
 ];
 
 /// The races between two disks that go back take many particular steps in a row, so some seeds do nothing else.
-const ROLLBACK_FAULTS: [(Fault, usize); 8] = [
+const ROLLBACK_FAULTS: [(Fault, usize); 9] = [
+    (Schedule::stop_cleanly, 2),
     (Schedule::snapshot, 4),
     (Schedule::restore, 6),
     (Schedule::wipe, 1),
@@ -62,6 +68,16 @@ const FORK_FAULTS: [(Fault, usize); 9] = [
     (Schedule::change_impairment, 1),
 ];
 
+/// In others no office ever crashes or goes back, so that nothing may be marked.
+const CLEAN_FAULTS: [(Fault, usize); 6] = [
+    (Schedule::stop_cleanly, 8),
+    (Schedule::cut, 2),
+    (Schedule::cancel, 3),
+    (Schedule::send_with_deadline, 2),
+    (Schedule::change_impairment, 1),
+    (Schedule::echo_old_frames, 1),
+];
+
 /// How to end a fault that lasts.
 enum Undo {
     Act(Action),
@@ -82,6 +98,8 @@ pub struct Schedule {
     patient: bool,
     /// Whether it often waits long enough for a restarted office to talk.
     steady: bool,
+    /// Whether mail has channels and priorities.
+    has_channels: bool,
     revoked: BTreeSet<usize>,
     updates: Vec<Update>,
     /// Copies of disks, with their offices.
@@ -94,12 +112,14 @@ impl Schedule {
         let chosen = FAULTS.into_iter().filter(|_| random.f64() < density).collect();
         let (chosen, steady) = match seed % 12 {
             0 => (ROLLBACK_FAULTS.to_vec(), true),
+            4 => (CLEAN_FAULTS.to_vec(), true),
             6 => (FORK_FAULTS.to_vec(), true),
             _ => (chosen, false),
         };
         let faults = chosen.into_iter().flat_map(|(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
         let (patient, (undos, revoked, updates, copies)) = (random.u8(..4) == 0, Default::default());
-        Self { fleet, random, faults, undos, focus: (0, 1), patient, steady, revoked, updates, copies }
+        let has_channels = random.bool();
+        Self { fleet, random, faults, undos, focus: (0, 1), patient, steady, has_channels, revoked, updates, copies }
     }
 
     pub fn play(&mut self, sim: &mut Sim) -> Result<()> {
@@ -140,10 +160,9 @@ impl Schedule {
         Ok((0..self.fleet.offices).filter(|office| !self.revoked.contains(office)).collect())
     }
 
-    /// Gives each revoked office a successor. Returns all the offices.
-    pub fn appoint_successors(&mut self, sim: &mut Sim) -> Result<Vec<usize>> {
-        std::mem::take(&mut self.revoked).into_iter().try_for_each(|office| sim.succeed(office, self.random.bool()))?;
-        Ok((0..self.fleet.offices).collect())
+    /// Gives each revoked office a successor.
+    pub fn appoint_successors(&mut self, sim: &mut Sim) -> Result<()> {
+        std::mem::take(&mut self.revoked).into_iter().try_for_each(|office| sim.succeed(office, self.random.bool()))
     }
 
     fn undo_one(&mut self, sim: &mut Sim) -> Result<()> {
@@ -208,14 +227,24 @@ impl Schedule {
 
     fn send(&mut self, sim: &mut Sim) {
         let (from, to, bytes) = self.message();
+        let mail = self.mail();
         for _ in 0..[1, 1, 1, 1, 2, 6][self.random.usize(..6)] {
-            sim.send(from, to, bytes);
+            sim.send_as(from, to, bytes, mail);
         }
+    }
+
+    fn mail(&mut self) -> Mail {
+        if !self.has_channels {
+            return Mail::default();
+        }
+        let channel = [None, None, Some(0), Some(1)][self.random.usize(..4)];
+        let priority = [Priority::Urgent, Priority::Normal, Priority::Normal, Priority::Bulk][self.random.usize(..4)];
+        Mail { channel, priority, ..Mail::default() }
     }
 
     fn send_with_deadline(&mut self, sim: &mut Sim) -> Result<()> {
         let (from, to, bytes) = self.message();
-        sim.send_within(from, to, bytes, self.time_up_to(10.0));
+        sim.send_as(from, to, bytes, Mail { deadline: self.time_up_to(30.0), ..self.mail() });
         Ok(())
     }
 
@@ -251,6 +280,37 @@ impl Schedule {
         sim.act(Action::Start(Target::Node(office)))
     }
 
+    fn stop_cleanly(&mut self, sim: &mut Sim) -> Result<()> {
+        let office = Target::Node(Node::Office(self.office()));
+        self.lasting(sim, Action::Stop(office), Action::Start(office))?;
+        if self.random.bool() { sim.act(Action::Start(office)) } else { Ok(()) }
+    }
+
+    fn skew_clock(&mut self, sim: &mut Sim) -> Result<()> {
+        let ms = [-1_800_000_000_000, -46_800_000, 60_000, 46_800_000, 1_000_000_000_000][self.random.usize(..5)];
+        sim.act(Action::Skew { office: self.office(), ms })
+    }
+
+    fn fail_reads(&mut self, sim: &mut Sim) -> Result<()> {
+        let chance = [0.3, 1.0][self.random.usize(..2)];
+        self.set_faults(sim, |office| office.failing_reads = chance, |office| office.failing_reads = 0.0)
+    }
+
+    fn shrink_disk(&mut self, sim: &mut Sim) -> Result<()> {
+        let limit = [0, 30_000, 1 << 20][self.random.usize(..3)];
+        self.set_faults(sim, |office| office.inbox_limit = Some(limit), |office| office.inbox_limit = None)
+    }
+
+    /// Only mail that lies unread can be found damaged, so an empty inbox has its reader sent away.
+    fn damage_inbox(&mut self, sim: &mut Sim) -> Result<()> {
+        let inbox = sim.office_node(self.office()).disk.tables.inbox.values();
+        match self.random.choice(inbox.map(|received| received.message.id).collect::<Vec<_>>()) {
+            Some(id) => sim.damage_in_inbox(id),
+            None => self.set_faults(sim, |office| office.reader = Reader::Away, |office| office.reader = Reader::Collects)?,
+        }
+        Ok(())
+    }
+
     fn damage(&mut self, sim: &mut Sim) -> Result<()> {
         if let Some(id) = self.recent_row(sim).and_then(|row| sim.id(row)) {
             sim.damage(id);
@@ -274,8 +334,9 @@ impl Schedule {
     fn any_jam(&mut self) -> Jam {
         let fraction = [0.3, 1.0][self.random.usize(..2)];
         let ms = [50, 3_000, 20_000, 600_000][self.random.usize(..4)];
-        [Jam::Drop { fraction }, Jam::Alter { fraction }, Jam::Hold { ms }, Jam::Replay, Jam::Forge, Jam::Misroute]
-            [self.random.usize(..6)]
+        let on_frames = [Jam::Drop { fraction }, Jam::Alter { fraction }, Jam::Hold { ms }, Jam::Replay, Jam::Forge];
+        let adaptive = [Jam::Misroute, Jam::EarlyPong, Jam::Stall, Jam::DropControl { fraction }];
+        [&on_frames[..], &adaptive].concat()[self.random.usize(..9)]
     }
 
     fn lasting(&mut self, sim: &mut Sim, action: Action, undo: Action) -> Result<()> {
@@ -351,11 +412,7 @@ impl Schedule {
 
     fn restore(&mut self, sim: &mut Sim) -> Result<()> {
         self.offices().into_iter().try_for_each(|office| {
-            sim.act(if sim.office_node(office).snapshot.is_some() {
-                Action::Restore { office }
-            } else {
-                Action::Snapshot { office }
-            })
+            if sim.office_node(office).snapshot.is_some() { self.go_back(sim, office) } else { sim.act(Action::Snapshot { office }) }
         })
     }
 
@@ -368,7 +425,16 @@ impl Schedule {
     fn restore_any(&mut self, sim: &mut Sim) -> Result<()> {
         let Some((office, copy)) = self.random.choice(&self.copies).cloned() else { return Ok(()) };
         sim.at_office(office, |node, _| node.snapshot = Some(copy));
-        sim.act(Action::Restore { office })
+        self.go_back(sim, office)
+    }
+
+    /// By copying the folder back, or by the `restore` command.
+    fn go_back(&mut self, sim: &mut Sim, office: usize) -> Result<()> {
+        if self.random.bool() {
+            return sim.act(Action::Restore { office });
+        }
+        sim.restore_backup(office);
+        Ok(())
     }
 
     fn send_away(&mut self, sim: &mut Sim) -> Result<()> {

@@ -1,15 +1,13 @@
 //! An office's two clients: one hands messages over, and one reads and collects them.
 
-use super::{OfficeEvent, OfficeNode, Operation};
+use super::{Issuer, OfficeEvent, OfficeNode};
 use crate::sim::context::{Context, Step};
-use crate::sim::disk::Disk;
 use crate::sim::events::{MICROSECOND, Nanos};
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_protocol::{Content, MessageId, Outgoing, Progress};
+use splitmesh_protocol::store::{Command, Received};
+use splitmesh_protocol::{MessageId, Stream};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Envelope, payload_len};
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// For a reader to list a message and fetch it.
 const READ: Nanos = 200 * MICROSECOND;
@@ -21,19 +19,9 @@ pub enum Reader {
     Collects,
     /// Reads, and leaves the messages in the inbox.
     Peeks,
-    /// Reads all, and collects some.
+    /// Reads all, and collects every second one.
     Picks,
     Away,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Request {
-    pub due: Nanos,
-    pub to: OfficeId,
-    pub bytes: usize,
-    /// The bytes follow from this, so nothing has to keep them.
-    pub seed: u64,
-    pub deadline: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,31 +31,20 @@ pub enum Answer {
     Accepted(MessageId, Nanos),
 }
 
-pub fn content(request: &Request) -> Content {
-    let mut body = vec![0; request.bytes];
-    fastrand::Rng::with_seed(request.seed).fill(&mut body);
-    Content { envelope: Envelope::default(), body: body.into() }
-}
-
-/// How far one run has got with its clients.
+/// How far one incarnation has got with its clients.
 #[derive(Default)]
 pub struct Cursors {
     next_row: usize,
-    next_order: u64,
-    next_seq: BTreeMap<OfficeId, u64>,
-    /// Positions in the inbox.
-    read_below: u64,
-    collected_below: u64,
-}
-
-impl Cursors {
-    pub fn new(disk: &Disk) -> Self {
-        Self { next_order: disk.sent.len() as u64 + 1, ..Self::default() }
-    }
+    handed_over: BTreeMap<OfficeId, u64>,
+    /// The rest are orders in the inbox.
+    listed_below: u64,
+    /// Listed, but damaged or behind a damaged one of its channel.
+    unread: BTreeSet<u64>,
+    uncollected: BTreeSet<u64>,
 }
 
 impl OfficeNode {
-    /// The sending client hands over what is due and this run has not had, and the reader looks at the inbox.
+    /// The sending client hands over what is due and this incarnation has not had, and the reader looks at the inbox.
     pub fn serve_clients(&mut self, context: &mut Context) -> Step {
         while let Some(process) = &mut self.process
             && let Some((&row, &request)) = self.requests.range(process.cursors.next_row..).next()
@@ -75,31 +52,21 @@ impl OfficeNode {
         {
             context.step()?;
             process.cursors.next_row = row + 1;
-            match self.disk.by_row.get(&row) {
-                Some(&id) => self.answer(context, row, Some(id)),
-                None if self.faults.disk_full => self.answer(context, row, None),
-                None => self.submit(context, row, request),
+            if self.faults.disk_full && !self.disk.has_accepted(&request.draft(row)) {
+                self.answer(context, row, None);
+                continue;
+            }
+            process.issue(Issuer::Sender(row, context.now()), Command::Accept(vec![request.draft(row)]));
+            if is_planted(Bug::AcceptBeforeSync) && !self.disk.has_accepted(&request.draft(row)) {
+                let next_seq = process.cursors.handed_over.entry(request.to).or_default();
+                let id = MessageId { from: self.id, to: request.to, run: process.incarnation, seq: *next_seq };
+                *next_seq += 1;
+                self.answer(context, row, Some(id));
             }
         }
+        self.measure_disk(context);
         self.call_reader(context);
         Ok(())
-    }
-
-    fn submit(&mut self, context: &mut Context, row: usize, request: Request) {
-        let Some(process) = &mut self.process else { return };
-        let (content, deadline, order) =
-            (content(&request), context.clock() + request.deadline, process.cursors.next_order);
-        let next_seq = process.cursors.next_seq.entry(request.to).or_default();
-        let id = MessageId { from: self.id, to: request.to, run: process.run, seq: *next_seq };
-        (*next_seq, process.cursors.next_order) = (id.seq + 1, order + 1);
-        let payload_len = payload_len(&content.envelope, request.bytes) as u32;
-        let outgoing = Outgoing { id, order, payload_len, deadline, keyed: false, progress: Progress::Pending };
-        process.queue.push_back(Operation::Accept(row, outgoing, content));
-        context.report(move |checker| checker.submitted(id, row, deadline));
-        context.trace(|| format!("row {row} is {id}"));
-        if is_planted(Bug::AcceptBeforeSync) {
-            self.answer(context, row, Some(id));
-        }
     }
 
     pub(super) fn answer(&mut self, context: &mut Context, row: usize, id: Option<MessageId>) {
@@ -109,31 +76,54 @@ impl OfficeNode {
         }
     }
 
+    /// The application gives up on a message that it cannot read.
+    pub fn discard(&mut self, id: MessageId) {
+        self.process.iter_mut().for_each(|process| process.issue(Issuer::Client, Command::Collect(vec![id])));
+    }
+
     pub(super) fn call_reader(&mut self, context: &mut Context) {
-        let last = self.disk.inbox.last_key_value().map(|(position, _)| *position);
-        if self.process.as_ref().is_some_and(|process| Some(process.cursors.collected_below) <= last) {
+        let Some(Cursors { listed_below, unread, uncollected, .. }) = self.process.as_ref().map(|process| &process.cursors) else { return };
+        let has_work = self.disk.tables.inbox.range(listed_below..).next().is_some()
+            || !unread.is_empty()
+            || (self.faults.reader == Reader::Collects && !uncollected.is_empty());
+        if has_work {
             self.faults.after_work(context, READ, OfficeEvent::Read);
         }
     }
 
     pub(super) fn read_inbox(&mut self, context: &mut Context) {
         let Some(process) = self.process.as_mut().filter(|_| self.faults.reader != Reader::Away) else { return };
-        let first_new = process.cursors.read_below;
-        for (position, entry) in self.disk.inbox.range(first_new..) {
-            // As the real store does, it counts all that an earlier run stored.
-            let (id, content, marked) =
-                (entry.id, entry.content.clone(), entry.redelivered || entry.stored_by != process.run);
+        let inbox = &self.disk.tables.inbox;
+        let listed = inbox.range(process.cursors.listed_below..).map(|(order, _)| order);
+        process.cursors.unread.extend(listed);
+        process.cursors.listed_below = self.disk.tables.header.received + 1;
+
+        let (mut held_up, mut collected) = (BTreeSet::<(OfficeId, Stream)>::new(), Vec::new());
+        for order in std::mem::take(&mut process.cursors.unread) {
+            let Some(Received { message, content }) = inbox.get(&order) else { continue };
+            let (id, channel) = (message.id, (message.id.from, message.stream));
+            let Some(content) = content.clone().filter(|_| !held_up.contains(&channel)) else {
+                if content.is_none() && !message.damaged {
+                    process.issue(Issuer::Client, Command::MarkDamaged(id));
+                }
+                held_up.insert(channel);
+                process.cursors.unread.insert(order);
+                continue;
+            };
+            let marked = message.is_redelivered(process.incarnation);
             context.report(move |checker| checker.shown(id, &content, marked));
-            process.cursors.read_below = position + 1;
-        }
-        if self.faults.reader == Reader::Picks {
-            let picked = self.disk.inbox.range(first_new..).filter(|_| context.random.bool());
-            process.queue.extend(picked.map(|(_, entry)| Operation::Collect(entry.id)));
+            if self.faults.reader == Reader::Picks && order % 2 == 0 {
+                collected.push(id);
+            } else {
+                process.cursors.uncollected.insert(order);
+            }
         }
         if self.faults.reader == Reader::Collects {
-            let read = self.disk.inbox.range(process.cursors.collected_below..);
-            process.queue.extend(read.map(|(_, entry)| Operation::Collect(entry.id)));
-            process.cursors.collected_below = process.cursors.read_below;
+            let read = std::mem::take(&mut process.cursors.uncollected).into_iter();
+            collected.extend(read.filter_map(|order| Some(inbox.get(&order)?.message.id)));
+        }
+        if !collected.is_empty() {
+            process.issue(Issuer::Client, Command::Collect(collected));
         }
     }
 }

@@ -1,12 +1,11 @@
-//! Two runs of a sender whose disks know nothing of each other: which came first must be proved, or the mail fails.
+//! Two incarnations of a sender whose disks know nothing of each other: which came first must be proved, or the mail fails.
 
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
 use splitmesh_lab::workload::{Action, Node};
-use splitmesh_protocol::wire::{Body, Frame, Talk};
-use splitmesh_protocol::{Progress, Reason};
+use splitmesh_protocol::store::{Progress, Reason};
 
-const THIRD: usize = 2;
+const MANY_STARTS: usize = 16;
 
 fn reboot(sim: &mut Sim) {
     sim.cut_power(Node::Office(SENDER));
@@ -51,14 +50,14 @@ fn mail_that_a_restore_revives_after_a_wipe_fails_and_does_not_follow_later_mail
 }
 
 #[test]
-fn a_revived_run_does_not_follow_later_mail_however_many_starts_ago_it_was() {
+fn a_revived_incarnation_does_not_follow_later_mail_however_many_starts_ago_it_was() {
     let mut sim = network(2);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
     let revived = sim.send(SENDER, RECIPIENT, 10);
     sim.run_for(seconds(5));
     act(&mut sim, [Action::Snapshot { office: SENDER }]);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
-    for _ in 0..=Talk::RECENT_RUNS {
+    for _ in 0..MANY_STARTS {
         restart(&mut sim, SENDER);
         introduce(&mut sim);
     }
@@ -72,44 +71,70 @@ fn a_revived_run_does_not_follow_later_mail_however_many_starts_ago_it_was() {
 }
 
 #[test]
-fn mail_accepted_after_a_wipe_outlives_a_reboot_if_the_wipe_needed_none() {
-    let mut sim = network(2);
-    let first = introduce(&mut sim);
-    act(&mut sim, [Action::Wipe { office: SENDER }]);
-    sim.run_for(seconds(1));
-    reboot(&mut sim);
-    let waiting = accept_while_recipient_is_away(&mut sim);
-    reboot(&mut sim);
-    let last = resume(&mut sim);
-    assert_eq!(rows_read(&sim), [first, waiting, last]);
-    assert_no_breach(&mut sim);
+fn mail_accepted_on_a_new_or_restored_disk_outlives_a_restart_before_its_recipient_is_online() {
+    let replacements: [fn(&mut Sim); 4] = [
+        |sim| act(sim, [Action::Wipe { office: SENDER }]),
+        |sim| sim.restore_backup(SENDER),
+        |sim| sim.succeed(SENDER, false).unwrap(),
+        |sim| {
+            act(sim, [Action::Wipe { office: SENDER }]);
+            for _week in 0..3 {
+                sim.run_for(minutes(7 * 24 * 60));
+                reboot(sim);
+            }
+        },
+    ];
+    for replace in replacements {
+        let mut sim = small_network(2);
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        reboot(&mut sim);
+        let first = introduce(&mut sim);
+        act(&mut sim, [Action::Kill(office(RECIPIENT))]);
+        reboot(&mut sim);
+        replace(&mut sim);
+        let waiting = accept_while_recipient_is_away(&mut sim);
+        reboot(&mut sim);
+        let last = resume(&mut sim);
+        assert_eq!(rows_read(&sim), [first, waiting, last]);
+        assert_no_breach(&mut sim);
+    }
 }
 
 #[test]
-fn on_a_new_machine_it_takes_the_word_of_any_office_that_knew_the_old_run() {
-    for meets_another in [true, false] {
-        let mut sim = network(3);
-        sim.send(SENDER, THIRD, 10);
-        introduce(&mut sim);
-        reboot(&mut sim);
-        act(&mut sim, [Action::Wipe { office: SENDER }]);
-        if meets_another {
-            sim.send(SENDER, THIRD, 10);
-        }
-        let waiting = accept_while_recipient_is_away(&mut sim);
-        restart(&mut sim, SENDER);
-        let last = resume(&mut sim);
-        assert_eq!((rows_read(&sim).contains(&waiting), is_superseded(&sim, waiting)), (meets_another, !meets_another));
-        assert_eq!(rows_read(&sim).last(), Some(&last));
-        assert_no_breach(&mut sim);
-    }
+fn both_offices_say_that_a_store_with_a_backlog_was_lost() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    accept_while_recipient_is_away(&mut sim);
+    act(&mut sim, [Action::Wipe { office: SENDER }]);
+    resume(&mut sim);
+    assert_eq!(["store_replaced", "outbox_lost", "sender_replaced"].map(|warning| count_of(&sim, warning)), [1; 3]);
+}
+
+/// Leaves a message from an ended incarnation that never reached a relay, and so has no epoch to show.
+fn accept_without_proof(sim: &mut Sim) -> usize {
+    introduce(sim);
+    act(sim, [Action::Cut(office(SENDER)), Action::Wipe { office: SENDER }]);
+    let unproved = accept_while_recipient_is_away(sim);
+    restart(sim, SENDER);
+    act(sim, [Action::Heal(office(SENDER))]);
+    unproved
+}
+
+#[test]
+fn mail_from_an_incarnation_that_never_reached_a_relay_fails_visibly_and_later_mail_flows() {
+    let mut sim = network(2);
+    let unproved = accept_without_proof(&mut sim);
+    let last = resume(&mut sim);
+    assert!(is_superseded(&sim, unproved));
+    assert_eq!(rows_read(&sim).last(), Some(&last));
+    assert_no_breach(&mut sim);
 }
 
 #[test]
 fn reboots_alone_fail_nothing_however_many_the_recipient_sleeps_through() {
     let mut sim = network(2);
     introduce(&mut sim);
-    for _ in 0..2 * Talk::RECENT_RUNS {
+    for _ in 0..MANY_STARTS {
         reboot(&mut sim);
         accept_while_recipient_is_away(&mut sim);
     }
@@ -122,7 +147,7 @@ fn a_recipient_restored_from_many_boots_ago_gets_back_what_was_not_collected() {
     let mut sim = network(2);
     introduce(&mut sim);
     act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
-    for _ in 0..2 * Talk::RECENT_RUNS {
+    for _ in 0..MANY_STARTS {
         reboot(&mut sim);
         introduce(&mut sim);
     }
@@ -133,22 +158,6 @@ fn a_recipient_restored_from_many_boots_ago_gets_back_what_was_not_collected() {
     act(&mut sim, [Action::Restore { office: RECIPIENT }]);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(1));
-}
-
-#[test]
-fn a_plain_restart_marks_nothing_if_the_sender_had_heard_from_the_recipient() {
-    let mut sim = network(2);
-    sim.send(RECIPIENT, SENDER, 10);
-    assert!(sim.settle(minutes(1)));
-    // The write of its notes must not wait for an offer, which a cut-off office may never make.
-    act(&mut sim, [Action::Cut(office(SENDER))]);
-    sim.run_for(minutes(5));
-    sim.send(SENDER, RECIPIENT, 10);
-    sim.run_for(seconds(1));
-    restart(&mut sim, SENDER);
-    act(&mut sim, [Action::Heal(office(SENDER))]);
-    assert_all_delivered(&mut sim, minutes(2));
-    assert_eq!(count_of(&sim, "marked, though shown for the first time"), 0);
 }
 
 #[test]
@@ -168,30 +177,23 @@ fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_mayb
     assert_no_breach(&mut sim);
 }
 
-/// Loses every account in which `row`'s run has got anywhere, and then has one more message read.
-fn overtake_unbeknown(sim: &mut Sim, row: usize) -> usize {
-    let hidden = sim.id(row).unwrap().run;
-    sim.set_filter(Some(Box::new(move |_, frame| {
-        let Frame::Deliver { body, .. } = frame else { return true };
-        let Ok(Body::Talk(talk)) = Body::parse(body) else { return true };
-        let mut runs = talk.account.iter().flat_map(|account| &account.runs);
-        !runs.any(|run| run.run == hidden && (run.closed || run.next > 0))
-    })));
+/// Loses every ack in which `row`'s queue has got anywhere, and sends one more message.
+fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
+    let hidden = Some(sim.id(row).unwrap().run);
+    filter_control(sim, RECIPIENT, SENDER, move |control| {
+        !control.ack.iter().flat_map(|ack| &ack.queues).any(|queue| queue.ended == hidden && queue.next > 0)
+    });
     act(sim, [Action::Start(office(RECIPIENT))]);
     let last = sim.send(SENDER, RECIPIENT, 10);
-    assert!(sim.run_until(minutes(1), |sim| rows_read(sim).contains(&last)));
+    sim.run_for(seconds(30));
     last
 }
 
 #[test]
 fn mail_that_was_overtaken_for_want_of_proof_is_not_sent_to_a_recipient_that_forgets_that() {
     let mut sim = network(2);
-    introduce(&mut sim);
-    reboot(&mut sim);
-    act(&mut sim, [Action::Wipe { office: SENDER }]);
-    let overtaken = accept_while_recipient_is_away(&mut sim);
-    restart(&mut sim, SENDER);
-    overtake_unbeknown(&mut sim, overtaken);
+    let overtaken = accept_without_proof(&mut sim);
+    hide_fate_of(&mut sim, overtaken);
     act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
     restart(&mut sim, SENDER);
     sim.set_filter(None);
@@ -200,16 +202,15 @@ fn mail_that_was_overtaken_for_want_of_proof_is_not_sent_to_a_recipient_that_for
 }
 
 #[test]
-fn a_sender_takes_no_receipt_for_a_later_run_before_it_knows_the_fate_of_an_earlier_one() {
+fn a_sender_takes_no_receipt_for_a_later_incarnation_before_it_knows_the_fate_of_an_earlier_one() {
     let mut sim = network(2);
     let first = accept_while_recipient_is_away(&mut sim);
     restart(&mut sim, SENDER);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
-    overtake_unbeknown(&mut sim, first);
-    sim.run_for(ms(100));
-    // This one's receipt has no news of the first run, and so it gets through.
-    let last = overtake_unbeknown(&mut sim, first);
-    sim.run_for(seconds(1));
+    hide_fate_of(&mut sim, first);
+    // This one's receipt has no news of the first queue, and so it gets through.
+    let last = hide_fate_of(&mut sim, first);
+    assert!(rows_read(&sim).contains(&first));
     assert_eq!([first, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
     sim.set_filter(None);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);

@@ -1,0 +1,46 @@
+//! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
+
+use super::Checker;
+use splitmesh_protocol::{Incarnation, MessageId};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeSet;
+
+/// The starts of one recipient that one sender has offered mail to.
+#[derive(Default)]
+pub struct Contacts {
+    /// The last that the sender's present disk knows of, or zero.
+    last: u32,
+    ever: BTreeSet<u32>,
+}
+
+impl Checker {
+    /// The sender's disk records that it offers mail to this incarnation of the recipient.
+    pub fn met(&mut self, sender: OfficeId, recipient: OfficeId, theirs: Incarnation) {
+        let Some(start) = self.incarnations.get(&theirs).map(|facts| facts.number) else { return };
+        let contacts = self.contacts.entry((sender, recipient)).or_default();
+        contacts.last = start;
+        contacts.ever.insert(start);
+    }
+
+    pub(super) fn forget_contacts(&mut self, sender: OfficeId) {
+        self.contacts.range_mut((sender, OfficeId(0))..=(sender, OfficeId(u32::MAX))).for_each(|(_, met)| met.last = 0);
+    }
+
+    pub(super) fn last_start_met(&self, id: MessageId) -> u32 {
+        self.contacts.get(&(id.from, id.to)).map_or(0, |contacts| contacts.last)
+    }
+
+    /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
+    pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
+        let (recipient, contacts) = (self.recipient(id), self.contacts.get(&(id.from, id.to)));
+        let Some((first, contacts)) = self.messages[&id].keyed_for_start.zip(contacts) else { return false };
+        let may_forget = |start: &u32| recipient.crashed.contains(start) || Some(*start) <= recipient.went_back_after;
+        recipient.stolen || contacts.ever.range(first..).any(may_forget)
+    }
+
+    /// No disk that is left may know that it was delivered.
+    pub(super) fn both_went_back(&self, id: MessageId) -> bool {
+        let facts = &self.messages[&id];
+        facts.sender_went_back && facts.recipient_went_back
+    }
+}

@@ -1,0 +1,80 @@
+//! What each start, stop and rollback leaves a disk knowing, which is all that can excuse anything.
+
+use super::{Checker, Report};
+use crate::check::Promise;
+use crate::sim::disk::Disk;
+use splitmesh_protocol::store::{Era, Progress, Stored};
+use splitmesh_protocol::{Incarnation, MessageId};
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct IncarnationFacts {
+    /// Counts its office's starts.
+    pub(super) number: u32,
+    /// The last that its store gave it.
+    era: Era,
+    /// The incarnations whose messages were on the disk that it started from.
+    ancestors: BTreeSet<Incarnation>,
+}
+
+pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnation: Incarnation) -> Report {
+    let sent = disk.tables.sent.iter().map(|(id, sent)| (*id, sent.message.progress)).collect();
+    let met: Vec<_> = stored.contacts.iter().filter_map(|(peer, contact)| Some((*peer, contact.incarnation?))).collect();
+    Box::new(move |checker| {
+        checker.started(office, &sent, incarnation);
+        checker.forget_contacts(office);
+        met.into_iter().for_each(|(peer, theirs)| checker.met(office, peer, theirs));
+    })
+}
+
+impl Checker {
+    pub fn rolled_back(&mut self, office: usize, to: &Disk) {
+        self.offices[office].went_back_after = Some(self.offices[office].starts);
+        for (id, facts) in &mut self.messages {
+            facts.recipient_went_back |= id.to.0 as usize == office && facts.delivered.is_some();
+            if id.from.0 as usize == office {
+                let was = to.progress(*id);
+                facts.sender_went_back = true;
+                facts.forgotten |= was.is_none();
+                facts.resurrected |= (facts.forgotten || facts.let_go) && was.is_some_and(|was| !was.is_settled());
+                facts.failed &= matches!(was, Some(Progress::Failed { .. }));
+            }
+        }
+    }
+
+    pub fn crashed(&mut self, office: OfficeId) {
+        let facts = &mut self.offices[office.0 as usize];
+        facts.crashed.insert(facts.starts);
+    }
+
+    pub fn took_era(&mut self, incarnation: Incarnation, era: Era) {
+        self.incarnations.entry(incarnation).and_modify(|facts| facts.era = era);
+    }
+
+    fn started(&mut self, office: OfficeId, sent: &BTreeMap<MessageId, Progress>, incarnation: Incarnation) {
+        let starts = &mut self.offices[office.0 as usize].starts;
+        *starts += 1;
+        let ancestors = sent.keys().map(|id| id.run).collect();
+        self.incarnations.insert(incarnation, IncarnationFacts { number: *starts, era: Era::default(), ancestors });
+        self.pending.retain(|((from, ..), _)| *from != office);
+        for (id, _) in sent.iter().filter(|(_, progress)| **progress == Progress::Pending) {
+            self.pending.insert((self.channel(*id), self.messages[id].serial));
+        }
+        let is_owed = |id: &&MessageId| id.from == office && !self.messages.get(id).is_some_and(|facts| facts.forgotten);
+        if let Some(id) = self.accepted.iter().filter(is_owed).filter(|id| !sent.contains_key(id)).min().copied() {
+            self.breach(Promise::ExactlyOnce, format_args!("{id} was accepted, and a crash lost it"));
+        }
+    }
+
+    /// Its incarnation has ended, and its channel has had mail from one that neither its disk nor its epoch puts
+    /// before it.
+    pub(super) fn has_no_proof_of_order(&self, id: MessageId) -> bool {
+        let own = &self.incarnations[&id.run];
+        let is_rival = |other: MessageId, era: Era| {
+            let is_unknown = self.incarnations[&other.run].number < own.number && !own.ancestors.contains(&other.run);
+            is_unknown && era.key == own.era.key && era.epoch >= own.era.epoch && self.channel(other) == self.channel(id)
+        };
+        own.number < self.sender(id).starts
+            && self.messages.iter().any(|(other, facts)| facts.delivered.is_some_and(|era| is_rival(*other, era)))
+    }
+}

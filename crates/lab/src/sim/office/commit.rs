@@ -1,0 +1,81 @@
+//! Applies the real store's commands to a model disk, and shows the checker what each did.
+
+use crate::check::Promise;
+use crate::sim::checker::Keyed;
+use crate::sim::context::Context;
+use crate::sim::disk::Disk;
+use splitmesh_protocol::store::{self, Change, Command, Progress, Tables};
+use splitmesh_protocol::{MessageId, Stream};
+use splitmesh_roster::Roster;
+
+pub fn apply(disk: &mut Disk, context: &mut Context, store: &store::Context, roster: &Roster, command: &Command) -> Vec<Change> {
+    let office = store.office;
+    context.trace(|| format!("Office({}) stores {}", office.0, describe(command)));
+    report_before(disk, context, store, roster, command);
+    let mut touched = settled_by(disk, command);
+    let changes = store::apply(&mut disk.tables, store, command).unwrap_or_else(|error| {
+        context.report(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("office {}: {error}", office.0)));
+        Vec::new()
+    });
+    for change in &changes {
+        match *change {
+            Change::Withdrawn(message) => touched.push((message.id, Progress::Pending)),
+            Change::Collected(message) => context.report(move |checker| checker.collected(message.id, false)),
+            _ => {}
+        }
+    }
+    for (id, before) in touched {
+        if let Some(progress) = disk.progress(id).filter(|progress| *progress != before) {
+            context.report(move |checker| checker.progressed(id, before, progress));
+        }
+    }
+    if let (Command::Start { .. } | Command::SetStanding(_), Some(start)) = (command, disk.tables.header.start) {
+        context.report(move |checker| checker.took_era(start.incarnation, start.era));
+    }
+    changes
+}
+
+/// The messages that a recipient's word is about, as they stand before it.
+fn settled_by(disk: &mut Disk, command: &Command) -> Vec<(MessageId, Progress)> {
+    let Command::Settle { queue, positions, .. } = command else { return Vec::new() };
+    let rows = positions.iter().flat_map(|range| disk.tables.queued(*queue, range, usize::MAX).unwrap_or_default());
+    rows.map(|message| (message.id, message.progress)).collect()
+}
+
+fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context, roster: &Roster, command: &Command) {
+    let office = store.office;
+    match *command {
+        Command::Key { ref keyings, ref exposure } => {
+            for (id, keying) in keyings {
+                let Some(sent) = disk.tables.sent.get(id).filter(|sent| !sent.message.progress.is_settled()) else { continue };
+                let (id, keyed) = (*id, Keyed::new(keying, !sent.message.keyed, exposure.worst_coalition));
+                let roster = roster.clone();
+                context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
+            }
+        }
+        Command::Deliver { id, ref content, in_doubt, era, .. } => {
+            let known = disk.history.add(id, Stream::of(&content.envelope));
+            context.report(move |checker| checker.delivered(id, known, in_doubt, era));
+        }
+        Command::Heal { .. } => context.count("damaged body fetched again"),
+        Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),
+        Command::SetContact(peer, ref contact) => {
+            if let Some(theirs) = contact.incarnation {
+                context.report(move |checker| checker.met(office, peer, theirs));
+            }
+        }
+        _ => {}
+    }
+}
+
+fn describe(command: &Command) -> String {
+    match command {
+        Command::Accept(drafts) => format!("{} new messages", drafts.len()),
+        Command::Key { keyings, .. } => {
+            let each = keyings.iter().map(|(id, keying)| format!("{id} as {:?}", keying.shape));
+            format!("the keys of {}", each.collect::<Vec<_>>().join(", "))
+        }
+        Command::Deliver { id, in_doubt, rank, era, .. } => format!("{id}, in doubt: {in_doubt}, rank {rank}, {era:x?}"),
+        other => format!("{other:x?}"),
+    }
+}

@@ -1,0 +1,59 @@
+//! Someone who holds an office's key, and speaks on its links while the office itself runs on.
+
+use super::world::Sim;
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::wire::{Control, Frame, Manifest, ShareFrame};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{STRIPE_LEN, Shape, TagKey, Train};
+
+const JUNK_FRAME: usize = 6_000;
+
+pub struct Thief {
+    office: usize,
+    victim: OfficeId,
+    key: TagKey,
+    frames: usize,
+    /// Far above the numbers of the office's own messages.
+    next_seq: u64,
+}
+
+impl Thief {
+    pub fn new(sim: &Sim, office: usize, victim: usize) -> Option<Self> {
+        Some(Self { office, victim: OfficeId(victim as u32), key: sim.key_between(office, victim)?, frames: 0, next_seq: 1 << 32 })
+    }
+
+    pub fn office(&self) -> usize {
+        self.office
+    }
+
+    /// Each body takes the next link.
+    fn send(&mut self, sim: &mut Sim, body: &[u8]) {
+        self.frames += 1;
+        sim.speak_as(self.office, self.frames, &Frame::Forward { to: self.victim, via: None, body }.encode());
+    }
+
+    pub fn send_control(&mut self, sim: &mut Sim, control: &Control) {
+        self.send(sim, &control.seal(&self.key));
+    }
+
+    pub fn send_junk(&mut self, sim: &mut Sim, bytes: usize) {
+        (0..bytes.div_ceil(JUNK_FRAME)).for_each(|_| self.send(sim, &[7; JUNK_FRAME]));
+    }
+
+    /// The first stripe of some shares of a new message, in the name of the office's living incarnation.
+    pub fn send_shares(&mut self, sim: &mut Sim, shape: Shape, indices: std::ops::Range<u16>) {
+        let start = sim.office_node(self.office).disk.tables.header.start;
+        let incarnation = start.map_or(Incarnation(0), |start| start.incarnation);
+        let Ok(train) = Train::new(vec![shape]) else { return };
+        let manifest = Manifest { incarnation, sharing: incarnation, seqs: vec![self.next_seq], train }.encode();
+        self.next_seq += 1;
+        let data = vec![0; STRIPE_LEN.min(shape.share_len as usize)];
+        indices.for_each(|index| self.send(sim, &ShareFrame::seal(&manifest, (index, 0), &data, &self.key)));
+    }
+
+    /// Sends about `bytes`, of messages that each lack one share.
+    pub fn leave_messages_incomplete(&mut self, sim: &mut Sim, bytes: usize) {
+        let Ok(shape) = Shape::new(4, 1, 2, 4_096) else { return };
+        (0..bytes.div_ceil(4_096)).for_each(|_| self.send_shares(sim, shape, 0..2));
+    }
+}

@@ -1,0 +1,72 @@
+//! Deadlines go by the relays' clocks.
+
+use crate::support::*;
+use splitmesh_lab::sim::Sim;
+use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::store::{Progress, Reason};
+
+const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+
+/// Leaves the sender stopped, with one message that could not leave.
+fn accept_and_stop(sim: &mut Sim, deadline_s: u64) -> usize {
+    act(sim, [Action::Stop(office(RECIPIENT))]);
+    sim.run_for(seconds(10));
+    let row = sim.send_within(SENDER, RECIPIENT, 1_000, seconds(deadline_s));
+    sim.run_for(seconds(1));
+    act(sim, [Action::Stop(office(SENDER)), Action::Start(office(RECIPIENT))]);
+    row
+}
+
+#[test]
+fn time_switched_off_counts() {
+    let mut sim = network(2);
+    let row = accept_and_stop(&mut sim, 20);
+    sim.run_for(seconds(35));
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Deadline, maybe_delivered: false }));
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_wrong_clock_at_the_office_and_at_six_relays_expires_nothing() {
+    for ms in [YEAR_MS, -YEAR_MS] {
+        let mut sim = network(2);
+        let set_clocks = |sim: &mut Sim, ms| {
+            (0..6).map(Node::Relay).chain([Node::Office(SENDER)]).for_each(|node| sim.skew_clock(node, ms));
+        };
+        set_clocks(&mut sim, -ms);
+        accept_and_stop(&mut sim, 300);
+        set_clocks(&mut sim, ms);
+        sim.run_for(seconds(35));
+        act(&mut sim, [Action::Start(office(SENDER))]);
+        assert_all_delivered(&mut sim, minutes(1));
+    }
+}
+
+#[test]
+fn an_office_that_reaches_no_relay_counts_its_running_time() {
+    let mut sim = network(2);
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    restart(&mut sim, SENDER);
+    let row = sim.send_within(SENDER, RECIPIENT, 1_000, minutes(5));
+    sim.run_for(minutes(4));
+    assert_eq!(sim.progress(row), Some(Progress::Pending));
+    sim.run_for(minutes(2));
+    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Deadline, maybe_delivered: false }));
+}
+
+#[test]
+fn a_keyed_message_past_its_deadline_is_overdue_until_its_recipient_answers() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Cut(office(RECIPIENT))]);
+    let row = sim.send_within(SENDER, RECIPIENT, 1_000, seconds(5));
+    sim.run_for(minutes(20));
+    assert_eq!(sim.progress(row), Some(Progress::Overdue(Reason::Deadline)));
+
+    act(&mut sim, [Action::Heal(office(RECIPIENT))]);
+    assert!(sim.settle(minutes(2)));
+    assert_eq!(sim.progress(row) == Some(Progress::Collected), rows_read(&sim).contains(&row));
+    assert_no_breach(&mut sim);
+}

@@ -1,0 +1,104 @@
+//! A slow, absent, full or hostile peer must not hold up mail between others.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Options, Reader, Sim, Thief, uniform_workload};
+use splitmesh_lab::workload::{Action, Claims, Jam, Node, Target};
+use splitmesh_protocol::Activity;
+use splitmesh_protocol::store::Reason;
+use std::time::Duration;
+
+const THIRD: usize = 2;
+
+#[test]
+fn backlogs_for_thin_links_do_not_delay_mail_for_a_fast_office() {
+    for (slow_offices, bytes) in [(2, 4 << 20), (40, 1 << 20)] {
+        let mut workload = uniform_workload(12, 72, 2 + slow_offices);
+        workload.offices[..2].iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (100.0, 100.0));
+        workload.offices[2..].iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (0.512, 0.512));
+        let mut sim = up(&workload);
+        introduce(&mut sim);
+        (2..2 + slow_offices).for_each(|slow| _ = sim.send(SENDER, slow, bytes));
+        sim.run_for(seconds(2));
+        let row = sim.send(SENDER, RECIPIENT, 1 << 20);
+        assert_read_within(&mut sim, row, seconds(1));
+    }
+}
+
+#[test]
+fn probes_for_1000_absent_offices_take_a_twentieth_of_a_thin_uplink() {
+    let mut workload = uniform_workload(12, 72, 1_002);
+    workload.offices[SENDER].up_mbit_s = 0.384;
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    act(&mut sim, (0..12).map(Target::Operator).chain([office(SENDER), office(RECIPIENT)]).map(Action::Start));
+    sim.run_for(minutes(1));
+    introduce(&mut sim);
+    let before = sim.pipes(Node::Office(SENDER)).0.bytes;
+    (2..1_002).for_each(|absent| _ = sim.send(SENDER, absent, 1_000));
+    sim.run_for(minutes(1));
+    let bit_s = (sim.pipes(Node::Office(SENDER)).0.bytes - before) * 8 / 60;
+    assert!(bit_s <= 384_000 / 20, "{bit_s} bit/s");
+    let row = sim.send(SENDER, RECIPIENT, 1_000);
+    assert_read_within(&mut sim, row, seconds(2));
+}
+
+#[test]
+fn a_stolen_office_that_floods_a_link_with_junk_is_muted() {
+    let mut workload = uniform_workload(12, 72, 3);
+    workload.offices[RECIPIENT].down_mbit_s = 8.0;
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    let (mut thief, mut rows) = (Thief::new(&sim, THIRD, RECIPIENT).unwrap(), Vec::new());
+    for tick in 1..1_200 {
+        thief.send_junk(&mut sim, 125_000);
+        sim.run_for(ms(100));
+        rows.extend((tick % 100 == 0).then(|| sim.send(SENDER, RECIPIENT, 100_000)));
+    }
+    rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(2)));
+    assert!(count_of(&sim, "muted") > 0);
+}
+
+#[test]
+fn a_sender_that_fills_its_share_of_a_disk_is_told_so_and_leaves_room_for_others() {
+    let mut sim = network(3);
+    sim.set_faults(RECIPIENT, |office| (office.inbox_limit, office.reader) = (Some(20 << 20), Reader::Peeks));
+    let flood = send_many(&mut sim, 40, 1 << 20);
+    sim.run_for(minutes(3));
+    assert!((5..20).contains(&sim.readings().len()), "{}", sim.readings().len());
+    assert_eq!(sim.activity(flood[39]), Some(Activity::Waiting(Reason::RecipientFull)));
+    for (from, to) in [(THIRD, RECIPIENT), (RECIPIENT, THIRD)] {
+        let row = sim.send(from, to, 1 << 20);
+        assert_read_within(&mut sim, row, seconds(2));
+    }
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert_all_delivered(&mut sim, minutes(2));
+}
+
+/// Every honest relay is 40 ms from both offices.
+fn p90_wait(tricks: &[Jam]) -> Duration {
+    let mut workload = uniform_workload(12, 240, 2);
+    workload.delays_ms = vec![vec![40.0]];
+    for relay in 0..6 {
+        workload.relays[relay].claims = Claims { site: Some(format!("site-{relay}")), mbit_s: Some(100_000.0) };
+    }
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    act(&mut sim, (0..6).flat_map(|relay| tricks.iter().map(move |&jam| Action::Jam { relay, jam })));
+    sim.bring_up();
+    let send = |turn: usize| {
+        sim.run_for(seconds([1, 3, 20][turn % 3]));
+        sim.send(SENDER, RECIPIENT, [4_000, 600_000][turn % 2])
+    };
+    let rows: Vec<usize> = (0..60).map(send).collect();
+    assert_all_delivered(&mut sim, minutes(10));
+    let mut waits: Vec<Duration> = rows.into_iter().map(|row| sim.wait_of(row).unwrap()).collect();
+    waits.sort();
+    waits[54]
+}
+
+#[test]
+fn six_jammers_that_pose_as_the_nearest_and_hold_control_frames_add_a_few_round_trips() {
+    let (usual, round_trip) = (p90_wait(&[]), ms(180));
+    for last in [Jam::Stall, Jam::DropControl { fraction: 1.0 }, Jam::Drop { fraction: 1.0 }] {
+        let wait = p90_wait(&[Jam::EarlyPong, Jam::Pick { offices: [SENDER, RECIPIENT] }, last]);
+        assert!(wait <= usual + 4 * round_trip, "{wait:?} against {usual:?}, with {last:?}");
+    }
+}

@@ -1,0 +1,69 @@
+//! `redelivered` and `maybe_delivered` are set only on mail that was under way in a crash or a rollback.
+
+use crate::support::*;
+use splitmesh_lab::sim::Sim;
+use splitmesh_lab::workload::Action;
+use splitmesh_protocol::store::{Progress, Reason};
+
+fn marked_rows(sim: &Sim) -> Vec<usize> {
+    let marks = sim.record().received.into_iter().map(|received| received.redelivered);
+    rows_read(sim).into_iter().zip(marks).filter_map(|(row, marked)| marked.then_some(row)).collect()
+}
+
+#[test]
+fn mail_written_overnight_to_an_office_that_stopped_cleanly_is_not_marked() {
+    for sender_stops_too in [false, true] {
+        let mut sim = network(2);
+        introduce(&mut sim);
+        for _night in 0..3 {
+            act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+            let rows = send_many(&mut sim, 10, 4_000);
+            sim.run_for(minutes(60));
+            sim.cancel(rows[3]);
+            sim.run_for(seconds(1));
+            if sender_stops_too {
+                act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(SENDER))]);
+            }
+            act(&mut sim, [Action::Start(office(RECIPIENT))]);
+            assert!(sim.settle(minutes(2)));
+            assert_eq!(sim.progress(rows[3]), Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false }));
+        }
+        assert_eq!((sim.readings().len(), marked_rows(&sim)), (28, vec![]));
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn after_a_crash_only_what_was_under_way_is_marked() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    let under_way = send_many(&mut sim, 3, 4_000);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Kill(office(RECIPIENT))]);
+    sim.set_filter(None);
+    sim.run_for(minutes(10));
+    send_many(&mut sim, 10, 4_000);
+    sim.run_for(minutes(10));
+    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert_all_delivered(&mut sim, minutes(2));
+    assert_eq!(marked_rows(&sim), under_way);
+}
+
+#[test]
+fn a_crash_of_the_sender_marks_nothing() {
+    for has_met in [false, true] {
+        let mut sim = network(2);
+        if has_met {
+            introduce(&mut sim);
+        }
+        keep_one_share_short(&mut sim);
+        send_many(&mut sim, 3, 4_000);
+        sim.run_for(seconds(1));
+        restart(&mut sim, SENDER);
+        sim.set_filter(None);
+        assert_all_delivered(&mut sim, minutes(2));
+        assert_eq!(marked_rows(&sim), [0; 0]);
+    }
+}

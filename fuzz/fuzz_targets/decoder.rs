@@ -2,7 +2,7 @@
 #![no_main]
 
 use arbitrary::Unstructured;
-use splitmesh_fuzz::rig::{desk::Seeded, draw::Draw};
+use splitmesh_fuzz::rig::{draw::Draw, driver::Seeded};
 use splitmesh_sharing::{Envelope, Key, Shape, join, payload_len, split};
 
 fn damage(draw: &mut Draw, shape: &mut Shape, shares: &mut Vec<(u16, Vec<u8>)>) {

@@ -1,7 +1,7 @@
 //! Frames and bodies: whatever parses is written back to bytes that parse the same, and no tag is forged.
 #![no_main]
 
-use splitmesh_protocol::wire::{Body, Frame, PART_LEN};
+use splitmesh_protocol::wire::{Body, Control, Frame, ShareFrame};
 use splitmesh_sharing::TagKey;
 use std::sync::LazyLock;
 
@@ -12,16 +12,34 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let encoded = frame.encode();
         assert_eq!(Frame::parse(&encoded).unwrap().encode(), encoded);
     }
-    let Ok(body) = Body::parse(bytes) else { return };
-    let sealed = body.seal(&KEY);
-    assert!(Body::is_tagged_by(&sealed, &KEY));
-    assert!(!Body::is_tagged_by(bytes, &TagKey::derive(&[2; 32], bytes)));
-    match (body, Body::parse(&sealed).unwrap()) {
-        (Body::Talk(talk), Body::Talk(again)) => assert_eq!(talk, again),
-        (Body::Share(header, data), Body::Share(again, data_again)) => {
-            assert_eq!((header, data), (again, data_again));
-            assert!(header.index < header.shape.n && data.len() <= PART_LEN);
+    let other_key = TagKey::derive(&[2; 32], bytes);
+    match Body::parse(bytes) {
+        Ok(Body::Shares(shares)) => {
+            assert!(!shares.is_tagged_by(&other_key));
+            if let Ok(manifest) = shares.manifest() {
+                assert!(
+                    manifest.seqs.is_sorted_by(|a, b| a < b) && manifest.seqs.len() == manifest.train.shapes().len()
+                );
+                let body = ShareFrame::seal(&manifest.encode(), (shares.index, shares.stripe), shares.data, &KEY);
+                let Ok(Body::Shares(again)) = Body::parse(&body) else { panic!("the body changed its kind") };
+                assert!(again.is_tagged_by(&KEY));
+                assert_eq!((again.index, again.stripe, again.data), (shares.index, shares.stripe, shares.data));
+                assert_eq!(again.manifest(), Ok(manifest));
+            }
         }
-        _ => panic!("the body changed its kind"),
+        Ok(Body::Control(sealed)) => assert!(sealed.open(&other_key).is_none()),
+        Ok(Body::Unknown) | Err(_) => {}
+    }
+
+    // The same bytes as the plain text of a control frame, as a stolen office could seal them.
+    let mut body = [&[1], bytes].concat();
+    KEY.seal(&[1], &mut body, 1);
+    if let Some(control) = open(&body) {
+        assert_eq!(open(&control.seal(&KEY)), Some(control));
     }
 });
+
+fn open(body: &[u8]) -> Option<Control> {
+    let Ok(Body::Control(sealed)) = Body::parse(body) else { panic!("not a control frame") };
+    sealed.open(&KEY).expect("it is well tagged").ok()
+}

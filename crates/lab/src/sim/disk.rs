@@ -30,7 +30,10 @@ pub struct Known {
 impl History {
     /// Returns what was known before.
     pub fn add(&mut self, id: MessageId, stream: Stream) -> Known {
-        Known { delivered: !self.delivered.insert(id), last_delivered: self.last_delivered.insert((id.from, stream), id) }
+        Known {
+            delivered: !self.delivered.insert(id),
+            last_delivered: self.last_delivered.insert((id.from, stream), id),
+        }
     }
 }
 

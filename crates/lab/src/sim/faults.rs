@@ -223,7 +223,9 @@ impl Sim {
     /// Flips a bit in a stored message, so that its checksum fails from now on.
     pub fn damage(&mut self, id: MessageId) {
         self.checker.damaged(id);
-        self.at_office(id.from.0 as usize, |node, _| _ = node.disk.tables.sent.entry(id).and_modify(|sent| sent.content = None));
+        self.at_office(id.from.0 as usize, |node, _| {
+            _ = node.disk.tables.sent.entry(id).and_modify(|sent| sent.content = None)
+        });
     }
 
     /// The same for a message in its recipient's inbox, if it is there.

@@ -124,7 +124,13 @@ impl Process {
 
     fn store_context(&self, context: &Context) -> store::Context {
         let (office, incarnation) = (self.office.id(), self.incarnation);
-        store::Context { office, incarnation, now: context.clock(), wall_clock: context.wall_clock(), limits: UNLIMITED }
+        store::Context {
+            office,
+            incarnation,
+            now: context.clock(),
+            wall_clock: context.wall_clock(),
+            limits: UNLIMITED,
+        }
     }
 }
 
@@ -158,7 +164,8 @@ impl OfficeNode {
         }
         context.trace(|| format!("Office({}) starts as {:016x}", id.0, incarnation.0));
         let (queue, syncing, durable_commands, cursors) = Default::default();
-        self.process = Some(Process { office, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors });
+        self.process =
+            Some(Process { office, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors });
         Ok(())
     }
 
@@ -222,7 +229,8 @@ impl OfficeNode {
                 }
             }
         }
-        let can_go = |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
+        let can_go =
+            |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
         let batch = process.queue.iter().take_while(can_go);
         let (count, bytes) = batch.fold((0, 0), |(count, bytes), operation| (count + 1, bytes + operation.bytes()));
         if count > 0 {

@@ -19,7 +19,13 @@ pub struct Thief {
 
 impl Thief {
     pub fn new(sim: &Sim, office: usize, victim: usize) -> Option<Self> {
-        Some(Self { office, victim: OfficeId(victim as u32), key: sim.key_between(office, victim)?, frames: 0, next_seq: 1 << 32 })
+        Some(Self {
+            office,
+            victim: OfficeId(victim as u32),
+            key: sim.key_between(office, victim)?,
+            frames: 0,
+            next_seq: 1 << 32,
+        })
     }
 
     pub fn office(&self) -> usize {

@@ -3,16 +3,16 @@
 use super::context::Event;
 use super::events::{MILLISECOND, Nanos, nanos};
 use super::office::{Answer, OfficeEvent};
-use super::request::Request;
 use super::pipe::Pipe;
+use super::request::Request;
 use super::world::Sim;
 use crate::check::Breach;
 use crate::workload::{Message, Node, Priority};
 use splitmesh_protocol::store::{Outgoing, Progress};
 use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Relay, RelayStats};
-use splitmesh_sharing::TagKey;
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::Founded;
+use splitmesh_sharing::TagKey;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -88,7 +88,8 @@ impl Sim {
         self.workload.channels.extend(unnamed.map(|channel| format!("channel-{channel}")));
         self.workload.traffic.push(Message { at_ms: self.checker.ms(due), from, to, bytes, channel, priority });
         let priority = splitmesh_sharing::Priority::ALL[priority as usize];
-        let request = Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline, channel, priority };
+        let request =
+            Request { due, to: OfficeId(to as u32), bytes, seed: self.random.u64(..), deadline, channel, priority };
         self.checker.requests.push(request);
         self.at_office(from, |node, context| {
             node.requests.insert(row, request);

@@ -16,7 +16,9 @@ fn on_links_of(mbit_s: f64) -> Sim {
 
 #[test]
 fn an_urgent_note_passes_fifty_large_files_also_after_a_restart() {
-    for (mbit_s, limit, restarts) in [(8.0, ms(500), false), (8.0, ms(500), true), (0.256, seconds(4), false), (0.256, seconds(4), true)] {
+    for (mbit_s, limit, restarts) in
+        [(8.0, ms(500), false), (8.0, ms(500), true), (0.256, seconds(4), false), (0.256, seconds(4), true)]
+    {
         println!("{mbit_s} Mbit/s, restarts: {restarts}");
         let mut sim = on_links_of(mbit_s);
         send_many(&mut sim, 50, 2_000_000);

@@ -3,9 +3,9 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Answer, CrashPoint, Reader};
 use splitmesh_lab::workload::{Action, Node};
-use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::wire::Frame;
 
 #[test]
 fn a_power_cut_at_both_offices_after_the_last_of_1000_accepted_loses_nothing() {

@@ -90,7 +90,18 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
     let (audit_from, doubt_below, delivered_below) = (Some(0), Some(end), Some(end));
     let claim = |ended| {
         let owed = owed.clone();
-        QueueOffer { stream, ended, owed, end, is_cut: false, ask_from: 0, audit_from, doubt_below, delivered_below, after: None }
+        QueueOffer {
+            stream,
+            ended,
+            owed,
+            end,
+            is_cut: false,
+            ask_from: 0,
+            audit_from,
+            doubt_below,
+            delivered_below,
+            after: None,
+        }
     };
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();
     Offer { queues, demand: Some(Demand { next: u32::MAX, all: u32::MAX, is_urgent: true }), ..Offer::default() }
@@ -138,8 +149,10 @@ fn a_thief_who_lies_about_every_size_gets_bounded_memory_and_slows_nobody() {
 
 #[test]
 fn an_office_that_never_reads_or_sends_a_byte_a_second_fills_no_relay_and_slows_nobody() {
-    let faults: [fn(&mut Sim); 2] =
-        [|sim| sim.stop_reading(Node::Office(RECIPIENT), true), |sim| sim.set_rates(Node::Office(RECIPIENT), 8e-6, 10_000.0)];
+    let faults: [fn(&mut Sim); 2] = [
+        |sim| sim.stop_reading(Node::Office(RECIPIENT), true),
+        |sim| sim.set_rates(Node::Office(RECIPIENT), 8e-6, 10_000.0),
+    ];
     for fault in faults {
         let mut sim = fast_network(3);
         introduce(&mut sim);

@@ -2,17 +2,16 @@
 
 mod channels;
 mod command;
-mod deadlines;
-mod epochs;
-mod isolation;
-mod marks;
-mod twins;
 mod crashes;
 mod crowds;
+mod deadlines;
+mod epochs;
 mod explored;
 mod hostile;
+mod isolation;
 mod limits;
 mod links;
+mod marks;
 mod planted;
 mod recovery;
 mod regressions;
@@ -21,3 +20,4 @@ mod rollbacks;
 mod spacing;
 mod streams;
 mod support;
+mod twins;

@@ -26,7 +26,10 @@ fn mail_written_overnight_to_an_office_that_stopped_cleanly_is_not_marked() {
             }
             act(&mut sim, [Action::Start(office(RECIPIENT))]);
             assert!(sim.settle(minutes(2)));
-            assert_eq!(sim.progress(rows[3]), Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false }));
+            assert_eq!(
+                sim.progress(rows[3]),
+                Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false })
+            );
         }
         assert_eq!((sim.readings().len(), marked_rows(&sim)), (28, vec![]));
         assert_no_breach(&mut sim);

@@ -152,6 +152,8 @@ fn messages_stranded_by_the_loss_of_two_operators_wait_once_for_all_and_later_ma
     assert_eq!(sim.activity(rows[0]), Some(Activity::Waiting(Reason::Stalled)));
     assert!(count_of(&sim, "stalled") > 0);
     assert_read_within(&mut sim, later, minutes(3));
-    assert!(rows.iter().all(|&row| matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Stranded, .. }))));
+    assert!(
+        rows.iter().all(|&row| matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Stranded, .. })))
+    );
     assert_no_breach(&mut sim);
 }

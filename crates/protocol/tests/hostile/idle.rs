@@ -3,6 +3,7 @@
 use crate::NETWORK;
 use crate::rig::heap_of;
 use crate::rig::world::{FRIEND, VICTIM, World};
+use splitmesh_protocol::store::Command;
 use splitmesh_protocol::{Machine, OfficeConfig, Time};
 use splitmesh_roster::OfficeId;
 
@@ -12,10 +13,9 @@ fn exchange(world: &mut World) {
     for (from, to) in [(VICTIM, FRIEND), (FRIEND, VICTIM)] {
         let id = world.send(from, to, 100);
         world.run_for(Time::from_millis(50));
-        assert_eq!(world.desk(to).inbox.last().map(|(id, _)| *id), Some(id));
+        assert_eq!(world.driver(to).inbox.last().map(|(id, _)| *id), Some(id));
         let now = world.now;
-        world.desk(to).office.on_collected(now, id, 100);
-        world.desk(to).due = now;
+        world.driver(to).apply(now, &Command::Collect(vec![id]));
     }
 }
 

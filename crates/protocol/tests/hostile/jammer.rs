@@ -2,10 +2,11 @@
 
 use crate::rig::heap_of;
 use crate::rig::relay_script::Bench;
+use crate::rig::thief::manifest;
 use crate::rig::world::{FRIEND, STOLEN};
 use crate::{NETWORK, UPLINK_BYTES_S, field_office, keep_up};
-use splitmesh_protocol::wire::{Frame, Refusal, ShareHeader};
-use splitmesh_protocol::{Machine, RunId, Time};
+use splitmesh_protocol::wire::{Frame, Refusal};
+use splitmesh_protocol::{Incarnation, Machine, Time};
 use splitmesh_roster::{Card, OfficeId, PublicKey, Versions};
 use splitmesh_sharing::Shape;
 
@@ -83,7 +84,7 @@ fn one_relay_cannot_tell_a_working_office_that_it_is_revoked() {
 fn forging_in_the_name_of_every_office_costs_little_memory() {
     let mut world = field_office();
     let shape = Shape::new(2, 1, 1, 4096).unwrap();
-    let body = &world.thief.noise(ShareHeader { run: RunId(0), seq: 0, sharing: RunId(0), shape, index: 0, part: 0 });
+    let body = &world.thief.noise(&manifest(Incarnation(0), 0, shape), 0, 0);
     (3..300).for_each(|from| world.jam(&Frame::Deliver { from: OfficeId(from), via: None, body }.encode()));
     assert_eq!(world.victim.office.status(world.now).counters.dropped_frames, 297);
     let each = (heap_of(world.victim.office) - heap_of(field_office().victim.office)) / 297;

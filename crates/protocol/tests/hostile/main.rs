@@ -3,7 +3,7 @@
 mod idle;
 mod jammer;
 mod lateness;
-mod released_sender;
+mod newer_peer;
 mod rig;
 mod roster;
 mod scripts;

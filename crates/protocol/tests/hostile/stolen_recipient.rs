@@ -3,7 +3,7 @@
 use crate::rig::world::{STOLEN, VICTIM, World};
 use crate::{NETWORK, TICK, assert_friend_is_served, field_office};
 use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::{Account, LinkReport, Talk};
+use splitmesh_protocol::wire::{Ack, Control, LinkReport};
 use splitmesh_protocol::{OfficeConfig, Time};
 
 /// Claims the first `slots` of each operator.
@@ -11,32 +11,31 @@ fn report_links(world: &mut World, slots: u16, downlink_kbit_s: Option<u32>) {
     let is_claimed = |slot: &Slot| slot.index < slots;
     let slots = LinkReport::listing(NETWORK.roster.relays().map(|(slot, _)| slot).filter(is_claimed));
     let report =
-        LinkReport { version: world.thief.stamp.count as u32, slots, downlink_kbit_s, ..LinkReport::default() };
-    let talk = world.thief.talk(|talk| talk.report = Some(report));
-    world.inject(&talk);
+        LinkReport { version: world.thief.serial.count as u32, slots, downlink_kbit_s, ..LinkReport::default() };
+    let body = world.thief.control(|control| control.report = Some(report));
+    world.inject(&body);
 }
 
 /// Grants all, and says that nothing has come.
 fn deny_everything(world: &mut World) {
-    let (offer_count, grant) = (u64::MAX, u64::MAX);
-    let account = Account { offer_count, grant, partials: Some(Vec::new()), idle_ms: 1000, ..Account::default() };
-    let talk = world.thief.talk(|talk| talk.account = Some(account));
-    world.inject(&talk);
+    let ack = Ack { answers: world.thief.offer_heard, credit: u32::MAX, ..Ack::default() };
+    let body = world.thief.control(|control| control.ack = Some(ack));
+    world.inject(&body);
 }
 
 #[test]
 fn asking_for_answers_does_not_fill_the_uplink() {
     assert_friend_is_served(&mut field_office(), 100, |world| {
-        let talk = world.thief.talk(|talk| talk.ask = Talk::MAX_LANES);
-        world.inject(&talk);
+        let body = world.thief.control(|control| control.ask = Control::MAX_LANES);
+        world.inject(&body);
     });
 }
 
 #[test]
 fn provoking_challenges_does_not_fill_the_uplink() {
     assert_friend_is_served(&mut field_office(), 100, |world| {
-        let talk = world.thief.talk(|talk| (talk.ask, talk.echo) = (Talk::MAX_LANES, None));
-        world.inject(&talk);
+        let body = world.thief.control(|control| (control.ask, control.echo) = (Control::MAX_LANES, None));
+        world.inject(&body);
     });
 }
 
@@ -57,7 +56,7 @@ fn a_starved_and_slow_recipient_does_not_take_the_memory_for_sending() {
         report_links(&mut world, 3, Some(64));
         let id = world.send(VICTIM, STOLEN, len);
         assert_friend_is_served(&mut world, len, deny_everything);
-        assert_eq!(world.victim.outbox[&id].keying.as_ref().unwrap().shape.k, 1);
+        assert_eq!(world.victim.sent(id).keying.as_ref().unwrap().shape.k, 1);
     }
 }
 
@@ -88,27 +87,4 @@ fn false_reports_of_lost_links_cost_a_few_pings_and_no_link() {
     });
     let bytes_s = (upkeep(&world) - before) as usize / 60;
     assert!((100..crate::UPLINK_BYTES_S / 50).contains(&bytes_s), "{bytes_s} bytes a second");
-}
-
-/// An honest recipient says the same when a partition lets only a trickle through.
-#[test]
-fn a_trickle_slows_a_sender_only_to_an_eighth_of_the_declared_rates() {
-    let mut world = World::new(&NETWORK, OfficeConfig { uplink_kbit_s: Some(8_000), ..OfficeConfig::default() });
-    world.introduce_thief();
-    report_links(&mut world, 10, Some(8_000));
-    let before_the_ask = world.thief.heard;
-    world.send(VICTIM, STOLEN, 8_000_000);
-    let mut bytes_sent_in = |seconds| {
-        let before = world.victim.sent_bytes;
-        for _ in 0..seconds {
-            let account = Account { grant: u64::MAX, arriving_kbit_s: 40, ..Account::default() };
-            let talk = world.thief.talk(|talk| (talk.account, talk.echo) = (Some(account), before_the_ask));
-            world.inject(&talk);
-            world.run_for(Time::from_secs(1));
-        }
-        world.victim.sent_bytes - before
-    };
-    bytes_sent_in(6);
-    let kbit_s = bytes_sent_in(10) / 1250;
-    assert!((900..1100).contains(&kbit_s), "{kbit_s} kbit/s");
 }

@@ -1,96 +1,99 @@
 //! A stolen office that writes to the victim.
 
+use crate::rig::thief::{manifest, queue_offer};
 use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::rig::{found, heap_of};
 use crate::{NETWORK, TICK, field_office};
-use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::{Offer, PART_LEN, RunOffer, Seqs, ShareHeader, Tail, Talk};
-use splitmesh_protocol::{OfficeConfig, RunId, Time};
+use splitmesh_protocol::store::Command;
+use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer};
+use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_roster::founding::Blueprint;
 use splitmesh_sharing::Shape;
 
-/// Offers runs that have `end` messages each, and wants none of them if they have ended.
-fn offer(world: &mut World, runs: std::ops::Range<u64>, end: u64, tail: Tail, least_grant: u64) {
-    let (wanted, [floor, from, doubt_below, delivered_below]) = (Seqs::default(), [0; 4]);
-    let first = RunOffer { run: RunId(0), floor, from, wanted, end, tail, doubt_below, delivered_below };
-    let runs = runs.map(|run| RunOffer { run: RunId(run), ..first.clone() }).collect();
-    let talk = world.thief.talk(|talk| talk.offer = Some(Offer { runs, least_grant, ..Offer::default() }));
-    world.inject(&talk);
+const LIVING: Incarnation = Incarnation(0);
+
+fn offer(world: &mut World, queues: impl IntoIterator<Item = QueueOffer>, bytes: u32) {
+    let demand = (bytes > 0).then_some(Demand { next: bytes, all: bytes, is_urgent: false });
+    let offer = Offer { queues: queues.into_iter().collect(), demand, epoch: Some(0), ..Offer::default() };
+    let body = world.thief.control(|control| (control.offer, control.ask) = (Some(offer), 1));
+    world.inject(&body);
 }
 
-fn supply(world: &mut World, run: u64, seq: u64, padded_to: usize) {
-    let bodies = world.thief.message(RunId(run), seq, Shape::new(9, 1, 8, padded_to).unwrap(), 0);
+fn offer_living(world: &mut World, bytes: u32) {
+    offer(world, [queue_offer(None, 0..0, 0)], bytes);
+}
+
+fn supply(world: &mut World, incarnation: Incarnation, seq: u64, padded_to: usize) {
+    let bodies = world.thief.message(incarnation, seq, Shape::new(9, 1, 8, padded_to).unwrap(), 0);
     bodies.iter().for_each(|body| world.inject(body));
 }
 
-fn invent_runs(world: &mut World, offers: u64) {
-    let runs = Talk::MAX_RUNS as u64;
-    (0..offers).for_each(|count| offer(world, count * runs..(count + 1) * runs, 1, Tail::Ended, 0));
+/// Each has one message, which is no longer owed.
+fn invent_queues(world: &mut World, offers: std::ops::Range<u64>) {
+    let each = Control::MAX_QUEUES as u64;
+    for count in offers {
+        offer(world, (1..=each).map(|ended| queue_offer(Some(count * each + ended), 0..0, 1)), 0);
+        world.run_for(TICK);
+    }
 }
 
 #[test]
-fn an_offer_of_invented_runs_is_written_only_once() {
+fn an_offer_of_invented_queues_is_written_only_once_and_few_are_kept() {
     let mut world = field_office();
-    invent_runs(&mut world, 10);
-    // All but the last are unknown, and so are the first to be forgotten.
-    offer(&mut world, 5199..5200, 1, Tail::Ended, 0);
-    offer(&mut world, 5000..5200, 1, Tail::Ended, 0);
+    invent_queues(&mut world, 0..100);
     world.run_for(Time::from_secs(1));
-    let writes = world.victim.office.writes_issued();
+    let commands = world.victim.durable_commands;
+    invent_queues(&mut world, 99..100);
     world.introduce_thief();
-    assert_eq!(world.victim.office.writes_issued(), writes);
+    assert_eq!(world.victim.durable_commands, commands);
+    let kept = world.victim.tables.open().cursors.len();
+    assert!((1..5_000).contains(&kept), "{kept} cursors are kept");
 }
 
 #[test]
-fn invented_runs_do_not_pile_up_behind_a_slow_disk() {
+fn invented_queues_do_not_pile_up_behind_a_slow_disk() {
     let mut world = field_office();
     world.victim.disk_stalled = true;
-    invent_runs(&mut world, 50);
+    invent_queues(&mut world, 0..50);
     let waiting = world.victim.unsynced.len();
-    assert!((1..1000).contains(&waiting), "{waiting} writes wait");
+    assert!((1..1000).contains(&waiting), "{waiting} commands wait");
 }
 
 #[test]
-fn runs_with_uncollected_mail_are_limited_too_and_go_on_once_it_is_collected() {
+fn queues_with_uncollected_mail_are_limited_too_and_go_on_once_it_is_collected() {
     let mut world = field_office();
-    for run in 0..1100 {
-        offer(&mut world, run..run + 1, 0, Tail::Open, 0);
-        supply(&mut world, run, 0, 4096);
-    }
-    assert_eq!(world.victim.inbox.len(), 1024);
-    world.victim.office.on_collected(world.now, world.victim.inbox[0].0, 0);
-    world.run_for(Time::from_secs(5));
-    assert_eq!(world.victim.inbox.len(), 1025);
+    let start_afresh_and_send = |world: &mut World, incarnation| {
+        world.thief.serial.incarnation = Incarnation(incarnation);
+        world.introduce_thief();
+        offer_living(world, 0);
+        supply(world, Incarnation(incarnation), 0, 4096);
+        world.run_for(Time::from_secs(1));
+    };
+    (0..5_000).for_each(|incarnation| start_afresh_and_send(&mut world, incarnation));
+    let held = world.victim.inbox.len();
+    assert!((1_000..5_000).contains(&held), "{held}");
+    world.victim.apply(world.now, &Command::Collect(world.victim.inbox.iter().map(|(id, _)| *id).collect()));
+    start_afresh_and_send(&mut world, 5_000);
+    assert!(world.victim.inbox.len() > held);
 }
 
 #[test]
 fn padding_counts_while_a_message_waits_for_the_disk() {
     let mut world = field_office();
     world.victim.disk_stalled = true;
-    offer(&mut world, 0..1, 0, Tail::Open, 0);
-    (0..100).for_each(|seq| supply(&mut world, 0, seq, 1 << 20));
+    offer_living(&mut world, 0);
+    (0..100).for_each(|seq| supply(&mut world, LIVING, seq, 1 << 20));
     let heap = heap_of((world.victim.office, world.victim.unsynced));
     assert!(heap < OfficeConfig::default().memory_bytes, "it holds {heap} bytes");
 }
 
-/// Each talk walks the sender's partial messages, so their number bounds what a talk costs.
 #[test]
 fn fifty_thousand_messages_one_share_short_cost_little() {
     let mut world = field_office();
-    offer(&mut world, 0..1, 0, Tail::Open, u64::MAX);
+    offer_living(&mut world, u32::MAX);
     let shape = Shape::new(2, 1, 1, 4096).unwrap();
-    for seq in (0..50_000).rev() {
-        world.inject(&world.thief.noise(ShareHeader {
-            run: RunId(0),
-            seq,
-            sharing: RunId(0),
-            shape,
-            index: 0,
-            part: 0,
-        }));
-    }
+    (0..50_000).rev().for_each(|seq| world.inject(&world.thief.noise(&manifest(LIVING, seq, shape), 0, 0)));
     world.send(FRIEND, VICTIM, 100);
-    supply(&mut world, 1, 0, 4096);
     world.run_for(10 * TICK);
     assert_eq!(world.victim.received_from(FRIEND).len(), 1);
     let heap = heap_of(world.victim.office);
@@ -98,10 +101,10 @@ fn fifty_thousand_messages_one_share_short_cost_little() {
 }
 
 #[test]
-fn shares_under_a_seized_key_are_dropped_with_it_even_if_they_had_a_grant() {
+fn shares_under_a_seized_key_are_dropped_with_it_even_if_they_had_credit() {
     let mut world = field_office();
-    offer(&mut world, 0..1, 0, Tail::Open, 1 << 20);
-    supply(&mut world, 0, 1, 4096);
+    offer_living(&mut world, 1 << 20);
+    supply(&mut world, LIVING, 1, 4096);
     assert!(world.victim.office.status(world.now).memory_bytes > 0);
     let (_, update) = NETWORK.clone().succeed(STOLEN).unwrap();
     world.victim.office.submit_update(world.now, &update).unwrap();
@@ -113,10 +116,11 @@ fn a_sender_cannot_have_the_office_link_to_every_relay() {
     let network = found(&Blueprint::uniform(12, 1200, 3));
     let mut world = World::new(&network, OfficeConfig::default());
     world.introduce_thief();
-    let slots: Vec<Slot> = network.roster.relays().map(|(slot, _)| slot).collect();
-    for some in slots.chunks(Talk::MAX_PLEASE_LINK) {
-        let talk = world.thief.talk(|talk| talk.offer = Some(Offer { please_link: some.into(), ..Offer::default() }));
-        world.inject(&talk);
+    let slots: Vec<(u16, u16)> = network.roster.relays().map(|(slot, _)| (slot.operator.0, slot.index)).collect();
+    for some in slots.chunks(Control::MAX_PLEASE_LINK) {
+        let offer = Offer { please_link: Some(some.into()), ..Offer::default() };
+        let body = world.thief.control(|control| control.offer = Some(offer));
+        world.inject(&body);
         world.run_for(5 * TICK);
     }
     let links = world.victim.links.len();
@@ -128,11 +132,11 @@ fn a_sender_that_claims_few_links_gets_no_more_than_the_budget() {
     for k in [1, 4, 12, 16] {
         let mut world = field_office();
         let shape = Shape::new(k + 34, 34, k, 8 << 20).unwrap();
-        offer(&mut world, 0..1, 0, Tail::Open, u64::from(shape.n) * u64::from(shape.share_len) + 4096);
+        offer_living(&mut world, u32::from(shape.n) * shape.share_len);
+        let manifest = manifest(LIVING, 0, shape);
         for index in 1..shape.n {
-            for part in 0..shape.share_len.div_ceil(PART_LEN as u32).min(64) as u16 {
-                let header = ShareHeader { run: RunId(0), seq: 0, sharing: RunId(0), shape, index, part };
-                world.inject(&world.thief.noise(header));
+            for stripe in 0..manifest.train.stripes().min(64) as u16 {
+                world.inject(&world.thief.noise(&manifest, index, stripe));
             }
         }
         let heap = heap_of(world.victim.office);
@@ -140,24 +144,37 @@ fn a_sender_that_claims_few_links_gets_no_more_than_the_budget() {
     }
 }
 
-/// Grants give way to shares that came without one. A sender that holds both must not leave too little for the rest.
 #[test]
-fn a_sender_with_a_grant_and_a_heap_of_other_shares_leaves_room_for_a_large_message() {
+fn a_sender_with_credit_and_a_heap_of_other_shares_leaves_room_for_a_large_message() {
     let mut world = field_office();
-    let memory = OfficeConfig::default().memory_bytes;
-    offer(&mut world, 0..1, 0, Tail::Open, (memory / 100 * 25) as u64);
+    offer_living(&mut world, u32::MAX);
     let shape = Shape::new(2000, 1000, 1000, 8 << 20).unwrap();
-    let mut headers = (0..).flat_map(|seq| {
-        (0..1900).map(move |index| ShareHeader { run: RunId(0), seq, sharing: RunId(0), shape, index, part: 0 })
-    });
-    let mut trickle = |world: &mut World| world.inject(&world.thief.noise(headers.next().unwrap()));
-    while world.victim.office.status(world.now).memory_bytes < memory / 10 * 7 {
-        trickle(&mut world);
-    }
+    let mut places = (0..).flat_map(|seq| (0..1900).map(move |index| (seq, index)));
+    let mut trickle = |world: &mut World| {
+        let (seq, index) = places.next().unwrap();
+        world.inject(&world.thief.noise(&manifest(LIVING, seq, shape), index, 0));
+    };
+    (0..3 * 1900).for_each(|_| trickle(&mut world));
+    assert!(world.victim.office.status(world.now).memory_bytes > 0);
     world.send(FRIEND, VICTIM, 5 << 20);
     for _ in 0..20 {
         trickle(&mut world);
         world.run_for(Time::from_secs(3));
     }
     assert_eq!(world.victim.received_from(FRIEND).len(), 1);
+}
+
+/// Until then it would offer that message again to a recipient that lost its disk.
+#[test]
+fn nothing_overtakes_an_unproved_queue_until_its_sender_has_let_it_go() {
+    let mut world = field_office();
+    offer(&mut world, [queue_offer(Some(1), 0..1, 1)], 0);
+    supply(&mut world, Incarnation(1), 0, 4096);
+    assert_eq!(world.victim.inbox.len(), 1);
+    for (owed, delivered) in [(0..1, 1), (0..0, 2)] {
+        offer(&mut world, [queue_offer(Some(2), owed, 1), queue_offer(None, 0..1, 1)], 0);
+        [Incarnation(2), LIVING].into_iter().for_each(|incarnation| supply(&mut world, incarnation, 0, 4096));
+        assert_eq!(world.victim.inbox.len(), delivered);
+    }
+    assert_eq!(world.victim.inbox[1].0.run, LIVING);
 }

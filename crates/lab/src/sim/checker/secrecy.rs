@@ -9,7 +9,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
 use splitmesh_protocol::store::Keying;
 use splitmesh_protocol::wire::{Body, Frame};
-use splitmesh_protocol::{MessageId, Office, Incarnation};
+use splitmesh_protocol::{Incarnation, MessageId, Office};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -52,7 +52,9 @@ pub fn report_of_frame(office: &Office, frame: &[u8], is_twin: bool) -> Option<R
     let Ok(Body::Shares(shares)) = Body::parse(body) else { return None };
     let (from, roster, manifest) = (office.id(), office.roster().clone(), shares.manifest().ok()?);
     if is_twin {
-        return Some(Box::new(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("a twin of office {} sent shares", from.0))));
+        return Some(Box::new(move |checker| {
+            checker.breach(Promise::ExactlyOnce, format_args!("a twin of office {} sent shares", from.0))
+        }));
     }
     // Each message of a train is judged by itself, since a later attempt may put it in another train.
     let mut rest = shares.data;
@@ -102,7 +104,13 @@ impl Checker {
         })
     }
 
-    fn sent(&mut self, (id, keyed_by): (MessageId, Incarnation), (index, stripe): (u16, u16), hash: u64, rules: &Rules) {
+    fn sent(
+        &mut self,
+        (id, keyed_by): (MessageId, Incarnation),
+        (index, stripe): (u16, u16),
+        hash: u64,
+        rules: &Rules,
+    ) {
         let rules = self.number_of(rules);
         let Some(sharing) = self.sharings.get_mut(&(id, keyed_by)) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));

@@ -19,7 +19,8 @@ pub struct IncarnationFacts {
 
 pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnation: Incarnation) -> Report {
     let sent = disk.tables.sent.iter().map(|(id, sent)| (*id, sent.message.progress)).collect();
-    let met: Vec<_> = stored.contacts.iter().filter_map(|(peer, contact)| Some((*peer, contact.incarnation?))).collect();
+    let met: Vec<_> =
+        stored.contacts.iter().filter_map(|(peer, contact)| Some((*peer, contact.incarnation?))).collect();
     Box::new(move |checker| {
         checker.started(office, &sent, incarnation);
         checker.forget_contacts(office);
@@ -60,7 +61,8 @@ impl Checker {
         for (id, _) in sent.iter().filter(|(_, progress)| **progress == Progress::Pending) {
             self.pending.insert((self.channel(*id), self.messages[id].serial));
         }
-        let is_owed = |id: &&MessageId| id.from == office && !self.messages.get(id).is_some_and(|facts| facts.forgotten);
+        let is_owed =
+            |id: &&MessageId| id.from == office && !self.messages.get(id).is_some_and(|facts| facts.forgotten);
         if let Some(id) = self.accepted.iter().filter(is_owed).filter(|id| !sent.contains_key(id)).min().copied() {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was accepted, and a crash lost it"));
         }
@@ -72,7 +74,10 @@ impl Checker {
         let own = &self.incarnations[&id.run];
         let is_rival = |other: MessageId, era: Era| {
             let is_unknown = self.incarnations[&other.run].number < own.number && !own.ancestors.contains(&other.run);
-            is_unknown && era.key == own.era.key && era.epoch >= own.era.epoch && self.channel(other) == self.channel(id)
+            is_unknown
+                && era.key == own.era.key
+                && era.epoch >= own.era.epoch
+                && self.channel(other) == self.channel(id)
         };
         own.number < self.sender(id).starts
             && self.messages.iter().any(|(other, facts)| facts.delivered.is_some_and(|era| is_rival(*other, era)))

@@ -49,7 +49,13 @@ pub fn play(sim: &mut Sim, fleet: &Fleet, random: &mut Rng) -> Result<()> {
 impl Trial<'_> {
     fn start_jammers(&mut self, sim: &mut Sim) -> Result<()> {
         let fraction = [0.5, 1.0][self.random.usize(..2)];
-        let tricks = [Jam::EarlyPong, Jam::Stall, Jam::DropControl { fraction }, Jam::Drop { fraction }, Jam::Pick { offices: PAIR }];
+        let tricks = [
+            Jam::EarlyPong,
+            Jam::Stall,
+            Jam::DropControl { fraction },
+            Jam::Drop { fraction },
+            Jam::Pick { offices: PAIR },
+        ];
         let tricks: Vec<Jam> = tricks.into_iter().filter(|_| self.random.bool()).collect();
         for &relay in &self.fleet.jammers {
             tricks.iter().try_for_each(|&jam| sim.act(Action::Jam { relay, jam }))?;
@@ -107,7 +113,8 @@ impl Trial<'_> {
             Some(wait) if wait > bound / 2 => sim.checker.count("healthy pair's wait over half its bound"),
             Some(_) => sim.checker.count("healthy pair's wait within half its bound"),
             None => {
-                let what = format!("row {row}, between two healthy offices, waited over {bound:?}: {:?}", sim.activity(row));
+                let what =
+                    format!("row {row}, between two healthy offices, waited over {bound:?}: {:?}", sim.activity(row));
                 sim.checker.breach(Promise::ExactlyOnce, what);
             }
         }
@@ -132,7 +139,9 @@ impl Trial<'_> {
             sim.set_rates(node, setup.up_mbit_s, setup.down_mbit_s);
             sim.stop_reading(node, false);
             sim.set_faults(peer, |office| *office = Default::default());
-            [Action::Heal, Action::Resume, Action::Start].into_iter().try_for_each(|undo| sim.act(undo(Target::Node(node))))?;
+            [Action::Heal, Action::Resume, Action::Start]
+                .into_iter()
+                .try_for_each(|undo| sim.act(undo(Target::Node(node))))?;
         }
         self.thieves.iter().try_for_each(|(thief, ..)| sim.succeed(thief.office(), true))?;
         sim.declare_faults_over();

@@ -306,7 +306,9 @@ impl Schedule {
         let inbox = sim.office_node(self.office()).disk.tables.inbox.values();
         match self.random.choice(inbox.map(|received| received.message.id).collect::<Vec<_>>()) {
             Some(id) => sim.damage_in_inbox(id),
-            None => self.set_faults(sim, |office| office.reader = Reader::Away, |office| office.reader = Reader::Collects)?,
+            None => {
+                self.set_faults(sim, |office| office.reader = Reader::Away, |office| office.reader = Reader::Collects)?
+            }
         }
         Ok(())
     }
@@ -412,7 +414,11 @@ impl Schedule {
 
     fn restore(&mut self, sim: &mut Sim) -> Result<()> {
         self.offices().into_iter().try_for_each(|office| {
-            if sim.office_node(office).snapshot.is_some() { self.go_back(sim, office) } else { sim.act(Action::Snapshot { office }) }
+            if sim.office_node(office).snapshot.is_some() {
+                self.go_back(sim, office)
+            } else {
+                sim.act(Action::Snapshot { office })
+            }
         })
     }
 

@@ -82,7 +82,11 @@ impl OfficeNode {
     }
 
     pub(super) fn call_reader(&mut self, context: &mut Context) {
-        let Some(Cursors { listed_below, unread, uncollected, .. }) = self.process.as_ref().map(|process| &process.cursors) else { return };
+        let Some(Cursors { listed_below, unread, uncollected, .. }) =
+            self.process.as_ref().map(|process| &process.cursors)
+        else {
+            return;
+        };
         let has_work = self.disk.tables.inbox.range(listed_below..).next().is_some()
             || !unread.is_empty()
             || (self.faults.reader == Reader::Collects && !uncollected.is_empty());

@@ -8,13 +8,20 @@ use splitmesh_protocol::store::{self, Change, Command, Progress, Tables};
 use splitmesh_protocol::{MessageId, Stream};
 use splitmesh_roster::Roster;
 
-pub fn apply(disk: &mut Disk, context: &mut Context, store: &store::Context, roster: &Roster, command: &Command) -> Vec<Change> {
+pub fn apply(
+    disk: &mut Disk,
+    context: &mut Context,
+    store: &store::Context,
+    roster: &Roster,
+    command: &Command,
+) -> Vec<Change> {
     let office = store.office;
     context.trace(|| format!("Office({}) stores {}", office.0, describe(command)));
     report_before(disk, context, store, roster, command);
     let mut touched = settled_by(disk, command);
     let changes = store::apply(&mut disk.tables, store, command).unwrap_or_else(|error| {
-        context.report(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("office {}: {error}", office.0)));
+        context
+            .report(move |checker| checker.breach(Promise::ExactlyOnce, format_args!("office {}: {error}", office.0)));
         Vec::new()
     });
     for change in &changes {
@@ -47,7 +54,9 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
     match *command {
         Command::Key { ref keyings, ref exposure } => {
             for (id, keying) in keyings {
-                let Some(sent) = disk.tables.sent.get(id).filter(|sent| !sent.message.progress.is_settled()) else { continue };
+                let Some(sent) = disk.tables.sent.get(id).filter(|sent| !sent.message.progress.is_settled()) else {
+                    continue;
+                };
                 let (id, keyed) = (*id, Keyed::new(keying, !sent.message.keyed, exposure.worst_coalition));
                 let roster = roster.clone();
                 context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
@@ -75,7 +84,9 @@ fn describe(command: &Command) -> String {
             let each = keyings.iter().map(|(id, keying)| format!("{id} as {:?}", keying.shape));
             format!("the keys of {}", each.collect::<Vec<_>>().join(", "))
         }
-        Command::Deliver { id, in_doubt, rank, era, .. } => format!("{id}, in doubt: {in_doubt}, rank {rank}, {era:x?}"),
+        Command::Deliver { id, in_doubt, rank, era, .. } => {
+            format!("{id}, in doubt: {in_doubt}, rank {rank}, {era:x?}")
+        }
         other => format!("{other:x?}"),
     }
 }

@@ -2,11 +2,12 @@
 
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
-use splitmesh_protocol::wire::{Account, Bits, LinkReport, Offer, PartialAccount, RunAccount, RunOffer, Seqs};
-use splitmesh_protocol::wire::{Frame, LatestRun, Refusal, ShareHeader, Tail, Uptime};
-use splitmesh_protocol::{RunId, Time};
+use splitmesh_protocol::store::Era;
+use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
+use splitmesh_protocol::wire::{QueueOffer, Refusal, TransferAck, TransferId};
+use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
 use splitmesh_roster::{OfficeId, Update, Versions};
-use splitmesh_sharing::Shape;
+use splitmesh_sharing::{Shape, Train};
 
 /// Gives zeros once its bytes run out.
 pub struct Draw<'a>(pub Unstructured<'a>);
@@ -51,8 +52,8 @@ impl<'a> Draw<'a> {
     }
 
     /// One of them is the victim's own.
-    pub fn run(&mut self) -> RunId {
-        RunId(self.pick(&[1000, 0, 1, u64::MAX]))
+    pub fn incarnation(&mut self) -> Incarnation {
+        Incarnation(self.pick(&[1000, 0, 1, u64::MAX]))
     }
 
     pub fn slot(&mut self) -> Slot {
@@ -63,10 +64,12 @@ impl<'a> Draw<'a> {
         OfficeId(self.number() as u32)
     }
 
-    fn seqs(&mut self) -> Seqs {
-        let mut seqs = Seqs::default();
-        self.some(|draw| seqs.insert(draw.number()..draw.number()));
-        seqs
+    fn ranges(&mut self) -> Ranges {
+        self.some(|draw| draw.number()..draw.number()).into_iter().collect()
+    }
+
+    fn stream(&mut self) -> Stream {
+        Stream(self.pick(&[1, 1, 1, 0, 2, 3, u64::MAX - 2]))
     }
 
     fn bits(&mut self) -> Bits {
@@ -83,64 +86,77 @@ impl<'a> Draw<'a> {
         }
     }
 
+    pub fn greeting(&mut self) -> Greeting {
+        let [knew, vouches_for] = [(); 2].map(|()| self.maybe(Self::incarnation));
+        Greeting { knew, vouches_for, last_received: self.maybe(Self::latest) }
+    }
+
+    fn latest(&mut self) -> Latest {
+        let era = Era { key: self.number(), epoch: self.number() as u32 };
+        Latest { incarnation: self.incarnation(), seq: self.number(), era }
+    }
+
     pub fn offer(&mut self) -> Offer {
-        let runs = self.some(|draw| RunOffer {
-            run: draw.run(),
-            floor: draw.number(),
-            from: draw.number(),
-            wanted: draw.seqs(),
+        let mut queues = self.some(|draw| QueueOffer {
+            stream: draw.stream(),
+            ended: draw.maybe(Self::incarnation),
+            owed: draw.ranges(),
             end: draw.number(),
-            tail: draw.pick(&[Tail::Open, Tail::Ended, Tail::Cut]),
-            doubt_below: draw.number(),
-            delivered_below: draw.number(),
+            is_cut: draw.below(4) == 3,
+            ask_from: draw.number(),
+            audit_from: draw.maybe(Self::number),
+            doubt_below: draw.maybe(Self::number),
+            delivered_below: draw.maybe(Self::number),
+            after: draw.maybe(Self::incarnation),
         });
-        let (least_grant, full_grant, please_link) = (self.number(), self.number(), self.some(Self::slot));
-        Offer { runs, least_grant, full_grant, please_link, uptime: self.maybe(Self::uptime) }
-    }
-
-    /// One of the boots is the victim's own.
-    fn uptime(&mut self) -> Uptime {
-        Uptime { boot: self.pick(&[77, 78]), ms: self.number() }
-    }
-
-    pub fn account(&mut self) -> Account {
-        let runs = self.some(|draw| RunAccount {
-            run: draw.run(),
-            next: draw.number(),
-            passed: draw.seqs(),
-            known_from: draw.number(),
-            uncollected: draw.seqs(),
-            closed: draw.below(8) == 7,
-        });
-        let partial = |draw: &mut Self| PartialAccount {
-            run: draw.run(),
-            seq: draw.number(),
-            sharing: draw.run(),
-            have: draw.maybe(Self::bits),
-            idle_ms: draw.number() as u32,
-        };
-        let partials = self.maybe(|draw| draw.some(partial));
-        Account {
-            crowded: self.below(4) == 3,
-            offer_count: self.number(),
-            runs,
-            grant: self.number(),
-            partials,
-            idle_ms: self.number() as u32,
-            arriving_kbit_s: self.number() as u32,
-            unlisted: self.maybe(|draw| LatestRun { run: draw.run(), started_by: draw.maybe(Self::uptime) }),
+        queues.sort_by_key(|queue| (queue.stream, queue.ended.is_none()));
+        Offer {
+            queues,
+            epoch: self.maybe(|draw| draw.number() as u32),
+            settled_below: self.number(),
+            demand: self.maybe(|draw| Demand {
+                next: draw.number() as u32,
+                all: draw.number() as u32,
+                is_urgent: draw.any(),
+            }),
+            please_link: self.maybe(|draw| draw.some(|draw| (draw.number() as u16, draw.number() as u16))),
         }
     }
 
-    pub fn share_header(&mut self) -> ShareHeader {
+    /// `offer` and `transfers` are what the victim has really sent.
+    pub fn ack(&mut self, offer: Option<u64>, transfers: &[TransferId]) -> Ack {
+        let queues = self.some(|draw| QueueAck {
+            stream: draw.stream(),
+            ended: draw.maybe(Self::incarnation),
+            next: draw.number(),
+            uncollected: draw.ranges(),
+            collected: draw.ranges(),
+            skipped: draw.ranges(),
+            known_from: draw.maybe(Self::number),
+            audit_cut_at: draw.maybe(Self::number),
+            damaged: draw.ranges(),
+            latest: draw.maybe(Self::latest),
+            is_overtaken: draw.any(),
+        });
+        let transfers = self.some(|draw| TransferAck {
+            id: draw.pick(&[transfers, &[TransferId(0)]].concat()),
+            is_stalled: draw.any(),
+            complete: draw.bits(),
+            incomplete: draw.some(|draw| (draw.number() as u16, draw.bits())),
+        });
+        let (answers, credit) = ([offer, offer, self.maybe(Self::number)], self.number() as u32);
+        let full_from = (self.below(8) == 7).then(|| self.number() as u8);
+        Ack { answers: self.pick(&answers), queues, credit, transfers, is_receiving: self.any(), full_from }
+    }
+
+    pub fn manifest(&mut self) -> Manifest {
         let (z, k) = (self.pick(&[1, 2, 40, 1000]), self.pick(&[1, 2, 40, 1000]));
         let payload_len = self.pick(&[4096, 65_536, 1 << 20, 8 << 20]);
-        let mut shape = Shape::new(z + k + u16::from(self.below(4)), z, k, payload_len).unwrap();
-        if self.below(16) == 15 {
-            shape = Shape { codec: self.any(), n: self.any(), z: self.any(), k: self.any(), share_len: self.any() };
-        }
-        let (index, part) = (self.number() as u16, self.pick(&[0, 0, 0, 1, 2, u16::MAX]));
-        ShareHeader { run: self.run(), seq: self.number(), sharing: self.run(), shape, index, part }
+        let shape = Shape::new(z + k + u16::from(self.below(4)), z, k, payload_len).unwrap();
+        let train = Train::new(vec![shape; self.pick(&[1, 1, 2, 7])]).or_else(|_| Train::new(vec![shape])).unwrap();
+        let (first, step) = (self.number().min(u64::MAX - 20), self.pick(&[1, 1, 3]));
+        let seqs = (0..train.shapes().len() as u64).map(|at| first + at * step).collect();
+        Manifest { incarnation: self.incarnation(), sharing: self.incarnation(), seqs, train }
     }
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.

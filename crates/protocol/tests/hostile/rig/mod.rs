@@ -1,7 +1,7 @@
 //! Real offices and relays, and the means to attack them. The targets in `fuzz/` are built from these files too.
 
-pub mod desk;
 pub mod draw;
+pub mod driver;
 pub mod office_script;
 pub mod relay_script;
 pub mod thief;

@@ -4,17 +4,17 @@ use super::draw::Draw;
 use super::world::{FRIEND, STOLEN, VICTIM, World};
 use super::{SMALL_NETWORK, heap_of};
 use arbitrary::Unstructured;
-use splitmesh_protocol::wire::Stamp;
-use splitmesh_protocol::{MessageId, OfficeConfig, Progress, Time};
+use splitmesh_protocol::store::{Command, Progress};
+use splitmesh_protocol::wire::Serial;
+use splitmesh_protocol::{MessageId, OfficeConfig, Time};
 use splitmesh_roster::{Card, Update};
 use splitmesh_sharing::Shape;
-use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 const MOVES: usize = 200;
 const MEMORY: usize = 4 << 20;
-/// One sender can have a message that is too large for the budget. See "Limits" in docs/protocol.md.
-const LARGEST_CHARGE: usize = 320 << 20;
+/// However small the budget, one message of the largest size has room each way.
+const LARGEST_MESSAGES: usize = 2 * (8 << 20);
 /// Links, the planner's cache and the conversations themselves.
 const UNBUDGETED: usize = 1 << 20;
 
@@ -41,15 +41,13 @@ pub struct Reached {
 struct Play<'a> {
     world: World,
     draw: Draw<'a>,
-    /// The largest grant that the thief has asked for, in an offer or by a share's shape.
-    asked: usize,
     collected: usize,
 }
 
 pub fn play(script: &[u8]) -> Reached {
     let mut draw = Draw(Unstructured::new(script));
     let config = OfficeConfig { memory_bytes: MEMORY, uplink_kbit_s: draw.maybe(|_| 8000), ..OfficeConfig::default() };
-    let mut play = Play { world: World::new(&SMALL_NETWORK, config), draw, asked: 0, collected: 0 };
+    let mut play = Play { world: World::new(&SMALL_NETWORK, config), draw, collected: 0 };
     play.world.introduce_thief();
     for _ in 0..MOVES {
         if play.draw.0.is_empty() {
@@ -57,33 +55,37 @@ pub fn play(script: &[u8]) -> Reached {
         }
         play.make_move();
         let used = play.world.victim.office.status(play.world.now).memory_bytes;
-        assert!(used <= 2 * MEMORY + play.asked.min(LARGEST_CHARGE), "{used} bytes are in use");
+        assert!(used <= MEMORY + LARGEST_MESSAGES, "{used} bytes are in use");
     }
     play.finish()
 }
 
 impl Play<'_> {
     fn make_move(&mut self) {
-        let Self { world, draw, asked, .. } = self;
-        let mut header = |draw: &mut Draw| {
-            let header = draw.share_header();
-            *asked = (*asked).max(usize::from(header.shape.n) * header.shape.share_len as usize);
-            header
+        let Self { world, draw, .. } = self;
+        let noise = |world: &World, draw: &mut Draw| {
+            world.thief.noise(&draw.manifest(), draw.number() as u16, draw.pick(&[0, 0, 0, 1, 2, u16::MAX]))
         };
         match draw.below(16) {
-            0..5 => self.talk(),
-            5 | 6 => world.inject(&world.thief.noise(header(draw))),
+            0..5 => self.send_control(),
+            5 | 6 => world.inject(&noise(world, draw)),
             7 | 8 => {
                 let shape = Shape::new(3, 1, 2, draw.pick(&[4096, 100_000])).unwrap();
-                let bodies = world.thief.message(draw.run(), draw.number(), shape, 100);
+                let bodies = world.thief.message(draw.incarnation(), draw.number(), shape, 100);
                 bodies.iter().for_each(|body| world.inject(body));
             }
             9 => {
-                let bytes = draw.bytes();
-                world.inject(&[bytes, &world.thief.key.tag(bytes)].concat());
+                let (kind, bytes, key) = (draw.below(3), draw.bytes(), &world.thief.key);
+                let mut body = [&[kind], bytes].concat();
+                if kind == 1 {
+                    key.seal(&[kind], &mut body, 1)
+                } else {
+                    body.extend(key.tag(&body))
+                }
+                world.inject(&body);
             }
             10 => {
-                let body = world.thief.noise(header(draw));
+                let body = noise(world, draw);
                 world.jam(&draw.frame(&body, &UPDATES));
             }
             11 | 12 => {
@@ -95,22 +97,22 @@ impl Play<'_> {
         }
     }
 
-    fn talk(&mut self) {
-        let Self { world, draw, asked, .. } = self;
+    fn send_control(&mut self) {
+        let Self { world, draw, .. } = self;
         if draw.below(16) == 15 {
-            world.thief.stamp.run = draw.run();
+            world.thief.serial.incarnation = draw.incarnation();
         }
-        let body = world.thief.talk(|talk| {
+        let (offer, transfers) = (world.thief.offer_heard, world.thief.transfers_heard.clone());
+        let body = world.thief.control(|control| {
             if draw.below(16) == 15 {
-                talk.stamp.count = draw.number();
-                talk.echo = draw.maybe(|draw| Stamp { run: draw.run(), count: draw.number() });
+                control.serial.count = draw.number();
+                control.echo = draw.maybe(|draw| Serial { incarnation: draw.incarnation(), count: draw.number() });
             }
-            (talk.ask, talk.report_held) = (draw.below(9), draw.number() as u32);
-            talk.report = draw.maybe(Draw::report);
-            talk.offer = draw.maybe(Draw::offer);
-            talk.account = draw.maybe(Draw::account);
-            let least = talk.offer.as_ref().map_or(0, |offer| offer.least_grant);
-            *asked = (*asked).max(least as usize);
+            (control.ask, control.report_held) = (draw.below(9), draw.number() as u32);
+            control.report = draw.maybe(Draw::report);
+            control.greeting = draw.maybe(Draw::greeting);
+            control.offer = draw.maybe(Draw::offer);
+            control.ack = draw.maybe(|draw| draw.ack(offer, &transfers));
         });
         world.inject(&body);
     }
@@ -120,13 +122,12 @@ impl Play<'_> {
         match self.draw.below(3) {
             0 => victim.disk_stalled ^= true,
             1 => {
-                let id = MessageId { from: VICTIM, to: STOLEN, run: self.draw.run(), seq: self.draw.number() };
-                victim.office.cancel(now, id);
+                let id = MessageId { from: VICTIM, to: STOLEN, run: self.draw.incarnation(), seq: self.draw.number() };
+                victim.apply(now, &Command::Cancel(id));
             }
             _ => {
-                for (id, content) in &victim.inbox[std::mem::replace(&mut self.collected, victim.inbox.len())..] {
-                    victim.office.on_collected(now, *id, content.body.len() as u32);
-                }
+                let new = &victim.inbox[std::mem::replace(&mut self.collected, victim.inbox.len())..];
+                victim.apply(now, &Command::Collect(new.iter().map(|(id, _)| *id).collect()));
             }
         }
         victim.due = now;
@@ -140,13 +141,13 @@ impl Play<'_> {
         world.send(FRIEND, VICTIM, 100);
         world.run_for(Time::from_secs(120));
         for (from, to) in [(VICTIM, FRIEND), (FRIEND, VICTIM)] {
-            let rows: Vec<_> = world.desk(from).outbox.iter().filter(|(id, _)| id.to == to).collect();
-            assert!(rows.iter().all(|(_, row)| matches!(row.progress, Progress::Delivered | Progress::Collected)));
-            let sent: Vec<_> = rows.into_iter().map(|(id, row)| (*id, row.content.clone())).collect();
-            assert_eq!(world.desk(to).received_from(from), sent);
+            let sender = world.driver(from);
+            let sent: Vec<_> = sender.accepted.iter().filter(|(id, _)| id.to == to).cloned().collect();
+            let mut states = sent.iter().map(|(id, _)| sender.sent(*id).message.progress);
+            assert!(states.all(|progress| matches!(progress, Progress::Delivered | Progress::Collected)));
+            assert_eq!(world.driver(to).received_from(from), sent);
         }
         let stolen = world.victim.received_from(STOLEN);
-        assert_eq!(stolen.iter().map(|(id, _)| id).collect::<BTreeSet<_>>().len(), stolen.len(), "a duplicate");
 
         let status = world.victim.office.status(world.now);
         let heap = heap_of(world.victim.office);

@@ -1,55 +1,98 @@
 //! Whoever holds a stolen office's key: all that it says is well tagged.
 
-use super::desk::{Seeded, content};
+use super::driver::{Seeded, content};
 use super::world::{STOLEN, VICTIM};
-use splitmesh_protocol::RunId;
-use splitmesh_protocol::wire::{Body, PART_LEN, ShareHeader, Stamp, Talk, tag_key};
+use splitmesh_protocol::wire::{Body, Control, Manifest, QueueOffer, Serial, ShareFrame, TransferId, tag_key};
+use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_roster::founding::Founded;
-use splitmesh_sharing::{Key, Shape, TagKey, split};
+use splitmesh_sharing::{Key, STRIPE_LEN, Shape, TagKey, Train, split};
 
 pub struct Thief {
     pub key: TagKey,
-    pub stamp: Stamp,
-    /// The victim's newest stamp.
-    pub heard: Option<Stamp>,
+    hearing: TagKey,
+    pub serial: Serial,
+    /// The victim's newest frame.
+    pub heard: Option<Serial>,
+    /// The count of the newest that held an offer.
+    pub offer_heard: Option<u64>,
+    pub transfers_heard: Vec<TransferId>,
+}
+
+/// Of one message.
+pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
+    Manifest { incarnation, sharing: incarnation, seqs: vec![seq], train: Train::new(vec![shape]).unwrap() }
+}
+
+/// Of the default stream.
+pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> QueueOffer {
+    let (stream, ended, owed) = (Stream::DEFAULT, ended.map(Incarnation), owed.into());
+    let [audit_from, doubt_below, delivered_below] = [None; 3];
+    QueueOffer {
+        stream,
+        ended,
+        owed,
+        end,
+        is_cut: false,
+        ask_from: 0,
+        audit_from,
+        doubt_below,
+        delivered_below,
+        after: None,
+    }
 }
 
 impl Thief {
     pub fn new(network: &Founded) -> Self {
         let secret = network.offices[STOLEN.0 as usize].agree(network.roster.office(VICTIM).unwrap()).unwrap();
-        let key = tag_key(&secret, network.roster.network(), STOLEN, VICTIM);
-        Self { key, stamp: Stamp { run: RunId(0), count: 0 }, heard: None }
-    }
-
-    pub fn hear(&mut self, body: &[u8]) {
-        if let Body::Talk(talk) = Body::parse(body).expect("an office's own bodies parse") {
-            self.heard = Some(talk.stamp);
+        let [key, hearing] =
+            [(STOLEN, VICTIM), (VICTIM, STOLEN)].map(|(from, to)| tag_key(&secret, network.roster.network(), from, to));
+        Self {
+            key,
+            hearing,
+            serial: Serial { incarnation: Incarnation(0), count: 0 },
+            heard: None,
+            offer_heard: None,
+            transfers_heard: Vec::new(),
         }
     }
 
-    /// A fresh talk that says what `fill` puts in it.
-    pub fn talk(&mut self, fill: impl FnOnce(&mut Talk)) -> Vec<u8> {
-        self.stamp.count += 1;
-        let (stamp, echo) = (self.stamp, self.heard);
-        let mut talk = Talk { stamp, echo, ask: 0, report_held: 0, report: None, offer: None, account: None };
-        fill(&mut talk);
-        Body::Talk(Box::new(talk)).seal(&self.key)
+    pub fn hear(&mut self, body: &[u8]) {
+        match Body::parse(body).expect("an office's own bodies parse") {
+            Body::Control(sealed) => {
+                let control = sealed.open(&self.hearing).expect("it is well tagged").expect("it is within the limits");
+                self.heard = Some(control.serial);
+                self.offer_heard = control.offer.map(|_| control.serial.count).or(self.offer_heard);
+            }
+            Body::Shares(shares) if !self.transfers_heard.contains(&shares.transfer()) => {
+                self.transfers_heard.push(shares.transfer())
+            }
+            _ => {}
+        }
     }
 
-    /// One part of a share, of the right length and with no meaning.
-    pub fn noise(&self, header: ShareHeader) -> Vec<u8> {
-        let left = (header.shape.share_len as usize).saturating_sub(usize::from(header.part) * PART_LEN);
-        Body::Share(header, &vec![7; left.min(PART_LEN)]).seal(&self.key)
+    /// A fresh control frame that says what `fill` puts in it.
+    pub fn control(&mut self, fill: impl FnOnce(&mut Control)) -> Vec<u8> {
+        self.serial.count += 1;
+        let mut control = Control::bare(self.serial, self.heard);
+        fill(&mut control);
+        control.seal(&self.key)
+    }
+
+    /// One stripe of a share, of the right length and with no meaning.
+    pub fn noise(&self, manifest: &Manifest, index: u16, stripe: u16) -> Vec<u8> {
+        let data = vec![7; manifest.train.columns(stripe.into()).len()];
+        ShareFrame::seal(&manifest.encode(), (index, stripe), &data, &self.key)
     }
 
     /// Just enough bodies to decode a true message of `len` bytes, padded to fill `shape`.
-    pub fn message(&self, run: RunId, seq: u64, shape: Shape, len: usize) -> Vec<Vec<u8>> {
+    pub fn message(&self, incarnation: Incarnation, seq: u64, shape: Shape, len: usize) -> Vec<Vec<u8>> {
         let (key, content) = (Key::draw(&shape, &mut Seeded(fastrand::Rng::with_seed(seq))), content(seq, len));
         let shares = split(&shape, &key.unwrap(), &content.envelope, &content.body).unwrap();
-        let parts = |index| {
-            let header = move |part| ShareHeader { run, seq, sharing: run, shape, index, part };
-            (0..).zip(shares.get(index).chunks(PART_LEN)).map(move |(part, data)| Body::Share(header(part), data))
+        let manifest = &manifest(incarnation, seq, shape).encode();
+        let stripes = |index| {
+            let seal = move |(stripe, data)| ShareFrame::seal(manifest, (index, stripe), data, &self.key);
+            (0..).zip(shares.get(index).chunks(STRIPE_LEN)).map(seal)
         };
-        (0..shape.z + shape.k).flat_map(parts).map(|body| body.seal(&self.key)).collect()
+        (0..shape.z + shape.k).flat_map(stripes).collect()
     }
 }

@@ -1,10 +1,10 @@
 //! Two real offices and a stolen one, joined by faultless relays under virtual time.
 
-use super::desk::Desk;
+use super::driver::Driver;
 use super::thief::Thief;
 use super::until_idle;
 use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::{Frame, ShareHeader};
+use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, MessageId, OfficeConfig, Time};
 use splitmesh_roster::founding::Founded;
 use splitmesh_roster::{OfficeId, Roster};
@@ -17,8 +17,8 @@ const HOP: Time = Time::from_millis(5);
 
 pub struct World {
     pub now: Time,
-    pub victim: Desk,
-    pub friend: Desk,
+    pub victim: Driver,
+    pub friend: Driver,
     pub thief: Thief,
     /// What the relays hold.
     pub roster: Roster,
@@ -30,8 +30,8 @@ impl World {
     pub fn new(network: &Founded, victims_config: OfficeConfig) -> Self {
         let mut world = Self {
             now: Time::ZERO,
-            victim: Desk::new(network, 0, victims_config),
-            friend: Desk::new(network, 1, OfficeConfig::default()),
+            victim: Driver::new(network, 0, victims_config),
+            friend: Driver::new(network, 1, OfficeConfig::default()),
             thief: Thief::new(network),
             roster: network.roster.clone(),
             in_transit: VecDeque::new(),
@@ -41,13 +41,13 @@ impl World {
         world
     }
 
-    pub fn desk(&mut self, office: OfficeId) -> &mut Desk {
+    pub fn driver(&mut self, office: OfficeId) -> &mut Driver {
         if office == VICTIM { &mut self.victim } else { &mut self.friend }
     }
 
     pub fn send(&mut self, from: OfficeId, to: OfficeId, len: usize) -> MessageId {
         let now = self.now;
-        self.desk(from).accept(now, to, len)
+        self.driver(from).accept(now, to, len)
     }
 
     /// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
@@ -80,7 +80,7 @@ impl World {
                 self.arrive(office, slot, &frame);
             }
             for office in [VICTIM, FRIEND] {
-                if self.desk(office).due <= now {
+                if self.driver(office).due <= now {
                     self.turn(office);
                 }
             }
@@ -89,37 +89,37 @@ impl World {
 
     fn arrive(&mut self, office: OfficeId, slot: Slot, frame: &[u8]) {
         let now = self.now;
-        let desk = self.desk(office);
-        if let Some(link) = desk.links.get(&slot) {
-            desk.office.on_frame(now, *link, frame);
-            desk.due = now;
+        let driver = self.driver(office);
+        if let Some(link) = driver.links.get(&slot) {
+            driver.office.on_frame(now, *link, frame);
+            driver.due = now;
         }
     }
 
     fn turn(&mut self, office: OfficeId) {
         let now = self.now;
         let due = until_idle(now, || {
-            let due = self.desk(office).office.advance(now);
-            let mut told = self.desk(office).do_tasks(now);
-            while let Some(action) = self.desk(office).office.poll_link() {
+            let due = self.driver(office).office.advance(now);
+            let mut told = self.driver(office).do_tasks(now);
+            while let Some(action) = self.driver(office).office.poll_link() {
                 told |= matches!(action, LinkAction::Dial { .. });
                 self.act(office, action);
             }
-            while self.desk(office).office.poll_notice().is_some() {}
+            while self.driver(office).office.poll_notice().is_some() {}
             if told { now } else { due }
         });
-        self.desk(office).due = due;
+        self.driver(office).due = due;
     }
 
     fn act(&mut self, office: OfficeId, action: LinkAction) {
         match action {
             LinkAction::Dial { link, address } => self.connect(office, link, &address),
-            LinkAction::Close { link } => self.desk(office).links.retain(|_, open| *open != link),
+            LinkAction::Close { link } => self.driver(office).links.retain(|_, open| *open != link),
             LinkAction::Send { link, frame } => {
                 assert!(frame.len() <= MAX_FRAME);
-                let desk = self.desk(office);
-                desk.sent_bytes += frame.len();
-                let (&slot, _) = desk.links.iter().find(|(_, open)| **open == link).expect("the link is open");
+                let driver = self.driver(office);
+                driver.sent_bytes += frame.len();
+                let (&slot, _) = driver.links.iter().find(|(_, open)| **open == link).expect("the link is open");
                 self.relay(office, slot, Frame::parse(&frame).unwrap());
             }
         }
@@ -128,28 +128,36 @@ impl World {
     fn connect(&mut self, office: OfficeId, link: LinkId, address: &str) {
         let (slot, relay) = self.roster.relays().find(|(_, relay)| relay.address == address).unwrap();
         let (now, key) = (self.now, relay.key);
-        self.desk(office).links.insert(slot, link);
-        self.desk(office).office.on_connected(now, link, key);
+        self.driver(office).links.insert(slot, link);
+        self.driver(office).office.on_connected(now, link, key);
     }
 
     fn relay(&mut self, from: OfficeId, slot: Slot, frame: Frame) {
         match frame {
-            Frame::Ping => self.post(from, slot, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms: None }),
+            Frame::Ping => {
+                self.enqueue(from, slot, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms: None })
+            }
             Frame::Sync { versions, .. } if slot != self.jammer() => {
                 for update in self.roster.updates_since(&versions) {
-                    self.post(from, slot, &Frame::Update(Box::new(update)));
+                    self.enqueue(from, slot, &Frame::Update(Box::new(update)));
                 }
             }
             Frame::Forward { to, via, body } => {
-                if let Some(ShareHeader { run, seq, index, .. }) = ShareHeader::peek(body) {
-                    let keying = self.desk(from).outbox[&MessageId { from, to, run, seq }].keying.as_ref().unwrap();
-                    let is_allowed = |slot| keying.ledger.share_at(slot) == Some(index);
-                    assert!(is_allowed(slot) && via.is_none_or(is_allowed), "a share left its ledger");
+                if let Ok(Body::Shares(shares)) = Body::parse(body) {
+                    let manifest = shares.manifest().unwrap();
+                    for seq in manifest.seqs {
+                        // A train may still be on its way when the first of its messages has settled.
+                        let sent = self.driver(from).sent(MessageId { from, to, run: manifest.incarnation, seq });
+                        assert!(sent.message.keyed, "a share left before its ledger was durable");
+                        let is_allowed =
+                            |slot| sent.keying.iter().all(|keying| keying.ledger.share_at(slot) == Some(shares.index));
+                        assert!(is_allowed(slot) && via.is_none_or(is_allowed), "a share left its ledger");
+                    }
                 }
                 match to {
                     STOLEN if from == VICTIM => self.thief.hear(body),
                     VICTIM | FRIEND => {
-                        self.post(to, via.unwrap_or(slot), &Frame::Deliver { from, via: via.map(|_| slot), body });
+                        self.enqueue(to, via.unwrap_or(slot), &Frame::Deliver { from, via: via.map(|_| slot), body });
                     }
                     _ => {}
                 }
@@ -158,15 +166,15 @@ impl World {
         }
     }
 
-    fn post(&mut self, to: OfficeId, slot: Slot, frame: &Frame) {
+    fn enqueue(&mut self, to: OfficeId, slot: Slot, frame: &Frame) {
         self.in_transit.push_back((self.now + HOP, to, slot, frame.encode()));
     }
 
-    /// Has the victim take the thief's present run for the stolen office's living one.
+    /// Has the victim take the thief's present incarnation for the stolen office's living one.
     pub fn introduce_thief(&mut self) {
         for _ in 0..2 {
-            let talk = self.thief.talk(|talk| talk.ask = 1);
-            self.inject(&talk);
+            let body = self.thief.control(|control| (control.ask, control.greeting) = (1, Some(Default::default())));
+            self.inject(&body);
             self.run_for(HOP);
         }
     }

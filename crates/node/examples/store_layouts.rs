@@ -2,14 +2,15 @@
 //!
 //!     cargo run --release -p splitmesh-node --example store_layouts -- reused|blobs|files STORES RATE GROUP DIR
 //!
-//! `reused` is the real store. The other two are bare: no checksums, indexes or idempotency keys.
+//! `reused` is the real store. The other two are bare: no encryption, indexes or idempotency keys.
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use rusqlite::{Connection, params};
 use splitmesh_flow::{End, Exposure, Planner, Request};
-use splitmesh_node::store::{Admission, Draft, Limits, RetryKey, Store};
-use splitmesh_protocol::{Content, Keying, MessageId, Progress, RecordKey, RunId, Write};
+use splitmesh_node::store::{DiskKey, Limits, Store, retry_key};
+use splitmesh_protocol::store::{self, Change, Command, Content, Draft, Keying, Verdict};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Envelope, Key, Shape};
@@ -42,10 +43,13 @@ struct Reused {
 }
 
 impl Reused {
-    fn write(&mut self, bodies: &[Bytes], write: impl Fn(MessageId, &Bytes) -> Write) -> Result<()> {
+    fn commit(&mut self, commands: impl IntoIterator<Item = Command>) -> Result<Option<Change>> {
         let mut commit = self.store.begin()?;
-        self.ids.iter().zip(bodies).try_for_each(|(&id, body)| commit.apply(&write(id, body)))?;
-        Ok(commit.finish()?)
+        let last = commands
+            .into_iter()
+            .try_fold(None, |_, command| commit.apply(&command).map(|mut changes| changes.pop()))?;
+        commit.finish()?;
+        Ok(last)
     }
 }
 
@@ -55,38 +59,30 @@ fn content(body: &Bytes) -> Content {
 
 impl Layout for Reused {
     fn accept(&mut self, bodies: &[Bytes]) -> Result<()> {
-        let drafts = (self.store.totals().accepted..).zip(bodies).map(|(n, body)| {
-            let retry = Some(RetryKey::new(&n.to_be_bytes(), body));
+        let drafts = (self.store.totals().header.accepted..).zip(bodies).map(|(n, body)| {
+            let retry = Some(retry_key(&n.to_be_bytes(), body));
             Draft { to: OfficeId(1), content: content(body), deadline: Duration::from_secs(60), retry }
         });
-        let drafts: Vec<_> = drafts.collect();
-        let mut commit = self.store.begin()?;
-        let Ok(admissions) = commit.accept(&drafts, None)? else { bail!("the store refused a message") };
-        let id = |admission| match admission {
-            Admission::New(outgoing) => outgoing.id,
-            Admission::Repeat(id) => id,
-        };
-        self.ids = admissions.into_iter().map(id).collect();
-        Ok(commit.finish()?)
+        let accept = Command::Accept(drafts.collect());
+        let Some(Change::Accepted(admissions)) = self.commit([accept])? else { bail!("the store refused a message") };
+        self.ids = admissions.iter().map(|admission| admission.id()).collect();
+        Ok(())
     }
 
     fn finish(&mut self, bodies: &[Bytes]) -> Result<()> {
-        let (keying, exposure) = self.plan.clone();
-        let keying = |body| Keying { key: Key::from_bytes(key_of(&body).into()), ..keying.clone() };
-        self.write(bodies, |id, body| Write::Key { id, keying: keying(body.clone()), exposure: exposure.clone() })?;
-        let (key, redelivered) = (RecordKey { peer: OfficeId(0), run: None }, false);
-        self.write(bodies, |id, body| Write::Deliver {
-            id,
-            content: content(body),
-            redelivered,
-            key,
-            value: vec![0; 16],
-        })?;
-        self.write(bodies, |id, _| Write::Progress { id, progress: Progress::Delivered })?;
-        let mut commit = self.store.begin()?;
-        commit.collect(&self.ids)?;
-        commit.finish()?;
-        self.write(bodies, |id, _| Write::Progress { id, progress: Progress::Collected })?;
+        let ((keying, exposure), ids) = (self.plan.clone(), self.ids.clone());
+        let messages = || ids.iter().copied().zip(bodies);
+        let keyings =
+            messages().map(|(id, body)| (id, Keying { key: Key::from_bytes(key_of(body).into()), ..keying.clone() }));
+        self.commit([Command::Key { keyings: keyings.collect(), exposure }])?;
+        let (in_doubt, rank, era) = (false, 1, Default::default());
+        self.commit(messages().map(|(id, body)| Command::Deliver { id, content: content(body), in_doubt, rank, era }))?;
+        let queue = QueueId { peer: ids[0].to, stream: Stream::DEFAULT, incarnation: ids[0].run };
+        let settle =
+            |verdict| Command::Settle { queue, positions: ids.iter().map(|id| id.seq).collect::<Ranges>(), verdict };
+        self.commit([settle(Verdict::Delivered)])?;
+        self.commit([Command::Collect(ids.clone())])?;
+        self.commit([settle(Verdict::Collected)])?;
         while self.store.has_spans_to_pack() {
             self.store.prune(self.store.clock().now())?;
         }
@@ -156,15 +152,10 @@ fn open(layout: &str, dir: &Path, plan: &(Keying, Exposure)) -> Result<Box<dyn L
         "files" => SMALLEST_FILE,
         "reused" => {
             let (any, retention) = (1 << 40, Duration::ZERO);
-            let limits = Limits {
-                messages: any,
-                bytes: any,
-                messages_per_recipient: any,
-                bytes_per_recipient: any,
-                retention,
-                history_bytes: any,
-            };
-            let store = Store::open(dir, (NetworkId([0; 32]), OfficeId(0)), RunId(1), limits)?.0;
+            let outbox =
+                store::Limits { messages: any, bytes: any, messages_per_recipient: any, bytes_per_recipient: any };
+            let owner = ((NetworkId([0; 32]), OfficeId(0)), &DiskKey([0; 32]));
+            let store = Store::open(dir, owner, Incarnation(1), Limits { outbox, retention, history_bytes: any })?.0;
             return Ok(Box::new(Reused { store, plan: plan.clone(), ids: Vec::new(), last_erased: Instant::now() }));
         }
         _ => bail!("the layouts are reused, blobs and files"),
@@ -182,7 +173,7 @@ fn plan() -> Result<(Keying, Exposure)> {
     let request = Request { rules, sender: &ends, recipient: &ends, payload_len, kbit_s: None, seed: 1 };
     let Ok(ledger) = Planner::default().plan(&request) else { bail!("120 relays have no plan") };
     let (shape, exposure) = (Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len)?, ledger.exposure(rules));
-    Ok((Keying { sharing: RunId(1), shape, ledger, key: Key::from_bytes(Vec::new()) }, exposure))
+    Ok((Keying { sharing: Incarnation(1), shape, ledger: ledger.into(), key: Key::from_bytes(Vec::new()) }, exposure))
 }
 
 /// The mission's sizes: log-normal around 32 KB, from 4 KB to 2 MB.

@@ -53,7 +53,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// A short log is soon overwritten in place, and an overwrite syncs faster than an append.
-const COMMITS_TO_CHECKPOINT: u64 = 48;
+const COMMITS_TO_CHECKPOINT: u64 = 36;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {

@@ -1,36 +1,45 @@
 mod backup;
 mod damage;
+mod encryption;
 mod history;
 mod keeping;
+mod model;
+mod reading;
 mod upgrade;
 
 use super::*;
 use splitmesh_flow::{End, Planner, Request};
-use splitmesh_protocol::{Outgoing, Progress, RecordKey, Stored, Write};
+use splitmesh_protocol::store::{
+    Admission, Change, Command, Content, Draft, Keying, Outgoing, Refusal, Standing, Stored, Tables, Verdict,
+};
+use splitmesh_protocol::{MessageId, QueueId, Ranges, Stream};
 use splitmesh_roster::NetworkId;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
-use splitmesh_sharing::{Envelope, Shape, payload_len};
+use splitmesh_sharing::{Envelope, Key, Shape, payload_len};
 use std::fs;
 use std::path::Path;
-use std::sync::LazyLock;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
 use tempfile::TempDir;
 
 const ME: OfficeId = OfficeId(1);
 const PEER: OfficeId = OfficeId(2);
+const OWNER: (NetworkId, OfficeId) = (NetworkId([7; 32]), ME);
+const KEY: DiskKey = DiskKey([9; 32]);
 const HOUR: Duration = Duration::from_secs(3600);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const LIMITS: Limits = Limits {
-    messages: 1000,
-    bytes: 1 << 30,
-    messages_per_recipient: 1000,
-    bytes_per_recipient: 1 << 30,
+    outbox: store::Limits {
+        messages: 1000,
+        bytes: 1 << 30,
+        messages_per_recipient: 1000,
+        bytes_per_recipient: 1 << 30,
+    },
     retention: Duration::from_secs(3 * 24 * 3600),
     history_bytes: 1 << 30,
 };
 
 fn open(dir: &Path, run: u64) -> Result<(Store, Stored)> {
-    Store::open(dir, (NetworkId([7; 32]), ME), RunId(run), LIMITS)
+    Store::open(dir, (OWNER, &KEY), Incarnation(run), LIMITS)
 }
 
 fn fresh() -> (TempDir, Store) {
@@ -47,20 +56,21 @@ fn noise(label: &str, len: usize) -> Vec<u8> {
 }
 
 fn content(n: u64) -> Content {
-    let envelope = Envelope { filename: Some(format!("secret-{n}.txt")), content_type: None };
+    let envelope = Envelope { filename: Some(format!("secret-{n}.txt")), ..Envelope::default() };
     Content { envelope, body: noise(&format!("body {n}"), 100 + 997 * (n as usize % 9)).into() }
 }
 
 fn draft(n: u64) -> Draft {
-    let retry = Some(RetryKey::new(&n.to_be_bytes(), &content(n).body));
+    let retry = Some(retry_key(&n.to_be_bytes(), &content(n).body));
     Draft { to: PEER, content: content(n), deadline: DAY, retry }
 }
 
 fn accept(store: &mut Store, drafts: &[Draft]) -> std::result::Result<Vec<Admission>, Refusal> {
-    let mut commit = store.begin().unwrap();
-    let verdict = commit.accept(drafts, None).unwrap();
-    commit.finish().unwrap();
-    verdict
+    match apply(store, [Command::Accept(drafts.to_vec())]).remove(0) {
+        Change::Accepted(admissions) => Ok(admissions),
+        Change::Refused(refusal) => Err(refusal),
+        other => panic!("{other:?}"),
+    }
 }
 
 fn accept_new(store: &mut Store, numbers: impl IntoIterator<Item = u64>) -> Vec<Outgoing> {
@@ -69,21 +79,56 @@ fn accept_new(store: &mut Store, numbers: impl IntoIterator<Item = u64>) -> Vec<
 
 fn accept_all(store: &mut Store, drafts: Vec<Draft>) -> Vec<Outgoing> {
     let new = |admission| match admission {
-        Admission::New(outgoing) => outgoing,
+        Admission::New(outgoing, _) => outgoing,
         Admission::Repeat(id) => panic!("{id} was taken for a repeat"),
     };
     accept(store, &drafts).unwrap().into_iter().map(new).collect()
 }
 
-fn apply(store: &mut Store, writes: impl IntoIterator<Item = Write>) {
+fn apply(store: &mut Store, commands: impl IntoIterator<Item = Command>) -> Vec<Change> {
     let mut commit = store.begin().unwrap();
-    writes.into_iter().for_each(|write| commit.apply(&write).unwrap());
+    let changes = commands.into_iter().flat_map(|command| commit.apply(&command).unwrap()).collect();
     commit.finish().unwrap();
+    changes
 }
 
-fn settle(id: MessageId) -> Write {
-    Write::Progress { id, progress: Progress::Collected }
+fn settle(id: MessageId) -> Command {
+    verdict(id, Verdict::Collected)
 }
+
+/// For a message with no channel or priority, as are the next two.
+fn verdict(id: MessageId, verdict: Verdict) -> Command {
+    Command::Settle { queue: queue(id), positions: Ranges::from(id.seq..id.seq + 1), verdict }
+}
+
+fn queue(id: MessageId) -> QueueId {
+    QueueId { peer: id.to, stream: Stream::DEFAULT, incarnation: id.run }
+}
+
+/// `None` if it is damaged or gone.
+fn load(store: &mut Store, id: MessageId) -> Option<store::Message> {
+    let request = Load { ticket: 0, queue: queue(id), positions: Ranges::from(id.seq..id.seq + 1), bytes: usize::MAX };
+    match store.load(&request) {
+        Ok(mut loaded) => loaded.messages.pop(),
+        Err(Error::Unreadable(_)) => None,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+fn unsettled(stored: &Stored) -> Vec<u64> {
+    stored.outbox.values().flat_map(|queue| queue.unsettled.iter().flatten()).collect()
+}
+
+fn uncollected(stored: &Stored) -> Vec<u64> {
+    stored.inbox.values().flat_map(|queue| queue.uncollected.iter().flatten()).collect()
+}
+
+fn count(store: &Store, rows: &str) -> u64 {
+    store.db.query_row(&format!("SELECT count(*) FROM {rows}"), [], |row| row.get(0)).unwrap()
+}
+
+/// The rows of messages that have settled and are not yet packed.
+const UNPACKED: &str = "sent WHERE queue IS NULL";
 
 /// Moves the clock on, and does all the upkeep that is then due.
 fn pass(store: &mut Store, time: Duration) {
@@ -102,47 +147,45 @@ fn key_bytes(id: MessageId) -> Vec<u8> {
     noise(&format!("key {id}"), 3000)
 }
 
-fn key(id: MessageId) -> Write {
-    static PLAN: LazyLock<(splitmesh_flow::Ledger, splitmesh_flow::Exposure)> = LazyLock::new(|| {
+fn key(id: MessageId) -> Command {
+    key_train(&[id])
+}
+
+fn key_train(ids: &[MessageId]) -> Command {
+    static PLAN: LazyLock<(Arc<splitmesh_flow::Ledger>, splitmesh_flow::Exposure)> = LazyLock::new(|| {
         let roster = Founded::new(&Blueprint::uniform(12, 120, 0), Keys::Seeded(1)).unwrap().roster;
         let ends: Vec<_> = roster.relays().map(|(slot, _)| End { slot, mbit_s: 100, site: 0, delay_ms: 1 }).collect();
         let (rules, payload_len) = (roster.rules(), 4096);
         let request = Request { rules, sender: &ends, recipient: &ends, payload_len, kbit_s: None, seed: 1 };
         let ledger = Planner::default().plan(&request).unwrap();
         let exposure = ledger.exposure(rules);
-        (ledger, exposure)
+        (Arc::new(ledger), exposure)
     });
     let (ledger, exposure) = PLAN.clone();
     let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len(&Envelope::default(), 0)).unwrap();
-    // The sharing's number marks this message's ledger on the disk.
-    let keying = Keying { sharing: sharing(id), shape, ledger, key: Key::from_bytes(key_bytes(id)) };
-    Write::Key { id, keying, exposure }
+    let keying =
+        |id| Keying { sharing: sharing(id), shape, ledger: ledger.clone(), key: Key::from_bytes(key_bytes(id)) };
+    Command::Key { keyings: ids.iter().map(|&id| (id, keying(id))).collect(), exposure }
 }
 
-fn sharing(id: MessageId) -> RunId {
-    RunId(0x5eed_1ed6_e200_0000 + id.seq)
+fn sharing(id: MessageId) -> Incarnation {
+    Incarnation(0x5eed_1ed6_e200_0000 + id.seq)
 }
 
 fn incoming(seq: u64) -> MessageId {
-    MessageId { from: PEER, to: ME, run: RunId(99), seq }
+    MessageId { from: PEER, to: ME, run: Incarnation(99), seq }
 }
 
-fn deliver(seq: u64) -> Write {
-    let key = RecordKey { peer: PEER, run: Some(RunId(99)) };
-    Write::Deliver {
-        id: incoming(seq),
-        content: content(1000 + seq),
-        redelivered: false,
-        key,
-        value: vec![seq as u8; 9],
-    }
+fn deliver(seq: u64) -> Command {
+    delivery(incoming(seq), content(1000 + seq))
+}
+
+fn delivery(id: MessageId, content: Content) -> Command {
+    Command::Deliver { id, content, in_doubt: false, rank: 1, era: Default::default() }
 }
 
 fn collect(store: &mut Store, ids: &[MessageId]) -> usize {
-    let mut commit = store.begin().unwrap();
-    let collected = commit.collect(ids).unwrap().len();
-    commit.finish().unwrap();
-    collected
+    apply(store, [Command::Collect(ids.to_vec())]).len()
 }
 
 /// `count` keyed messages in the outbox, and a tenth as many in the inbox, each in a commit of its own.
@@ -150,21 +193,30 @@ fn filled(count: u64) -> (TempDir, Store, Vec<MessageId>) {
     let (dir, mut store) = fresh();
     let ids: Vec<_> = accept_new(&mut store, 0..count).iter().map(|outgoing| outgoing.id).collect();
     apply(&mut store, ids.iter().copied().map(key));
-    (0..count / 10).for_each(|seq| apply(&mut store, [deliver(seq)]));
+    (0..count / 10).for_each(|seq| drop(apply(&mut store, [deliver(seq)])));
     (dir, store, ids)
 }
 
-fn is_intact(store: &Store, id: MessageId) -> bool {
-    let (loaded, keying) = match store.load(id) {
-        Ok((loaded, keying)) => (loaded, keying.expect("it was keyed")),
-        Err(Error::Damaged(_) | Error::Unreadable(_)) => return false,
-        Err(error) => panic!("{error}"),
-    };
-    let Write::Key { keying: written, .. } = key(id) else { unreachable!() };
-    assert!(loaded.body == content(id.seq).body && loaded.envelope == content(id.seq).envelope, "wrong content");
+fn is_intact(store: &mut Store, id: MessageId) -> bool {
+    let Some(store::Message { content: loaded, keying, .. }) = load(store, id) else { return false };
+    let Command::Key { keyings, .. } = key(id) else { unreachable!() };
+    let (keying, written) = (keying.expect("it was keyed"), &keyings[0].1);
+    assert!(loaded.body == content(id.seq).body, "wrong body");
+    assert_eq!(loaded.envelope.filename, content(id.seq).envelope.filename);
     assert!(keying.key.as_bytes() == key_bytes(id) && keying.sharing == sharing(id), "wrong key");
-    assert_eq!(rows::encode(&(keying.ledger, keying.shape)), rows::encode(&(written.ledger, written.shape)));
+    assert_eq!((&keying.ledger, keying.shape), (&written.ledger, written.shape));
     true
+}
+
+/// The start and the end of a sent or received message's content and key, as they lie on the disk.
+fn ciphertexts(store: &Store, id: MessageId) -> Vec<Vec<u8>> {
+    let file = fs::read(store.dir.join(bodies::FILE)).unwrap();
+    let ranges: Vec<_> = match store.db.sent(id).unwrap() {
+        Some(row) => row.stored_bytes().collect(),
+        None => vec![store.db.in_inbox(id).unwrap().unwrap().content.bytes()],
+    };
+    let ends = ranges.into_iter().flat_map(|bytes| [bytes.start, bytes.end - 16]);
+    ends.map(|at| file[at as usize..][..16].to_vec()).collect()
 }
 
 fn erase_all(store: &mut Store) {

@@ -2,7 +2,7 @@
 
 use crate::harness::{Network, Office, SAFE_FLEET, eventually, ids, noise};
 use splitmesh_node::net::Tcp;
-use splitmesh_node::{office, store};
+use splitmesh_node::office;
 use std::fs;
 
 fn flip_a_bit(office: &Office, body: &[u8]) {
@@ -55,7 +55,7 @@ fn a_restored_sender_finishes_its_backlog_once_and_reports_the_rollback() {
 
     sender.stop();
     fs::remove_dir_all(sender.data()).unwrap();
-    store::restore(&backup[..], &sender.data()).unwrap();
+    office::restore(&Folder::at(sender.dir.path()), &backup[..], None).unwrap();
     sender.start().unwrap();
     sender.get(&format!("/v1/messages/{since}")).error(404, "unknown_message");
     let after = sender.send("office-1", b"after the restore");

@@ -7,7 +7,7 @@ use super::{
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 type Result<T> = std::result::Result<T, Inconsistent>;
@@ -37,7 +37,7 @@ pub struct MemoryTables {
     /// What `lacks_room` answers.
     pub is_full: bool,
     by_position: BTreeMap<(QueueId, u64), MessageId>,
-    by_deadline: BTreeSet<(Deadline, MessageId)>,
+    by_deadline: BTreeMap<(Deadline, u64), MessageId>,
     by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
     inbox_orders: BTreeMap<MessageId, u64>,
     backlogs: BTreeMap<OfficeId, Backlog>,
@@ -64,7 +64,7 @@ impl MemoryTables {
 
     fn index(&mut self, message: &Outgoing) {
         if message.progress == Progress::Pending {
-            self.by_deadline.insert((message.deadline, message.id));
+            self.by_deadline.insert((message.deadline, message.order), message.id);
         }
         put(
             &mut self.by_position,
@@ -119,14 +119,13 @@ impl Tables for MemoryTables {
     }
 
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Outgoing>> {
-        let lowest = MessageId { from: OfficeId(0), to: OfficeId(0), run: crate::Incarnation(0), seq: 0 };
-        let due = self.by_deadline.range((*deadlines.start(), lowest)..).take_while(|(at, _)| at <= deadlines.end());
+        let due = self.by_deadline.range((*deadlines.start(), 0)..=(*deadlines.end(), u64::MAX));
         Ok(due.take(limit).map(|(_, id)| self.sent[id].message).collect())
     }
 
     fn update_outgoing(&mut self, row: Outgoing) -> Result<()> {
         let sent = self.sent.get_mut(&row.id).ok_or_else(|| Inconsistent(format!("message {} is missing", row.id)))?;
-        self.by_deadline.remove(&(std::mem::replace(&mut sent.message, row).deadline, row.id));
+        self.by_deadline.remove(&(std::mem::replace(&mut sent.message, row).deadline, row.order));
         if row.progress.is_settled() {
             (sent.content, sent.keying) = (None, None);
         }

@@ -37,7 +37,7 @@ pub trait Tables {
         positions: Range<u64>,
         limit: usize,
     ) -> Result<Vec<Self::OutboxRow>, Self::Error>;
-    /// The first `limit` of those that are pending, by deadline.
+    /// The first `limit` of those that are pending, by deadline and then by order.
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// A row that is now settled becomes history, and its content and key are erased.
     fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;

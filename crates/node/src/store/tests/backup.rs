@@ -23,9 +23,9 @@ impl<F: FnOnce()> io::Write for Meanwhile<F> {
 #[test]
 fn a_backup_is_the_store_as_it_was_though_it_changes_meanwhile() {
     let (dir, mut store, sent) = filled(20);
-    let backups = store.backups();
+    let (backups, doomed) = (store.backups(), ciphertexts(&store, sent[0]));
     let change = || {
-        apply(&mut store, sent.iter().map(|&id| Write::Progress { id, progress: Progress::Collected }));
+        apply(&mut store, sent.iter().map(|&id| settle(id)));
         collect(&mut store, &[incoming(0), incoming(1)]);
         (0..3).for_each(|_| while store.erase().unwrap() {});
         accept_new(&mut store, 100..140);
@@ -34,17 +34,18 @@ fn a_backup_is_the_store_as_it_was_though_it_changes_meanwhile() {
     backups.write(&mut backup).unwrap();
     let backup = backup.bytes;
     erase_all(&mut store);
-    assert!(!is_on_disk(dir.path(), &content(0).body), "erasing resumes afterwards");
+    assert!(!doomed.iter().any(|bytes| is_on_disk(dir.path(), bytes)), "erasing resumes afterwards");
 
     let copy = tempfile::tempdir().unwrap();
     verify_backup(&backup[..]).unwrap();
-    restore(&backup[..], copy.path()).unwrap();
+    restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap();
     let (mut restored, stored) = open(copy.path(), 2).unwrap();
-    assert!(stored.outbox.len() == 20 && sent.iter().all(|&id| is_intact(&restored, id)));
+    assert!(unsettled(&stored).len() == 20 && sent.iter().all(|&id| is_intact(&mut restored, id)));
+    assert_eq!(stored.header.standing, Standing::Old);
     let reader = restored.reader().unwrap();
     assert_eq!(reader.body(&reader.in_inbox(incoming(1)).unwrap().unwrap()).unwrap().unwrap(), content(1001).body);
     assert!(matches!(accept(&mut restored, &[draft(3)]).unwrap()[..], [Admission::Repeat(id)] if id == sent[3]));
-    assert!(restore(&backup[..], copy.path()).unwrap_err().to_string().contains("not empty"));
+    assert!(restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap_err().to_string().contains("not empty"));
 }
 
 #[test]
@@ -57,7 +58,7 @@ fn a_cut_or_altered_backup_restores_nothing() {
         altered[at] ^= 0x40;
         for bad in [&altered[..], &backup[..at]] {
             let copy = tempfile::tempdir().unwrap();
-            assert!(verify_backup(bad).is_err() && restore(bad, copy.path()).is_err());
+            assert!(verify_backup(bad).is_err() && restore(bad, copy.path(), (OWNER, &KEY), None).is_err());
             assert_eq!(fs::read_dir(copy.path()).unwrap().count(), 0);
         }
     }

@@ -13,11 +13,15 @@ fn read_files(dir: &Path) -> Files {
 /// A stopped store. If `checkpointed`, its log is empty and all its rows are in the database file.
 fn stopped(count: u64, checkpointed: bool) -> (Files, Vec<MessageId>) {
     let (dir, store, sent) = filled(count);
+    (stop(&dir, store, checkpointed), sent)
+}
+
+fn stop(dir: &TempDir, store: Store, checkpointed: bool) -> Files {
     if checkpointed {
         store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
     }
     drop(store);
-    (read_files(dir.path()), sent)
+    read_files(dir.path())
 }
 
 /// Opens a changed copy, and gives the numbers of the messages that fail. Wrong or missing data panics.
@@ -26,35 +30,31 @@ fn reopen(files: &Files, sent: &[MessageId], file: &str, change: impl FnOnce(&mu
     let mut files = files.clone();
     change(files.get_mut(file).unwrap());
     files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
-    let (store, stored) = open(dir.path(), 2).inspect_err(|_| {
+    let (mut store, stored) = open(dir.path(), 2).inspect_err(|_| {
         assert!(read_files(dir.path()) == files, "a refused store was changed");
     })?;
-    assert_eq!(stored.outbox.iter().map(|outgoing| outgoing.id).collect::<Vec<_>>(), sent);
+    assert_eq!(unsettled(&stored), (0..sent.len() as u64).collect::<Vec<_>>());
     let received = sent.len() as u64 / 10;
-    assert_eq!(
-        stored.inbox.iter().map(|(id, _)| *id).collect::<Vec<_>>(),
-        (0..received).map(incoming).collect::<Vec<_>>()
-    );
-    assert!(stored.records.len() == 1 && stored.records[0].1 == [received as u8 - 1; 9]);
-    Ok(sent.iter().filter(|&&id| !is_intact(&store, id)).map(|id| id.seq).collect())
+    assert_eq!(uncollected(&stored), (0..received).collect::<Vec<_>>());
+    assert!(stored.cursors.len() == 1 && stored.cursors[0].1.next == received);
+    Ok(sent.iter().filter(|&&id| !is_intact(&mut store, id)).map(|id| id.seq).collect())
 }
 
 fn flip_in(needle: Vec<u8>) -> impl FnOnce(&mut Vec<u8>) {
     move |bytes| {
         let at = position(bytes, &needle).expect("it is in this file");
-        bytes[at + needle.len()] ^= 1;
+        bytes[at + needle.len() - 1] ^= 1;
     }
 }
 
 #[test]
 fn a_bit_flipped_in_one_body_name_key_or_ledger_fails_that_message_alone() {
-    let (files, sent) = stopped(100, true);
-    for (file, needle) in [
-        (bodies::FILE, content(49).body[..50].to_vec()),
-        (bodies::FILE, b"secret-49".to_vec()),
-        (bodies::FILE, key_bytes(sent[49])[..50].to_vec()),
-        (database::FILE, rows::encode(&sharing(sent[49]))),
-    ] {
+    let (dir, store, sent) = filled(100);
+    let ledger: Vec<u8> =
+        store.db.query_row("SELECT row FROM ledgers WHERE number = 50", [], |row| row.get(0)).unwrap();
+    let content = ciphertexts(&store, sent[49]).into_iter().map(|needle| (bodies::FILE, needle));
+    let files = stop(&dir, store, true);
+    for (file, needle) in content.chain([(database::FILE, ledger[..16].to_vec())]) {
         assert_eq!(reopen(&files, &sent, file, flip_in(needle)).unwrap(), [49]);
     }
 }
@@ -87,22 +87,24 @@ fn a_cut_database_or_log_is_refused() {
 
 #[test]
 fn cut_bodies_fail_only_the_messages_past_the_cut() {
-    let (files, sent) = stopped(20, false);
-    let cut = position(&files[bodies::FILE], &key_bytes(sent[17])).unwrap() + 10;
+    let (dir, store, sent) = filled(20);
+    let key = ciphertexts(&store, sent[17]).remove(2);
+    let files = stop(&dir, store, false);
+    let cut = position(&files[bodies::FILE], &key).unwrap() + 10;
     assert_eq!(reopen(&files, &sent, bodies::FILE, |bytes| bytes.truncate(cut)).unwrap(), [17, 18, 19]);
 }
 
 #[test]
-fn a_blank_witness_is_only_a_power_cut() {
+fn a_blank_commit_count_is_only_a_power_cut() {
     let (files, sent) = stopped(10, false);
-    assert!(reopen(&files, &sent, witness::FILE, |bytes| bytes.fill(0)).unwrap().is_empty());
+    assert!(reopen(&files, &sent, commit_count::FILE, |bytes| bytes.fill(0)).unwrap().is_empty());
 }
 
 #[test]
 fn a_missing_newer_or_foreign_database_is_refused() {
     let (dir, store, _) = filled(1);
     drop(store);
-    let foreign = Store::open(dir.path(), (NetworkId([7; 32]), PEER), RunId(2), LIMITS);
+    let foreign = Store::open(dir.path(), ((OWNER.0, PEER), &KEY), Incarnation(2), LIMITS);
     assert!(matches!(foreign, Err(Error::Foreign)));
 
     open(dir.path(), 2).unwrap().0.db.pragma_update(None, "user_version", database::FORMAT + 1).unwrap();

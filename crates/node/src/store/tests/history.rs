@@ -3,36 +3,36 @@
 use super::*;
 use crate::store::history::{Block, SPAN, Settled};
 use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
-use splitmesh_protocol::Reason;
 
 const DAYS: usize = 20;
-const FAILED: Progress = Progress::Failed { reason: Reason::Deadline, maybe_delivered: true };
+const SKIPPED: Verdict = Verdict::Skipped { in_doubt: true };
 
-fn lot(label: &str, n: u64) -> u64 {
+fn draw(label: &str, n: u64) -> u64 {
     u64::from_le_bytes(noise(&format!("{label} {n}"), 8).try_into().unwrap())
 }
 
 /// A plan of its own for each message, between offices that share only some of 600 relays.
-fn varied_key(outgoing: &Outgoing) -> Write {
+fn varied_key(outgoing: &Outgoing) -> Command {
     static FOUNDED: LazyLock<Founded> =
         LazyLock::new(|| Founded::new(&Blueprint::uniform(12, 600, 0), Keys::Seeded(1)).unwrap());
     let (id, rules, seed) = (outgoing.id, FOUNDED.roster.rules(), outgoing.order);
     let ends = |office: OfficeId| -> Vec<End> {
         let relays = FOUNDED.roster.relays().zip(noise(&format!("links {office:?}"), 600));
-        let linked = relays.filter(|&(_, lot)| lot < 100);
-        linked.map(|((slot, _), lot)| End { slot, mbit_s: 100, site: 0, delay_ms: u16::from(lot % 4) }).collect()
+        let linked = relays.filter(|&(_, draw)| draw < 100);
+        linked.map(|((slot, _), draw)| End { slot, mbit_s: 100, site: 0, delay_ms: u16::from(draw % 4) }).collect()
     };
     let payload_len = 4096 << (seed % 4);
     let request = Request { rules, sender: &ends(ME), recipient: &ends(id.to), payload_len, kbit_s: None, seed };
     let ledger = Planner::default().plan(&request).unwrap();
     let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len).unwrap();
-    let (exposure, sharing) = (ledger.exposure(rules), RunId(lot("sharing", seed)));
-    Write::Key { id, keying: Keying { sharing, shape, ledger, key: Key::from_bytes(vec![1]) }, exposure }
+    let (exposure, sharing) = (ledger.exposure(rules), Incarnation(draw("sharing", seed)));
+    let keying = Keying { sharing, shape, ledger: Arc::new(ledger), key: Key::from_bytes(vec![1]) };
+    Command::Key { keyings: vec![(id, keying)], exposure }
 }
 
 fn send(store: &mut Store, count: u64, recipients: u64) -> Vec<Outgoing> {
-    let to = |n| OfficeId(2 + (lot("to", n) % recipients) as u32);
-    let first = store.totals().accepted;
+    let to = |n| OfficeId(2 + (draw("to", n) % recipients) as u32);
+    let first = store.totals().header.accepted;
     accept_all(store, (first..first + count).map(|n| Draft { to: to(n), ..draft(n) }).collect())
 }
 
@@ -41,10 +41,6 @@ fn carry(store: &mut Store, count: u64) -> Vec<MessageId> {
     let ids: Vec<_> = send(store, count, 20).iter().map(|outgoing| outgoing.id).collect();
     apply(store, ids.iter().flat_map(|&id| [key(id), settle(id)]));
     ids
-}
-
-fn count(store: &Store, table: &str) -> u64 {
-    store.db.query_row(&format!("SELECT count(*) FROM {table}"), [], |row| row.get(0)).unwrap()
 }
 
 fn is_known(store: &Store, id: MessageId) -> bool {
@@ -67,7 +63,7 @@ fn assert_all_is_found(store: &Store, all: &[Settled]) {
         for newest_first in [false, true] {
             let mut listed: Vec<u64> = Vec::new();
             for _ in 0..=expected.len() / 50 {
-                let filter = Filter { stage, to, after: listed.last().copied(), newest_first };
+                let filter = Filter { stage, to, after: listed.last().copied(), newest_first, channels: None };
                 listed.extend(reader.list_sent(filter, 50).unwrap().iter().map(|row| row.order));
             }
             assert_eq!(listed, expected, "{stage:?} {to:?} {newest_first}");
@@ -83,15 +79,22 @@ fn packing_changes_no_state_exposure_ledger_listing_or_key() {
     for round in 0..9 {
         if round % 3 == 2 {
             drop(store);
-            store = open(dir.path(), lot("run", round)).unwrap().0;
+            store = open(dir.path(), draw("run", round)).unwrap().0;
         }
         let sent = send(&mut store, 90, 7);
         apply(&mut store, sent.iter().filter(|outgoing| outgoing.order % 17 != 0).map(varied_key));
         waiting.extend(sent);
-        let ends = [Progress::Collected, Progress::Collected, Progress::Collected, Progress::DeliveredButLost, FAILED];
-        let settling = waiting.extract_if(.., |outgoing| !lot("settles", outgoing.order * 9 + round).is_multiple_of(4));
+        let ends = [
+            &[Verdict::Collected][..],
+            &[Verdict::Collected],
+            &[Verdict::Collected],
+            &[Verdict::Delivered, SKIPPED],
+            &[SKIPPED],
+        ];
         let settling =
-            settling.map(|Outgoing { id, order, .. }| Write::Progress { id, progress: ends[order as usize % 5] });
+            waiting.extract_if(.., |outgoing| !draw("settles", outgoing.order * 9 + round).is_multiple_of(4));
+        let settling = settling
+            .flat_map(|Outgoing { id, order, .. }| ends[order as usize % 5].iter().map(move |&end| verdict(id, end)));
         apply(&mut store, settling.collect::<Vec<_>>());
 
         let before = everything(&store);
@@ -100,7 +103,7 @@ fn packing_changes_no_state_exposure_ledger_listing_or_key() {
         assert_eq!(before.len() as u64, 90 * (round + 1));
         assert_all_is_found(&store, &before);
     }
-    assert!(count(&store, "history") >= 6 && count(&store, "settled") > 0 && count(&store, "outbox") > 0);
+    assert!(count(&store, "history") >= 6 && count(&store, UNPACKED) > 0 && store.totals().header.outbox_messages > 0);
     for Settled { row, .. } in everything(&store) {
         let again = Draft { to: row.id.to, ..draft(row.order - 1) };
         assert!(matches!(accept(&mut store, &[again]).unwrap()[..], [Admission::Repeat(id)] if id == row.id));
@@ -136,14 +139,14 @@ fn a_block_keeps_odd_ledgers_and_extreme_numbers_exactly() {
 }
 
 #[test]
-fn a_write_that_comes_again_after_packing_changes_nothing() {
+fn a_command_that_comes_again_after_packing_changes_nothing() {
     let (_dir, mut store) = fresh();
     let sent = carry(&mut store, SPAN);
     assert!(store.has_spans_to_pack());
     pass(&mut store, Duration::ZERO);
     assert_eq!(count(&store, "history"), 1);
     let before = everything(&store);
-    apply(&mut store, [Write::Progress { id: sent[5], progress: FAILED }]);
+    apply(&mut store, [verdict(sent[5], SKIPPED)]);
     assert_eq!(everything(&store), before);
 }
 
@@ -155,7 +158,7 @@ fn a_late_settler_and_its_neighbours_each_get_their_own_time() {
     pass(&mut store, 2 * DAY);
     apply(&mut store, [settle(late)]);
     pass(&mut store, DAY - HOUR);
-    assert!(is_known(&store, early) && count(&store, "keys") == 1 && count(&store, "settled") == 0);
+    assert!(is_known(&store, early) && count(&store, "keys") == 1 && count(&store, UNPACKED) == 0);
     pass(&mut store, 3 * HOUR);
     assert!(!is_known(&store, early) && is_known(&store, late) && count(&store, "keys") == 0);
     pass(&mut store, 2 * DAY);
@@ -214,7 +217,7 @@ fn a_settled_message_takes_little_more_than_its_lanes() {
     let messages = everything(&store);
     let lanes = messages.iter().flat_map(|message| message.ledger.as_ref().unwrap().ledger.lanes());
     let slots = lanes.flat_map(|lane| lane.slots()).count();
-    let bytes = rows::seal(&Block::pack(0, &messages)).len();
+    let bytes = store.db.cipher.seal(&Block::pack(0, &messages)).len();
     assert!(bytes < slots + 25 * messages.len(), "{bytes} bytes for {slots} slots");
 }
 
@@ -230,7 +233,7 @@ fn a_damaged_block_or_key_is_reported_holds_up_no_others_and_expires() {
     assert!(is_known(&store, sent[200]));
     for n in [3, 199] {
         let again = Draft { to: sent[n].to, ..draft(n as u64) };
-        assert!(matches!(store.begin().unwrap().accept(&[again], None), Err(Error::Damaged(_))));
+        assert!(matches!(store.begin().unwrap().apply(&Command::Accept(vec![again])), Err(Error::Damaged(_))));
     }
     pass(&mut store, 4 * DAY);
     assert!(count(&store, "history") == 0 && count(&store, "keys") == 0 && !is_known(&store, sent[3]));

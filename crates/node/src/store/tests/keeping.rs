@@ -4,7 +4,7 @@ use super::*;
 
 fn ids(verdict: std::result::Result<Vec<Admission>, Refusal>) -> Vec<(bool, MessageId)> {
     let id = |admission| match admission {
-        Admission::New(outgoing) => (true, outgoing.id),
+        Admission::New(outgoing, _) => (true, outgoing.id),
         Admission::Repeat(id) => (false, id),
     };
     verdict.unwrap().into_iter().map(id).collect()
@@ -13,27 +13,28 @@ fn ids(verdict: std::result::Result<Vec<Admission>, Refusal>) -> Vec<(bool, Mess
 #[test]
 fn a_restart_finds_everything_in_order_and_the_clock_running_on() {
     let (dir, mut store, sent) = filled(30);
-    apply(&mut store, [settle(sent[0]), Write::Progress { id: sent[1], progress: Progress::Delivered }]);
+    apply(&mut store, [settle(sent[0]), verdict(sent[1], Verdict::Delivered)]);
     let stopped_at = store.totals().running_time;
     drop(store);
 
     let (mut store, stored) = open(dir.path(), 2).unwrap();
-    assert_eq!(stored.outbox.iter().map(|outgoing| outgoing.id).collect::<Vec<_>>(), sent[1..]);
-    assert!(stored.outbox.iter().all(|outgoing| outgoing.keyed && is_intact(&store, outgoing.id)));
-    assert!(matches!(stored.outbox[0].progress, Progress::Delivered));
-    assert_eq!(stored.inbox.iter().map(|(id, _)| id.seq).collect::<Vec<_>>(), [0, 1, 2]);
-    assert_eq!(stored.records.iter().map(|(_, value)| value[0]).collect::<Vec<_>>(), [2]);
+    assert_eq!(unsettled(&stored), (1..30).collect::<Vec<_>>());
+    assert!(sent[1..].iter().all(|&id| is_intact(&mut store, id)));
+    assert_eq!(stored.outbox[&queue(sent[1])].delivered, Ranges::from(1..2));
+    assert_eq!((uncollected(&stored), stored.cursors[0].1.next), (vec![0, 1, 2], 3));
     assert!(stopped_at > Duration::ZERO && store.clock().now() >= stopped_at);
     let next = &accept_new(&mut store, [30])[0];
-    assert_eq!((next.id.run, next.id.seq, next.order), (RunId(2), 0, 31));
+    assert_eq!((next.id.run, next.id.seq, next.order), (Incarnation(2), 0, 31));
 }
 
 #[test]
 fn a_commit_that_is_dropped_leaves_no_gap_in_the_numbers_and_no_bytes() {
     let (dir, mut store) = fresh();
-    assert!(store.begin().unwrap().accept(&[draft(5)], None).unwrap().is_ok());
+    let is_blank = || fs::read(dir.path().join(bodies::FILE)).unwrap().iter().all(|&byte| byte == 0);
+    store.begin().unwrap().apply(&Command::Accept(vec![draft(5)])).unwrap();
+    assert!(!is_blank());
     erase_all(&mut store);
-    assert!(!is_on_disk(dir.path(), &content(5).body));
+    assert!(is_blank());
     assert_eq!(accept_new(&mut store, [5])[0].id.seq, 0);
 }
 
@@ -46,7 +47,7 @@ fn an_idempotency_key_outlives_a_restart_and_a_day_after_settling() {
     drop(store);
 
     let mut store = open(dir.path(), 2).unwrap().0;
-    let other_bytes = Draft { retry: Some(RetryKey::new(&0u64.to_be_bytes(), b"other")), ..draft(0) };
+    let other_bytes = Draft { retry: Some(retry_key(&0u64.to_be_bytes(), b"other")), ..draft(0) };
     assert_eq!(accept(&mut store, &[draft(7), other_bytes]).err(), Some(Refusal::KeyConflict(1)));
     assert_eq!(accept(&mut store, &[Draft { to: OfficeId(3), ..draft(0) }]).err(), Some(Refusal::KeyConflict(0)));
     while store.prune(DAY - Duration::from_secs(1)).unwrap() {}
@@ -60,20 +61,20 @@ fn an_idempotency_key_outlives_a_restart_and_a_day_after_settling() {
 #[test]
 fn one_recipient_cannot_fill_the_outbox_and_a_batch_is_all_or_none() {
     let (_dir, mut store) = fresh();
-    store.limits = Limits { messages: 5, messages_per_recipient: 3, ..LIMITS };
+    store.limits.outbox = store::Limits { messages: 5, messages_per_recipient: 3, ..LIMITS.outbox };
     let to_other = |n| Draft { to: OfficeId(3), ..draft(n) };
     let sent = accept_new(&mut store, 0..2);
     assert_eq!(accept(&mut store, &[draft(2), draft(3)]).err(), Some(Refusal::RecipientFull(PEER)));
-    assert_eq!(store.totals().outbox_messages, 2);
+    assert_eq!(store.totals().header.outbox_messages, 2);
     assert!(accept(&mut store, &[draft(2), to_other(10), to_other(11)]).is_ok());
     assert_eq!(accept(&mut store, &[to_other(12)]).err(), Some(Refusal::OutboxFull));
     assert!(!ids(accept(&mut store, &[draft(1)]))[0].0, "a repeat needs no room");
     apply(&mut store, [settle(sent[0].id)]);
     assert_eq!(accept_new(&mut store, [3])[0].id.seq, 3);
 
-    store.limits = Limits { bytes: store.totals().outbox_bytes + 10, ..LIMITS };
+    store.limits.outbox = store::Limits { bytes: store.totals().header.outbox_bytes + 10, ..LIMITS.outbox };
     assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::OutboxFull));
-    store.limits = Limits { bytes_per_recipient: 10, ..LIMITS };
+    store.limits.outbox = store::Limits { bytes_per_recipient: 10, ..LIMITS.outbox };
     assert_eq!(accept(&mut store, &[draft(4)]).err(), Some(Refusal::RecipientFull(PEER)));
 }
 
@@ -86,8 +87,7 @@ fn a_second_ledger_is_never_stored() {
 #[test]
 fn collecting_erases_bodies_names_and_keys_even_across_a_crash() {
     let (dir, mut store, sent) = filled(20);
-    let secrets = |n: u64| [content(n).body.to_vec(), format!("secret-{n}.txt").into_bytes()];
-    let doomed = [&secrets(3)[..], &secrets(4), &secrets(1000), &[key_bytes(sent[3]), key_bytes(sent[4])]].concat();
+    let doomed = [sent[3], sent[4], incoming(0)].map(|id| ciphertexts(&store, id)).concat();
     assert!(doomed.iter().all(|secret| is_on_disk(dir.path(), secret)));
 
     apply(&mut store, [settle(sent[3])]);
@@ -99,7 +99,7 @@ fn collecting_erases_bodies_names_and_keys_even_across_a_crash() {
     erase_all(&mut store);
 
     assert!(!doomed.iter().any(|secret| is_on_disk(dir.path(), secret)));
-    assert_eq!(sent.iter().filter(|&&id| is_intact(&store, id)).count(), 18);
+    assert_eq!(sent.iter().filter(|&&id| is_intact(&mut store, id)).count(), 18);
     let reader = store.reader().unwrap();
     assert!(reader.ledger(&reader.sent(sent[3]).unwrap().unwrap()).unwrap().is_some());
 }
@@ -110,9 +110,9 @@ fn a_read_that_races_with_collecting_gets_nothing_rather_than_other_bytes() {
     apply(&mut store, [deliver(0)]);
     let reader = store.reader().unwrap();
     let row = reader.in_inbox(incoming(0)).unwrap().unwrap();
-    assert!(!row.is_redelivered(RunId(1)) && row.is_redelivered(RunId(2)));
+    assert!(!row.message.is_redelivered(Incarnation(1)) && row.message.is_redelivered(Incarnation(2)));
     collect(&mut store, &[incoming(0)]);
-    apply(&mut store, [deliver(9)]);
+    apply(&mut store, [deliver(1)]);
     assert_eq!(reader.body(&row).unwrap(), None);
 }
 
@@ -125,16 +125,18 @@ fn checkpoints_keep_the_log_short() {
             store.checkpoint();
         }
     }
-    assert!(dir.path().join(database::LOG_FILE).metadata().unwrap().len() < 300 << 10);
+    let log = dir.path().join(database::LOG_FILE).metadata().unwrap().len();
+    assert!(log < 300 << 10, "{log}");
 }
 
 #[test]
 fn a_body_of_many_chunks_reads_back_whole() {
     let (_dir, mut store) = fresh();
-    for len in [(1 << 20) - 16, 1 << 20, 1_300_001] {
+    for len in [0, (1 << 17) - 17, (1 << 17) - 16, (1 << 17) - 15, (1 << 20) - 128, 1_300_001] {
         let content = Content { body: noise("large", len).into(), ..content(0) };
         let sent = accept_all(&mut store, vec![Draft { content: content.clone(), retry: None, ..draft(0) }]);
-        assert!(store.load(sent[0].id).unwrap().0 == content);
+        let loaded = load(&mut store, sent[0].id).unwrap().content;
+        assert!(loaded.body == content.body && loaded.envelope.filename == content.envelope.filename);
     }
 }
 
@@ -149,4 +151,62 @@ fn sent_messages_are_listed_in_order_whether_settled_or_not() {
     assert_eq!(list(Filter { newest_first: true, after: Some(6), ..Filter::default() }, 2), [4, 3]);
     assert_eq!(list(Filter { stage: Some(Stage::Collected), to: Some(PEER), ..Filter::default() }, 9), [1, 4]);
     assert!(list(Filter { to: Some(ME), ..Filter::default() }, 9).is_empty());
+}
+
+#[test]
+fn a_train_has_one_ledger_until_its_last_message_is_packed() {
+    let (_dir, mut store) = fresh();
+    let sent: Vec<_> = accept_new(&mut store, 0..10).iter().map(|outgoing| outgoing.id).collect();
+    apply(&mut store, [key_train(&sent)]);
+    apply(&mut store, sent[..9].iter().copied().map(settle));
+    pass(&mut store, 13 * HOUR);
+    assert!(count(&store, UNPACKED) == 0 && count(&store, "ledgers") == 1 && is_intact(&mut store, sent[9]));
+    apply(&mut store, [settle(sent[9])]);
+    pass(&mut store, 13 * HOUR);
+    assert_eq!(count(&store, "ledgers"), 0);
+    assert!(everything(&store).iter().all(|message| message.ledger.is_some()));
+}
+
+#[test]
+fn a_store_knows_whether_it_is_the_first_a_replacement_or_a_copy() {
+    let standing = |dir: &Path| {
+        let (mut store, stored) = open(dir, 1).unwrap();
+        apply(&mut store, [Command::Start { key: 1 }]);
+        stored.header.standing
+    };
+    let [first, copy, empty] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    fs::write(first.path().join(FIRST_STORE_MARK), "").unwrap();
+    assert_eq!([standing(first.path()), standing(first.path())], [Standing::First; 2]);
+    for file in fs::read_dir(first.path()).unwrap().map(|file| file.unwrap()) {
+        assert_ne!(file.file_name(), FIRST_STORE_MARK);
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    assert_eq!([standing(copy.path()), standing(empty.path())], [Standing::Old, Standing::New]);
+}
+
+#[test]
+fn documents_outlive_a_restart_and_are_erased_when_replaced_or_deleted() {
+    let edit = |store: &mut Store, stall, edits: &[(&str, Option<&[u8]>)]| {
+        let edits: Vec<_> = edits.iter().map(|(name, bytes)| (name.to_string(), bytes.map(<[u8]>::to_vec))).collect();
+        let mut commit = store.begin().unwrap();
+        commit.stall(stall);
+        let refusal = commit.edit_documents(&edits).unwrap();
+        commit.finish().unwrap();
+        refusal
+    };
+    let ((dir, mut store), long) = (fresh(), noise("draft", 200_000));
+    edit(&mut store, None, &[("draft/1", Some(&long[..999])), ("read/1", Some(b"")), ("draft/1", Some(&long))]);
+    drop(store);
+
+    let mut store = open(dir.path(), 2).unwrap().0;
+    accept_new(&mut store, 0..3).into_iter().for_each(|sent| drop(apply(&mut store, [settle(sent.id)])));
+    erase_all(&mut store);
+    let reader = store.reader().unwrap();
+    assert_eq!(reader.document_names("draft/").unwrap(), ["draft/1"]);
+    assert!(reader.document("draft/1").unwrap() == Some(long) && reader.document("read/1").unwrap() == Some(vec![]));
+    assert!(edit(&mut store, Some("full"), &[("read/1", None), ("read/2", Some(b""))]).is_some());
+    assert!(edit(&mut store, Some("full"), &[("draft/1", None)]).is_none());
+    assert_eq!(reader.document_names("").unwrap(), ["read/1"]);
+    erase_all(&mut store);
+    assert!(fs::read(dir.path().join(bodies::FILE)).unwrap().iter().all(|&byte| byte == 0));
 }

@@ -1,125 +1,214 @@
-//! A store and a backup of version 0.1.0, and what that version's API said of them. `format-1/make.py` made them.
+//! Stores and backups of the released versions, against what those versions' API said of them. See `tests/released`.
 
 use super::*;
 use crate::api::AuditEntry;
 use serde_json::Value;
 
-fn fixture(name: &str) -> Vec<u8> {
-    let path = format!("{}/src/store/tests/format-1/{name}.zst", env!("CARGO_MANIFEST_DIR"));
-    zstd::decode_all(fs::File::open(path).unwrap()).unwrap()
+const FILES: [&str; 4] = [database::FILE, database::LOG_FILE, bodies::FILE, commit_count::FILE];
+
+struct Fixture {
+    folder: &'static str,
+    /// What each body starts with. The message's number follows.
+    body: &'static str,
+    sent: usize,
+    unsettled: &'static [usize],
+    uncollected: &'static [usize],
+    /// Incarnations that accepted mail.
+    starts: usize,
 }
 
-fn listed(name: &str, field: &str) -> Vec<Value> {
-    serde_json::from_slice::<Value>(&fixture(name)).unwrap()[field].as_array().unwrap().clone()
-}
+const FIXTURES: [Fixture; 3] = [
+    Fixture { folder: "format-1", body: "body", sent: 141, unsettled: &[135, 140], uncollected: &[1000], starts: 1 },
+    Fixture {
+        folder: "format-2/sender",
+        body: "secret body",
+        sent: 146,
+        unsettled: &[135, 140, 141, 142, 143, 144, 145],
+        uncollected: &[],
+        starts: 3,
+    },
+    Fixture {
+        folder: "format-2/recipient",
+        body: "secret body",
+        sent: 0,
+        unsettled: &[],
+        uncollected: &[135, 140],
+        starts: 0,
+    },
+];
 
-fn released_store() -> TempDir {
-    let dir = tempfile::tempdir().unwrap();
-    for file in [database::FILE, database::LOG_FILE, bodies::FILE, witness::FILE] {
-        fs::write(dir.path().join(file), fixture(file)).unwrap();
+impl Fixture {
+    fn file(&self, name: &str) -> Vec<u8> {
+        let path = format!("{}/tests/released/{}/{name}.zst", env!("CARGO_MANIFEST_DIR"), self.folder);
+        zstd::decode_all(fs::File::open(path).unwrap()).unwrap()
     }
-    dir
-}
 
-fn open_as_owner(dir: &Path) -> (Store, Stored) {
-    let owner = rows::totals(&database::connect(dir).unwrap()).unwrap().owner;
-    Store::open(dir, owner, RunId(2), LIMITS).unwrap()
-}
-
-fn assert_is_whole(store: &mut Store, stored: &Stored) {
-    let (kept, messages) = (everything(store), listed("messages.json", "messages"));
-    assert_eq!((kept.len(), messages.len()), (141, 141));
-    for (n, ((kept, message), audited)) in kept.iter().zip(messages).zip(listed("audit.json", "ledgers")).enumerate() {
-        let (row, stored, exposure) = (&kept.row, kept.ledger.clone().unwrap(), kept.row.exposure.as_ref().unwrap());
-        let audited: AuditEntry = serde_json::from_value(audited).unwrap();
-        assert_eq!((row.id.to_string(), row.order.to_string()), (audited.id, audited.cursor));
-        assert_eq!(format!("{:?}", Stage::from(row.progress)).to_lowercase(), message["state"]);
-        assert!(row.bytes() == message["bytes"] && row.accepted_at == audited.accepted_at);
-        assert_eq!(exposure.worst_coalition, audited.exposure.worst_coalition);
-        assert!(
-            exposure.by_operator.iter().map(|each| each.1).eq(audited
-                .exposure
-                .by_operator
-                .iter()
-                .map(|each| each.shares))
-        );
-        assert_eq!(Some(format!("{:016x}", stored.sharing.0)), audited.sharing);
-        assert_eq!((Some(stored.shape), Some(stored.ledger)), (audited.shape, audited.ledger));
-
-        let retry = Some(RetryKey::new(format!("key {n}").as_bytes(), format!("body {n}").as_bytes()));
-        let again = accept(store, &[Draft { to: row.id.to, retry, ..draft(0) }]).unwrap();
-        assert!(matches!(again[..], [Admission::Repeat(id)] if id == row.id));
+    fn listed(&self, name: &str, field: &str) -> Vec<Value> {
+        serde_json::from_slice::<Value>(&self.file(name)).unwrap()[field].as_array().unwrap().clone()
     }
-    let outbox: Vec<_> = stored.outbox.iter().map(|outgoing| store.load(outgoing.id).unwrap().0.body).collect();
-    assert_eq!(outbox, ["body 135", "body 140"]);
-    let reader = store.reader().unwrap();
-    assert_eq!(reader.body(&reader.in_inbox(stored.inbox[0].0).unwrap().unwrap()).unwrap().unwrap(), b"body 1000");
-}
 
-fn unpacked(store: &Store) -> u64 {
-    store.db.query_row("SELECT count(*) FROM settled", [], |row| row.get(0)).unwrap()
+    fn store(&self) -> TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        FILES.iter().for_each(|file| fs::write(dir.path().join(file), self.file(file)).unwrap());
+        dir
+    }
+
+    fn owner(&self) -> (NetworkId, OfficeId) {
+        let dir = self.store();
+        let row: Vec<u8> =
+            database::connect(dir.path()).unwrap().query_row("SELECT row FROM totals", [], |row| row.get(0)).unwrap();
+        cipher::unchecksummed(&row, "totals").unwrap()
+    }
+
+    fn open(&self, dir: &TempDir) -> Result<(Store, Stored)> {
+        Store::open(dir.path(), (self.owner(), &KEY), Incarnation(2), LIMITS)
+    }
+
+    fn body(&self, n: usize) -> Vec<u8> {
+        format!("{} {n}", self.body).into_bytes()
+    }
+
+    fn assert_is_whole(&self, store: &mut Store, stored: &Stored) {
+        let (kept, reader) = (everything(store), store.reader().unwrap());
+        assert_eq!((kept.len(), unsettled(stored).len()), (self.sent, self.unsettled.len()));
+        if self.sent > 0 {
+            self.assert_history_is_whole(store, &kept);
+        }
+        for &n in self.unsettled {
+            let store::Message { content, keying, .. } = load(store, kept[n].row.id).unwrap();
+            let added = Envelope { filename: None, content_type: None, ..content.envelope };
+            assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
+            assert_eq!(
+                keying.map(|keying| (*keying.ledger).clone()),
+                kept[n].ledger.clone().map(|stored| stored.ledger)
+            );
+        }
+        let starts: Vec<_> = stored.starts.iter().chain(&stored.header.start).filter(|start| start.had_mail).collect();
+        let mut runs: Vec<_> = kept.iter().map(|message| message.row.id.run).collect();
+        runs.dedup();
+        assert!(starts.len() == self.starts && starts.iter().map(|start| start.incarnation).eq(runs));
+
+        let inbox = reader.list_inbox(InboxFilter::default(), 9).unwrap();
+        assert_eq!(inbox.len(), self.uncollected.len());
+        for ((row, &n), rank) in inbox.iter().zip(self.uncollected).zip(1..) {
+            assert_eq!(reader.body(row).unwrap().unwrap(), self.body(n));
+            let (_, cursor) = stored.cursors.iter().find(|(queue, _)| *queue == row.message.queue()).unwrap();
+            assert!(cursor.next > row.message.position && cursor.rank == rank);
+        }
+    }
+
+    fn assert_history_is_whole(&self, store: &mut Store, kept: &[crate::store::history::Settled]) {
+        let (listed, reader) = (self.listed("messages.json", "messages"), store.reader().unwrap());
+        let audit =
+            self.listed("audit.json", "ledgers").into_iter().map(|entry| serde_json::from_value(entry).unwrap());
+        let audit: Vec<AuditEntry> = audit.collect();
+        assert_eq!(audit.len(), kept.iter().filter(|message| message.ledger.is_some()).count());
+        for (n, (message, listed)) in kept.iter().zip(listed).enumerate() {
+            let row = &message.row;
+            let state = format!("{:?}", Stage::from(row.progress)).to_lowercase().replace("pending", "waiting");
+            assert!(row.id.to_string() == listed["id"] && state == listed["state"] && row.bytes() == listed["bytes"]);
+            let found = reader.sent(row.id).unwrap().unwrap();
+            assert_eq!((found.order, reader.filename(&found).as_deref()), (row.order, listed["filename"].as_str()));
+            let retry = Some(retry_key(format!("key {n}").as_bytes(), &self.body(n)));
+            let again = accept(store, &[Draft { to: row.id.to, retry, ..draft(0) }]).unwrap();
+            assert!(matches!(again[..], [Admission::Repeat(id)] if id == row.id));
+        }
+        for (message, audited) in kept.iter().zip(audit) {
+            let (row, stored) = (&message.row, message.ledger.clone().unwrap());
+            assert_eq!(
+                (row.id.to_string(), row.order.to_string(), row.accepted_at),
+                (audited.id, audited.cursor, audited.accepted_at)
+            );
+            let exposure = row.exposure.as_ref().unwrap();
+            assert_eq!(exposure.worst_coalition, audited.exposure.worst_coalition);
+            assert!(
+                exposure.by_operator.iter().map(|each| each.1).eq(audited
+                    .exposure
+                    .by_operator
+                    .iter()
+                    .map(|each| each.shares))
+            );
+            assert_eq!(Some(format!("{:016x}", stored.sharing.0)), audited.sharing);
+            assert_eq!((Some(stored.shape), Some(stored.ledger)), (audited.shape, audited.ledger));
+        }
+    }
 }
 
 #[test]
 fn a_released_store_opens_whole_is_packed_and_expires() {
-    let dir = released_store();
-    let (mut store, stored) = open_as_owner(dir.path());
-    assert_is_whole(&mut store, &stored);
-    pass(&mut store, 13 * HOUR);
-    assert_eq!(unpacked(&store), 0);
-    assert_is_whole(&mut store, &stored);
-    pass(&mut store, 3 * DAY);
-    assert_eq!(everything(&store).len(), 2);
-}
-
-#[test]
-fn a_released_backup_restores_and_so_does_one_of_its_packed_store() {
-    let mut backup = fixture("backup");
-    for _ in 0..2 {
-        let dir = tempfile::tempdir().unwrap();
-        verify_backup(&backup[..]).unwrap();
-        restore(&backup[..], dir.path()).unwrap();
-        let (mut store, stored) = open_as_owner(dir.path());
-        assert_is_whole(&mut store, &stored);
-        pass(&mut store, Duration::ZERO);
-        assert_eq!(unpacked(&store), 12);
-        backup.clear();
-        store.backups().write(&mut backup).unwrap();
-    }
-}
-
-/// The upgrade and the packing write only to the log, so a crash leaves some first part of that.
-#[test]
-fn a_crash_at_any_point_of_the_upgrade_or_the_packing_loses_nothing() {
-    let dir = released_store();
-    database::connect(dir.path()).unwrap().execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
-    let database = fs::read(dir.path().join(database::FILE)).unwrap();
-    pass(&mut open_as_owner(dir.path()).0, 13 * HOUR);
-    assert!(fs::read(dir.path().join(database::FILE)).unwrap() == database);
-    let log = fs::read(dir.path().join(database::LOG_FILE)).unwrap();
-
-    let mut stages = Vec::new();
-    for cut in (0..log.len()).step_by(6000).chain([log.len()]) {
-        let crashed = released_store();
-        fs::write(crashed.path().join(database::FILE), &database).unwrap();
-        fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
-        let format = database::format(&database::connect(crashed.path()).unwrap()).unwrap();
-        let (mut store, stored) = open_as_owner(crashed.path());
-        stages.push((format, unpacked(&store)));
-        assert_is_whole(&mut store, &stored);
+    for fixture in FIXTURES {
+        let dir = fixture.store();
+        let (mut store, stored) = fixture.open(&dir).unwrap();
+        assert_eq!(stored.header.standing, Standing::First);
+        fixture.assert_is_whole(&mut store, &stored);
         pass(&mut store, 13 * HOUR);
-        assert_eq!((unpacked(&store), everything(&store).len()), (0, 141));
+        assert_eq!(count(&store, UNPACKED), 0);
+        fixture.assert_is_whole(&mut store, &stored);
+        pass(&mut store, 3 * DAY);
+        assert_eq!([everything(&store).len(), count(&store, "keys") as usize], [fixture.unsettled.len(); 2]);
     }
-    stages.dedup();
-    assert_eq!(stages, [(1, 139), (2, 139), (2, 12), (2, 0)]);
 }
 
-/// If this fails, stored blocks may no longer decode: the coder or its library has changed.
 #[test]
-fn the_coding_of_a_block_is_fixed() {
-    let dir = released_store();
-    let mut store = open_as_owner(dir.path()).0;
-    pass(&mut store, Duration::ZERO);
-    let block: Vec<u8> = store.db.query_row("SELECT row FROM history", [], |row| row.get(0)).unwrap();
-    assert_eq!((block.len(), &blake3::hash(&block).to_hex()[..16]), (5704, "5043ca9ecea99233"));
+fn an_upgrade_overwrites_every_old_file() {
+    for fixture in FIXTURES {
+        let dir = fixture.store();
+        // These still reach the old files' blocks after their names are gone.
+        let old = FILES.map(|file| fs::File::open(dir.path().join(file)).unwrap());
+        drop(fixture.open(&dir).unwrap());
+        for file in old {
+            let left = std::io::read_to_string(file).unwrap();
+            assert!(!left.is_empty() && left.bytes().all(|byte| byte == 0));
+        }
+        let files = fs::read_dir(dir.path()).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap());
+        assert!(
+            files.into_iter().all(|file| position(&file, b"body 1").is_none() && position(&file, b"name-1").is_none())
+        );
+    }
+}
+
+#[test]
+fn a_released_backup_restores_and_so_does_one_of_its_upgraded_store() {
+    for fixture in FIXTURES {
+        let mut backup = fixture.file("backup");
+        for _ in 0..2 {
+            let dir = tempfile::tempdir().unwrap();
+            verify_backup(&backup[..]).unwrap();
+            restore(&backup[..], dir.path(), (fixture.owner(), &KEY), None).unwrap();
+            assert!(position(&fs::read(dir.path().join(bodies::FILE)).unwrap(), b"body 1").is_none());
+            let (mut store, stored) = fixture.open(&dir).unwrap();
+            assert_eq!(stored.header.standing, Standing::Old);
+            fixture.assert_is_whole(&mut store, &stored);
+            pass(&mut store, Duration::ZERO);
+            backup.clear();
+            store.backups().write(&mut backup).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_damaged_body_stays_damaged_and_a_foreign_or_cut_store_is_left_as_it_was() {
+    let damaged = |fixture: &Fixture| {
+        let (dir, mut bodies) = (fixture.store(), fixture.file(bodies::FILE));
+        let at = position(&bodies, &fixture.body(140)).unwrap();
+        bodies[at] ^= 1;
+        fs::write(dir.path().join(bodies::FILE), bodies).unwrap();
+        (fixture.open(&dir).unwrap(), dir)
+    };
+    let ((mut sender, _), _dir) = damaged(&FIXTURES[1]);
+    let kept = everything(&sender);
+    assert!(load(&mut sender, kept[140].row.id).is_none() && load(&mut sender, kept[141].row.id).is_some());
+    let ((_, stored), _dir) = damaged(&FIXTURES[2]);
+    assert_eq!(stored.inbox.values().map(|queue| queue.damaged.count()).sum::<u64>(), 1);
+
+    let (fixture, dir) = (&FIXTURES[1], FIXTURES[1].store());
+    assert!(matches!(open(dir.path(), 2), Err(Error::Foreign)));
+    fs::write(dir.path().join(database::LOG_FILE), &fixture.file(database::LOG_FILE)[..2000]).unwrap();
+    assert!(fixture.open(&dir).is_err());
+    assert!(
+        [database::FILE, bodies::FILE]
+            .iter()
+            .all(|file| fs::read(dir.path().join(file)).unwrap() == fixture.file(file))
+    );
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), FILES.len());
 }

@@ -1,0 +1,56 @@
+//! Without the key, a store and its backup give nothing away.
+
+use super::*;
+
+const SUCCESSORS_KEY: DiskKey = DiskKey([10; 32]);
+
+#[test]
+fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
+    let ((dir, mut store), peer) = (fresh(), OfficeId(0x5a6b_7c1d));
+    let text = |text: &str| Some(text.to_owned());
+    let envelope =
+        Envelope { subject: text("a secret subject"), channel: text("a secret channel"), ..content(1).envelope };
+    let secret = Content { envelope, ..content(1) };
+    let sent = accept_all(&mut store, vec![Draft { to: peer, content: secret.clone(), ..draft(1) }; 1]).remove(0);
+    let packed = accept_all(&mut store, vec![Draft { to: peer, ..draft(2) }]).remove(0).id;
+    let received = MessageId { from: peer, run: Incarnation(0x1122_3344_5566_7788), ..incoming(0) };
+    apply(&mut store, [key(sent.id), key(packed), settle(packed), delivery(received, secret.clone())]);
+    pass(&mut store, 13 * HOUR);
+    assert_eq!(count(&store, "history_index"), 1);
+    let mut backup = Vec::new();
+    store.backups().write(&mut backup).unwrap();
+
+    let files: Vec<_> = fs::read_dir(dir.path()).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap()).collect();
+    let (body, key, retry) = (&secret.body[..16], key_bytes(sent.id), draft(1).retry.unwrap());
+    let names = [
+        peer.0.to_be_bytes().into(),
+        cipher::encode(&peer),
+        cipher::encode(&received.run),
+        received.run.0.to_be_bytes().into(),
+    ];
+    for needle in [body, &key[..16], b"secret", &retry.key, &retry.fingerprint, &OWNER.0.0]
+        .into_iter()
+        .chain(names.iter().map(Vec::as_slice))
+    {
+        assert!(files.iter().chain([&backup]).all(|file| position(file, needle).is_none()), "{needle:?} is there");
+    }
+}
+
+#[test]
+fn another_key_opens_neither_and_a_successor_restores_with_the_recovery_key() {
+    let (dir, store, sent) = filled(10);
+    let mut backup = Vec::new();
+    store.backups().write(&mut backup).unwrap();
+    drop(store);
+    let open_with = |dir: &TempDir, key| Store::open(dir.path(), (OWNER, key), Incarnation(2), LIMITS);
+    assert!(matches!(open_with(&dir, &SUCCESSORS_KEY), Err(Error::WrongKey)));
+
+    let copy = tempfile::tempdir().unwrap();
+    let restore_with = |owner, recovery_key| restore(&backup[..], copy.path(), (owner, &SUCCESSORS_KEY), recovery_key);
+    assert!(matches!(restore_with(OWNER, None), Err(Error::WrongKey)));
+    assert!(matches!(restore_with((OWNER.0, PEER), Some(&KEY)), Err(Error::Foreign)));
+    restore_with(OWNER, Some(&KEY)).unwrap();
+    assert!(matches!(open_with(&copy, &KEY), Err(Error::WrongKey)));
+    let mut restored = open_with(&copy, &SUCCESSORS_KEY).unwrap().0;
+    assert!(sent.iter().all(|&id| is_intact(&mut restored, id)));
+}

@@ -1,0 +1,76 @@
+//! The tables on disk do what the simulator's tables in memory do.
+
+use super::*;
+use splitmesh_protocol::Time;
+use splitmesh_protocol::store::{Contact, Context, MemoryTables, Reason};
+
+fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
+    let draw = noise(&format!("command {seed} {step}"), 4).into_iter().map(u64::from).collect::<Vec<_>>();
+    let envelope = Envelope { channel: (draw[1] % 3 == 0).then(|| "other".into()), ..Envelope::default() };
+    let (peer, content) = (OfficeId(2 + draw[2] as u32 % 2), Content { envelope, ..content(step) });
+    let from = QueueId { peer, stream: Stream::of(&content.envelope), incarnation: Incarnation(99) };
+    let next = model.cursor(from).unwrap().unwrap_or_default().next;
+    let sent = model
+        .sent
+        .values()
+        .map(|sent| sent.message)
+        .filter(|message| !message.progress.is_settled())
+        .cycle()
+        .nth(draw[1] as usize);
+    let received = model.inbox.values().map(|received| received.message.id).cycle().nth(draw[1] as usize);
+    let positions = |message: Outgoing| Ranges::from(message.position..message.position + 1 + draw[2] % 3);
+    let verdict = [Verdict::Delivered, Verdict::Collected, Verdict::Skipped { in_doubt: false }][draw[3] as usize % 3];
+    match (draw[0] % 16, sent, received) {
+        (0 | 1, Some(message), _) if !message.keyed => key(message.id),
+        (2, Some(message), _) => Command::Cancel(message.id),
+        (3, Some(message), _) => {
+            Command::Withdraw { queue: message.queue(), positions: positions(message), reason: Reason::Stranded }
+        }
+        (4 | 5, Some(message), _) => Command::Settle { queue: message.queue(), positions: positions(message), verdict },
+        (6, _, Some(id)) => Command::Collect(vec![id]),
+        (7, _, Some(id)) => Command::MarkDamaged(id),
+        (8, ..) => Command::Skip(from, next + draw[3] % 3),
+        (9 | 10, ..) => {
+            let envelope = Envelope { position: Some(next), ..content.envelope };
+            delivery(MessageId { from: peer, ..incoming(step) }, Content { envelope, ..content })
+        }
+        (11, ..) if draw[3] < 64 => Command::SetClock(Time::from_secs(1_800_000_000 + step * 60)),
+        (11, ..) => Command::Expire { revoked: Vec::new() },
+        (12, ..) => Command::SetContact(peer, Contact { incarnation: Some(Incarnation(step)), doubts: Vec::new() }),
+        _ => Command::Accept(vec![Draft { to: peer, content, deadline: Time::from_secs(draw[3] * 20), ..draft(step) }]),
+    }
+}
+
+#[test]
+fn the_same_commands_give_the_same_changes_and_the_same_start() {
+    for seed in 0..4 {
+        let (dir, mut model) = (tempfile::tempdir().unwrap(), MemoryTables::default());
+        model.header.standing = Standing::New;
+        for start in 0..6 {
+            let (mut store, stored) = open(dir.path(), start).unwrap();
+            assert_eq!(format!("{stored:#?}"), format!("{:#?}", model.open()));
+            for steps in (0..20).map(|commit| start * 100 + commit * 5..start * 100 + commit * 5 + 5) {
+                let mut commit = store.begin().unwrap();
+                for step in steps {
+                    let command =
+                        if step % 100 == 0 { Command::Start { key: 1 } } else { command(seed, step, &mut model) };
+                    let now = Time::from_secs(step * 30);
+                    let context = Context {
+                        office: ME,
+                        incarnation: Incarnation(start),
+                        now,
+                        wall_clock: now,
+                        limits: LIMITS.outbox,
+                    };
+                    let on_disk = store::apply(&mut commit, &context, &command).unwrap();
+                    assert_eq!(
+                        format!("{on_disk:?}"),
+                        format!("{:?}", store::apply(&mut model, &context, &command).unwrap())
+                    );
+                }
+                commit.finish().unwrap();
+            }
+        }
+        assert!(model.header.outbox_messages > 0 && model.header.outbox_messages < model.header.accepted);
+    }
+}

@@ -4,7 +4,7 @@ use crate::client::{Client, OfficeDir};
 use crate::output::{self, say};
 use anyhow::{Context, Result};
 use indicatif::HumanBytes;
-use splitmesh_node::folder::Folder;
+use splitmesh_node::folder::{self, Folder};
 use splitmesh_node::{office, store};
 use std::fs::File;
 use std::io::Seek;
@@ -15,7 +15,7 @@ use std::process::ExitCode;
 pub struct BackupArgs {
     #[command(flatten)]
     office: OfficeDir,
-    /// The file to create. It holds messages unencrypted, so only its owner may read it
+    /// The file to create. It is encrypted: this office's key opens it, and so does its recovery key
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
@@ -26,6 +26,9 @@ pub struct RestoreArgs {
     office: OfficeDir,
     /// What `splitmesh backup` wrote
     file: PathBuf,
+    /// For a successor: a file with the recovery key of the key that the backup was made under
+    #[arg(long, value_name = "FILE")]
+    recovery_key: Option<PathBuf>,
 }
 
 pub fn backup(args: BackupArgs) -> Result<ExitCode> {
@@ -40,15 +43,19 @@ pub fn backup(args: BackupArgs) -> Result<ExitCode> {
     })?;
     drop(progress);
     say!("Wrote and verified {} ({}).", args.out.display(), HumanBytes(bytes));
+    say!(
+        "It opens only with this office's identity.key or `splitmesh key recovery`'s output: keep one off this machine."
+    );
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     let folder = Folder::at(&args.office.dir);
     folder.token().context("a backup holds only data, so put the office's own folder in place first")?;
+    let recovery_key = args.recovery_key.as_deref().map(folder::read_recovery_key).transpose()?;
     let backup = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
     let progress = output::spinner("restoring");
-    office::restore(&folder, backup, None)?;
+    office::restore(&folder, backup, recovery_key.as_ref())?;
     drop(progress);
     say!("Restored {}. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)

@@ -1,11 +1,14 @@
 //! `splitmesh key`: a private key is made in the folder where it is used, and only its public half is shown.
 
 use super::Report;
-use anyhow::Result;
+use crate::output;
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use splitmesh_node::folder::Folder;
+use splitmesh_node::folder::{self, Folder, KeyPlace, Secret};
+use splitmesh_node::office;
+use splitmesh_node::store::DiskKey;
 use splitmesh_roster::{Identity, PublicKey};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -14,25 +17,114 @@ pub enum Command {
         /// The folder to keep it in
         #[arg(long)]
         dir: PathBuf,
+        #[command(flatten)]
+        lock: LockArgs,
     },
     /// Print the public half of a folder's key
-    Show {
-        /// A signer's, an office's or a relay's folder
-        #[arg(long)]
-        dir: PathBuf,
+    Show(Holder),
+    /// Lock a folder's key, and with it an office's mail and roster, under a secret that is kept elsewhere
+    #[command(mut_group("LockArgs", |group| group.required(true)))]
+    Lock {
+        #[command(flatten)]
+        holder: Holder,
+        #[command(flatten)]
+        lock: LockArgs,
+    },
+    /// Keep a locked key in the clear again, so that a start needs no secret
+    Unlock(Holder),
+    /// Print the recovery key, with which a successor can open this office's backups
+    Recovery(Holder),
+    /// Take over the data folder of the office that this one succeeds
+    Adopt {
+        #[command(flatten)]
+        holder: Holder,
+        /// A file with the former key's recovery key
+        #[arg(long, value_name = "FILE")]
+        recovery_key: PathBuf,
     },
 }
 
+#[derive(clap::Args)]
+pub struct Holder {
+    /// A signer's, an office's or a relay's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args, Default)]
+#[group(multiple = false)]
+pub struct LockArgs {
+    /// Lock the key under a passphrase, which each start asks for
+    #[arg(long)]
+    passphrase: bool,
+    /// Lock the key under the secret in this file on another disk, which each start reads. A missing file is made
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// Lock the key under the secret in this file, which systemd will pass as the credential `splitmesh-key`. A missing file is made
+    #[arg(long, value_name = "FILE")]
+    credential: Option<PathBuf>,
+}
+
+impl LockArgs {
+    fn secret(&self, folder: &Folder) -> Result<Option<(KeyPlace, Secret)>> {
+        let Some(path) = self.key_file.as_ref().or(self.credential.as_ref()) else {
+            return self.passphrase.then(|| Ok((KeyPlace::Passphrase, Secret::new_passphrase()?))).transpose();
+        };
+        let path = std::path::absolute(path)?;
+        ensure!(
+            !path.starts_with(std::path::absolute(folder.path())?),
+            "a secret inside the folder would protect nothing"
+        );
+        let secret = secret_in(&path)?;
+        Ok(Some((if self.key_file.is_some() { KeyPlace::File(path) } else { KeyPlace::Credential }, secret)))
+    }
+}
+
+fn secret_in(path: &Path) -> Result<Secret> {
+    if !path.try_exists()? {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret)?;
+        output::create_file(path, |file| Ok(std::io::Write::write_all(file, hex::encode(secret).as_bytes())?))?;
+    }
+    Secret::from_file(path)
+}
+
 pub fn run(command: Command) -> Result<Report> {
+    let done = |words: &str| Ok(Report::new(words, json!({})));
     match command {
-        Command::New { dir } => create(&Folder::at(dir)).map(report),
-        Command::Show { dir } => Ok(report(Folder::at(dir).identity()?.public())),
+        Command::New { dir, lock } => create_locked(&Folder::at(dir), &lock).map(report),
+        Command::Show(Holder { dir }) => Ok(report(Folder::at(dir).identity()?.public())),
+        Command::Lock { holder: Holder { dir }, lock } => {
+            let folder = Folder::at(dir);
+            folder.replace_identity(&folder.identity()?, lock.secret(&folder)?.as_ref())?;
+            done(
+                "Locked. Without that secret, only a recovery key or an earlier copy of identity.key opens this folder's mail.",
+            )
+        }
+        Command::Unlock(Holder { dir }) => {
+            let folder = Folder::at(dir);
+            folder.replace_identity(&folder.identity()?, None)?;
+            done("Unlocked. Whoever holds this folder can now use its key, and read its mail.")
+        }
+        Command::Recovery(Holder { dir }) => {
+            let key = folder::encode_recovery_key(&DiskKey::of(&Folder::at(dir).identity()?));
+            Ok(Report::new(&key, json!({ "recovery_key": key })))
+        }
+        Command::Adopt { holder: Holder { dir }, recovery_key } => {
+            office::adopt(&Folder::at(dir), &folder::read_recovery_key(&recovery_key)?)
+                .context("cannot take over the data")?;
+            done("The data is now encrypted for this office's key alone. The office can be started.")
+        }
     }
 }
 
 pub fn create(folder: &Folder) -> Result<PublicKey> {
+    create_locked(folder, &LockArgs::default())
+}
+
+pub fn create_locked(folder: &Folder, lock: &LockArgs) -> Result<PublicKey> {
     let identity = Identity::generate()?;
-    folder.create_identity(&identity)?;
+    folder.create_locked_identity(&identity, lock.secret(folder)?.as_ref())?;
     Ok(identity.public())
 }
 

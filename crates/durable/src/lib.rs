@@ -5,7 +5,7 @@
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 use tempfile::NamedTempFile;
 
@@ -43,6 +43,23 @@ pub fn replace(path: &Path, access: Access, bytes: &[u8]) -> io::Result<()> {
     draft.as_file().sync_all()?;
     draft.persist(path).map_err(|failed| failed.error)?;
     File::open(folder_of(path))?.sync_all()
+}
+
+/// Like [`replace`], for a file that held secrets in the clear: its old bytes are then overwritten.
+pub fn replace_and_erase(path: &Path, access: Access, bytes: &[u8]) -> io::Result<()> {
+    let old = File::options().write(true).open(path)?;
+    replace(path, access, bytes)?;
+    // Another name for it is someone's own copy.
+    if old.metadata()?.nlink() == 0 { erase(&old) } else { Ok(()) }
+}
+
+/// Overwrites all of a file with zeros.
+pub fn erase(file: &File) -> io::Result<()> {
+    let (len, zeros) = (file.metadata()?.len(), vec![0; 1 << 20]);
+    for offset in (0..len).step_by(zeros.len()) {
+        file.write_all_at(&zeros[..zeros.len().min((len - offset) as usize)], offset)?;
+    }
+    file.sync_all()
 }
 
 /// A hidden file in `folder`, deleted unless it is given a name.

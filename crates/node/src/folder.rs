@@ -1,8 +1,12 @@
 //! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`.
 
+mod key_file;
+
+pub use key_file::{KeyPlace, Secret, encode_recovery_key, read_recovery_key};
+
 use crate::settings::{OfficeSettings, RelaySettings, Settings};
-use crate::store;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use crate::store::{self, DiskKey};
+use anyhow::{Context, Result, bail, ensure};
 use splitmesh_durable::Access;
 use splitmesh_roster::{Identity, OwnFile, Roster};
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -60,13 +64,15 @@ impl Folder {
     }
 
     pub fn create_relay(&self, identity: &Identity, roster: &Roster, settings: &RelaySettings) -> Result<()> {
-        self.create_node(identity, roster, settings)
+        self.create_node(identity, settings)?;
+        Ok(self.roster_file()?.save(roster)?)
     }
 
     /// Returns the new API token.
     pub fn create_office(&self, identity: &Identity, roster: &Roster, settings: &OfficeSettings) -> Result<String> {
-        self.create_node(identity, roster, settings)?;
+        self.create_node(identity, settings)?;
         self.prepare_first_store()?;
+        self.roster_file()?.save(roster)?;
         self.create_token()
     }
 
@@ -88,21 +94,29 @@ impl Folder {
         Ok(())
     }
 
-    fn create_node(&self, identity: &Identity, roster: &Roster, settings: &impl Settings) -> Result<()> {
+    fn create_node(&self, identity: &Identity, settings: &impl Settings) -> Result<()> {
         settings.validate()?;
         self.create_identity(identity)?;
-        self.create_settings(settings)?;
-        Ok(self.roster_file()?.save(roster)?)
+        self.create_settings(settings)
     }
 
     pub fn create_identity(&self, identity: &Identity) -> Result<()> {
-        create_key(&self.identity_path(), identity)
+        self.create_locked_identity(identity, None)
+    }
+
+    pub fn create_locked_identity(&self, identity: &Identity, lock: Option<&(KeyPlace, Secret)>) -> Result<()> {
+        create_private(&self.identity_path(), &key_file::encode(identity, lock)?)
+    }
+
+    /// Writes the key afresh, under another lock or none.
+    pub fn replace_identity(&self, identity: &Identity, lock: Option<&(KeyPlace, Secret)>) -> Result<()> {
+        let (path, text) = (self.identity_path(), key_file::encode(identity, lock)?);
+        splitmesh_durable::replace_and_erase(&path, Access::Private, text.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn create_token(&self) -> Result<String> {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-        let token = hex::encode(secret);
+        let token = hex::encode(store::random::<32>()?);
         create_private(&self.token_path(), &format!("{token}\n"))?;
         Ok(token)
     }
@@ -112,8 +126,14 @@ impl Folder {
         create_private(&self.settings_path(), &toml::to_string(settings)?)
     }
 
+    /// It may ask for a passphrase.
     pub fn identity(&self) -> Result<Identity> {
-        read_key(&self.identity_path())
+        key_file::decode(&read_text(&self.identity_path())?, &self.identity_path())
+    }
+
+    /// `None` if the key lies in the clear.
+    pub fn key_place(&self) -> Result<Option<KeyPlace>> {
+        Ok(key_file::place(&read_text(&self.identity_path())?))
     }
 
     pub fn token(&self) -> Result<String> {
@@ -128,8 +148,11 @@ impl Folder {
         Ok(self.roster_file()?.load()?)
     }
 
+    /// An office's is encrypted. Relays and signers hand theirs to others.
     pub fn roster_file(&self) -> Result<OwnFile> {
-        Ok(OwnFile::new(self.roster_path(), None))
+        let is_office = self.token_path().exists() || self.data_path().exists();
+        let key = is_office.then(|| self.identity()).transpose()?.map(|identity| DiskKey::of(&identity).for_roster());
+        Ok(OwnFile::new(self.roster_path(), key))
     }
 
     pub fn settings<S: Settings>(&self) -> Result<S> {
@@ -156,19 +179,6 @@ impl Folder {
         };
         (0..LOCK_TRIES).fold(self.lock(), |tried, _| tried.or_else(after_a_pause))
     }
-}
-
-/// A key file holds the seed as 64 hex digits.
-pub fn create_key(path: &Path, identity: &Identity) -> Result<()> {
-    create_private(path, &format!("{}\n", hex::encode(identity.seed())))
-}
-
-pub fn read_key(path: &Path) -> Result<Identity> {
-    let mut seed = [0; 32];
-    // The decoder's own error would quote a part of the secret.
-    let decoded = hex::decode_to_slice(read_text(path)?.trim(), &mut seed).is_ok();
-    ensure!(decoded, "{} is not a private key (64 hex digits); restore it from a backup", path.display());
-    Ok(Identity::from_seed(seed))
 }
 
 /// The file appears whole and durable, with mode 0600, or not at all.

@@ -29,7 +29,7 @@ use driver::Driver;
 use mailbox::Mailbox;
 use news::News;
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
-use splitmesh_roster::{OfficeId, PublicKey, Roster};
+use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
 use std::io::Read;
 use std::path::Path;
@@ -97,11 +97,27 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
 
 /// Fills the stopped office's empty data folder. A backup that was made under another key needs that one's `recovery_key`.
 pub fn restore(folder: &Folder, backup: impl Read, recovery_key: Option<&DiskKey>) -> Result<()> {
-    let _lock = folder.lock().context("stop the office before restoring it")?;
+    let advice = "if this office is the successor of the one that made the backup, give `--recovery-key`";
+    change_data(folder, advice, |dir, owner| store::restore(backup, dir, owner, recovery_key))
+}
+
+/// Takes over the data folder of a former key.
+pub fn adopt(folder: &Folder, recovery_key: &DiskKey) -> Result<()> {
+    change_data(folder, "the recovery key is not this data's", |dir, owner| store::rekey(dir, owner, recovery_key))
+}
+
+fn change_data(
+    folder: &Folder,
+    advice_on_wrong_key: &'static str,
+    change: impl FnOnce(&Path, ((NetworkId, OfficeId), &DiskKey)) -> store::Result<()>,
+) -> Result<()> {
+    let _lock = folder.lock().context("stop the office first")?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let owner = (roster.network(), office_id(identity.public(), &roster)?);
-    store::restore(backup, &folder.data_path(), (owner, &DiskKey::of(&identity)), recovery_key)?;
-    folder.give_data_to_owner()
+    match change(&folder.data_path(), (owner, &DiskKey::of(&identity))) {
+        Err(error @ Error::WrongKey) => Err(error).context(advice_on_wrong_key),
+        changed => changed.map_err(anyhow::Error::new).and_then(|()| folder.give_data_to_owner()),
+    }
 }
 
 /// A revoked office still starts, so that its status can say so and its inbox can be read.
@@ -120,6 +136,7 @@ fn explain(error: Error, dir: &Path) -> anyhow::Error {
     let advice = match error {
         Error::Damaged(_) => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
         Error::Unreadable(_) => " (nothing was deleted; if the disk is sound and this recurs, restore a backup)",
+        Error::WrongKey => " (a successor takes it over with `splitmesh key adopt`)",
         _ => "",
     };
     anyhow::Error::new(error).context(format!("cannot use the store in {}{advice}", dir.display()))

@@ -21,8 +21,11 @@ mod history;
 mod keys;
 mod prune;
 mod reader;
+mod rebuild;
 mod recover;
+mod rekey;
 mod rows;
+mod shared_bodies;
 mod tables;
 mod upgrade;
 
@@ -31,7 +34,7 @@ mod tests;
 
 pub use backup::{Backups, restore, verify_backup};
 pub use cipher::DiskKey;
-pub(crate) use cipher::random;
+pub(crate) use cipher::{Aead, random};
 pub use commit::Commit;
 pub use disk::Disk;
 pub use documents::DocumentEdit;
@@ -39,6 +42,7 @@ pub use error::{Error, Result};
 pub use keys::{among, retry_key};
 pub use reader::{Filter, HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
+pub use rekey::rekey;
 pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
 
 use crate::net::Clock;
@@ -74,6 +78,8 @@ pub struct Store {
     commit_count: CommitCount,
     totals: Totals,
     backlogs: BTreeMap<OfficeId, Backlog>,
+    /// For each body that messages share, by its offset, how many they are.
+    sharers: BTreeMap<u64, u64>,
     packing: prune::Packing,
     /// The number of the last commit before the latest checkpoint.
     checkpointed: u64,

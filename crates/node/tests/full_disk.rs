@@ -86,3 +86,18 @@ fn an_outbox_with_no_room_for_its_keys_drains_as_the_recipient_collects() {
     recipient.delete(&format!("/v1/inbox/{first}")).bytes(204);
     sender.await_state(&second, "delivered");
 }
+
+#[test]
+fn a_cancel_on_a_full_disk_is_answered_with_what_happened() {
+    let _turn = TURN.lock();
+    let network = Network::start(SAFE_FLEET);
+    let sender = network.office(0);
+    let id = sender.send("office-1", b"still wanted");
+
+    let full = DiskLimit::at(0);
+    sender.delete(&format!("/v1/messages/{id}")).error(507, "disk_full");
+    drop(full);
+    let recipient = network.office(1);
+    sender.await_state(&id, "delivered");
+    assert_eq!(ids(&recipient.list("/v1/inbox")), [id]);
+}

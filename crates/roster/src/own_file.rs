@@ -34,7 +34,11 @@ impl OwnFile {
     /// Encrypts a file that is still plain, if there is a key to do it with.
     pub fn encrypt(&self) -> Result<(), Error> {
         let is_due = at(&self.path, || Ok(self.form.would_encrypt(&file::read(&self.path)?)))?;
-        if is_due { self.save(&self.load()?) } else { Ok(()) }
+        if !is_due {
+            return Ok(());
+        }
+        let bytes = self.form.encode(&self.load()?.updates_since(&Versions::default()));
+        at(&self.path, || Ok(splitmesh_durable::replace_and_erase(&self.path, Access::Public, &bytes)?))
     }
 
     /// Replaces the file in one durable step.

@@ -21,6 +21,7 @@ const LINGER: Duration = Duration::from_millis(30);
 const COMMIT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
+#[allow(clippy::large_enum_variant, reason = "most requests are commands")]
 pub enum Request {
     Apply(Command),
     Load(Load),
@@ -42,7 +43,7 @@ pub struct Client {
 }
 
 pub enum Wish {
-    Apply(Command),
+    Apply(Box<Command>),
     EditDocuments(Vec<DocumentEdit>),
 }
 
@@ -55,12 +56,9 @@ pub enum Failure {
     OutcomeUnknown(String),
 }
 
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        match error {
-            Error::Damaged(what) => Self::Damaged(what),
-            _ => Self::Refused(Refusal::NoRoom(error.to_string())),
-        }
+impl Wish {
+    fn is_accept(&self) -> bool {
+        matches!(self, Self::Apply(command) if matches!(**command, Command::Accept(_)))
     }
 }
 
@@ -228,12 +226,24 @@ impl Committer {
         // If even this does not fit, it is tried again with the rest.
         let _ = self.settle_early();
         for client in clients {
-            let mut alone = vec![client];
-            if let Err(error) = self.commit(0, &mut alone, stall.as_deref()) {
-                self.answer(&mut alone[0], Err(error.into()));
-            }
+            self.commit_alone(client, stall.as_deref());
         }
         Ok(stall)
+    }
+
+    fn commit_alone(&mut self, client: Client, stall: Option<&str>) {
+        let (is_accept, mut alone) = (client.wish.is_accept(), vec![client]);
+        let Err(error) = self.commit(0, &mut alone, stall) else { return };
+        let failure = match error {
+            Error::Damaged(what) => Failure::Damaged(what),
+            // It may repeat a message that was accepted. With a stall, a commit only looks that up.
+            error if is_accept => match self.commit(0, &mut alone, Some(&error.to_string())) {
+                Ok(()) => return,
+                Err(error) => Failure::OutcomeUnknown(error.to_string()),
+            },
+            error => Failure::Refused(Refusal::NoRoom(error.to_string())),
+        };
+        self.answer(&mut alone[0], Err(failure));
     }
 
     /// A key that has no room would otherwise hold up for ever the very commands that make room. That a
@@ -304,12 +314,12 @@ impl Committer {
 
     /// A client that has hung up misses its answer, and what it asked for stands.
     fn answer(&mut self, client: &mut Client, mut answer: std::result::Result<Vec<Admission>, Failure>) {
-        match (&client.wish, &answer) {
-            (_, Ok(admissions)) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
+        match &answer {
+            Ok(admissions) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
                 self.news.set_disk_refusal(None);
             }
-            (Wish::Apply(Command::Accept(_)), Err(Failure::Refused(Refusal::NoRoom(cause)))) => {
-                self.news.set_disk_refusal(Some(cause));
+            Err(Failure::Refused(Refusal::NoRoom(cause))) if client.wish.is_accept() => {
+                self.news.set_disk_refusal(Some(cause))
             }
             _ => {}
         }

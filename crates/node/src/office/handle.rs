@@ -56,15 +56,15 @@ impl Handle {
 
     /// `memory` is held until the office has taken the content.
     pub async fn accept(&self, drafts: Vec<Draft>, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
-        self.request(Wish::Apply(Command::Accept(drafts)), memory).await
+        self.request(Wish::Apply(Command::Accept(drafts).into()), memory).await
     }
 
     pub async fn collect(&self, ids: Vec<MessageId>) -> Answer<()> {
-        Ok(self.request(Wish::Apply(Command::Collect(ids)), ()).await?.map(drop))
+        Ok(self.request(Wish::Apply(Command::Collect(ids).into()), ()).await?.map(drop))
     }
 
     pub async fn cancel(&self, id: MessageId) -> Answer<()> {
-        Ok(self.request(Wish::Apply(Command::Cancel(id)), ()).await?.map(drop))
+        Ok(self.request(Wish::Apply(Command::Cancel(id).into()), ()).await?.map(drop))
     }
 
     pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {

@@ -5,7 +5,7 @@ use super::bodies::{self, Pins};
 use super::cipher::{Cipher, DiskKey, encode};
 use super::database::{self, Database, NewDatabase, Schema, for_each};
 use super::recover::{FIRST_STORE_MARK, read_live_rows};
-use super::{Error, Result, upgrade};
+use super::{Error, Result, rebuild, rekey, upgrade};
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
@@ -144,12 +144,12 @@ pub fn restore(
         }
         totals.header.standing = Standing::Old;
         db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
-        db.change("UPDATE keyring SET row = ?", [db.cipher.keyring(key)])?;
-        new.finish(db.into_connection())
+        new.finish(db.into_connection())?;
+        recovery_key.map_or(Ok(()), |recovery_key| rekey(dir, (owner, key), recovery_key))
     });
     restored.inspect_err(|_| {
         // A released backup is not encrypted.
-        fs::read_dir(dir).into_iter().flatten().flatten().for_each(|file| drop(upgrade::shred(&file.path())));
+        fs::read_dir(dir).into_iter().flatten().flatten().for_each(|file| drop(rebuild::shred(&file.path())));
     })
 }
 

@@ -1,7 +1,7 @@
 //! Encryption at rest.
 //!
-//! A store has a random key of its own, which it keeps under the office's [`DiskKey`]. Giving a store to a successor so
-//! rewrites one row. The cipher is AES-256-GCM-SIV: a nonce that a cloned machine repeats shows only that two texts are equal.
+//! A store has a random key of its own, which it keeps under the office's [`DiskKey`]. The cipher is AES-256-GCM-SIV,
+//! in which a nonce that a cloned machine repeats shows only that two texts are equal.
 
 use super::{Error, Result};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};

@@ -2,6 +2,7 @@
 
 use super::bodies::space;
 use super::rows::{Record, RecordKey, Totals};
+use super::shared_bodies::RepeatedBodies;
 use super::{Error, Result, Store};
 use rusqlite::Params;
 use splitmesh_flow::Ledger;
@@ -32,6 +33,9 @@ pub struct Commit<'a> {
     /// Those in which a message has settled.
     pub(super) spans: BTreeSet<u64>,
     pub(super) progressed: Vec<MessageId>,
+    pub(super) repeated_bodies: RepeatedBodies,
+    /// The counts that it has changed.
+    pub(super) sharers: BTreeMap<u64, u64>,
     changes_before: u64,
     is_forced: bool,
 }
@@ -84,6 +88,8 @@ impl Store {
             last_ledger: None,
             spans: BTreeSet::new(),
             progressed: Vec::new(),
+            repeated_bodies: RepeatedBodies::default(),
+            sharers: BTreeMap::new(),
             is_forced: false,
         })
     }
@@ -98,6 +104,7 @@ impl Commit<'_> {
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             limits: self.store.limits.outbox,
         };
+        self.repeated_bodies = RepeatedBodies::of(command);
         store::apply(self, &context, command)
     }
 
@@ -134,6 +141,13 @@ impl Commit<'_> {
         self.store.commit_count.note(self.totals.commits);
         self.store.totals = self.totals;
         self.store.backlogs.extend(mem::take(&mut self.backlogs));
+        for (offset, sharers) in mem::take(&mut self.sharers) {
+            if sharers == 0 {
+                self.store.sharers.remove(&offset)
+            } else {
+                self.store.sharers.insert(offset, sharers)
+            };
+        }
         self.freed.drain(..).for_each(|bytes| self.store.bodies.release(bytes));
         Ok(mem::take(&mut self.progressed))
     }

@@ -19,11 +19,11 @@ pub type DocumentEdit = (String, Option<Vec<u8>>);
 #[derive(Serialize, Deserialize, PartialEq)]
 pub struct Document {
     pub name: String,
-    place: Place,
+    pub place: Place,
 }
 
 #[derive(Serialize, Deserialize, PartialEq)]
-enum Place {
+pub enum Place {
     InRow(Vec<u8>),
     InBodies(Extent),
 }
@@ -65,6 +65,7 @@ impl Database {
 impl Commit<'_> {
     /// Makes all of the edits, or refuses all. Deleting needs no room.
     pub fn edit_documents(&mut self, edits: &[DocumentEdit]) -> Result<Option<Refusal>> {
+        self.repeated_bodies = Default::default();
         let added = edits.iter().filter_map(|(_, bytes)| Some(bytes.as_ref()?.len() as u64)).reduce(|a, b| a + b);
         if let Some(cause) = added.map(|bytes| self.lacks_room(bytes)).transpose()?.flatten() {
             return Ok(Some(Refusal::NoRoom(cause)));

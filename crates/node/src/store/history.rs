@@ -9,6 +9,7 @@ mod lanes;
 mod pack;
 
 pub use block::{Block, Kind, Settled};
+pub use pack::index_rows;
 
 use super::database::Database;
 use super::rows::{SentRow, Stage};

@@ -1,12 +1,12 @@
 //! Starting from what is on disk. Nothing is changed until all of it has been checked.
 
-use super::bodies::{self, Bodies};
+use super::bodies::{self, Bodies, Extent};
 use super::cipher::DiskKey;
 use super::commit_count::{self, CommitCount};
 use super::database::{self, Database, NewDatabase, blob, misfiled};
 use super::documents::Document;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
-use super::{Error, Limits, Result, Store, upgrade};
+use super::{Error, Limits, Result, Store, rebuild, upgrade};
 use crate::net::Clock;
 use rangemap::RangeSet;
 use rusqlite::Row;
@@ -14,6 +14,7 @@ use rusqlite::types::ValueRef;
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Standing, Stored};
 use splitmesh_roster::{NetworkId, OfficeId};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
@@ -28,7 +29,7 @@ impl Store {
         incarnation: Incarnation,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
-        upgrade::resume(dir)?;
+        rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, Standing::First)?, key)?;
         let mut totals = db.totals()?;
@@ -41,8 +42,8 @@ impl Store {
         }
         let commit_count = CommitCount::open(dir, totals.commits)?;
         let mut used = RangeSet::new();
-        let mut stored = read_live_rows(&db, &totals, |bytes| used.insert(bodies::blocks(bytes)))?;
-        upgrade::shred(&dir.join(FIRST_STORE_MARK))?;
+        let (mut stored, sharers) = read_live_rows(&db, &totals, |bytes| used.insert(bodies::blocks(bytes)))?;
+        rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         database::make_log_durable(dir)?;
         let store = Self {
             dir: dir.to_owned(),
@@ -54,6 +55,7 @@ impl Store {
             commit_count,
             totals,
             backlogs: std::mem::take(&mut stored.backlogs),
+            sharers,
             packing: Default::default(),
             checkpointed: totals.commits,
             doubt: None,
@@ -87,14 +89,24 @@ fn ensure_database(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey) -> R
 }
 
 /// Checks everything that delivery and order rest on, and tells `in_use` of the content that it names.
-/// History is checked when it is read.
-pub(super) fn read_live_rows(db: &Database, totals: &Totals, mut in_use: impl FnMut(Range<u64>)) -> Result<Stored> {
+/// It counts the sharers of each shared body too. History is checked when it is read.
+pub(super) fn read_live_rows(
+    db: &Database,
+    totals: &Totals,
+    mut in_use: impl FnMut(Range<u64>),
+) -> Result<(Stored, BTreeMap<u64, u64>)> {
+    let mut sharers = BTreeMap::new();
     let mut stored = Stored { header: totals.header, ..Stored::default() };
     database::scan(db, OutboxRow::TABLE, totals.header.outbox_messages, |columns| {
         let is_queued = columns.get_ref("queue")? != ValueRef::Null;
         if is_queued {
             let row: OutboxRow = checked(db, columns)?;
             row.stored_bytes().for_each(&mut in_use);
+            if let Some(body) = row.shared_body.map(Extent::bytes)
+                && *sharers.entry(body.start).and_modify(|sharers| *sharers += 1).or_insert(1) == 1
+            {
+                in_use(body);
+            }
             stored.add_outgoing(&row.message);
         }
         Ok(is_queued)
@@ -102,21 +114,28 @@ pub(super) fn read_live_rows(db: &Database, totals: &Totals, mut in_use: impl Fn
     scan(db, totals.header.inbox_messages, |row: InboxRow| {
         in_use(row.content.bytes());
         stored.add_incoming(&row.message);
+        Ok(())
     })?;
-    scan(db, totals.documents, |document: Document| document.stored_bytes().into_iter().for_each(&mut in_use))?;
-    scan(db, totals.records, |record| match record {
-        Record::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
-        Record::Contact(peer, contact) => stored.contacts.push((peer, contact)),
-        Record::Start(start) => stored.starts.push(start),
+    scan(db, totals.documents, |document: Document| {
+        document.stored_bytes().into_iter().for_each(&mut in_use);
+        Ok(())
+    })?;
+    scan(db, totals.records, |record| {
+        match record {
+            Record::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
+            Record::Contact(peer, contact) => stored.contacts.push((peer, contact)),
+            Record::Start(start) => stored.starts.push(start),
+        }
+        Ok(())
     })?;
     stored.cursors.sort_unstable_by_key(|(queue, _)| *queue);
     stored.contacts.sort_unstable_by_key(|(peer, _)| *peer);
     stored.starts.sort_unstable_by_key(|start| start.number);
-    Ok(stored)
+    Ok((stored, sharers))
 }
 
-fn scan<T: Filed>(db: &Database, expected: u64, mut visit: impl FnMut(T)) -> Result<()> {
-    database::scan(db, T::TABLE, expected, |columns| checked(db, columns).map(&mut visit).map(|()| true))
+pub(super) fn scan<T: Filed>(db: &Database, expected: u64, mut visit: impl FnMut(T) -> Result<()>) -> Result<()> {
+    database::scan(db, T::TABLE, expected, |columns| checked(db, columns).and_then(&mut visit).map(|()| true))
 }
 
 fn checked<T: Filed>(db: &Database, columns: &Row) -> Result<T> {

@@ -60,6 +60,8 @@ pub struct OutboxRow {
     pub(super) message: Outgoing,
     pub(super) channel: Option<String>,
     pub(super) content: StoredContent,
+    /// The body, if other messages have the same. `content` then has only the envelope.
+    pub(super) shared_body: Option<Extent>,
     pub(super) keying: Option<StoredKeying>,
     pub(super) changed: Time,
 }
@@ -75,7 +77,7 @@ pub struct StoredKeying {
 }
 
 impl OutboxRow {
-    /// They are another's once it has settled.
+    /// Its own, without a shared body. They are another's once it has settled.
     pub(super) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
         std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()))
     }
@@ -130,7 +132,7 @@ impl SentRow {
 }
 
 impl From<OutboxRow> for SentRow {
-    fn from(OutboxRow { message, channel, content, keying, changed }: OutboxRow) -> Self {
+    fn from(OutboxRow { message, channel, content, keying, changed, .. }: OutboxRow) -> Self {
         Self {
             id: message.id,
             order: message.order,

@@ -24,7 +24,10 @@ impl Commit<'_> {
 
     fn read_message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
         let id = row.message.id;
-        let content = self.store.bodies.file().read_content(id, row.content)?;
+        let mut content = self.store.bodies.file().read_content(id, row.content)?;
+        if let Some(body) = row.shared_body {
+            content.body = self.store.bodies.file().read(body, format_args!("the body of message {id}"))?.into();
+        }
         let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
         let key = Key::from_bytes(self.store.bodies.file().read(key, format_args!("the key of message {id}"))?);
         Ok((content, Some(Keying { sharing, shape, ledger: self.shared_ledger(ledger)?, key })))
@@ -55,7 +58,8 @@ impl Tables for Commit<'_> {
             return Ok(self.stall.clone());
         }
         let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
-        Ok((!disk.can_accept(bytes)).then(|| format!("only {} KiB of the disk are free", disk.free >> 10)))
+        Ok((!disk.can_accept(bytes.saturating_sub(self.repeated_bodies.saved_bytes)))
+            .then(|| format!("only {} KiB of the disk are free", disk.free >> 10)))
     }
 
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
@@ -63,8 +67,19 @@ impl Tables for Commit<'_> {
     }
 
     fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
-        let (channel, content) = (draft.content.envelope.channel.clone(), self.write_content(&draft.content)?);
-        self.store.db.insert(&OutboxRow { message: *message, channel, content, keying: None, changed: self.now })?;
+        let (shared_body, mut own) = (self.share_body(&draft.content.body)?, draft.content.clone());
+        if shared_body.is_some() {
+            own.body.clear();
+        }
+        let (content, channel) = (self.write_content(&own)?, own.envelope.channel);
+        self.store.db.insert(&OutboxRow {
+            message: *message,
+            channel,
+            content,
+            shared_body,
+            keying: None,
+            changed: self.now,
+        })?;
         draft.retry.map_or(Ok(()), |retry| keys::insert(&self.store.db, message.order, retry))
     }
 
@@ -94,6 +109,7 @@ impl Tables for Commit<'_> {
         // Setting a column rewrites its index entry, so `queue` is set only when it changes.
         let sql = if progress.is_settled() {
             self.freed.extend(row.stored_bytes());
+            row.shared_body.into_iter().for_each(|body| self.unshare_body(body));
             self.spans.insert(order / SPAN);
             "UPDATE sent SET stage = ?, deadline = ?, row = ?, queue = NULL WHERE ord = ?"
         } else {

@@ -1,74 +1,209 @@
-//! From the released formats, 1 and 2, which were not encrypted.
-//!
-//! A whole new store is built in a folder beside the old files. Once its database has its name the upgrade has happened,
-//! and the old files are overwritten with zeros and replaced. A crash before that leaves the old store as it was.
+//! From the released formats, 1 and 2, which were not encrypted. The store is rebuilt, and the old files are erased.
 
 mod conversations;
-mod copy;
 mod released;
 
 pub use released::schema as released_schema;
 
-use super::cipher::DiskKey;
-use super::database::{self, sync_folder};
-use super::{Result, bodies, commit_count};
-use rusqlite::Connection;
-use splitmesh_protocol::store::Standing;
+use super::bodies::{self, StoredContent};
+use super::cipher::{DiskKey, unchecksummed};
+use super::commit_count::CommitCount;
+use super::database::{self, blob, for_each, scan};
+use super::rebuild::{NewStore, rebuild};
+use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, Record, StoredKeying, Totals};
+use super::{Error, Result, keys};
+use conversations::{Conversations, RecordKey};
+use released::{BodyFile, RetryRow};
+use rusqlite::types::Value;
+use rusqlite::{Connection, OptionalExtension};
+use splitmesh_protocol::store::{Deadline, Header, Incoming, Outgoing, RetryKey, Standing};
+use splitmesh_protocol::{Incarnation, Stream};
 use splitmesh_roster::{NetworkId, OfficeId};
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use splitmesh_sharing::Shape;
 use std::path::Path;
 
-const FOLDER: &str = "upgrade";
+/// Stands for the shape of a message whose ledger is lost.
+const NO_SHAPE: Shape = Shape { codec: 0, n: 0, z: 0, k: 0, share_len: 0 };
+
+struct Copy<'a> {
+    old: &'a Connection,
+    old_bodies: BodyFile,
+    new: &'a mut NewStore,
+}
 
 /// Connects to the database in `dir`, upgrading it first if need be. An upgraded store gets this `standing`.
 pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, standing: Standing) -> Result<Connection> {
     let old = database::connect(dir)?;
-    if database::format(&old)? == database::FORMAT {
+    let format = database::format(&old)?;
+    if format == database::FORMAT {
         return Ok(old);
     }
     tracing::info!(format = database::FORMAT, "upgrading and encrypting the store");
-    let copied = copy::copy(old, dir, &dir.join(FOLDER), (owner, key), standing);
-    // After a failure, this gives back the disk that the attempt took.
-    let resumed = resume(dir);
-    copied.and(resumed)?;
+    let row: Vec<u8> = old.query_row("SELECT row FROM totals", [], |row| row.get(0))?;
+    let counts: released::Totals = unchecksummed(&row, "the row of totals")?;
+    if counts.owner != owner {
+        return Err(Error::Foreign);
+    }
+    CommitCount::open(dir, counts.commits)?;
+    let released::Totals { accepted, received, outbox_messages, outbox_bytes, inbox_messages, inbox_bytes, .. } =
+        counts;
+    let header = Header {
+        accepted,
+        received,
+        outbox_messages,
+        outbox_bytes,
+        inbox_messages,
+        inbox_bytes,
+        standing,
+        ..Header::default()
+    };
+    let totals = Totals { header, commits: counts.commits, running_time: counts.running_time, ..Totals::new(owner) };
+
+    let old_bodies = BodyFile(database::open_private(&dir.join(bodies::FILE))?);
+    rebuild(dir, key, totals, move |new| {
+        let mut copy = Copy { old: &old, old_bodies, new };
+        copy.live_rows(&counts)?;
+        copy.settled()?;
+        if format == 1 { copy.first_keys() } else { copy.history() }
+    })?;
     database::connect(dir)
 }
 
-/// Finishes an upgrade that has happened, and clears away one that has not.
-pub fn resume(dir: &Path) -> Result<()> {
-    let new = dir.join(FOLDER);
-    if !new.try_exists()? {
-        return Ok(());
+impl Copy<'_> {
+    fn live_rows(&mut self, counts: &released::Totals) -> Result<()> {
+        let mut conversations = Conversations::default();
+        scan(self.old, "outbox", counts.outbox_messages, |columns| {
+            let row: released::SentRow = unchecksummed(blob(columns, 0)?, OutboxRow::WHAT)?;
+            conversations.note_outgoing(row.id.run);
+            self.sent(row).map(|()| true)
+        })?;
+        scan(self.old, "inbox", counts.inbox_messages, |columns| {
+            self.received(unchecksummed(blob(columns, 0)?, InboxRow::WHAT)?).map(|()| true)
+        })?;
+        scan(self.old, "records", counts.records, |columns| {
+            let (key, value): (RecordKey, Vec<u8>) = unchecksummed(blob(columns, 0)?, Record::WHAT)?;
+            conversations.convert(key, &value)?.map_or(Ok(()), |record| self.record(&record)).map(|()| true)
+        })?;
+        let mut starts = conversations.starts();
+        self.new.totals.header.start = starts.pop();
+        starts.into_iter().try_for_each(|start| self.record(&Record::Start(start)))
     }
-    if new.join(database::FILE).try_exists()? {
-        sync_folder(&new)?;
-        sync_folder(dir)?;
-        shred(&dir.join(database::LOG_FILE))?;
-        shred(&dir.join(commit_count::FILE))?;
-        for file in [bodies::FILE, database::FILE] {
-            if new.join(file).try_exists()? {
-                shred(&dir.join(file))?;
-                fs::rename(new.join(file), dir.join(file))?;
+
+    fn record(&mut self, record: &Record) -> Result<()> {
+        self.new.totals.records += 1;
+        self.new.db.insert(record)
+    }
+
+    fn received(&mut self, old: released::InboxRow) -> Result<()> {
+        let read = self.old_bodies.content(old.id, old.content);
+        let (damaged, content) = (read.is_err(), self.new.copy_content(read)?);
+        let message = Incoming {
+            id: old.id,
+            order: old.position,
+            stream: Stream::DEFAULT,
+            position: old.id.seq,
+            body_len: old.content.body.len,
+            received_at_ms: None,
+            stored_by: old.stored_by,
+            in_doubt: old.redelivered,
+            damaged,
+        };
+        self.new.db.insert(&InboxRow { message, channel: None, sent_at_ms: None, content })
+    }
+
+    /// The envelope gains no field, so that a keyed message keeps its shares.
+    fn sent(&mut self, old: released::SentRow) -> Result<()> {
+        let is_settled = old.progress.is_settled();
+        let content = if is_settled {
+            StoredContent::default()
+        } else {
+            self.new.copy_content(self.old_bodies.content(old.id, old.content))?
+        };
+        let keying = old.key.map(|key| self.keying(&old, (!is_settled).then_some(key))).transpose()?;
+        let message = Outgoing {
+            id: old.id,
+            order: old.order,
+            stream: Stream::DEFAULT,
+            position: old.id.seq,
+            body_len: old.content.body.len,
+            sent_at_ms: old.accepted_at * 1000,
+            deadline: Deadline::Running(old.deadline),
+            keyed: keying.is_some(),
+            progress: old.progress,
+        };
+        self.new.db.insert(&OutboxRow {
+            message,
+            channel: None,
+            content,
+            shared_body: None,
+            keying,
+            changed: old.changed,
+        })
+    }
+
+    fn keying(&mut self, old: &released::SentRow, old_key: Option<released::Extent>) -> Result<StoredKeying> {
+        let key =
+            old_key.map(|key| self.new.copy_bytes(self.old_bodies.key(old.id, key))).transpose()?.unwrap_or_default();
+        let mut find = self.old.prepare_cached("SELECT row FROM ledgers WHERE ord = ?")?;
+        let row = find.query_row([old.order], |row| {
+            Ok(unchecksummed::<LedgerRow>(row.get_ref(0)?.as_blob().unwrap_or_default(), ""))
+        });
+        let ledger = row.optional()?.and_then(Result::ok).filter(|ledger| ledger.id == old.id);
+        if let Some(LedgerRow { ledger, .. }) = &ledger {
+            self.new.db.insert_ledger(old.order, 1, ledger)?;
+        }
+        let (sharing, shape) = ledger.map_or((Incarnation(0), NO_SHAPE), |ledger| (ledger.sharing, ledger.shape));
+        let exposure =
+            old.exposure.clone().ok_or_else(|| Error::damaged(format!("message {} has no exposure", old.id)))?;
+        Ok(StoredKeying { sharing, shape, exposure, key, ledger: old.order })
+    }
+
+    fn settled(&mut self) -> Result<()> {
+        for_each(self.old, ("SELECT row, ord, id, stage FROM settled", []), |columns| {
+            if let Ok(row) = unchecksummed(blob(columns, 0)?, OutboxRow::WHAT) {
+                return self.sent(row);
             }
-            sync_folder(dir)?;
-            sync_folder(&new)?;
+            let id = released::id_from_column(columns.get(2).unwrap_or_default());
+            let ([conversation, seq], recipient) =
+                (self.new.db.cipher.id_columns(id), self.new.db.cipher.recipient_column(id.to));
+            let sql = "INSERT OR IGNORE INTO sent VALUES (?, ?, ?, ?, ?, NULL, 0, NULL, x'')";
+            self.new
+                .db
+                .change(sql, [columns.get(1)?, conversation, seq, recipient, columns.get(3).unwrap_or(0)])
+                .map(drop)
+        })
+    }
+
+    /// A damaged key stays damaged, so that a repeat is refused and not sent twice.
+    fn key(&self, order: u64, sound: Option<RetryKey>, filed_under: [u8; 16]) -> Result<()> {
+        match sound {
+            Some(retry) => keys::insert(&self.new.db, order, retry),
+            None => keys::insert_row(&self.new.db, order, filed_under, &[]),
         }
     }
-    Ok(fs::remove_dir_all(new)?)
-}
 
-/// Overwrites a file with zeros and removes it, if it is there.
-pub fn shred(path: &Path) -> io::Result<()> {
-    if !path.try_exists()? {
-        return Ok(());
+    fn first_keys(&self) -> Result<()> {
+        for_each(self.old, ("SELECT row, ord, key FROM retries", []), |columns| {
+            let row = unchecksummed(blob(columns, 0)?, "").ok();
+            let sound = row.map(|RetryRow { key, fingerprint, .. }| RetryKey { key, fingerprint });
+            self.key(columns.get(1)?, sound, columns.get(2).unwrap_or_default())
+        })
     }
-    let (file, zeros) = (File::options().write(true).open(path)?, vec![0; 1 << 20]);
-    let len = file.metadata()?.len();
-    for offset in (0..len).step_by(zeros.len()) {
-        file.write_all_at(&zeros[..zeros.len().min((len - offset) as usize)], offset)?;
+
+    fn history(&self) -> Result<()> {
+        let cipher = &self.new.db.cipher;
+        for_each(self.old, ("SELECT row, ord FROM keys", []), |columns| {
+            let (row, order) = (blob(columns, 0)?, columns.get(1)?);
+            self.key(order, released::retry_key(order, row), row.first_chunk().copied().unwrap_or_default())
+        })?;
+        for_each(self.old, ("SELECT row, span, uncollected FROM history", []), |columns| {
+            let block = unchecksummed(blob(columns, 0)?, "").map(|block| cipher.seal(&released::upgrade_block(block)));
+            let values = (columns.get::<_, i64>(1)?, columns.get::<_, Value>(2)?, block.unwrap_or_default());
+            self.new.db.change("INSERT INTO history VALUES (?, ?, ?)", values).map(drop)
+        })?;
+        for_each(self.old, ("SELECT * FROM history_index", []), |columns| {
+            self.new.db.index_block((OfficeId(columns.get(0)?), columns.get(1)?, columns.get(2)?))
+        })?;
+        self.new.copy_plain_tables(self.old)
     }
-    file.sync_all()?;
-    fs::remove_file(path)
 }

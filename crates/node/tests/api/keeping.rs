@@ -1,6 +1,7 @@
 //! Damaged, restored and lost disks, as a client sees them.
 
 use crate::harness::{Network, Office, SAFE_FLEET, eventually, ids, noise};
+use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Tcp;
 use splitmesh_node::office;
 use std::fs;

@@ -1,8 +1,9 @@
 //! Single faults that once lost mail or gave a wrong answer.
 
 use crate::disk::{Call, Disk, Kind, Verdict};
-use crate::harness::{Network, SAFE_FLEET, eventually, ids, noise, text};
+use crate::harness::{Network, Office, SAFE_FLEET, eventually, ids, noise, text};
 use crate::on_faulty_disk;
+use std::os::unix::fs::FileExt;
 
 const BODIES: &str = "bodies";
 const LOG: &str = "store.db-wal";
@@ -99,4 +100,44 @@ fn a_failed_read_of_a_queued_message_is_tried_again() {
         assert_eq!((text(&outcome["state"]), disk.failures()), ("delivered".into(), 1), "{file}");
         assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
     }
+}
+
+#[test]
+fn a_damaged_body_in_the_inbox_is_fetched_again() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let sent: Vec<_> = (0..3).map(|n| sender.send("office-1", &noise(n, 10_000))).collect();
+    sender.await_state(&sent[2], "delivered");
+    flip_a_bit_in_the_first_body(&recipient);
+
+    for (n, id) in (0..).zip(&sent) {
+        let path = format!("/v1/inbox/{id}");
+        eventually("it can be read", || recipient.get(&path).status == 200);
+        assert!(recipient.get(&path).bytes(200) == noise(n, 10_000));
+    }
+    assert_eq!(ids(&recipient.list("/v1/inbox")), sent, "it keeps its place");
+    recipient.delete(&format!("/v1/inbox/{}", sent[0])).bytes(204);
+    sender.await_state(&sent[0], "collected");
+}
+
+#[test]
+fn a_damaged_message_that_is_removed_unread_is_not_called_collected() {
+    let network = Network::start(SAFE_FLEET);
+    let (mut sender, recipient) = (network.office(0), network.office(1));
+    let id = sender.send("office-1", &noise(0, 10_000));
+    sender.await_state(&id, "delivered");
+    sender.stop();
+    flip_a_bit_in_the_first_body(&recipient);
+    assert_ne!(recipient.get(&format!("/v1/inbox/{id}")).status, 200);
+    recipient.delete(&format!("/v1/inbox/{id}")).bytes(204);
+
+    sender.start().unwrap();
+    eventually("the sender hears", || sender.message(&id)["reason"] == "lost_by_recipient");
+}
+
+fn flip_a_bit_in_the_first_body(office: &Office) {
+    let bodies = std::fs::File::options().read(true).write(true).open(office.data().join(BODIES)).unwrap();
+    let mut byte = [0];
+    bodies.read_exact_at(&mut byte, 100).unwrap();
+    bodies.write_all_at(&[byte[0] ^ 1], 100).unwrap();
 }

@@ -2,7 +2,7 @@
 //!
 //! This binary defines the C library's file calls, so SQLite and the standard library both come through here, and the
 //! product needs no hook. It also keeps what a power cut would leave. As on Linux, a failed sync may drop the writes
-//! that it covered: they can still be read, and no later sync makes them durable.
+//! that it covered: they can still be read, and no later sync makes them durable. Names are durable at once.
 
 #![allow(unsafe_code)]
 
@@ -22,6 +22,7 @@ pub enum Kind {
     Read,
     Write,
     Sync,
+    /// Or the removal of a name.
     Rename,
 }
 
@@ -122,14 +123,22 @@ impl File {
     }
 }
 
-fn name(path: &Path) -> String {
-    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+/// The disk that `path` is on, and its name there.
+fn find(path: &Path) -> Option<(Arc<Mutex<State>>, String)> {
+    let disks = DISKS.lock();
+    let (dir, state) = path.ancestors().find_map(|dir| disks.get_key_value(dir))?;
+    Some((state.clone(), path.strip_prefix(dir).ok()?.to_string_lossy().into_owned()))
+}
+
+fn path_at<'a>(text: *const c_char) -> &'a Path {
+    // SAFETY: callers pass a C string that outlives their call.
+    Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(text) }.to_bytes()))
 }
 
 /// Makes the `real` call unless the script says otherwise. `note` is told of a call that took effect.
 fn intercept(path: &Path, kind: Kind, real: impl FnOnce() -> c_long, note: impl FnOnce(&mut State, &str)) -> c_long {
-    let Some(state) = path.ancestors().take(2).find_map(|dir| DISKS.lock().get(dir).cloned()) else { return real() };
-    let (mut state, call) = (state.lock(), Call { kind, file: name(path) });
+    let Some((state, file)) = find(path) else { return real() };
+    let (mut state, call) = (state.lock(), Call { kind, file });
     let verdict = (state.script)(&call);
     if verdict != Verdict::Fail {
         // A real sync would only cost time.
@@ -197,9 +206,15 @@ extern "C" fn fdatasync(fd: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
-    let path = |text| Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(text) }.to_bytes()));
     let real = || unsafe { libc::syscall(libc::SYS_renameat2, libc::AT_FDCWD, from, libc::AT_FDCWD, to, 0) };
-    intercept(path(from), Kind::Rename, real, |state, file| {
-        *state.file(&name(path(to))) = std::mem::take(state.file(file));
+    let new_name = find(path_at(to)).map(|(_, name)| name).unwrap_or_default();
+    intercept(path_at(from), Kind::Rename, real, |state, file| {
+        *state.file(&new_name) = std::mem::take(state.file(file))
     }) as c_int
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(path: *const c_char) -> c_int {
+    let real = || unsafe { libc::syscall(libc::SYS_unlinkat, libc::AT_FDCWD, path, 0) };
+    intercept(path_at(path), Kind::Rename, real, |state, file| drop(state.files.remove(file))) as c_int
 }

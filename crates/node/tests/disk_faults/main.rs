@@ -4,6 +4,10 @@ mod cases;
 mod disk;
 #[path = "../harness/mod.rs"]
 mod harness;
+#[path = "../released/mod.rs"]
+mod released;
+mod sweep;
+mod upgrade;
 
 use disk::Disk;
 use harness::{Network, Office};

@@ -60,7 +60,7 @@ impl Network {
         let (identity, roster) = (&self.founded.offices[n], &self.founded.roster);
         let token =
             Folder::at(dir.path()).create_office(identity, roster, &OfficeSettings { api, ..settings }).unwrap();
-        let mut office = Office { dir, client: Client::new(api, token), running: None, _port: port };
+        let mut office = Office { dir, client: Client::new(api, token), running: None, bug: None, _port: port };
         office.start().unwrap();
         office
     }
@@ -86,14 +86,19 @@ pub struct Office {
     pub dir: TempDir,
     client: Client,
     running: Option<(Waker, JoinHandle<anyhow::Result<()>>)>,
+    /// Planted at each start.
+    pub bug: Option<splitmesh_planted::Bug>,
     _port: socket2::Socket,
 }
 
 impl Office {
     pub fn start(&mut self) -> anyhow::Result<()> {
         let (tcp, dir) = (Tcp::new(None)?, self.dir.path().to_owned());
-        let waker = tcp.waker();
-        let thread = thread::spawn(move || splitmesh_node::office::run_with(&dir, tcp));
+        let (waker, bug) = (tcp.waker(), self.bug);
+        let thread = thread::spawn(move || {
+            splitmesh_planted::plant(bug);
+            splitmesh_node::office::run_with(&dir, tcp)
+        });
         eventually("the office listens", || thread.is_finished() || TcpStream::connect(self.address).is_ok());
         if thread.is_finished() {
             return thread.join().unwrap();

@@ -1,7 +1,7 @@
 //! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
 use super::{Block, SPAN, Settled, orders};
-use crate::store::database::{blob, for_each};
+use crate::store::database::{Database, blob, for_each};
 use crate::store::error::unless_damaged;
 use crate::store::rows::{Filed, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
 use crate::store::{Commit, Result};
@@ -118,12 +118,7 @@ impl Commit<'_> {
                 (cipher.recipient_column(to), order),
             )?;
         }
-        for &(to, order, seq) in wanted.difference(indexed) {
-            self.execute(
-                "INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)",
-                (cipher.recipient_column(to), order, seq),
-            )?;
-        }
+        wanted.difference(indexed).try_for_each(|&entry| self.store.db.index_block(entry))?;
         self.execute("DELETE FROM history WHERE span = ?", [span])?;
         if !messages.is_empty() {
             let uncollected = messages.iter().any(|message| Stage::from(message.row.progress) != Stage::Collected);
@@ -137,11 +132,18 @@ impl Commit<'_> {
 /// A block's rows in `history_index`: recipient, order and number.
 type Index = BTreeSet<(OfficeId, u64, u64)>;
 
+impl Database {
+    pub fn index_block(&self, (to, order, seq): (OfficeId, u64, u64)) -> Result<()> {
+        let values = (self.cipher.recipient_column(to), order, seq);
+        self.change("INSERT OR REPLACE INTO history_index VALUES (?, ?, ?)", values).map(drop)
+    }
+}
+
 fn index(messages: &[Settled]) -> Index {
     index_rows(messages.iter().map(|message| &message.row))
 }
 
-fn index_rows<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
+pub fn index_rows<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
     let mut firsts = BTreeMap::new();
     for SentRow { id, order, .. } in rows {
         firsts.entry((id.to, id.run)).or_insert((id.to, *order, id.seq));

@@ -38,8 +38,14 @@ fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
 
 #[test]
 fn another_key_opens_neither_and_a_successor_restores_with_the_recovery_key() {
-    let (dir, store, sent) = filled(10);
-    let mut backup = Vec::new();
+    let (dir, mut store, sent) = filled(20);
+    apply(&mut store, sent[10..15].iter().copied().map(settle));
+    pass(&mut store, 13 * HOUR);
+    apply(&mut store, sent[15..].iter().copied().map(settle));
+    let mut commit = store.begin().unwrap();
+    commit.edit_documents(&[("draft".into(), Some(noise("draft", 99)))]).unwrap();
+    commit.finish().unwrap();
+    let (mut backup, before, old_cipher) = (Vec::new(), everything(&store), store.db.cipher.clone());
     store.backups().write(&mut backup).unwrap();
     drop(store);
     let open_with = |dir: &TempDir, key| Store::open(dir.path(), (OWNER, key), Incarnation(2), LIMITS);
@@ -52,5 +58,11 @@ fn another_key_opens_neither_and_a_successor_restores_with_the_recovery_key() {
     restore_with(OWNER, Some(&KEY)).unwrap();
     assert!(matches!(open_with(&copy, &KEY), Err(Error::WrongKey)));
     let mut restored = open_with(&copy, &SUCCESSORS_KEY).unwrap().0;
-    assert!(sent.iter().all(|&id| is_intact(&mut restored, id)));
+    assert!(sent[..10].iter().all(|&id| is_intact(&mut restored, id)) && everything(&restored) == before);
+    assert!(matches!(accept(&mut restored, &[draft(12)]).unwrap()[..], [Admission::Repeat(id)] if id == sent[12]));
+    let reader = restored.reader().unwrap();
+    assert!(reader.sent(sent[12]).unwrap().is_some() && reader.document("draft").unwrap() == Some(noise("draft", 99)));
+    assert_eq!(reader.body(&reader.in_inbox(incoming(1)).unwrap().unwrap()).unwrap().unwrap(), content(1001).body);
+    let with_old_cipher = Database::open(copy.path(), old_cipher).unwrap();
+    assert!(with_old_cipher.totals().is_err(), "whoever took the old disk and key could read the new one");
 }

@@ -210,3 +210,29 @@ fn documents_outlive_a_restart_and_are_erased_when_replaced_or_deleted() {
     erase_all(&mut store);
     assert!(fs::read(dir.path().join(bodies::FILE)).unwrap().iter().all(|&byte| byte == 0));
 }
+
+#[test]
+fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
+    let ((dir, mut store), body) = (fresh(), bytes::Bytes::from(noise("bulletin", 200_000)));
+    let to_each =
+        |n| Draft { to: OfficeId(2 + n as u32), content: Content { body: body.clone(), ..content(n) }, ..draft(n) };
+    let sent: Vec<_> =
+        accept_all(&mut store, (0..20).map(to_each).collect()).iter().map(|message| message.id).collect();
+    assert!(store.totals().space < 300_000);
+    apply(&mut store, sent[..10].iter().copied().map(settle));
+    assert!(store.begin().unwrap().apply(&settle(sent[19])).is_ok(), "a commit that is dropped counts for nothing");
+    apply(&mut store, sent[10..15].iter().copied().map(settle));
+    drop(store);
+
+    rekey(dir.path(), (OWNER, &KEY), &KEY).unwrap();
+    let mut store = open(dir.path(), 2).unwrap().0;
+    assert!(store.totals().space < 300_000);
+    apply(&mut store, sent[15..19].iter().copied().map(settle));
+    erase_all(&mut store);
+    assert!(load(&mut store, sent[19]).unwrap().content.body == body);
+    apply(&mut store, [settle(sent[19])]);
+    erase_all(&mut store);
+    assert!(
+        store.totals().space == 0 && fs::read(dir.path().join(bodies::FILE)).unwrap().iter().all(|&byte| byte == 0)
+    );
+}

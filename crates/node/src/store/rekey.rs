@@ -1,0 +1,97 @@
+//! Gives a store to a successor. All of it is encrypted afresh, since the old key may be in a thief's hands.
+
+use super::bodies::BodyFile;
+use super::cipher::DiskKey;
+use super::commit_count::CommitCount;
+use super::database::{self, Database, blob, for_each};
+use super::documents::{Document, Place};
+use super::history::{self, Block};
+use super::rebuild::{self, NewStore};
+use super::recover::{read_live_rows, scan};
+use super::rows::{Filed, InboxRow, OutboxRow, Record};
+use super::{Error, Result, keys};
+use splitmesh_flow::Ledger;
+use splitmesh_protocol::store::RetryKey;
+use splitmesh_roster::{NetworkId, OfficeId};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does.
+pub fn rekey(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey), recovery_key: &DiskKey) -> Result<()> {
+    rebuild::resume(dir)?;
+    let old = Database::unlock(database::connect(dir)?, recovery_key)?;
+    let totals = old.totals()?;
+    if totals.owner != owner {
+        return Err(Error::Foreign);
+    }
+    CommitCount::open(dir, totals.commits)?;
+    read_live_rows(&old, &totals, drop)?;
+    let bodies = BodyFile::open(dir, old.cipher.clone())?;
+    rebuild::rebuild(dir, key, totals, move |new| {
+        copy_sent(&old, &bodies, new)?;
+        scan(&old, totals.header.inbox_messages, |row: InboxRow| {
+            let content = new.copy_content(bodies.read_content(row.message.id, row.content))?;
+            new.db.insert(&InboxRow { content, ..row })
+        })?;
+        scan(&old, totals.documents, |mut document: Document| {
+            if document.stored_bytes().is_some() {
+                document.place = Place::InBodies(new.copy_bytes(document.read(&bodies))?);
+            }
+            new.db.insert(&document)
+        })?;
+        scan(&old, totals.records, |record: Record| new.db.insert(&record))?;
+        copy_history(&old, new)
+    })
+}
+
+/// Visits the rows of a query that are sound. The others could not be filed under the new key.
+fn for_each_sound<T: serde::de::DeserializeOwned>(
+    old: &Database,
+    sql: &str,
+    mut visit: impl FnMut(T, &rusqlite::Row) -> Result<()>,
+) -> Result<()> {
+    for_each(old, (sql, []), |columns| match old.cipher.unseal(blob(columns, 0)?, "a row of the history") {
+        Ok(row) => visit(row, columns),
+        Err(error) => {
+            tracing::warn!(%error, "a damaged row is left out");
+            Ok(())
+        }
+    })
+}
+
+fn copy_sent(old: &Database, bodies: &BodyFile, new: &mut NewStore) -> Result<()> {
+    let mut shared_bodies = BTreeMap::new();
+    for_each_sound(old, &format!("SELECT row FROM {}", OutboxRow::TABLE), |mut row: OutboxRow, _| {
+        if row.message.progress.is_settled() {
+            return new.db.insert(&row);
+        }
+        row.content = new.copy_content(bodies.read_content(row.message.id, row.content))?;
+        if let Some(keying) = &mut row.keying {
+            keying.key = new.copy_bytes(bodies.read(keying.key, format_args!("a key")))?;
+        }
+        if let Some(body) = &mut row.shared_body {
+            let start = body.bytes().start;
+            let copied = shared_bodies.get(&start).copied();
+            *body = copied.map_or_else(|| new.copy_bytes(bodies.read(*body, format_args!("a body"))), Ok)?;
+            shared_bodies.insert(start, *body);
+        }
+        new.db.insert(&row)
+    })?;
+    for_each_sound(old, "SELECT row, users FROM ledgers", |(number, ledger): (u64, Ledger), columns| {
+        new.db.insert_ledger(number, columns.get(1)?, &ledger)
+    })
+}
+
+fn copy_history(old: &Database, new: &NewStore) -> Result<()> {
+    for_each_sound(old, "SELECT row, span, uncollected FROM history", |block: Block, columns| {
+        let values = (block.span, columns.get::<_, bool>(2)?, new.db.cipher.seal(&block));
+        new.db.change("INSERT INTO history VALUES (?, ?, ?)", values)?;
+        history::index_rows(&block.rows().unwrap_or_default())
+            .into_iter()
+            .try_for_each(|entry| new.db.index_block(entry))
+    })?;
+    for_each_sound(old, "SELECT row FROM keys", |(order, key, fingerprint), _| {
+        keys::insert(&new.db, order, RetryKey { key, fingerprint })
+    })?;
+    new.copy_plain_tables(old)
+}

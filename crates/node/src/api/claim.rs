@@ -2,11 +2,12 @@
 
 use super::access::Access;
 use super::error::{Error, Result};
-use super::inbox::{Selection, entry};
+use super::inbox::{self, Selection};
 use super::leases::{Lease, Queue};
 use super::params::{Query, Seconds};
 use super::types::{InboxEntry, Messages};
 use super::{Api, App};
+use crate::store::{InboxFilter, InboxRow, Reader};
 use axum::Json;
 use futures_util::future::select;
 use serde::Deserialize;
@@ -43,9 +44,9 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
     let (mut arrivals, mut collections) = (api.office.news.inbox.subscribe(), api.leases.collected.subscribe());
     loop {
         let now = Instant::now();
-        let messages = take(&api, &selection, limit, now, now + lease)?;
-        if !messages.is_empty() || now >= end {
-            return Ok(Json(Messages { messages }));
+        let rows = take(&api, &selection, limit, now, now + lease)?;
+        if !rows.is_empty() || now >= end {
+            return Ok(Json(Messages { messages: inbox::entries(&api, &rows).await? }));
         }
         let next_expiry = api.leases.lock().values().map(|lease| lease.until).filter(|until| *until > now).min();
         let news = (pin!(arrivals.changed()), pin!(collections.changed()));
@@ -54,40 +55,36 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
     }
 }
 
-fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Instant) -> Result<Vec<InboxEntry>> {
-    let mut leases = api.leases.lock();
-    forget_collected(api, &mut leases)?;
-    let is_held =
-        |queue: &Queue| leases.get(queue).is_some_and(|lease| !lease.messages.is_empty() && now < lease.until);
-    let (mut rows, mut after) = (Vec::new(), Some(0));
-    while let Some(position) = after.filter(|_| rows.len() < limit) {
-        let page = selection.page(api, Some(position), 500)?;
-        let queue =
-            |(row, _): &(crate::store::InboxRow, _)| (row.message.id.from, super::types::DEFAULT_CHANNEL.into());
-        rows.extend(page.items.into_iter().filter(|item| !is_held(&queue(item))));
-        after = page.resume_after;
+/// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
+fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Instant) -> Result<Vec<InboxRow>> {
+    let (mut leases, reader) = (api.leases.lock(), api.office.reader());
+    forget_collected(&reader, &mut leases)?;
+    let mut taken = Vec::new();
+    for head in reader.inbox_heads(selection.channels.as_deref())? {
+        let queue = (head.message.id.from, head.channel);
+        let earlier = leases.get(&queue);
+        let is_held = earlier.is_some_and(|lease| !lease.messages.is_empty() && now < lease.until);
+        if taken.len() == limit || is_held || selection.from.is_some_and(|from| from != queue.0) {
+            continue;
+        }
+        let channels = Some(std::slice::from_ref(&queue.1));
+        let filter = InboxFilter { channels, from: Some(queue.0), ..InboxFilter::default() };
+        let mut rows = reader.list_inbox(filter, limit - taken.len())?;
+        let handed_out = earlier.map(|lease| lease.furthest);
+        for row in &mut rows {
+            row.message.in_doubt |= handed_out.is_some_and(|(order, _)| row.message.order <= order);
+        }
+        if let Some(furthest) = rows.last().map(|row| (row.message.order, row.message.id)).max(handed_out) {
+            let messages = rows.iter().map(|row| row.message.id).collect();
+            leases.insert(queue, Lease { messages, until, furthest });
+        }
+        taken.extend(rows);
     }
-    rows.truncate(limit);
-
-    let mut taken: HashMap<Queue, Lease> = HashMap::new();
-    let mut entries = Vec::new();
-    for (row, envelope) in rows {
-        let mut entry = entry(api, &row, envelope);
-        let queue = (row.message.id.from, entry.channel.clone());
-        let earlier = leases.get(&queue).map(|lease| lease.furthest);
-        entry.redelivered |= earlier.is_some_and(|(position, _)| row.message.order <= position);
-        let furthest = earlier.unwrap_or((row.message.order, row.message.id)).max((row.message.order, row.message.id));
-        let lease = taken.entry(queue).or_insert(Lease { messages: Vec::new(), until, furthest });
-        lease.messages.push(row.message.id);
-        lease.furthest = furthest;
-        entries.push(entry);
-    }
-    leases.extend(taken);
-    Ok(entries)
+    taken.sort_by_key(|row| row.message.order);
+    Ok(taken)
 }
 
-fn forget_collected(api: &Api, leases: &mut HashMap<Queue, Lease>) -> Result<()> {
-    let reader = api.office.reader();
+fn forget_collected(reader: &Reader, leases: &mut HashMap<Queue, Lease>) -> Result<()> {
     let mut finished = Vec::new();
     for (queue, lease) in leases.iter_mut() {
         while let Some(&id) = lease.messages.last()

@@ -57,7 +57,10 @@ impl Error {
         match failure {
             Failure::Refused(Refusal::KeyConflict(index)) => Self::new(
                 Code::IdempotencyConflict,
-                format!("the idempotency key of message {} was used for other bytes, recipient or batch", index + 1),
+                format!(
+                    "the idempotency key of message {} was used for other bytes, recipient, channel or batch",
+                    index + 1
+                ),
             ),
             Failure::Refused(Refusal::OutboxFull) => {
                 Self::new(Code::OutboxFull, format!("the outbox is full: {advice}"))

@@ -3,9 +3,9 @@
 use super::access::Access;
 use super::download::{self, CHUNK};
 use super::error::{Error, Result};
-use super::listing::{self, Page, Source};
-use super::params::{self, Id, Query, Seconds};
-use super::types::{Code, DEFAULT_CHANNEL, Ids, InboxEntry};
+use super::listing::{self, Order, Page, Source};
+use super::params::{self, Channel, Id, Query, Seconds};
+use super::types::{Code, Ids, InboxEntry};
 use super::{Api, App};
 use crate::store::{self, InboxFilter, InboxRow};
 use axum::body::Body;
@@ -15,21 +15,25 @@ use serde::Deserialize;
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
-use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 const MAX_ID_LIST: usize = 1 << 20;
+/// How long a request waits for a damaged message to be fetched again.
+const HEALING: Duration = Duration::from_secs(10);
+/// Where RFC 3339 ends.
+const YEAR_10000_MS: u64 = 253_402_300_800_000;
 /// The sender's content type and file name never reach a header, so a browser can only save the bytes.
 const AS_ATTACHMENT: [(HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, "attachment")];
 
 /// The part of the inbox that a request asks for and its token opens.
 pub struct Selection {
-    channels: Option<BTreeSet<String>>,
-    from: Option<OfficeId>,
+    pub channels: Option<Vec<Channel>>,
+    pub from: Option<OfficeId>,
 }
 
 impl Selection {
@@ -37,42 +41,54 @@ impl Selection {
         let from = from.map(|name| params::office(api, &name)).transpose()?;
         Ok(Self { channels: params::channels(access, channel)?, from })
     }
-
-    pub fn page(&self, api: &Api, after: Option<u64>, asked: usize) -> Result<Page<(InboxRow, Envelope)>> {
-        let rows = api.office.reader().list_inbox(InboxFilter { after, ..InboxFilter::default() }, asked)?;
-        let resume_after = listing::resume_after(&rows, asked, |row| row.message.order);
-        let mut items = Vec::new();
-        for row in rows.into_iter().filter(|row| self.from.is_none_or(|from| from == row.message.id.from)) {
-            let is_wanted = |_: &Envelope| self.channels.as_ref().is_none_or(|names| names.contains(DEFAULT_CHANNEL));
-            items.extend(envelope(api, &row)?.filter(is_wanted).map(|envelope| (row, envelope)));
-        }
-        Ok(Page { items, resume_after })
-    }
 }
 
-/// `None` if the message has just been collected.
-fn envelope(api: &Api, row: &InboxRow) -> Result<Option<Envelope>> {
-    match api.office.reader().envelope(row) {
-        // It must not hide the rest of the list. Reading this message reports the damage.
-        Err(store::Error::Damaged(_)) => Ok(Some(Envelope::default())),
-        envelope => Ok(envelope?),
+/// Leaves out a message that has just been collected.
+///
+/// A read that finds damage has the office fetch the message again, so this waits a while for that.
+pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
+    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.news.inbox.subscribe());
+    let mut entries = Vec::with_capacity(rows.len());
+    for row in rows {
+        entries.extend(loop {
+            let envelope = api.office.reader().envelope(row);
+            if !matches!(envelope, Err(store::Error::Damaged(_))) {
+                break envelope?.map(|envelope| entry(api, row, envelope));
+            }
+            // Damage that is known already has had its wait, and must not slow every list.
+            if row.message.damaged || timeout_at(end, arrivals.changed()).await.is_err() {
+                break Some(InboxEntry { damaged: true, ..entry(api, row, Envelope::default()) });
+            }
+        });
     }
+    Ok(entries)
 }
 
-pub fn entry(api: &Api, row: &InboxRow, envelope: Envelope) -> InboxEntry {
-    let office = &api.office;
-    let sender_revoked = office.roster().office(row.message.id.from).is_some_and(|sender| sender.revoked);
+fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
+    let (office, message) = (&api.office, &row.message);
+    let sender_revoked = office.roster().office(message.id.from).is_some_and(|sender| sender.revoked);
     InboxEntry {
-        id: row.message.id.to_string(),
-        from: office.office_name(row.message.id.from),
-        bytes: row.message.body_len,
-        filename: envelope.filename,
-        content_type: envelope.content_type,
-        channel: DEFAULT_CHANNEL.into(),
+        id: message.id.to_string(),
+        from: office.office_name(message.id.from),
+        bytes: message.body_len,
+        filename,
+        content_type,
+        subject,
+        channel: params::channel_name(&row.channel),
+        priority: message.stream.priority(),
+        sent_at: row.sent_at_ms.and_then(rfc3339),
+        received_at: message.received_at_ms.and_then(rfc3339),
         sender_revoked,
-        cursor: format!("{:016x}-{}", office.incarnation.0, row.message.order),
-        redelivered: row.message.is_redelivered(office.incarnation),
+        damaged: message.damaged,
+        cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
+        redelivered: message.is_redelivered(office.incarnation),
     }
+}
+
+/// A sender may claim any time at all.
+fn rfc3339(unix_ms: u64) -> Option<String> {
+    let time = || SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
+    (unix_ms < YEAR_10000_MS).then(|| humantime::format_rfc3339_millis(time()).to_string())
 }
 
 #[derive(Deserialize)]
@@ -84,35 +100,36 @@ pub struct ListQuery {
     wait_s: Seconds,
     channel: Option<String>,
     from: Option<String>,
+    #[serde(default)]
+    order: Order,
 }
 
 struct Inbox {
     api: Arc<Api>,
     selection: Selection,
+    order: Order,
 }
 
 impl Inbox {
-    /// Waits until there is something to list, and gives the position to list from.
+    /// Waits until there is something to list, and gives the place to list from.
     async fn open(api: Arc<Api>, access: &Access, query: ListQuery) -> Result<(Self, Option<u64>)> {
         let selection = Selection::new(&api, access, query.channel, query.from)?;
         let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
-        let after = cursor.map(|cursor| position(cursor, api.office.incarnation)).transpose()?.flatten();
+        let after = cursor.map(|cursor| place(cursor, api.office.incarnation)).transpose()?.flatten();
         let (end, mut arrivals) = (query.wait_s.end_of_wait(), api.office.news.inbox.subscribe());
-        while Instant::now() < end && is_empty(&api, &selection, after)? {
+        let inbox = Self { api, selection, order: query.order };
+        while Instant::now() < end && inbox.rows(after, 1)?.is_empty() {
             let _ = timeout_at(end, arrivals.changed()).await;
-            access.confirm(&api)?;
+            access.confirm(&inbox.api)?;
         }
-        Ok((Self { api, selection }, after))
+        Ok((inbox, after))
     }
-}
 
-fn is_empty(api: &Api, selection: &Selection, mut after: Option<u64>) -> Result<bool> {
-    loop {
-        let page = selection.page(api, after, 1)?;
-        after = page.resume_after;
-        if after.is_none() || !page.items.is_empty() {
-            return Ok(page.items.is_empty());
-        }
+    fn rows(&self, after: Option<u64>, limit: usize) -> Result<Vec<InboxRow>> {
+        let Selection { channels, from } = &self.selection;
+        let newest_first = self.order == Order::Newest;
+        let filter = InboxFilter { channels: channels.as_deref(), from: *from, after, newest_first };
+        Ok(self.api.office.reader().list_inbox(filter, limit)?)
     }
 }
 
@@ -120,20 +137,19 @@ impl Source for Inbox {
     type Item = InboxEntry;
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxEntry>> {
-        let Page { items, resume_after } = self.selection.page(&self.api, after, asked)?;
-        let items = items.into_iter().map(|(row, envelope)| entry(&self.api, &row, envelope)).collect();
-        Ok(Page { items, resume_after })
+        let rows = self.rows(after, asked)?;
+        let resume_after = listing::resume_after(&rows, asked, |row| row.message.order);
+        Ok(Page { items: entries(&self.api, &rows).await?, resume_after })
     }
 }
 
-/// Another run may have had another disk, so its cursor starts the list again and can hide nothing.
-fn position(cursor: &str, run: Incarnation) -> Result<Option<u64>> {
+/// Another incarnation may have had another disk, so its cursor starts the list again and can hide nothing.
+fn place(cursor: &str, living: Incarnation) -> Result<Option<u64>> {
     let parsed = cursor
         .split_once('-')
-        .and_then(|(run, position)| Some((Incarnation(u64::from_str_radix(run, 16).ok()?), position.parse().ok()?)));
-    let (issued_by, position) =
-        parsed.ok_or_else(|| Error::bad_request("`after` must be a `cursor` from this list"))?;
-    Ok((issued_by == run).then_some(position))
+        .and_then(|(issuer, order)| Some((Incarnation(u64::from_str_radix(issuer, 16).ok()?), order.parse().ok()?)));
+    let (issuer, order) = parsed.ok_or_else(|| Error::bad_request("`after` must be a `cursor` from this list"))?;
+    Ok((issuer == living).then_some(order))
 }
 
 pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<Response> {
@@ -149,13 +165,13 @@ pub async fn bodies(api: App, access: Access, Query(query): Query<ListQuery>) ->
     let limit = query.limit;
     let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
     let mut entries = listing::Walk::new(inbox, after, limit);
-    let mut next = next_body(&api, &mut entries).await?;
+    let mut next = next_body(&api, &mut entries, HEALING).await?;
     let body = download::respond(|mut download| async move {
         while let Some((entry, (body, memory))) = next {
             download.prefix(&serde_json::to_vec(&entry).expect("an entry holds only what JSON can"));
             download.prefix(b"\n");
             download.send(body, memory, &api.downloads).await?;
-            next = next_body(&api, &mut entries).await.unwrap_or(None);
+            next = next_body(&api, &mut entries, Duration::ZERO).await.unwrap_or(None);
         }
         download.flush().await
     });
@@ -164,28 +180,49 @@ pub async fn bodies(api: App, access: Access, Query(query): Query<ListQuery>) ->
 
 type Loaded = (Vec<u8>, OwnedSemaphorePermit);
 
-async fn next_body(api: &Api, entries: &mut listing::Walk<Inbox>) -> Result<Option<(InboxEntry, Loaded)>> {
-    while let Some(entry) = entries.next().await? {
-        let row = api.office.reader().in_inbox(entry.id.parse().expect("an entry has an id"))?;
-        if let Some(row) = row
-            && let Some(loaded) = load(api, &row).await?
-        {
+async fn next_body(
+    api: &Api,
+    entries: &mut listing::Walk<Inbox>,
+    patience: Duration,
+) -> Result<Option<(InboxEntry, Loaded)>> {
+    while let Some(listed) = entries.next().await? {
+        let id = listed.id.parse().expect("an entry has an id");
+        let Some(loaded) = load(api, id, patience).await? else { continue };
+        if !listed.damaged {
+            return Ok(Some((listed, loaded)));
+        }
+        let healed = api.office.reader().in_inbox(id)?;
+        if let Some(entry) = self::entries(api, healed.as_slice()).await?.pop() {
             return Ok(Some((entry, loaded)));
         }
     }
     Ok(None)
 }
 
-/// `None` if the message has just been collected.
-async fn load(api: &Api, row: &InboxRow) -> Result<Option<Loaded>> {
-    let memory = api.downloads.reserve(row.message.body_len as usize).await?;
-    Ok(api.office.reader().body(row)?.map(|body| (body, memory)))
+/// `None` if the message is not in the inbox. `patience` is for a damaged one to be fetched again.
+async fn load(api: &Api, id: MessageId, patience: Duration) -> Result<Option<Loaded>> {
+    let (end, mut arrivals) = (Instant::now() + patience, api.office.news.inbox.subscribe());
+    let mut has_waited = false;
+    loop {
+        let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
+        if !(has_waited && row.message.damaged) {
+            let memory = api.downloads.reserve(row.message.body_len as usize).await?;
+            match api.office.reader().body(&row) {
+                Err(store::Error::Damaged(_)) => has_waited = true,
+                body => return Ok(body?.map(|body| (body, memory))),
+            }
+        }
+        if timeout_at(end, arrivals.changed()).await.is_err() {
+            let advice = "It is being fetched again from its sender, so try later. To collect it now would lose it";
+            return Err(Error::new(Code::Corrupt, format!("{id} is damaged on this office's disk. {advice}")));
+        }
+    }
 }
 
 pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResponse> {
     let absent = || Error::new(Code::UnknownMessage, format!("{id} is not in the inbox: it may have been collected"));
-    let row = opened(&api, &access, id)?.ok_or_else(absent)?;
-    let (bytes, memory) = load(&api, &row).await?.ok_or_else(absent)?;
+    opened(&api, &access, id)?.ok_or_else(absent)?;
+    let (bytes, memory) = load(&api, id, HEALING).await?.ok_or_else(absent)?;
     let length = [(header::CONTENT_LENGTH, bytes.len())];
     let body = if bytes.len() <= CHUNK {
         Body::from(bytes)
@@ -201,7 +238,7 @@ pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResp
 /// A message in the inbox, provided that the token opens its channel.
 fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxRow>> {
     let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
-    access.require_channel(None)?;
+    access.require_channel(row.channel.as_deref())?;
     Ok(Some(row))
 }
 

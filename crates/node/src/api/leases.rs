@@ -8,13 +8,13 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 /// A sender, and one of its channels.
-pub type Queue = (OfficeId, String);
+pub type Queue = (OfficeId, Option<String>);
 
 pub struct Lease {
     /// Claimed, and not yet seen to be collected.
     pub messages: Vec<MessageId>,
     pub until: Instant,
-    /// The latest message of this queue that any claim has been given, and its position.
+    /// The latest message of this queue that any claim has been given, and its order.
     pub furthest: (u64, MessageId),
 }
 

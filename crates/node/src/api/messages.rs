@@ -3,7 +3,7 @@
 use super::access::Access;
 use super::error::{Error, Result};
 use super::listing::{self, Order, Page, Source};
-use super::params::{self, Id, Query, Seconds};
+use super::params::{self, Channel, Id, Query, Seconds};
 use super::types::{Code, ExposureView, Message, OperatorShares, State};
 use super::{Api, App};
 use crate::store::{Filter, SentRow, Stage};
@@ -14,6 +14,7 @@ use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::Progress;
 use splitmesh_protocol::{Activity, MessageId};
 use splitmesh_roster::Roster;
+use splitmesh_sharing::Envelope;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use tokio::time::{Instant, timeout_at};
@@ -62,6 +63,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
 }
 
 fn message(api: &Api, row: &SentRow, (state, reason): Standing) -> Message {
+    let Envelope { filename, content_type, subject, .. } = api.office.reader().sent_envelope(row).unwrap_or_default();
     Message {
         id: row.id.to_string(),
         to: api.office.office_name(row.id.to),
@@ -70,7 +72,11 @@ fn message(api: &Api, row: &SentRow, (state, reason): Standing) -> Message {
         maybe_delivered: matches!(row.progress, Progress::Failed { maybe_delivered: true, .. }),
         exposure: row.exposure.as_ref().map(|exposure| exposure_view(exposure, &api.office.roster())),
         bytes: row.bytes(),
-        filename: api.office.reader().filename(row),
+        filename,
+        content_type,
+        subject,
+        channel: params::channel_name(&row.channel),
+        priority: row.priority,
         accepted_at: row.accepted_at,
         cursor: row.order.to_string(),
     }
@@ -89,6 +95,13 @@ fn row(api: &Api, id: MessageId) -> Result<SentRow> {
     api.office.reader().sent(id)?.ok_or_else(|| Error::new(Code::UnknownMessage, unknown()))
 }
 
+/// A sent message, provided that the token opens its channel.
+fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
+    let row = row(api, id)?;
+    access.require_channel(row.channel.as_deref())?;
+    Ok(row)
+}
+
 fn is_undecided(row: &SentRow) -> bool {
     matches!(row.progress, Progress::Pending | Progress::Overdue(_))
 }
@@ -101,18 +114,17 @@ pub struct ShowQuery {
 }
 
 pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
-    access.require_channel(None)?;
     let end = query.wait_s.end_of_wait();
     let mut watch = api.office.news.watch(id);
-    while Instant::now() < end && is_undecided(&row(&api, id)?) {
+    while is_undecided(&opened(&api, &access, id)?) && Instant::now() < end {
         let _ = timeout_at(end, watch.changed()).await;
+        access.confirm(&api)?;
     }
     view(&api, id).await.map(Json)
 }
 
 pub async fn cancel(api: App, access: Access, Id(id): Id) -> Result<Json<Message>> {
-    access.require_channel(None)?;
-    if is_undecided(&row(&api, id)?) {
+    if is_undecided(&opened(&api, &access, id)?) {
         api.office.cancel(id).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     }
     let view = view(&api, id).await?;
@@ -127,6 +139,7 @@ pub async fn cancel(api: App, access: Access, Id(id): Id) -> Result<Json<Message
 pub struct ListQuery {
     state: Option<State>,
     to: Option<String>,
+    channel: Option<String>,
     after: Option<String>,
     limit: Option<NonZeroUsize>,
     #[serde(default)]
@@ -134,12 +147,12 @@ pub struct ListQuery {
 }
 
 pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<Response> {
-    access.require_channel(None)?;
+    let channels = params::channels(&access, query.channel)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
     let after = query.after.map(|after| order_of(&api, &after)).transpose()?;
     let filter =
         Filter { channels: None, stage: query.state.map(stage), to, after, newest_first: query.order == Order::Newest };
-    listing::respond("messages", Sent { api: api.0, filter, state: query.state }, after, query.limit).await
+    listing::respond("messages", Sent { api: api.0, filter, channels, state: query.state }, after, query.limit).await
 }
 
 /// `after` is a message's cursor or its id.
@@ -154,6 +167,7 @@ pub fn order_of(api: &Api, after: &str) -> Result<u64> {
 struct Sent {
     api: Arc<Api>,
     filter: Filter<'static>,
+    channels: Option<Vec<Channel>>,
     state: Option<State>,
 }
 
@@ -161,7 +175,8 @@ impl Source for Sent {
     type Item = Message;
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
-        let rows = self.api.office.reader().list_sent(Filter { after, ..self.filter }, asked)?;
+        let filter = Filter { after, channels: self.channels.as_deref(), ..self.filter };
+        let rows = self.api.office.reader().list_sent(filter, asked)?;
         let items = (rows.iter().zip(standings(&self.api, &rows).await?))
             .filter(|(_, (state, _))| self.state.is_none_or(|wanted| wanted == *state))
             .map(|(row, standing)| message(&self.api, row, standing))

@@ -3,14 +3,13 @@
 use super::Api;
 use super::access::Access;
 use super::error::{Error, Result};
-use super::types::{Code, check_channel};
+use super::types::{Code, DEFAULT_CHANNEL, check_channel};
 use axum::extract::{self, FromRequestParts};
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::{NameError, OfficeId};
-use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -66,13 +65,23 @@ pub fn office(api: &Api, name: &str) -> Result<OfficeId> {
     })
 }
 
-pub fn channel(name: String) -> Result<String> {
-    check_channel(&name).map(|()| name).map_err(Error::bad_request)
+/// As the store and the envelope have it: `None` is the default channel.
+pub type Channel = Option<String>;
+
+pub fn channel(name: String) -> Result<Channel> {
+    check_channel(&name).map_err(Error::bad_request)?;
+    Ok(Some(name).filter(|name| name != DEFAULT_CHANNEL))
+}
+
+pub fn channel_name(channel: &Channel) -> String {
+    channel.as_deref().unwrap_or(DEFAULT_CHANNEL).to_owned()
 }
 
 /// The channels that a list covers: the one asked for, or else those of the token. `None` for all.
-pub fn channels(access: &Access, asked: Option<String>) -> Result<Option<BTreeSet<String>>> {
-    let Some(name) = asked.map(channel).transpose()? else { return Ok(access.channels().cloned()) };
-    access.require_channel(Some(&name))?;
-    Ok(Some(BTreeSet::from([name])))
+pub fn channels(access: &Access, asked: Option<String>) -> Result<Option<Vec<Channel>>> {
+    let Some(asked) = asked.map(channel).transpose()? else {
+        return access.channels().map(|names| names.iter().cloned().map(channel).collect()).transpose();
+    };
+    access.require_channel(asked.as_deref())?;
+    Ok(Some(vec![asked]))
 }

@@ -4,7 +4,8 @@ use super::access::Access;
 use super::error::{Error, Result};
 use super::messages;
 use super::params::{self, Query, Seconds};
-use super::types::{Code, Messages, Receipt, State};
+use super::piece::Piece;
+use super::types::{Code, Messages, Priority, Receipt, State, parse_name};
 use super::upload::Upload;
 use super::{Api, App};
 use crate::store::{among, retry_key};
@@ -14,7 +15,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{TryStreamExt, future};
 use serde::Deserialize;
-use splitmesh_protocol::store::{Admission, Content, Draft};
+use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
 use splitmesh_sharing::{Envelope, MAX_BODY};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -37,6 +38,9 @@ pub struct Options {
     pub filename: Option<String>,
     /// In place of the header, for clients that cannot choose theirs.
     pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: Option<String>,
+    pub priority: Option<Priority>,
 }
 
 pub async fn one(
@@ -104,11 +108,15 @@ pub async fn batch(
 
 fn part_options(part: &multer::Field<'_>, defaults: Options) -> Result<Options> {
     let header = |name| text(part.headers(), name);
+    let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
     Ok(Options {
         to: header("to")?.or(defaults.to).or(part.name().map(str::to_owned)),
         deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
         filename: part.file_name().map(str::to_owned).or(defaults.filename),
         content_type: defaults.content_type.or(header("content-type")?),
+        subject: header("subject")?.or(defaults.subject),
+        channel: header("channel")?.or(defaults.channel),
+        priority: header("priority")?.map(priority).transpose()?.or(defaults.priority),
     })
 }
 
@@ -124,7 +132,8 @@ fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, inde
 /// All that can be checked before the body is read.
 pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft> {
     let name = options.to.ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
-    access.require_channel(None)?;
+    let channel = options.channel.map(params::channel).transpose()?.flatten();
+    access.require_channel(channel.as_deref())?;
     let to = params::office(api, &name)?;
     let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
@@ -133,6 +142,9 @@ pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft
     let envelope = Envelope {
         filename: options.filename.filter(|name| !name.is_empty()),
         content_type: options.content_type,
+        subject: options.subject.filter(|subject| !subject.is_empty()),
+        channel,
+        priority: options.priority.unwrap_or_default(),
         ..Envelope::default()
     };
     envelope.validate().map_err(|error| Error::bad_request(error.to_string()))?;
@@ -141,7 +153,14 @@ pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft
 
 /// `key` comes from [`Access::own_key`].
 pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
-    draft.retry = key.map(|key| retry_key(key, &body));
+    let Envelope { channel, content_type, .. } = &draft.content.envelope;
+    // The same bytes on another channel, or as a piece of another file, are another message.
+    let piece = content_type.as_ref().filter(|text| text.parse::<Piece>().is_ok());
+    let bind = |retry: RetryKey, detail: &String| RetryKey {
+        fingerprint: retry_key(&retry.fingerprint, detail.as_bytes()).fingerprint,
+        ..retry
+    };
+    draft.retry = key.map(|key| channel.iter().chain(piece).fold(retry_key(key, &body), bind));
     draft.content.body = body.into();
     draft
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
+pub use splitmesh_sharing::Priority;
 use splitmesh_sharing::Shape;
 
 /// The channel of a message that names none.
@@ -51,7 +52,12 @@ pub struct Message {
     pub maybe_delivered: bool,
     pub exposure: Option<ExposureView>,
     pub bytes: u32,
+    /// These three are erased with the body.
     pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: String,
+    pub priority: Priority,
     /// Unix seconds.
     pub accepted_at: u64,
     pub cursor: String,
@@ -89,8 +95,15 @@ pub struct InboxEntry {
     pub bytes: u32,
     pub filename: Option<String>,
     pub content_type: Option<String>,
+    pub subject: Option<String>,
     pub channel: String,
+    pub priority: Priority,
+    /// RFC 3339. Both are `None` for mail that an earlier version stored.
+    pub sent_at: Option<String>,
+    pub received_at: Option<String>,
     pub sender_revoked: bool,
+    /// It is being fetched again, and until then may lack its file name, content type and subject.
+    pub damaged: bool,
     pub cursor: String,
     pub redelivered: bool,
 }

@@ -4,6 +4,7 @@
 mod harness;
 
 mod accepting;
+mod channels;
 mod crowding;
 mod delivering;
 mod keeping;

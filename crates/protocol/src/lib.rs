@@ -2,10 +2,12 @@
 //!
 //! Time and frames go in, and actions are polled out. Real nodes and the simulator drive the same code.
 
+mod conversation;
 mod driver;
 mod fair_queue;
 mod ids;
 mod job;
+mod lineage;
 mod link_manager;
 mod links;
 mod machine;

@@ -37,17 +37,16 @@ impl Gathered {
         self.lacking == 0
     }
 
-    /// Takes a share that it lacks, and returns the bytes that it had to allocate.
-    pub fn add(&mut self, index: u16, share: &[u8]) -> usize {
+    /// Takes a share that it lacks.
+    pub fn add(&mut self, index: u16, share: &[u8]) {
         let shares_per_block = BLOCK_LEN / self.share_len;
-        let starts_block = self.indices.len().is_multiple_of(shares_per_block);
-        let allocated = if starts_block { shares_per_block.min(self.lacking) * self.share_len } else { 0 };
-        self.blocks.extend(starts_block.then(|| Vec::with_capacity(allocated)));
+        if self.indices.len().is_multiple_of(shares_per_block) {
+            self.blocks.push(Vec::with_capacity(shares_per_block.min(self.lacking) * self.share_len));
+        }
         self.blocks.last_mut().into_iter().for_each(|block| block.extend_from_slice(share));
         self.have.insert(index);
         self.indices.push(index);
         self.lacking -= 1;
-        allocated
     }
 
     pub(super) fn shares(&self) -> Vec<(u16, &[u8])> {
@@ -63,7 +62,8 @@ mod tests {
     fn shares_of_any_length_come_back_under_their_indices_and_take_no_more_than_their_bytes() {
         for len in [1, 400, 10_000, STRIPE_LEN] {
             let mut gathered = Gathered::new(30, len);
-            let allocated: usize = (10..40).rev().map(|index| gathered.add(index, &vec![index as u8; len])).sum();
+            (10..40).rev().for_each(|index| gathered.add(index, &vec![index as u8; len]));
+            let allocated: usize = gathered.blocks.iter().map(Vec::capacity).sum();
             assert_eq!((gathered.is_enough(), gathered.have(), allocated), (true, &(10..40).collect(), 30 * len));
             assert!(gathered.shares().iter().all(|(index, share)| *share == vec![*index as u8; len]));
         }

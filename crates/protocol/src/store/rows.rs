@@ -216,6 +216,8 @@ impl Backlog {
 pub struct Contact {
     /// The last of the recipient's incarnations that was offered mail.
     pub incarnation: Option<Incarnation>,
+    /// The number of the sender's last start that made it an offer. It has seen no mail of a later one.
+    pub offered_by: u64,
     /// In each queue, an earlier incarnation may have shown the positions below this.
     pub doubts: Vec<(Stream, Incarnation, u64)>,
 }

@@ -1,3 +1,176 @@
+use crate::Time;
+
+const KIB: usize = 1 << 10;
+
 /// An office's conversations.
-#[derive(Clone, Debug, Default)]
-pub struct OfficeTuning {}
+#[derive(Clone, Debug)]
+pub struct OfficeTuning {
+    // Control frames.
+    /// Two operators, so that one jammer or one outage costs no time.
+    pub few_lanes: u8,
+    /// How often those lanes are used, on average, before new ones are picked.
+    pub lane_reuses: u8,
+    /// Lanes this close to the fastest are as good, and taking turns among them gets past a jammer.
+    pub nearly_as_fast_ms: u32,
+    /// Assumed for a site whose delay a peer has not reported.
+    pub far_ms: u16,
+    /// After an ask on few lanes has gone unanswered, all go on more lanes than there are jammers for this long.
+    pub stay_wide: Time,
+    /// Unanswered asks before a peer counts as unreachable.
+    pub tries: u32,
+    /// Added to the lanes' delays before an answer is late, and before a receipt is.
+    pub answer_grace: Time,
+    pub receipt_grace: Time,
+    /// Covers a satellite link, until the peer has said how far away it is.
+    pub unknown_distance: Time,
+    /// The most queueing that a late answer is taken to show.
+    pub longest_lag: Time,
+    /// The pauses between polls while nothing moves: the first, and the longest with and without mail to deliver.
+    pub first_poll: Time,
+    pub longest_poll_with_mail: Time,
+    pub longest_poll: Time,
+    /// However a peer answers, asks that get nowhere grow rare, starting from this pause.
+    pub least_poll_pause: Time,
+    /// Long enough for a prompt reader to collect, so that one receipt says both.
+    pub receipt_delay: Time,
+    /// While a long transfer arrives its sender is told so this often, since its asks may be queued behind its shares.
+    pub heartbeat: Time,
+    /// A peer tells those that it has heard from this recently when it loses links, so its report is good for as long.
+    pub report_life: Time,
+    /// A peer can provoke control frames, and a jammer challenges, so each gets one part in so many of the uplink.
+    pub uplink_parts_for_control: u32,
+    pub uplink_parts_for_challenges: u32,
+    /// All that goes to peers who have yet to answer gets one part in so many.
+    pub uplink_parts_for_probes: u32,
+    /// Each of those parts may be saved up for this long.
+    pub burst: Time,
+    /// An absent peer is probed after one part in so many of the time that it has been away.
+    pub absence_parts_for_probe: u32,
+    /// A peer that knows this office greets it on its return, so it can be probed more rarely than one that does not.
+    pub longest_probe_of_acquaintance: Time,
+    pub longest_probe_of_stranger: Time,
+
+    // Credit.
+    /// What a sender may have on its way without credit: about what a field link sends in one round trip.
+    pub first_window: usize,
+    /// What urgent mail may have on its way, whatever the credit.
+    pub urgent_window: usize,
+    /// Credit covers this much time at the rate that a sender's shares arrive, and all credit as much of the downlink.
+    pub horizon: Time,
+    /// The least credit worth giving: a few of the largest frames.
+    pub least_credit: usize,
+    /// Credit that brings no share for this long lapses, and a transfer that gains none can be evicted.
+    pub idle_credit: Time,
+    /// A transfer that gains no share for this long is dropped even if nobody needs the room.
+    pub idle_transfer: Time,
+    /// First windows are closed for this long after one did not fit, and senders remember that for as long.
+    pub crowding: Time,
+    /// Shares that stopped arriving less than this long ago may only be queued.
+    pub stall: Time,
+    /// Of an office's memory, the part for sending. The rest is for receiving.
+    pub sending_percent: usize,
+
+    // Sending.
+    /// Assumed of a link whose rate is not known.
+    pub nominal_kbit_s: u32,
+    /// Messages are keyed only this far ahead of the link, so that their plans are fresh and they can still be cancelled.
+    pub key_lead: Time,
+    /// Transfers that are being split or keyed at once, for one peer and priority. What comes meanwhile joins a train.
+    pub preparing: usize,
+    /// For one peer, with a few more for each higher priority.
+    pub transfers: usize,
+    /// None of a train decodes before most of it has come, so its length is bounded in time and in bytes.
+    pub train_time: Time,
+    pub train_bytes: usize,
+    /// A message does not join a train if it is larger than this, and takes longer than `key_lead` to send.
+    pub small_message: usize,
+    /// A transfer gives way to smaller ones that come up to this many times its own sending time later.
+    pub patience: u32,
+    /// What a byte of each priority counts for on the uplink. The lowest still gets its turn.
+    pub turn_costs: [u64; 3],
+    /// Bytes sent in one turn, after which the driver gets to write them and to read.
+    pub turn_bytes: usize,
+    /// A plan that makes a message this many times its size waits for more links, for at most so long.
+    pub wasteful_copies: usize,
+    pub longest_wait_for_links: Time,
+    /// A transfer that gains no share for this long fails, if a new plan would work. It is said to be stalled sooner.
+    pub stranded_after: Time,
+    pub stalled_after: Time,
+    /// After a failed read of the disk or of the random source.
+    pub retry_pause: Time,
+
+    // Upkeep.
+    /// Network time is stored again once it has moved this far against running time.
+    pub clock_step: Time,
+    /// Between walks of all conversations: to free memory that others wait for, and to trim quiet ones.
+    pub reclaim_pause: Time,
+    pub trim_pause: Time,
+    /// For one sender. The oldest with no uncollected mail is forgotten.
+    pub cursors_kept: usize,
+    /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
+    pub unsynced_skips: usize,
+}
+
+impl Default for OfficeTuning {
+    fn default() -> Self {
+        let (ms, seconds) = (Time::from_millis, Time::from_secs);
+        Self {
+            few_lanes: 2,
+            lane_reuses: 16,
+            nearly_as_fast_ms: 12,
+            far_ms: 200,
+            stay_wide: seconds(30),
+            tries: 4,
+            answer_grace: ms(150),
+            receipt_grace: ms(80),
+            unknown_distance: ms(700),
+            longest_lag: seconds(60),
+            first_poll: seconds(2),
+            longest_poll_with_mail: seconds(10),
+            longest_poll: seconds(600),
+            least_poll_pause: ms(50),
+            receipt_delay: ms(15),
+            heartbeat: seconds(2),
+            report_life: seconds(600),
+            uplink_parts_for_control: 4,
+            uplink_parts_for_challenges: 16,
+            uplink_parts_for_probes: 20,
+            burst: seconds(2),
+            absence_parts_for_probe: 20,
+            longest_probe_of_acquaintance: seconds(600),
+            longest_probe_of_stranger: seconds(20),
+
+            first_window: 384 * KIB,
+            urgent_window: 64 * KIB,
+            horizon: seconds(2),
+            least_credit: 128 * KIB,
+            idle_credit: seconds(8),
+            idle_transfer: seconds(180),
+            crowding: seconds(5),
+            stall: ms(50),
+            sending_percent: 30,
+
+            nominal_kbit_s: 100_000,
+            key_lead: ms(50),
+            preparing: 2,
+            transfers: 40,
+            train_time: seconds(1),
+            train_bytes: 1024 * KIB,
+            small_message: 64 * KIB,
+            patience: 4,
+            turn_costs: [1, 16, 64],
+            turn_bytes: 4096 * KIB,
+            wasteful_copies: 6,
+            longest_wait_for_links: seconds(30),
+            stranded_after: seconds(120),
+            stalled_after: seconds(10),
+            retry_pause: seconds(1),
+
+            clock_step: seconds(1),
+            reclaim_pause: ms(20),
+            trim_pause: seconds(60),
+            cursors_kept: 1024,
+            unsynced_skips: 64,
+        }
+    }
+}

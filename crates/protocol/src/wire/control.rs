@@ -146,7 +146,7 @@ pub struct Ack {
     /// Bytes of shares that may be on their way, beyond those that `transfers` lists.
     #[n(2)]
     pub credit: u32,
-    /// Those that have begun to arrive, oldest first.
+    /// All that have begun to arrive, and are not yet delivered.
     #[n(3)]
     pub transfers: Vec<TransferAck>,
     /// Useful shares from this sender are still arriving, at the pace of those before.
@@ -222,9 +222,9 @@ impl Control {
     pub const MAX_QUEUES: usize = 320;
     /// For each kind of range, over all queues.
     pub const MAX_RANGES: usize = 512;
-    pub const MAX_TRANSFERS: usize = 32;
-    /// Incomplete stripes, over all transfers.
-    pub const MAX_STRIPES: usize = 48;
+    pub const MAX_TRANSFERS: usize = 64;
+    /// Incomplete stripes over all transfers, besides the first of each.
+    pub const MAX_STRIPES: usize = 32;
     pub const MAX_PLEASE_LINK: usize = 64;
 
     pub fn bare(serial: Serial, echo: Option<Serial>) -> Self {

@@ -103,7 +103,7 @@ fn read_envelope(fields: &[u8]) -> Result<Envelope, Error> {
 #[test]
 fn envelope_fields_from_a_later_version_are_skipped() {
     let expected = Envelope { filename: Some("a".into()), content_type: Some("b/c".into()), ..Envelope::default() };
-    assert_eq!(read_envelope(b"\x09\x02\xff\xff\x01\x01a\x40\x00\x02\x03b/c"), Ok(expected));
+    assert_eq!(read_envelope(b"\x7f\x02\xff\xff\x01\x01a\x40\x00\x02\x03b/c"), Ok(expected));
 }
 
 #[test]

@@ -1,0 +1,165 @@
+//! Asks that await their answers, and the one estimate of how late a peer's answers come.
+//!
+//! Only an ask on more lanes than there are jammers can raise the estimate, since jammers can hold any other.
+
+use crate::links::{backoff, jitter};
+use crate::wire::Control;
+use crate::{OfficeTuning, Time};
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Idle,
+    /// The frames from `first_count` on are unanswered.
+    Asking {
+        first_count: u64,
+        since: Time,
+        tries: u32,
+        retry_at: Time,
+    },
+    Unreachable {
+        since: Time,
+        probes: u32,
+        probe_at: Time,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Asking {
+    state: State,
+    /// When the lanes' delays alone would have brought the answer to the first ask, and to the first wide one.
+    expected_at: Time,
+    wide_expected_at: Option<Time>,
+    wide_until: Time,
+    /// How much later than that answers come.
+    lag: Time,
+}
+
+impl Asking {
+    pub fn lag(&self) -> Time {
+        self.lag
+    }
+
+    /// When the ask that is out is repeated.
+    pub fn retry_at(&self) -> Option<Time> {
+        match self.state {
+            State::Idle => None,
+            State::Asking { retry_at: at, .. } | State::Unreachable { probe_at: at, .. } => Some(at),
+        }
+    }
+
+    /// The asks that have been sent since the last answer.
+    pub fn tries(&self) -> u32 {
+        match self.state {
+            State::Idle => 0,
+            State::Asking { tries, .. } => tries,
+            State::Unreachable { .. } => u32::MAX,
+        }
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        matches!(self.state, State::Unreachable { .. })
+    }
+
+    /// How many lanes the next frame should take, and the answer to it.
+    pub fn lanes(&self, now: Time, tuning: &OfficeTuning) -> u8 {
+        match self.state {
+            State::Unreachable { probes, .. } if probes % u32::from(Control::MAX_LANES) > 0 => 1,
+            State::Idle if now >= self.wide_until => tuning.few_lanes,
+            _ => Control::MAX_LANES,
+        }
+    }
+
+    /// Call before an ask that is due. Returns whether the peer has just become unreachable.
+    pub fn give_up_if_spent(&mut self, tuning: &OfficeTuning) -> bool {
+        let State::Asking { since, tries, retry_at, .. } = self.state else { return false };
+        if tries >= tuning.tries {
+            self.state = State::Unreachable { since, probes: 1, probe_at: retry_at };
+        }
+        tries >= tuning.tries
+    }
+
+    /// The frame numbered `count` has asked. Its lanes explain `round_trip`, and a probe pauses at most `longest`.
+    pub fn on_asked(
+        &mut self,
+        now: Time,
+        count: u64,
+        (round_trip, longest): (Time, Time),
+        tuning: &OfficeTuning,
+        rng: &mut fastrand::Rng,
+    ) {
+        if self.lanes(now, tuning) == Control::MAX_LANES {
+            self.wide_expected_at.get_or_insert(now + round_trip);
+        }
+        let timeout = round_trip * 5 / 4 + tuning.answer_grace + self.lag * 3 / 2;
+        self.state = match self.state {
+            State::Idle => {
+                self.expected_at = now + round_trip;
+                State::Asking { first_count: count, since: now, tries: 1, retry_at: now + timeout }
+            }
+            State::Asking { first_count, since, tries, .. } => {
+                self.wide_until = now + tuning.stay_wide;
+                let pause = backoff(timeout, tries - 1, timeout.max(tuning.idle_credit));
+                State::Asking { first_count, since, tries: tries + 1, retry_at: now + pause }
+            }
+            State::Unreachable { since, probes, .. } => {
+                let pause = ((now - since) / tuning.absence_parts_for_probe).clamp(tuning.first_poll, longest);
+                State::Unreachable { since, probes: probes + 1, probe_at: now + jitter(rng, pause).max(timeout) }
+            }
+        };
+    }
+
+    /// A fresh frame has echoed the one numbered `echoed`.
+    pub fn on_heard(&mut self, now: Time, echoed: u64, tuning: &OfficeTuning) {
+        match self.state {
+            State::Asking { first_count, .. } if echoed < first_count => return,
+            State::Asking { .. } => {
+                let most = now.saturating_sub(self.expected_at);
+                let proven = self.wide_expected_at.map_or(Time::ZERO, |at| now.saturating_sub(at));
+                // One late answer may only mean a pause or a cut, so the estimate at most doubles.
+                let risen = proven.min(self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag);
+                self.lag = risen.max((self.lag + self.lag.min(most)) / 2);
+            }
+            State::Idle | State::Unreachable { .. } => {}
+        }
+        (self.state, self.wide_expected_at) = (State::Idle, None);
+    }
+
+    /// The peer is still receiving shares, so the ask is behind them in a queue, and the peer is not gone.
+    pub fn on_queue_seen(&mut self, now: Time, tuning: &OfficeTuning) {
+        if let State::Asking { since, tries, retry_at, .. } = &mut self.state {
+            (*tries, *retry_at) = (1, (*retry_at).max(now + (now - *since).min(tuning.heartbeat * 2)));
+        }
+    }
+
+    /// This office has been offline, so what it was asking is worth asking afresh.
+    pub fn reset(&mut self) {
+        (self.state, self.wide_expected_at) = (State::Idle, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Time = Time::from_millis(100);
+
+    #[test]
+    fn answers_held_just_short_of_each_timeout_never_lengthen_it_but_a_real_queue_does() {
+        let (tuning, mut rng) = (OfficeTuning::default(), fastrand::Rng::with_seed(0));
+        let (mut asking, mut now) = (Asking::default(), Time::ZERO);
+        for count in 1..50 {
+            asking.on_asked(now, count, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+            now = asking.retry_at().unwrap() - Time::from_millis(1);
+            asking.on_heard(now, count, &tuning);
+        }
+        assert_eq!(asking.lag(), Time::ZERO);
+
+        asking.on_asked(now, 50, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+        now = asking.retry_at().unwrap();
+        assert_eq!(asking.lanes(now, &tuning), Control::MAX_LANES);
+        asking.on_asked(now, 51, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+        asking.on_heard(now + ROUND_TRIP * 3, 50, &tuning);
+        assert_eq!(asking.lag(), ROUND_TRIP * 2);
+    }
+}

@@ -1,0 +1,139 @@
+//! All that a conversation sees of its office, and all that it can do to it.
+
+use crate::job::{Job, Work};
+use crate::lineage::Lineage;
+use crate::link_manager::LinkManager;
+use crate::store::Command;
+use crate::wire::{Latest, LinkReport};
+use crate::{Incarnation, OfficeName, OfficeTuning, Task, Time, Warning};
+use splitmesh_flow::{Lane, Planner, Slot};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Train;
+
+/// A conversation reads the office and emits events. It changes nothing outside itself.
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub peer: OfficeId,
+    pub links: &'a LinkManager,
+    pub lineage: &'a Lineage,
+    pub tuning: &'a OfficeTuning,
+    pub room: Room,
+    /// How many of the office's commands are durable.
+    pub durable: u64,
+    /// Only a cache: what it remembers never changes a plan.
+    pub planner: &'a mut Planner,
+    pub events: &'a mut Events,
+}
+
+/// What the office can spare for this conversation now.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Room {
+    /// Memory for sending that it may take without waiting its turn.
+    pub to_send: usize,
+    /// The part of that which is idle enough to hold messages before their turn.
+    pub to_read_ahead: usize,
+    /// Memory for transfers that come without credit.
+    pub for_first_windows: usize,
+    /// The most that one sender may have held for it.
+    pub for_one_sender: usize,
+    /// First windows are closed.
+    pub is_crowded: bool,
+    /// Delivered messages are piling up in memory, ahead of the disk.
+    pub disk_is_behind: bool,
+    /// Disk for the inbox.
+    pub inbox: u64,
+    /// Deadlines that passed while the office was off have been dealt with.
+    pub may_send: bool,
+    /// To a peer that has not been heard from lately: an ask may go, and shares may go with it.
+    pub may_probe: bool,
+    pub may_speculate: bool,
+}
+
+pub(crate) enum Event {
+    Task(Task),
+    /// A sealed control frame, for each of the lanes.
+    Control(Vec<Lane>, Vec<u8>),
+    Warn(Warning),
+    /// For a warning that the peer can provoke at will.
+    WarnSparingly(Warning),
+    /// So many bytes went to a peer that has yet to answer.
+    Unanswered(usize),
+    /// It has answered them.
+    Answered(usize),
+    /// The peer has had mail from an incarnation that this store does not know.
+    StoreIsBehind(Latest),
+    /// A transfer that came without credit did not fit.
+    Crowded,
+    Repaired,
+    Evicted,
+    Links(LinkHint),
+}
+
+/// What a conversation has seen that bears on the office's links.
+pub(crate) enum LinkHint {
+    /// Shares that began on these slots did not arrive.
+    Suspect(Vec<Slot>),
+    /// Shares from the peer have stopped arriving.
+    Sweep,
+    Compare(LinkReport),
+    /// Slots that hold missing shares, as this office needs them and as the peer does.
+    Need(Vec<Slot>),
+    PeerNeeds(Vec<Slot>),
+    /// Messages wait for more relays.
+    NeedMore,
+}
+
+/// Events in order, and the counters that number them.
+#[derive(Default)]
+pub(crate) struct Events {
+    pub queue: Vec<Event>,
+    pub commands: u64,
+    tickets: u64,
+}
+
+impl Events {
+    /// Returns the command's number.
+    pub fn apply(&mut self, command: Command) -> u64 {
+        self.queue.push(Event::Task(Task::Apply(command)));
+        self.commands += 1;
+        self.commands
+    }
+}
+
+impl Context<'_> {
+    pub fn emit(&mut self, event: Event) {
+        self.events.queue.push(event);
+    }
+
+    pub fn apply(&mut self, command: Command) -> u64 {
+        self.events.apply(command)
+    }
+
+    pub fn ticket(&mut self) -> u64 {
+        self.events.tickets += 1;
+        self.events.tickets
+    }
+
+    /// Returns the job's ticket.
+    pub fn start_job(&mut self, train: &Train, work: Work) -> u64 {
+        let ticket = self.ticket();
+        self.emit(Event::Task(Task::Work(Job { peer: self.peer, ticket, train: train.clone(), work })));
+        ticket
+    }
+
+    pub fn warn_about_peer(&mut self, warning: fn(OfficeName) -> Warning) {
+        self.emit(Event::WarnSparingly(warning(self.peer_name())));
+    }
+
+    pub fn peer_name(&self) -> OfficeName {
+        OfficeName::of(self.links.roster(), self.peer)
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.lineage.incarnation()
+    }
+
+    pub fn jammers(&self) -> usize {
+        self.links.roster().rules().policy.jammers.into()
+    }
+}

@@ -1,0 +1,250 @@
+//! Control frames in and out. One frame carries both directions' business.
+
+use super::context::{Context, Event, LinkHint};
+use super::peer_links::{Basis, PeerLinks};
+use super::receive::Intake;
+use super::routes::Routes;
+use super::send::Path;
+use super::session::Heard;
+use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
+use crate::ids::short_hash;
+use crate::wire::{Control, Greeting, SealedControl, cost_on_link};
+use crate::{Incarnation, Time};
+use splitmesh_flow::Lane;
+
+/// Frames that wait for their challenge. A jammer can replay any number.
+const UNPROVEN_KEPT: usize = 4;
+
+impl Conversation {
+    /// `back` is the lane that it came by, reversed.
+    pub fn on_control(&mut self, cx: &mut Context, sealed: SealedControl, back: Lane) -> Intake {
+        let Some(keys) = &self.keys else { return Intake::Dropped };
+        let frame = match sealed.open(keys.receiving()) {
+            None => return Intake::BadTag,
+            Some(Err(_)) => return Intake::Dropped,
+            Some(Ok(frame)) => frame,
+        };
+        let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());
+        let owed = Owed { lane: back, lanes: frame.ask.max(cx.tuning.few_lanes) };
+        match self.session.hear(cx.incarnation(), &frame) {
+            Heard::Repeat => return Intake::Spare,
+            Heard::Unproven => {
+                let knew = greeting.knew.or(frame.echo.map(|echo| echo.incarnation));
+                self.unproven.truncate(UNPROVEN_KEPT - 1);
+                self.unproven.insert(0, Unproven { serial: frame.serial, owed, knew });
+                return Intake::TakenWithNews;
+            }
+            Heard::Adopted => {
+                (self.their_links, self.they_knew) = (PeerLinks::default(), greeting.knew);
+                self.receiver.on_new_incarnation();
+                self.sender.on_new_recipient(
+                    cx,
+                    (frame.serial.incarnation, self.session.count()),
+                    greeting.vouches_for,
+                );
+                let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
+                cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
+            }
+            Heard::Fresh => {}
+        }
+        self.on_fresh(cx, frame, owed, key);
+        Intake::TakenWithNews
+    }
+
+    fn on_fresh(&mut self, cx: &mut Context, frame: Control, owed: Owed, key: u64) {
+        self.asking.on_heard(cx.now, frame.echo.map_or(0, |echo| echo.count), cx.tuning);
+        (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
+        if self.unanswered > 0 {
+            cx.emit(Event::Answered(std::mem::take(&mut self.unanswered)));
+        }
+        if frame.ask > 0 {
+            self.owed = Some(owed);
+            self.wide_until = if frame.ask > cx.tuning.few_lanes { cx.now + cx.tuning.stay_wide } else { Time::ZERO };
+        }
+        if frame.report.is_some_and(|report| self.their_links.take_report(report)) {
+            cx.emit(Event::Links(LinkHint::Compare(self.their_links.report.clone())));
+            self.sender.on_report(cx, &self.their_links);
+        }
+        self.update_their_links(cx);
+        if let Some(offer) = frame.offer {
+            self.receiver.on_offer(cx, offer, frame.serial, key);
+        }
+        if let Some(ack) = frame.ack {
+            if ack.is_receiving && ack.queues.is_empty() {
+                self.asking.on_queue_seen(cx.now, cx.tuning);
+            }
+            let path = Path {
+                links: &self.their_links,
+                lag: self.asking.lag(),
+                count: self.session.count(),
+                is_stranger: false,
+            };
+            self.sender.on_ack(cx, &path, ack, frame.serial.count);
+        }
+    }
+
+    /// Sends the control frames that are due, and returns when the next is.
+    pub(super) fn send_control(&mut self, cx: &mut Context, needs: &mut Needs) -> Time {
+        let (now, tuning) = (cx.now, cx.tuning);
+        let uplink = cx.links.uplink().kbit_s().unwrap_or(tuning.nominal_kbit_s);
+        self.control_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_control));
+        self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
+        if let Some(Withheld { lanes, body, .. }) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
+            cx.emit(Event::Control(lanes, body));
+        }
+        while !self.unproven.is_empty() && now >= self.challenge_pacer.ready_at(tuning.burst) {
+            let unproven = self.unproven.remove(0);
+            self.challenge(cx, unproven);
+        }
+        let challenge_at =
+            if self.unproven.is_empty() { Time::MAX } else { self.challenge_pacer.ready_at(tuning.burst) };
+        if self.withheld.is_some() {
+            return challenge_at;
+        }
+        if now >= self.ask_at(cx) && self.asking.give_up_if_spent(tuning) {
+            self.sender.suspend(self.session.count());
+            if self.sender.is_empty() {
+                // Only a greeting, and nobody is there.
+                self.asking.reset();
+            }
+        }
+        let is_probe = self.is_stranger(now, tuning) || self.asking.is_unreachable();
+        let may_ask = !is_probe || cx.room.may_probe;
+        if now >= self.control_at(cx, may_ask) {
+            let asks = may_ask && now >= self.ask_at(cx);
+            self.send_frame(cx, asks, is_probe);
+        }
+        if !may_ask && now >= self.ask_at(cx) {
+            // The newest mail is the likeliest to have a reader, so first tries go last in, first out.
+            let since = self.sender.waiting_since().unwrap_or_default();
+            needs.probe = Some((self.asking.tries(), self.asking.retry_at().unwrap_or(Time::MAX - since)));
+        }
+        challenge_at.min(if self.withheld.is_some() { Time::MAX } else { self.control_at(cx, needs.probe.is_none()) })
+    }
+
+    fn ask_at(&self, cx: &Context) -> Time {
+        self.asking.retry_at().unwrap_or_else(|| {
+            let greet_at = if self.announcement == Announcement::Greeting { Time::ZERO } else { Time::MAX };
+            let offer_at = self.sender.ask_at(cx, self.their_links.basis != Basis::Report);
+            greet_at.min(offer_at).min(self.receiver.ask_at.unwrap_or(Time::MAX))
+        })
+    }
+
+    fn control_at(&self, cx: &Context, may_ask: bool) -> Time {
+        let is_due = self.owed.is_some() || self.announcement == Announcement::Report;
+        let ack_at = self.receiver.ack_at.filter(|_| self.session.adopted().is_some()).unwrap_or(Time::MAX);
+        let wanted = if is_due { Time::ZERO } else { ack_at.min(if may_ask { self.ask_at(cx) } else { Time::MAX }) };
+        wanted.max(self.control_pacer.ready_at(cx.tuning.burst))
+    }
+
+    fn greeting(&self, cx: &Context, they_knew: Option<Incarnation>) -> Greeting {
+        Greeting {
+            knew: self.sender.last_offered_to(),
+            vouches_for: they_knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation)),
+            last_received: self.receiver.last_received(),
+        }
+    }
+
+    /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
+    fn challenge(&mut self, cx: &mut Context, Unproven { serial, owed, knew }: Unproven) {
+        let frame = Control {
+            ask: owed.lanes,
+            report: Some(cx.links.report().clone()),
+            greeting: Some(self.greeting(cx, knew)),
+            ..Control::bare(self.session.next_serial(cx.incarnation()), Some(serial))
+        };
+        let lanes = self.pick_lanes(cx, Some(owed), owed.lanes, false);
+        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
+        self.challenge_pacer.charge(cx.now, cost_on_link(body.len()) * lanes.len());
+        cx.emit(Event::Control(lanes, body));
+    }
+
+    fn send_frame(&mut self, cx: &mut Context, asks: bool, is_probe: bool) {
+        let (now, tuning, owed, echo) = (cx.now, cx.tuning, self.owed.take(), self.session.adopted());
+        let ask = if asks { self.asking.lanes(now, tuning) } else { 0 };
+        let unasked = if now < self.wide_until { Control::MAX_LANES } else { tuning.few_lanes };
+        let width = owed.map_or(if asks { ask } else { unasked }, |owed| owed.lanes.max(ask));
+        let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
+
+        let mut frame = Control {
+            ask,
+            report_held: self.their_links.report.version,
+            ..Control::bare(self.session.next_serial(cx.incarnation()), echo)
+        };
+        let mut command = 0;
+        // A probe of an absent peer carries nothing, and a peer's first answer is a challenge that reads nothing.
+        if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {
+            frame.report = Some(cx.links.report()).filter(|report| report.version != self.report_sent).cloned();
+            self.report_sent = cx.links.report().version;
+            if asks && !self.sender.is_empty() && cx.room.may_send {
+                frame.offer = Some(self.sender.offer(cx, echo.incarnation));
+                command = self.sender.last_command();
+            }
+            if owed.is_some() || self.receiver.ack_at.is_some() || asks && self.receiver.ask_at.is_some() {
+                frame.ack = Some(self.receiver.ack(cx, owed.is_some() || self.receiver.ask_at.is_some()));
+                command = command.max(self.receiver.last_command());
+            }
+        } else {
+            self.receiver.ack_at = None;
+        }
+        if !self.session.is_open() {
+            let greeting = self.greeting(cx, self.they_knew);
+            frame.greeting =
+                Some(if echo.is_some() { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });
+        }
+        let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
+        let cost = cost_on_link(body.len()) * lanes.len();
+        self.control_pacer.charge(now, cost);
+        if asks || self.announcement == Announcement::Report {
+            self.announcement = Announcement::None;
+        }
+        if asks {
+            self.note_ask(cx, frame.serial.count, &lanes);
+        }
+        if asks && is_probe {
+            self.unanswered += cost;
+            cx.emit(Event::Unanswered(cost));
+        }
+        if command > cx.durable {
+            self.withheld = Some(Withheld { command, lanes, body });
+        } else {
+            cx.emit(Event::Control(lanes, body));
+        }
+    }
+
+    fn note_ask(&mut self, cx: &Context, count: u64, lanes: &[Lane]) {
+        let (routes, tuning) = (Routes::new(cx, &self.their_links.report), cx.tuning);
+        let slowest = lanes.iter().map(|lane| routes.delay(*lane)).max().unwrap_or_default();
+        let unknown = if self.their_links.report.version == 0 { tuning.unknown_distance } else { Time::ZERO };
+        let round_trip = slowest * 2 + unknown + cx.links.uplink().free_at().saturating_sub(cx.now);
+        let longest =
+            if self.is_acquainted { tuning.longest_probe_of_acquaintance } else { tuning.longest_probe_of_stranger };
+        if self.asking.tries() == 0 {
+            self.sender.note_poll(cx.now);
+        }
+        self.asking.on_asked(cx.now, count, (round_trip, longest), tuning, &mut self.rng);
+        self.receiver.ask_at = None;
+    }
+
+    fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
+        let is_routine = !is_searching && count == cx.tuning.few_lanes;
+        let versions = self.their_links.versions(cx.links);
+        let usual = self.usual_lanes.take().filter(|(picked_with, _)| is_routine && *picked_with == versions);
+        let usual = usual.map(|(_, lanes)| lanes).unwrap_or_default();
+        let mut lanes: Vec<Lane> =
+            owed.map(|owed| owed.lane).filter(|lane| cx.links.is_live(lane.first)).into_iter().collect();
+        let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
+        let reused: Vec<Lane> = usual.iter().filter(is_apart).take(usize::from(count) - lanes.len()).copied().collect();
+        lanes.extend(reused);
+        Routes::new(cx, &self.their_links.report).fill_control_lanes(
+            &mut lanes,
+            count.into(),
+            !is_routine,
+            &mut self.rng,
+        );
+        if is_routine && self.rng.u8(..cx.tuning.lane_reuses) > 0 {
+            self.usual_lanes = Some((versions, if usual.is_empty() { lanes.clone() } else { usual }));
+        }
+        lanes
+    }
+}

@@ -1,0 +1,43 @@
+//! The keys that tag what passes between this office and one other.
+
+use crate::wire::tag_key;
+use splitmesh_roster::{Identity, Member, NetworkId, OfficeId, PublicKey, Roster};
+use splitmesh_sharing::TagKey;
+use std::cell::OnceCell;
+
+pub(crate) struct Keys {
+    /// The peer's key that these were agreed with.
+    pub theirs: PublicKey,
+    secret: [u8; 32],
+    network: NetworkId,
+    own_id: OfficeId,
+    peer: OfficeId,
+    /// A cipher's state is large, so it is kept only while it is in use.
+    sending: OnceCell<TagKey>,
+    receiving: OnceCell<TagKey>,
+}
+
+impl Keys {
+    /// The peer's key, if the roster gives it one that is in force.
+    pub fn in_force(roster: &Roster, peer: OfficeId) -> Option<PublicKey> {
+        roster.office(peer).map(|office| office.key).filter(|key| roster.member(key) == Some(Member::Office(peer)))
+    }
+
+    pub fn agree(identity: &Identity, roster: &Roster, own_id: OfficeId, peer: OfficeId) -> Option<Self> {
+        let (theirs, secret) = (Self::in_force(roster, peer)?, identity.agree(roster.office(peer)?)?);
+        let (sending, receiving) = Default::default();
+        Some(Self { theirs, secret, network: roster.network(), own_id, peer, sending, receiving })
+    }
+
+    pub fn sending(&self) -> &TagKey {
+        self.sending.get_or_init(|| tag_key(&self.secret, self.network, self.own_id, self.peer))
+    }
+
+    pub fn receiving(&self) -> &TagKey {
+        self.receiving.get_or_init(|| tag_key(&self.secret, self.network, self.peer, self.own_id))
+    }
+
+    pub(super) fn trim(&mut self) {
+        (self.sending, self.receiving) = Default::default();
+    }
+}

@@ -1,0 +1,24 @@
+//! All that passes between this office and one other.
+//!
+//! | layer | decides | where |
+//! | --- | --- | --- |
+//! | session | which incarnation of the peer lives | `session`, `asking`, `control` |
+//! | channel | what is delivered, in what order, and what became of it | `send::outbox`, `receive::cursors` |
+//! | transfer | which shares move, on what credit | `send::transfer`, `receive::transfers`, `receive::credit` |
+
+mod asking;
+mod context;
+mod control;
+mod keys;
+mod peer_links;
+mod receive;
+mod routes;
+mod send;
+mod session;
+mod state;
+
+pub(crate) use context::{Context, Event, Events, LinkHint, Room};
+pub(crate) use keys::Keys;
+pub(crate) use receive::{CreditUse, Intake};
+pub(crate) use send::MemoryUse;
+pub(crate) use state::{Conversation, Needs};

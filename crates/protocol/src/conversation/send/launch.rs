@@ -1,0 +1,214 @@
+//! Gets messages under way: loads them, plans a train, splits it, and waits until its ledger is durable.
+
+use super::planning::{Plan, stored_plan, train_limit};
+use super::queue::Queue;
+use super::sender::{Path, Sender};
+use super::transfer::Transfer;
+use crate::conversation::context::{Context, Event};
+use crate::conversation::peer_links::Basis;
+use crate::pacer::{bytes_in, time_to_send};
+use crate::store::{Load, Loaded, Reason};
+use crate::wire::Manifest;
+use crate::{Time, Warning};
+use splitmesh_sharing::{Error, Key, Priority, Shares};
+
+impl Sender {
+    /// Returns when it next has something to do unprompted.
+    pub fn step(&mut self, cx: &mut Context, path: &Path) -> Time {
+        if self.transfers.iter().any(Transfer::is_syncing) {
+            self.transfers = std::mem::take(&mut self.transfers)
+                .into_iter()
+                .map(|transfer| transfer.take_permit(cx.durable))
+                .collect();
+        }
+        self.wanted = None;
+        self.paused.take_if(|(until, _)| cx.now >= *until);
+        let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
+        for priority in Priority::ALL.into_iter().filter(|_| may_launch) {
+            self.reload(cx, priority);
+            while self.has_disk_for(priority) && self.launch(cx, path, priority).is_some() {}
+        }
+        // What could not leave yet stays in memory only while that is idle, and its turn is near.
+        let is_near = may_launch && !self.planning.has_no_plan();
+        let keep = if is_near { cx.room.to_read_ahead.min(2 * cx.tuning.train_bytes) } else { 0 };
+        let wanted = self.wanted.map_or(0, |(_, bytes)| bytes.min(cx.tuning.small_message));
+        for queue in self.outbox.queues_mut().iter_mut().filter(|queue| queue.ready.len() > 1 || keep == 0) {
+            queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
+        }
+        let retry_at = Some(self.planning.retry_at()).filter(|at| cx.now < *at);
+        self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
+    }
+
+    /// Takes memory that the office can spare now, or else asks for it.
+    fn take_memory(&mut self, cx: &mut Context, priority: Priority, bytes: usize) -> Option<()> {
+        let Some(left) = cx.room.to_send.checked_sub(bytes) else {
+            self.wanted.get_or_insert((priority, bytes));
+            return None;
+        };
+        (cx.room.to_send, cx.room.to_read_ahead) = (left, cx.room.to_read_ahead.saturating_sub(bytes));
+        Some(())
+    }
+
+    /// Makes shares again that were shed.
+    fn reload(&mut self, cx: &mut Context, priority: Priority) {
+        if let Some(at) = self.front(priority)
+            && self.transfers[at].needs_reload()
+            && self.has_credit_for(&self.transfers[at], cx.tuning)
+            && self.take_memory(cx, priority, self.transfers[at].whole_bytes()).is_some()
+        {
+            self.transfers[at].reload(cx);
+        }
+    }
+
+    /// The streams of one priority take turns. Within one, the oldest queue goes first.
+    fn next_queue(&self, cx: &Context, path: &Path, priority: Priority) -> Option<usize> {
+        let queues = self.outbox.queues();
+        let may_go = |at: &usize| {
+            let queue = &queues[*at];
+            let is_known = self.awaits_answer_to.is_none();
+            // Until the recipient has said what it holds, only what it cannot have may go.
+            let is_all_new = || {
+                queue.id.incarnation == cx.incarnation()
+                    && queue.is_next_unkeyed()
+                    && self.outbox.earlier(*at).all(Queue::is_resolved)
+            };
+            queue.id.stream.priority() == priority
+                && queue.has_unsent()
+                && !self.outbox.earlier(*at).any(Queue::has_unsent)
+                && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
+        };
+        let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last.stream));
+        (after..queues.len()).chain(0..after).find(may_go)
+    }
+
+    /// Starts one transfer, or the load that it needs. `None` if no more can start now.
+    fn launch(&mut self, cx: &mut Context, path: &Path, priority: Priority) -> Option<()> {
+        let at = self.next_queue(cx, path, priority)?;
+        let (tuning, rate) = (cx.tuning, self.assumed_kbit_s(cx));
+        let own = || self.transfers.iter().filter(|transfer| transfer.priority() == priority);
+        let unsent: usize = own().map(Transfer::unsent_bytes).sum();
+        let is_due = unsent <= bytes_in(tuning.key_lead, rate)
+            && own().filter(|transfer| transfer.permit().is_none()).count() < tuning.preparing
+            && self.transfers.len()
+                < tuning.transfers + tuning.preparing * (Priority::Bulk as usize - priority as usize);
+        let queue = &self.outbox.queues()[at];
+        let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
+        let (train_bytes, is_empty) = (train_limit(cx, rate), queue.ready.is_empty());
+        let load_bytes = train_bytes.max(queue.next_len);
+        if queue.has_unloaded()
+            && !queue.is_loading()
+            && queue.ready_bytes() < train_bytes
+            && self.load_after <= cx.durable
+            && !is_futile
+        {
+            let is_needed = is_due && is_empty;
+            let bytes = if is_needed {
+                load_bytes.min(cx.room.to_send).max(queue.next_len).max(tuning.small_message)
+            } else {
+                load_bytes
+            };
+            if (is_needed || bytes <= cx.room.to_read_ahead) && self.take_memory(cx, priority, bytes).is_some() {
+                self.outbox.queues_mut()[at].load(cx, bytes);
+            }
+        }
+        if !is_due || is_empty || is_futile {
+            return None;
+        }
+        let plan = match self.plan(cx, path, at)? {
+            Ok(plan) => plan,
+            Err(reason) => {
+                let queue = &self.outbox.queues()[at];
+                let (id, position) = (queue.id, queue.ready.front()?.position);
+                self.outbox.withdraw(cx, id, (position..position + 1).into(), reason);
+                return Some(());
+            }
+        };
+        // The messages' own bytes are held already, and go once they are split.
+        let held: usize =
+            self.outbox.queues()[at].ready.iter().take(plan.train.shapes().len()).map(super::queue::memory_for).sum();
+        if self.take_memory(cx, priority, plan.share_bytes().saturating_sub(held)).is_none() {
+            self.wanted = self.wanted.map(|(first, bytes)| (first, bytes.max(plan.share_bytes())));
+            return None;
+        }
+        self.start(cx, path, at, plan);
+        Some(())
+    }
+
+    fn plan(&mut self, cx: &mut Context, path: &Path, at: usize) -> Option<Result<Plan, Reason>> {
+        let ready = &self.outbox.queues()[at].ready;
+        if ready.front()?.keying.is_some() {
+            return Some(stored_plan(cx, ready));
+        }
+        let (was_waiting, kbit_s) = (self.planning.awaits_links(), self.kbit_s(cx));
+        let plan = self.planning.plan(cx, path.links, ready, kbit_s, self.rng.u64(..));
+        // The answer to an offer brings the recipient's newest report.
+        self.outbox.is_outdated |= plan.is_none() && !was_waiting;
+        plan.map(Ok)
+    }
+
+    fn start(&mut self, cx: &mut Context, path: &Path, at: usize, plan: Plan) {
+        let (bytes, rate) = (plan.share_bytes(), self.assumed_kbit_s(cx));
+        let queue = &mut self.outbox.queues_mut()[at];
+        let messages = queue.take_ready(plan.train.shapes().len());
+        let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
+        let seqs = messages.iter().map(|message| message.seq).collect();
+        let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train };
+        let turn = cx.now + time_to_send(bytes, rate) * cx.tuning.patience;
+        let mut transfer = Transfer::start(cx, queue.id, (manifest, plan.checked), messages, turn);
+        if let Some(ack) = self.resumable.iter().find(|ack| ack.id == transfer.id) {
+            transfer.resume(ack, cx.jammers() + 2);
+            transfer.note_sent(cx.now, cx.tuning.receipt_grace, path.count);
+        }
+        if path.is_stranger {
+            cx.emit(Event::Unanswered(bytes.min(self.window.left.max(0) as usize)));
+        }
+        self.last_launched = Some(queue.id);
+        self.transfers.push(transfer);
+        self.note_progress(cx.now);
+    }
+
+    /// `None` if the read failed.
+    pub fn on_loaded(&mut self, cx: &mut Context, request: &Load, loaded: Option<Loaded>) {
+        let is_failure = loaded.is_none();
+        if let Some(transfer) = self.transfers.iter_mut().find(|transfer| transfer.awaits(request.ticket)) {
+            if !loaded.is_some_and(|loaded| transfer.on_reloaded(cx, loaded.messages)) {
+                self.drop_transfers(|transfer| transfer.awaits(request.ticket));
+            }
+        } else if let Some(queue) = self.outbox.get_mut(request.queue)
+            && queue.end_load(request.ticket)
+            && let Some(loaded) = loaded
+        {
+            let unreadable = queue.on_loaded(cx, request, loaded);
+            self.outbox.withdraw(cx, request.queue, unreadable, Reason::Corrupt);
+        }
+        if is_failure {
+            self.paused = Some((cx.now + cx.tuning.retry_pause, Reason::Queued));
+        }
+    }
+
+    pub fn on_split(&mut self, cx: &mut Context, ticket: u64, split: Result<(Vec<Key>, Shares), Error>) {
+        let Some(at) = self.transfers.iter().position(|transfer| transfer.awaits(ticket)) else { return };
+        let transfer = &self.transfers[at];
+        let (queue, Some(first)) = (transfer.queue, transfer.message_ids(cx.lineage.office).next()) else { return };
+        match split {
+            Ok(split) => {
+                let transfer = self.transfers.remove(at).on_split(cx, split, &mut self.last_keying);
+                self.outbox
+                    .get_mut(queue)
+                    .zip(transfer.positions.last())
+                    .into_iter()
+                    .for_each(|(queue, last)| queue.note_keyed(*last));
+                return self.transfers.insert(at, transfer);
+            }
+            Err(error @ Error::Entropy(_)) => {
+                cx.emit(Event::WarnSparingly(Warning::KeyingFailed(first, error.to_string())));
+                self.paused = Some((cx.now + cx.tuning.retry_pause, Reason::NoRandomness));
+            }
+            Err(_) => {
+                cx.emit(Event::Warn(Warning::Damaged(first)));
+                self.outbox.withdraw(cx, queue, transfer.positions.iter().copied().collect(), Reason::Corrupt);
+            }
+        }
+        self.drop_transfers(|transfer| transfer.awaits(ticket));
+    }
+}

@@ -1,0 +1,13 @@
+//! The sender's side of a conversation: turns queued messages into transfers, and sends them within its credit.
+
+mod launch;
+mod outbox;
+mod planning;
+mod queue;
+mod repair;
+mod sender;
+mod transfer;
+mod wave;
+
+pub(crate) use sender::{MemoryUse, Path, Sender};
+pub(crate) use transfer::ShareOut;

@@ -1,0 +1,197 @@
+//! All that a sender holds for one recipient: what it offers, and what the recipient's word makes of it.
+
+use super::queue::Queue;
+use crate::conversation::context::Context;
+use crate::store::{Command, Contact, Content, Message, Outgoing, Reason, StoredQueue};
+use crate::wire::{Ack, Control, QueueOffer};
+use crate::{Incarnation, QueueId, Ranges};
+
+/// Streams with no mail stay in the offer, so that their next message needs no new one.
+const IDLE_QUEUES_KEPT: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// By stream, and within one in the order of delivery.
+    queues: Vec<Queue>,
+    /// As it is stored.
+    contact: Contact,
+    /// The recipient needs a new offer to get on.
+    pub is_outdated: bool,
+    was_cut: bool,
+    /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
+    pub last_withdrawal: u64,
+    last_settlement: u64,
+}
+
+impl Outbox {
+    pub fn restore_contact(&mut self, contact: Contact) {
+        self.contact = contact;
+    }
+
+    /// Call after [`Self::restore_contact`].
+    pub fn restore(&mut self, id: QueueId, rows: StoredQueue) {
+        let mut queue = Queue::new(id, rows);
+        let doubt = self
+            .contact
+            .doubts
+            .iter()
+            .find(|(stream, incarnation, _)| (*stream, *incarnation) == (id.stream, id.incarnation));
+        queue.doubt_below = doubt.map_or(0, |(.., below)| *below);
+        let at = self.queues.partition_point(|other| (other.id.stream, other.order()) < (id.stream, queue.order()));
+        self.queues.insert(at, queue);
+        self.is_outdated = true;
+    }
+
+    pub fn queues(&self) -> &[Queue] {
+        &self.queues
+    }
+
+    pub fn queues_mut(&mut self) -> &mut [Queue] {
+        &mut self.queues
+    }
+
+    fn index(&self, id: QueueId) -> Option<usize> {
+        let from = self.queues.partition_point(|queue| queue.id.stream < id.stream);
+        self.queues[from..].iter().position(|queue| queue.id == id).map(|at| from + at)
+    }
+
+    pub fn get(&self, id: QueueId) -> Option<&Queue> {
+        Some(&self.queues[self.index(id)?])
+    }
+
+    pub fn get_mut(&mut self, id: QueueId) -> Option<&mut Queue> {
+        self.index(id).map(|at| &mut self.queues[at])
+    }
+
+    /// The queues of its stream that come before the one at `at`.
+    pub fn earlier(&self, at: usize) -> impl Iterator<Item = &Queue> {
+        self.queues[..at].iter().rev().take_while(move |queue| queue.id.stream == self.queues[at].id.stream)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(Queue::is_empty)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.queues.iter().any(Queue::has_work)
+    }
+
+    /// The last of the recipient's incarnations that was offered mail.
+    pub fn last_offered_to(&self) -> Option<Incarnation> {
+        self.contact.incarnation
+    }
+
+    pub fn add(&mut self, row: &Outgoing, content: Content) {
+        let at = self.index(row.queue()).unwrap_or_else(|| {
+            let mut idle = self.queues.iter().filter(|queue| queue.is_empty()).count();
+            self.queues.retain(|queue| !queue.is_empty() || std::mem::replace(&mut idle, idle - 1) < IDLE_QUEUES_KEPT);
+            let at = self.queues.partition_point(|queue| queue.id.stream <= row.stream);
+            self.queues.insert(at, Queue::new(row.queue(), StoredQueue::default()));
+            at
+        });
+        let message = Message { seq: row.id.seq, position: row.position, content, keying: None };
+        self.is_outdated |= !self.queues[at].add(row, message);
+    }
+
+    pub fn withdraw(&mut self, cx: &mut Context, id: QueueId, positions: Ranges, reason: Reason) {
+        if let Some(queue) = self.get_mut(id).filter(|_| !positions.is_empty()) {
+            (self.last_withdrawal, self.is_outdated) = (queue.withdraw(cx, positions, reason), true);
+        }
+    }
+
+    pub fn on_withdrawn(&mut self, row: &Outgoing) {
+        self.get_mut(row.queue()).into_iter().for_each(|queue| queue.on_withdrawn(row));
+        self.is_outdated = true;
+    }
+
+    /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
+    pub fn on_new_recipient(&mut self, cx: &Context, theirs: Incarnation, vouched_for: Option<Incarnation>) {
+        let last = self.contact.incarnation;
+        let may_have_forgotten = last.is_some() && last != Some(theirs) && last != vouched_for;
+        for queue in &mut self.queues {
+            let was_offered =
+                cx.lineage.start(queue.id.incarnation).is_none_or(|start| start.number <= self.contact.offered_by);
+            if may_have_forgotten && was_offered {
+                queue.doubt_keyed();
+            }
+        }
+        (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
+    }
+
+    /// Notes durably who may now show the mail, and lists each stream's queues as far as one frame has room.
+    pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Vec<QueueOffer> {
+        let (offered_by, living) = (cx.lineage.living.number, cx.incarnation());
+        let doubtful = self.queues.iter().filter(|queue| queue.doubt_below > 0);
+        let doubts: Vec<_> = doubtful.map(|queue| (queue.id.stream, queue.id.incarnation, queue.doubt_below)).collect();
+        let is_noted = doubts.iter().all(|doubt| self.contact.doubts.contains(doubt));
+        if !is_noted || (self.contact.incarnation, self.contact.offered_by) != (Some(to), offered_by) {
+            self.contact = Contact { incarnation: Some(to), offered_by, doubts };
+            self.last_withdrawal = cx.apply(Command::SetContact(cx.peer, self.contact.clone()));
+        }
+        self.queues.retain(|queue| queue.id.incarnation == living || !queue.is_empty());
+
+        let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
+        let mut streams_left = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();
+        let mut audits_left =
+            Control::MAX_QUEUES.saturating_sub(self.queues.iter().filter(|queue| is_needed(queue)).count());
+        let (mut offers, mut room) = (Vec::<QueueOffer>::new(), Control::MAX_RANGES);
+        for stream in self.queues.chunk_by_mut(|a, b| a.id.stream == b.id.stream) {
+            streams_left -= 1;
+            for queue in stream {
+                if !is_needed(queue) && std::mem::replace(&mut audits_left, audits_left.saturating_sub(1)) == 0 {
+                    continue;
+                }
+                if offers.len() + streams_left >= Control::MAX_QUEUES {
+                    offers
+                        .last_mut()
+                        .filter(|last| last.stream == queue.id.stream)
+                        .into_iter()
+                        .for_each(|last| last.is_cut = true);
+                    break;
+                }
+                // Each later stream keeps room for one range, so that a ragged one cannot hold it up.
+                let mut own_room = room.saturating_sub(streams_left);
+                offers.push(queue.offer(living, &mut own_room));
+                room -= offers[offers.len() - 1].owed.range_count();
+            }
+        }
+        (self.is_outdated, self.was_cut) = (false, offers.iter().any(|offered| offered.is_cut));
+        offers
+    }
+
+    /// No share of the living incarnation's messages below this number is on its way, or yet to leave.
+    pub fn settled_below(&self, living: Incarnation) -> u64 {
+        let queues = || self.queues.iter().filter(|queue| queue.id.incarnation == living);
+        queues().filter_map(Queue::first_owed).min().or(queues().map(Queue::end).max()).unwrap_or(0)
+    }
+
+    /// Returns whether it told anything new.
+    pub fn on_ack(&mut self, cx: &mut Context, ack: &Ack) -> bool {
+        let mut is_news = false;
+        let place = |told: &crate::wire::QueueAck| {
+            self.index(QueueId {
+                peer: cx.peer,
+                stream: told.stream,
+                incarnation: told.ended.unwrap_or(cx.incarnation()),
+            })
+        };
+        let mut listed: Vec<_> = ack.queues.iter().filter_map(|told| Some((place(told)?, told))).collect();
+        listed.sort_by_key(|(at, _)| *at);
+        for (at, told) in listed {
+            let is_next = self.earlier(at).all(Queue::is_resolved);
+            let effect = self.queues[at].on_ack(cx, told, is_next);
+            let audit_goes_on = ack.answers.is_some() && self.queues[at].on_audit(told) && !self.queues[at].has_work();
+            self.last_withdrawal = self.last_withdrawal.max(effect.withdrawal);
+            self.last_settlement = self.last_settlement.max(effect.last_command);
+            self.is_outdated |= effect.needs_ask || audit_goes_on;
+            is_news |= effect.is_news;
+        }
+        self.is_outdated |= self.was_cut && is_news;
+        is_news
+    }
+
+    pub fn trim(&mut self) {
+        self.queues.shrink_to_fit();
+        self.queues.iter_mut().for_each(Queue::trim);
+    }
+}

@@ -1,0 +1,168 @@
+//! Picks the messages of the next train, and the checked ledger that they travel under.
+
+use crate::Time;
+use crate::conversation::context::{Context, Event, LinkHint};
+use crate::conversation::peer_links::{Basis, PeerLinks};
+use crate::conversation::routes::Routes;
+use crate::pacer::{bytes_in, time_to_send};
+use crate::store::{Message, Reason};
+use crate::wire::Manifest;
+use splitmesh_flow::{Checked, End, Request};
+use splitmesh_sharing::{Shape, Train, payload_len};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// The first so many of a queue's ready messages, and how they travel.
+pub(super) struct Plan {
+    pub train: Train,
+    pub checked: Checked,
+}
+
+impl Plan {
+    pub fn share_bytes(&self) -> usize {
+        usize::from(self.train.shape().n) * self.train.width()
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Ready,
+    /// With the versions of the links and roster that had no plan.
+    NoPlan([u64; 3]),
+    /// Every plan has been wasteful since then. The next message waits for a better one until `until`.
+    AwaitingLinks { since: Time, until: Time },
+}
+
+#[derive(Default)]
+pub(super) struct Planning {
+    state: State,
+}
+
+fn payload(message: &Message) -> usize {
+    payload_len(&message.content.envelope, message.content.body.len())
+}
+
+/// The most payload in one train, at a path's rate.
+pub(super) fn train_limit(cx: &Context, kbit_s: u32) -> usize {
+    bytes_in(cx.tuning.train_time, kbit_s).min(cx.tuning.train_bytes)
+}
+
+/// As many of `shapes` as can travel together.
+fn longest_train(shapes: impl Iterator<Item = Shape>) -> Option<Train> {
+    let mut width = 0;
+    let fits = |shape: &Shape| {
+        let is_first = width == 0;
+        width += shape.share_len as usize;
+        is_first || width <= Train::widest(shape)
+    };
+    Train::new(shapes.take(Manifest::MAX_MESSAGES).take_while(fits).collect()).ok()
+}
+
+/// For messages that were keyed before: those at the front that have the same ledger, if it still passes.
+pub(super) fn stored_plan(cx: &Context, ready: &VecDeque<Message>) -> Result<Plan, Reason> {
+    let first = ready.front().and_then(|message| message.keying.as_ref()).ok_or(Reason::Corrupt)?;
+    let keyings = ready.iter().map_while(|message| message.keying.as_ref());
+    let is_alike = |keying: &&crate::store::Keying| {
+        let has_same_ledger = Arc::ptr_eq(&keying.ledger, &first.ledger) || keying.ledger == first.ledger;
+        has_same_ledger && (keying.sharing, keying.shape.codec) == (first.sharing, first.shape.codec)
+    };
+    let (ledger, shape) = (&first.ledger, first.shape);
+    let train = longest_train(keyings.take_while(is_alike).map(|keying| keying.shape));
+    let train =
+        train.filter(|_| (ledger.n(), ledger.z(), ledger.k()) == (shape.n, shape.z, shape.k)).ok_or(Reason::Corrupt)?;
+    let checked = (**ledger).clone().check(cx.links.roster().rules()).map_err(|_| Reason::PolicyTightened)?;
+    Ok(Plan { train, checked })
+}
+
+/// A checked ledger for so much payload, on the links that both offices are known to have.
+pub(super) fn find_ledger(
+    cx: &mut Context,
+    theirs: &PeerLinks,
+    (payload_len, kbit_s): (usize, Option<u32>),
+    seed: u64,
+) -> Option<Checked> {
+    let (links, on_card) = (cx.links, theirs.basis == Basis::Card);
+    let reported = Routes::new(cx, &theirs.report).their_ends();
+    // The peer may not have noticed yet what this office has.
+    let is_trusted = |end: &End| !links.is_known_dead(end.slot) && links.has_operator(end.slot.operator);
+    let sure: Vec<End> = reported.iter().copied().filter(is_trusted).collect();
+    let choices = match links.lost_operators().count() {
+        _ if on_card || sure.len() == reported.len() => vec![&sure],
+        0..=2 => vec![&sure, &reported],
+        _ => vec![&reported],
+    };
+    let (rules, sender) = (links.roster().rules(), links.ends());
+    let plan =
+        |recipient: &Vec<End>| cx.planner.plan(&Request { rules, sender, recipient, payload_len, kbit_s, seed }).ok();
+    let ledger = choices.into_iter().find_map(plan);
+    if ledger.is_none() && !on_card {
+        cx.emit(Event::Links(LinkHint::NeedMore));
+    }
+    // A card is not reissued for the loss of one operator, so a plan on a card must survive that.
+    ledger.filter(|ledger| !on_card || ledger.survives_any_operator(rules))?.check(rules).ok()
+}
+
+impl Planning {
+    pub fn has_no_plan(&self) -> bool {
+        matches!(self.state, State::NoPlan(_))
+    }
+
+    /// It should be tried again when the links change.
+    pub fn awaits_links(&self) -> bool {
+        self.state != State::Ready
+    }
+
+    pub fn is_futile(&self, cx: &Context, theirs: &PeerLinks) -> bool {
+        self.state == State::NoPlan(theirs.versions(cx.links))
+    }
+
+    pub fn retry_at(&self) -> Time {
+        if let State::AwaitingLinks { until, .. } = self.state { until } else { Time::MAX }
+    }
+
+    /// For the unkeyed messages at the front of `ready`. Nothing waits for company.
+    pub fn plan(
+        &mut self,
+        cx: &mut Context,
+        theirs: &PeerLinks,
+        ready: &VecDeque<Message>,
+        kbit_s: Option<u32>,
+        seed: u64,
+    ) -> Option<Plan> {
+        let rate = kbit_s.unwrap_or(cx.tuning.nominal_kbit_s);
+        let (limit, largest) = (train_limit(cx, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.small_message));
+        let mut total = 0;
+        let joins = |len: &usize| {
+            let joins = total == 0 || *len <= largest && total + len <= limit;
+            total += if joins { *len } else { 0 };
+            joins
+        };
+        let unkeyed = ready.iter().take(Manifest::MAX_MESSAGES).take_while(|message| message.keying.is_none());
+        let lens: Vec<usize> = unkeyed.map(payload).take_while(joins).collect();
+        if !cx.links.is_ready_for(total) {
+            self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
+            return None;
+        }
+        let plan = find_ledger(cx, theirs, (total, kbit_s), seed).and_then(|checked| {
+            let ledger = checked.ledger();
+            let train =
+                longest_train(lens.iter().map_while(|len| Shape::new(ledger.n(), ledger.z(), ledger.k(), *len).ok()))?;
+            Some(Plan { train, checked })
+        });
+        let Some(plan) = plan else {
+            self.state = State::NoPlan(theirs.versions(cx.links));
+            return None;
+        };
+        // A ledger is final, and links that are few are usually on their way back. So a wasteful plan waits for as long
+        // as it would take to send.
+        let shape = plan.train.shape();
+        let is_wasteful = usize::from(shape.n) >= usize::from(shape.k) * cx.tuning.wasteful_copies
+            && usize::from(shape.n) < cx.links.fleet().ends().len()
+            && cx.links.is_settled();
+        let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
+        let until = since + time_to_send(plan.share_bytes(), rate).min(cx.tuning.longest_wait_for_links);
+        self.state = if is_wasteful { State::AwaitingLinks { since, until } } else { State::Ready };
+        (!is_wasteful || cx.now >= until).then_some(plan)
+    }
+}

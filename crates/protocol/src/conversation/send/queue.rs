@@ -1,0 +1,403 @@
+//! One queue of a sender's outbox. Its messages stay on disk, and only their positions are kept here.
+
+use crate::Task;
+use crate::conversation::context::Context;
+use crate::conversation::context::Event;
+use crate::store::{Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
+use crate::wire::{QueueAck, QueueOffer};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Warning};
+use std::collections::VecDeque;
+
+/// Ranges of positions in one load.
+const LOAD_RANGES: usize = 256;
+
+pub(super) struct Queue {
+    pub id: QueueId,
+    rows: StoredQueue,
+    end: u64,
+    /// Unsettled, and not known to be in the inbox of the recipient's living incarnation.
+    unresolved: Ranges,
+    /// In that inbox, but unreadable.
+    damaged: Ranges,
+    /// To be sent, and neither in `ready` nor in a transfer.
+    unloaded: Ranges,
+    /// Read back or just accepted, in order.
+    pub ready: VecDeque<Message>,
+    ready_bytes: usize,
+    /// The ticket of the load that is under way, and its limit in bytes.
+    loading: Option<(u64, usize)>,
+    /// The size of the first of `unloaded`, if known.
+    pub next_len: usize,
+    audit_from: u64,
+    pub doubt_below: u64,
+    delivered_below: u64,
+    /// The recipient's latest incarnation in this stream, once this queue is proved to be later.
+    after: Option<Incarnation>,
+}
+
+/// What an ack did to a queue.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Effect {
+    pub is_news: bool,
+    /// The recipient needs a new offer, or has more to tell.
+    pub needs_ask: bool,
+    /// The next offer must wait for this command.
+    pub withdrawal: u64,
+    pub last_command: u64,
+}
+
+pub(super) fn memory_for(message: &Message) -> usize {
+    size_of::<Message>()
+        + message.content.body.len()
+        + message.keying.as_ref().map_or(0, |keying| keying.key.as_bytes().len())
+}
+
+impl Queue {
+    pub fn new(id: QueueId, rows: StoredQueue) -> Self {
+        let (ready, damaged) = Default::default();
+        let (end, delivered_below) = (rows.unsettled.end(), rows.delivered.end());
+        let (unresolved, unloaded) = (rows.unsettled.clone(), rows.offered.clone());
+        Self {
+            id,
+            rows,
+            end,
+            unresolved,
+            damaged,
+            unloaded,
+            ready,
+            ready_bytes: 0,
+            loading: None,
+            next_len: 0,
+            audit_from: 0,
+            doubt_below: 0,
+            delivered_below,
+            after: None,
+        }
+    }
+
+    pub fn order(&self) -> u64 {
+        self.rows.order
+    }
+
+    pub fn message_id(&self, cx: &Context, seq: u64) -> MessageId {
+        MessageId { from: cx.lineage.office, to: self.id.peer, run: self.id.incarnation, seq }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows.unsettled.is_empty()
+    }
+
+    /// Something awaits more than collection.
+    pub fn has_work(&self) -> bool {
+        !self.unresolved.is_empty() || !self.damaged.is_empty()
+    }
+
+    pub fn is_resolved(&self) -> bool {
+        self.unresolved.is_empty()
+    }
+
+    pub fn undelivered(&self) -> u64 {
+        self.rows.unsettled.count() - self.rows.delivered.count()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.ready.is_empty() || self.has_unloaded()
+    }
+
+    pub fn has_unloaded(&self) -> bool {
+        !self.unloaded.is_empty()
+    }
+
+    pub fn unloaded(&self) -> u64 {
+        self.unloaded.count()
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.loading.is_some()
+    }
+
+    pub fn ready_bytes(&self) -> usize {
+        self.ready_bytes
+    }
+
+    pub fn first_ready_bytes(&self) -> usize {
+        self.ready.front().map_or(0, memory_for)
+    }
+
+    pub fn memory(&self) -> usize {
+        self.ready_bytes + self.loading.map_or(0, |(_, bytes)| bytes)
+    }
+
+    /// The recipient is still to be sent it.
+    pub fn owes(&self, position: u64) -> bool {
+        self.rows.offered.contains(position) && (self.unresolved.contains(position) || self.damaged.contains(position))
+    }
+
+    /// No share of a message below this position is on its way. Nor is any message's number below its position.
+    pub fn first_owed(&self) -> Option<u64> {
+        self.unresolved.first().into_iter().chain(self.damaged.first()).min()
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// No incarnation of the recipient can have what it would send next.
+    pub fn is_next_unkeyed(&self) -> bool {
+        self.ready.front().map(|message| message.position).or(self.unloaded.first()) >= Some(self.rows.keyed_below)
+    }
+
+    pub fn note_keyed(&mut self, position: u64) {
+        self.rows.keyed_below = self.rows.keyed_below.max(position + 1);
+    }
+
+    /// An incarnation of the recipient may have shown all that is keyed, and its successor not know.
+    pub fn doubt_keyed(&mut self) {
+        self.doubt_below = self.doubt_below.max(self.rows.keyed_below);
+    }
+
+    /// Returns whether it follows on from the last, so that a standing offer covers it.
+    pub fn add(&mut self, row: &Outgoing, message: Message) -> bool {
+        let (position, follows_on) = (row.position..row.position + 1, row.position == self.end && self.end > 0);
+        self.rows.add(row);
+        self.end = position.end;
+        self.unresolved.insert(position.clone());
+        if self.has_unloaded() {
+            self.unloaded.insert(position);
+        } else {
+            self.push_ready(message);
+        }
+        follows_on
+    }
+
+    fn push_ready(&mut self, message: Message) {
+        self.ready_bytes += memory_for(&message);
+        self.ready.push_back(message);
+    }
+
+    pub fn take_ready(&mut self, count: usize) -> Vec<Message> {
+        let messages: Vec<Message> = self.ready.drain(..count).collect();
+        self.ready_bytes -= messages.iter().map(memory_for).sum::<usize>();
+        messages
+    }
+
+    /// Leaves on disk the last of what is ready, down to `bytes`.
+    pub fn unload(&mut self, bytes: usize) {
+        while self.ready_bytes > bytes
+            && let Some(message) = self.ready.pop_back()
+        {
+            self.next_len = memory_for(&message);
+            self.ready_bytes -= self.next_len;
+            self.unloaded.insert(message.position..message.position + 1);
+            self.loading = None;
+        }
+    }
+
+    /// These left in a transfer that has been dropped. They go again, and ahead of what is ready.
+    pub fn requeue(&mut self, positions: impl Iterator<Item = u64>) {
+        let owed: Ranges = positions.filter(|position| self.owes(*position)).collect();
+        if !owed.is_empty() {
+            self.unload(0);
+            self.unloaded.insert_all(&owed);
+            (self.loading, self.next_len) = (None, 0);
+        }
+    }
+
+    /// Nothing is known of what the recipient's new incarnation holds. All transfers must have been dropped.
+    pub fn on_new_recipient(&mut self) {
+        self.unload(0);
+        (self.unresolved, self.unloaded) = (self.rows.unsettled.clone(), self.rows.offered.clone());
+        (self.damaged, self.after, self.loading) = Default::default();
+    }
+
+    pub fn load(&mut self, cx: &mut Context, bytes: usize) {
+        let (ticket, (positions, _)) = (cx.ticket(), self.unloaded.excerpt(0, &mut { LOAD_RANGES }));
+        self.loading = Some((ticket, bytes));
+        cx.emit(Event::Task(Task::Load(Load { ticket, queue: self.id, positions, bytes })));
+    }
+
+    /// Ends the load with this ticket, if it is still wanted.
+    pub fn end_load(&mut self, ticket: u64) -> bool {
+        self.loading.take_if(|(awaited, _)| *awaited == ticket).is_some()
+    }
+
+    /// Returns the positions that cannot be sent, since the store has no good copy.
+    pub fn on_loaded(&mut self, cx: &mut Context, request: &Load, loaded: Loaded) -> Ranges {
+        let end = loaded.next.map_or(u64::MAX, |(position, _)| position);
+        let mut missing = request.positions.within(0..end).collect::<Ranges>().intersection(&self.unloaded);
+        self.unloaded.remove_all(&missing);
+        for (_, seq) in loaded.damaged.into_iter().filter(|(position, _)| missing.contains(*position)) {
+            cx.emit(Event::Warn(Warning::Damaged(self.message_id(cx, seq))));
+        }
+        for message in loaded.messages {
+            if missing.contains(message.position) {
+                missing.remove(message.position..message.position + 1);
+                self.push_ready(message);
+            }
+        }
+        self.next_len = loaded.next.map_or(0, |(_, len)| len);
+        missing
+    }
+
+    /// Stops offering them. Returns the command that the next offer must wait for.
+    pub fn withdraw(&mut self, cx: &mut Context, positions: Ranges, reason: Reason) -> u64 {
+        self.rows.offered.remove_all(&positions);
+        self.stop_sending(&positions);
+        cx.apply(Command::Withdraw { queue: self.id, positions, reason })
+    }
+
+    /// The store has given up on it.
+    pub fn on_withdrawn(&mut self, row: &Outgoing) {
+        let position = Ranges::from(row.position..row.position + 1);
+        // The recipient's word may be on its way to the store behind the withdrawal, and that word stands.
+        if !self.rows.delivered.contains(row.position) {
+            self.rows.offered.remove_all(&position);
+            self.stop_sending(&position);
+        }
+        if row.progress.is_settled() {
+            self.forget(&position);
+        }
+    }
+
+    fn stop_sending(&mut self, positions: &Ranges) {
+        self.unloaded.remove_all(positions);
+        self.damaged.remove_all(positions);
+        let is_hit = |(first, last): (&Message, &Message)| {
+            positions.within(first.position..u64::MAX).next().is_some_and(|hit| hit.start <= last.position)
+        };
+        if self.ready.front().zip(self.ready.back()).is_some_and(is_hit) {
+            self.ready.retain(|message| !positions.contains(message.position));
+            self.ready_bytes = self.ready.iter().map(memory_for).sum();
+        }
+    }
+
+    fn forget(&mut self, settled: &Ranges) {
+        let StoredQueue { unsettled, offered, delivered, .. } = &mut self.rows;
+        [unsettled, offered, delivered, &mut self.unresolved].into_iter().for_each(|set| set.remove_all(settled));
+        self.stop_sending(settled);
+    }
+
+    /// Nobody is left to say what became of the messages that are overdue.
+    pub fn on_recipient_revoked(&mut self, cx: &mut Context) {
+        let overdue = self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered);
+        self.settle(cx, overdue, Verdict::Unknowable);
+    }
+
+    fn settle(&mut self, cx: &mut Context, positions: Ranges, verdict: Verdict) -> u64 {
+        if positions.is_empty() {
+            return 0;
+        }
+        if verdict != Verdict::Delivered {
+            self.forget(&positions);
+        }
+        cx.apply(Command::Settle { queue: self.id, positions, verdict })
+    }
+
+    pub fn offer(&mut self, living: Incarnation, room: &mut usize) -> QueueOffer {
+        let (owed, cut) = self.unresolved.intersection(&self.rows.offered).excerpt(0, room);
+        let ask_from = self.unresolved.first().unwrap_or(self.end);
+        let nonzero = |position: u64| (position > 0).then_some(position);
+        QueueOffer {
+            stream: self.id.stream,
+            ended: (self.id.incarnation != living).then_some(self.id.incarnation),
+            owed,
+            end: cut.unwrap_or(self.end),
+            is_cut: cut.is_some(),
+            ask_from,
+            audit_from: self
+                .rows
+                .unsettled
+                .first_from(self.audit_from)
+                .or(self.rows.unsettled.first())
+                .filter(|from| *from < ask_from),
+            doubt_below: nonzero(self.doubt_below).filter(|below| *below > ask_from),
+            delivered_below: nonzero(self.delivered_below).filter(|below| *below > ask_from),
+            after: self.after,
+        }
+    }
+
+    /// With `is_next`, no earlier queue of its stream is unresolved. Fates are recorded in order, so that no message
+    /// stays pending behind one that is known to have arrived.
+    pub fn on_ack(&mut self, cx: &mut Context, ack: &QueueAck, is_next: bool) -> Effect {
+        let told: Ranges =
+            [&ack.uncollected, &ack.collected, &ack.skipped].into_iter().flat_map(Ranges::iter).collect();
+        let first_untold = if is_next {
+            self.unresolved.iter().find_map(|range| Ranges::from(range).difference(&told).first())
+        } else {
+            self.unresolved.first()
+        };
+        let known = Ranges::from(0..first_untold.unwrap_or(u64::MAX).min(ack.next));
+        let among_unsettled = |facts: &Ranges| facts.intersection(&known).intersection(&self.rows.unsettled);
+        let skipped = among_unsettled(&ack.skipped);
+        let collected = among_unsettled(&ack.collected).difference(&skipped);
+        let present = among_unsettled(&ack.uncollected)
+            .difference(&skipped)
+            .difference(&collected)
+            .intersection(&self.unresolved);
+
+        let arrived_below = collected.end().max(present.end());
+        if arrived_below > self.rows.keyed_below
+            || !skipped.intersection(&self.rows.offered).difference(&self.rows.delivered).is_empty()
+        {
+            cx.warn_about_peer(Warning::OutboxRolledBack);
+        }
+        if ack.next < self.delivered_below && self.unresolved.first().is_some_and(|first| first < self.delivered_below)
+        {
+            cx.warn_about_peer(Warning::RecipientRolledBack);
+        }
+        self.delivered_below = self.delivered_below.max(arrived_below);
+        let mut effect = Effect {
+            is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty()),
+            ..Effect::default()
+        };
+        // The recipient delivers nothing past a skipped message that the last offer still owed.
+        effect.needs_ask = !skipped.intersection(&self.rows.offered).is_empty()
+            || first_untold.is_some_and(|position| position < ack.next);
+
+        let doubtful = skipped.within(0..self.doubt_below.max(ack.known_from.unwrap_or(0))).collect::<Ranges>();
+        let certain = skipped.difference(&doubtful);
+        effect.withdrawal = self.settle(cx, doubtful, Verdict::Skipped { in_doubt: true });
+        effect.withdrawal = effect.withdrawal.max(self.settle(cx, certain, Verdict::Skipped { in_doubt: false }));
+        effect.last_command = self.settle(cx, collected, Verdict::Collected);
+        self.settle(cx, present.difference(&self.rows.delivered), Verdict::Delivered);
+        self.rows.delivered.insert_all(&present);
+        self.rows.offered.insert_all(&present);
+        self.unresolved.remove_all(&present);
+        self.stop_sending(&present);
+
+        self.on_damage(&ack.damaged);
+        self.prove_order(cx, ack, &mut effect);
+        effect
+    }
+
+    /// Returns whether the audit has more to ask.
+    pub fn on_audit(&mut self, ack: &QueueAck) -> bool {
+        self.audit_from = ack.audit_cut_at.unwrap_or(0);
+        ack.audit_cut_at.is_some()
+    }
+
+    fn on_damage(&mut self, damaged: &Ranges) {
+        let damaged = damaged.intersection(&self.rows.offered).difference(&self.unresolved);
+        let (new, healed) = (damaged.difference(&self.damaged), self.damaged.difference(&damaged));
+        self.stop_sending(&healed);
+        self.damaged = damaged;
+        self.requeue(new.iter().flatten());
+    }
+
+    /// An ended queue goes on only if it is surely later than the recipient's last delivery in its stream.
+    fn prove_order(&mut self, cx: &mut Context, ack: &QueueAck, effect: &mut Effect) {
+        let owed = self.unresolved.within(ack.next..u64::MAX).collect::<Ranges>().intersection(&self.rows.offered);
+        let Some(latest) = ack.latest.filter(|_| !owed.is_empty()) else { return };
+        if ack.is_overtaken.is_none() && cx.lineage.is_later(self.id.incarnation, latest) {
+            let is_new = self.after.replace(latest.incarnation) != Some(latest.incarnation);
+            (effect.is_news, effect.needs_ask) = (effect.is_news || is_new, effect.needs_ask || is_new);
+        } else {
+            effect.withdrawal = self.withdraw(cx, owed, Reason::Superseded);
+            (effect.is_news, effect.needs_ask) = (true, true);
+        }
+    }
+
+    pub fn trim(&mut self) {
+        self.ready.shrink_to_fit();
+    }
+}

@@ -1,0 +1,129 @@
+//! Acts on the recipient's acks: sends again what it lacks, and gives up on ledgers that cannot finish.
+
+use super::planning::find_ledger;
+use super::sender::{Path, Sender};
+use super::transfer::Transfer;
+use crate::conversation::context::{Context, Event, LinkHint};
+use crate::pacer::time_to_send;
+use crate::store::Reason;
+use crate::wire::{Ack, TransferAck};
+use crate::{Time, Warning};
+use splitmesh_sharing::Priority;
+
+impl Sender {
+    /// `count` is that of the frame that brought it.
+    pub fn on_ack(&mut self, cx: &mut Context, path: &Path, mut ack: Ack, count: u64) {
+        if count <= self.newest_ack {
+            return;
+        }
+        self.newest_ack = count;
+        self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
+        if self.outbox.on_ack(cx, &ack) {
+            self.note_progress(cx.now);
+            self.waiting_since = cx.now;
+        }
+        self.land();
+        self.full_from =
+            ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
+        if let Some(from) = self.full_from {
+            self.drop_transfers(|transfer| transfer.priority() >= from);
+        }
+
+        let listed = |transfer: &Transfer| ack.transfers.iter().find(|listed| listed.id == transfer.id);
+        let mut has_gained = false;
+        for transfer in &mut self.transfers {
+            transfer.on_ack(listed(transfer));
+            if transfer.arrived() > transfer.most_arrived {
+                (transfer.most_arrived, transfer.stalled_since, has_gained) = (transfer.arrived(), None, true);
+            }
+        }
+        if let Some(answered) = ack.answers {
+            self.repair(cx, path, &ack, answered);
+        }
+        let on_their_way: usize = self.transfers.iter().map(Transfer::bytes_on_their_way).sum();
+        let left = ack.credit as isize - on_their_way as isize;
+        if has_gained
+            || left > 0
+                && self.window.left <= 0
+                && self.transfers.iter().all(|transfer| transfer.stalled_since.is_none())
+        {
+            self.note_progress(cx.now);
+        }
+        (self.window.left, self.window.was_closed, self.window.heard_at) = (left, ack.credit == 0, cx.now);
+        ack.transfers.retain(|listed| self.transfers.iter().all(|transfer| transfer.id != listed.id));
+        self.resumable = ack.transfers;
+    }
+
+    /// The ack answers the control frame numbered `answered`, so it has seen all that left before that one.
+    fn repair(&mut self, cx: &mut Context, path: &Path, ack: &Ack, answered: u64) {
+        let listed = |transfer: &Transfer| ack.transfers.iter().find(|listed| listed.id == transfer.id);
+        let arriving = self.transfers.iter().filter(|transfer| listed(transfer).is_some());
+        let newest_arriving = arriving.filter_map(|transfer| Some(transfer.last_sent?.at)).max();
+        let (rate, mut repair_bytes) = (self.assumed_kbit_s(cx), 0);
+        for transfer in &mut self.transfers {
+            let listed: Option<&TransferAck> = listed(transfer);
+            let Some(last) = transfer.last_sent.filter(|last| cx.now >= last.ack_due && answered > last.count) else {
+                continue;
+            };
+            let is_stalled =
+                listed.map_or(!ack.is_receiving || newest_arriving > Some(last.at), |listed| listed.is_stalled);
+            if !is_stalled {
+                // A complete transfer waits only for its turn at the recipient, which an earlier one's asks cover.
+                let pause = if transfer.is_complete() { cx.tuning.first_poll } else { cx.tuning.receipt_grace };
+                transfer.note_sent(cx.now, pause, last.count);
+                transfer.last_sent.iter_mut().for_each(|sent| sent.at = last.at);
+            } else if transfer.repair(cx, listed, cx.jammers() + 2) {
+                // It queues afresh, or a recipient that denied everything would stay ahead of all others for ever.
+                repair_bytes += transfer.unsent_bytes();
+                transfer.turn = transfer.turn.max(cx.now + time_to_send(repair_bytes, rate) * cx.tuning.patience);
+                // Waiting for credit is not the ledger's fault.
+                let could_move = ack.credit > 0 || transfer.is_finishing();
+                transfer.stalled_since = could_move.then(|| transfer.stalled_since.unwrap_or(cx.now));
+                self.window.announced = 0;
+                cx.emit(Event::Repaired);
+            }
+        }
+        self.give_up_stranded(cx, path);
+    }
+
+    /// Transfers under way wait together. One that is launched just after others were given up has had that wait too.
+    fn give_up_stranded(&mut self, cx: &mut Context, path: &Path) {
+        let (now, tuning) = (cx.now, cx.tuning);
+        let Some(longest) = self.transfers.iter().filter_map(|transfer| transfer.stalled_since).min() else { return };
+        if now >= longest + tuning.stall {
+            cx.emit(Event::Links(LinkHint::NeedMore));
+        }
+        if now < longest + tuning.stalled_after {
+            return;
+        }
+        cx.warn_about_peer(Warning::Stalled);
+        let follows_others = self.stranded_at.is_some_and(|at| now < at + tuning.stranded_after / 2);
+        let is_stranded = |transfer: &Transfer| {
+            let patience =
+                if follows_others && transfer.was_keyed_before { tuning.stalled_after } else { tuning.stranded_after };
+            transfer.stalled_since.is_some_and(|since| now >= since + patience)
+        };
+        let stranded = self.transfers.iter().filter(|transfer| is_stranded(transfer));
+        let stranded: Vec<_> = stranded
+            .map(|transfer| (transfer.queue, transfer.positions.clone(), transfer.manifest.train.clone()))
+            .collect();
+        for (queue, positions, train) in stranded {
+            let payload = usize::from(train.shape().k) * train.width();
+            if find_ledger(cx, path.links, (payload, self.kbit_s(cx)), self.rng.u64(..)).is_some() {
+                self.outbox.withdraw(cx, queue, positions.into_iter().collect(), Reason::Stranded);
+                self.stranded_at = Some(now);
+            } else {
+                // With no plan either, the relays that come back get their full time to finish it.
+                self.restart_stalls(now - tuning.stalled_after);
+            }
+        }
+        self.land();
+    }
+
+    fn restart_stalls(&mut self, from: Time) {
+        self.transfers
+            .iter_mut()
+            .filter_map(|transfer| transfer.stalled_since.as_mut())
+            .for_each(|since| *since = from.max(*since));
+    }
+}

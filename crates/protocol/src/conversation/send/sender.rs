@@ -1,0 +1,445 @@
+//! What a sender has under way, which share goes next, and when to ask after it all.
+
+use super::outbox::Outbox;
+use super::planning::Planning;
+use super::queue::Queue;
+use super::transfer::{ShareOut, Transfer};
+use crate::conversation::context::{Context, Event, LinkHint};
+use crate::conversation::peer_links::{Basis, PeerLinks};
+use crate::conversation::routes::Routes;
+use crate::links::backoff;
+use crate::pacer::{Pacer, bytes_in};
+use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
+use crate::wire::{Control, Demand, Offer, TransferAck};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
+use splitmesh_flow::Slot;
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Priority, TagKey};
+
+/// What the rest of the conversation knows of the way to the recipient.
+pub(crate) struct Path<'a> {
+    pub(in crate::conversation) links: &'a PeerLinks,
+    /// How much later than its lanes explain the recipient answers.
+    pub lag: Time,
+    /// The count of the last control frame.
+    pub count: u64,
+    /// The recipient has not been heard from lately.
+    pub is_stranger: bool,
+}
+
+/// What a sender holds of the office's memory, and what it waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct MemoryUse {
+    pub held: usize,
+    pub wanted: Option<(Priority, usize)>,
+}
+
+/// The recipient's last word on how much may be on its way.
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    /// What may still be sent, less what has been since. Repairs and urgent mail can overdraw it.
+    pub left: isize,
+    pub was_closed: bool,
+    pub heard_at: Time,
+    /// The demand that the recipient has been told of, less what has been sent since.
+    pub announced: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Polling {
+    pub progress_at: Time,
+    pub polled_at: Time,
+    pub since_progress: u32,
+}
+
+pub(crate) struct Sender {
+    pub(super) outbox: Outbox,
+    /// In the order that they were launched.
+    pub(super) transfers: Vec<Transfer>,
+    pub(super) planning: Planning,
+    pub(super) window: Window,
+    pub(super) downlink: Pacer,
+    /// The count of the first control frame whose answer tells what the recipient holds. `None` once that has come.
+    pub(super) awaits_answer_to: Option<u64>,
+    has_met: bool,
+    pub(super) newest_ack: u64,
+    /// Transfers that the recipient has begun, and that are not under way here.
+    pub(super) resumable: Vec<TransferAck>,
+    /// The recipient has no disk for this priority or a lower one.
+    pub(super) full_from: Option<Priority>,
+    /// Nothing is loaded before this command is durable, so that a keyed message never passes for an unkeyed one.
+    pub(super) last_keying: u64,
+    pub(super) load_after: u64,
+    /// After a failure of the disk or the random source.
+    pub(super) paused: Option<(Time, Reason)>,
+    pub(super) wanted: Option<(Priority, usize)>,
+    /// The stream that launched last, so that the next is another.
+    pub(super) last_launched: Option<QueueId>,
+    pub(super) stranded_at: Option<Time>,
+    pub(super) please_link: Vec<Slot>,
+    pub(super) polling: Polling,
+    pub(super) waiting_since: Time,
+    pub(super) rng: fastrand::Rng,
+}
+
+impl Sender {
+    pub fn new(now: Time, pace_ahead: Time, tuning: &OfficeTuning, seed: u64) -> Self {
+        Self {
+            outbox: Outbox::default(),
+            transfers: Vec::new(),
+            planning: Planning::default(),
+            window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
+            downlink: Pacer::new(None, pace_ahead),
+            awaits_answer_to: Some(0),
+            has_met: false,
+            newest_ack: 0,
+            resumable: Vec::new(),
+            full_from: None,
+            last_keying: 0,
+            load_after: 0,
+            paused: None,
+            wanted: None,
+            last_launched: None,
+            stranded_at: None,
+            please_link: Vec::new(),
+            polling: Polling::default(),
+            waiting_since: now,
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn restore_contact(&mut self, contact: Contact) {
+        self.outbox.restore_contact(contact);
+    }
+
+    pub fn restore(&mut self, id: QueueId, rows: StoredQueue) {
+        self.outbox.restore(id, rows);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.outbox.is_empty()
+    }
+
+    /// Something awaits more than collection.
+    pub fn has_work(&self) -> bool {
+        self.outbox.has_work()
+    }
+
+    pub fn has_transfers(&self) -> bool {
+        !self.transfers.is_empty()
+    }
+
+    pub fn last_offered_to(&self) -> Option<Incarnation> {
+        self.outbox.last_offered_to()
+    }
+
+    /// No offer may be sent before this command is durable.
+    pub fn last_command(&self) -> u64 {
+        self.outbox.last_withdrawal
+    }
+
+    pub fn awaits_disk(&self, cx: &Context) -> bool {
+        self.transfers.iter().any(Transfer::is_syncing) || self.load_after > cx.durable
+    }
+
+    pub fn awaits_links(&self) -> bool {
+        self.planning.awaits_links()
+    }
+
+    pub fn undelivered(&self) -> u64 {
+        self.outbox.queues().iter().map(Queue::undelivered).sum()
+    }
+
+    /// When mail that still waits last moved.
+    pub fn waiting_since(&self) -> Option<Time> {
+        (self.undelivered() > 0).then_some(self.waiting_since)
+    }
+
+    pub fn usage(&self) -> MemoryUse {
+        let held =
+            self.transfers.iter().map(Transfer::memory).chain(self.outbox.queues().iter().map(Queue::memory)).sum();
+        MemoryUse { held, wanted: self.wanted }
+    }
+
+    /// The messages whose shares are moving.
+    pub fn sending(&self, from: OfficeId, now: Time, tuning: &OfficeTuning) -> impl Iterator<Item = MessageId> {
+        let moving = self.transfers.iter().filter(move |transfer| !transfer.is_stalled(now, tuning));
+        moving.flat_map(move |transfer| transfer.message_ids(from))
+    }
+
+    pub fn is_sending(&self, id: MessageId, now: Time, tuning: &OfficeTuning) -> bool {
+        let carries = |transfer: &&Transfer| {
+            transfer.queue.incarnation == id.run && transfer.manifest.seqs.binary_search(&id.seq).is_ok()
+        };
+        self.transfers.iter().filter(carries).any(|transfer| !transfer.is_stalled(now, tuning))
+    }
+
+    /// Why a message that is not being sent waits.
+    pub(in crate::conversation) fn reason_to_wait(
+        &self,
+        now: Time,
+        links: &PeerLinks,
+        tuning: &OfficeTuning,
+    ) -> Reason {
+        match self.paused {
+            _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
+            _ if self.full_from.is_some() => Reason::RecipientFull,
+            _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
+            Some((until, reason)) if now < until => reason,
+            _ => Reason::Queued,
+        }
+    }
+
+    pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Content) {
+        if !self.has_work() {
+            self.note_progress(cx.now);
+            self.waiting_since = cx.now;
+            // Credit is for a burst. After it only a closed first window is remembered, and not for long.
+            let is_closed = self.window.was_closed && cx.now < self.window.heard_at + cx.tuning.crowding;
+            let is_recent = cx.now < self.window.heard_at + cx.tuning.stall;
+            if !is_closed && !is_recent {
+                self.window.left = cx.tuning.first_window as isize;
+            }
+            self.window.announced = 0;
+        }
+        self.outbox.add(row, content);
+    }
+
+    pub fn on_withdrawn(&mut self, row: &Outgoing) {
+        self.outbox.on_withdrawn(row);
+        // The store may have left the message out of its train's keying, and then no share of it may leave.
+        self.drop_transfers(|transfer| {
+            transfer.permit().is_none() && transfer.queue == row.queue() && transfer.positions.contains(&row.position)
+        });
+        self.land();
+        self.polling.since_progress = 0;
+    }
+
+    pub fn on_recipient_revoked(&mut self, cx: &mut Context) {
+        self.outbox.queues_mut().iter_mut().for_each(|queue| queue.on_recipient_revoked(cx));
+    }
+
+    pub(super) fn note_progress(&mut self, now: Time) {
+        (self.polling.progress_at, self.polling.since_progress) = (now, 0);
+    }
+
+    /// What is still owed of them is loaded and checked again before it sends any more.
+    pub(super) fn drop_transfers(&mut self, goes: impl Fn(&Transfer) -> bool) {
+        for transfer in self.transfers.extract_if(.., |transfer| goes(transfer)) {
+            self.load_after = self.last_keying;
+            self.outbox
+                .get_mut(transfer.queue)
+                .into_iter()
+                .for_each(|queue| queue.requeue(transfer.positions.iter().copied()));
+        }
+    }
+
+    /// Ends the transfers of which nothing is owed.
+    pub(super) fn land(&mut self) {
+        let outbox = &self.outbox;
+        self.transfers.retain(|transfer| {
+            outbox
+                .get(transfer.queue)
+                .is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
+        });
+    }
+
+    /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.
+    pub fn suspend(&mut self, count: u64) {
+        if self.has_transfers() {
+            (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
+        }
+        self.drop_transfers(|_| true);
+        self.outbox.queues_mut().iter_mut().for_each(|queue| queue.unload(0));
+        (self.planning, self.wanted, self.window.announced) = Default::default();
+    }
+
+    /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
+    pub fn on_new_recipient(
+        &mut self,
+        cx: &Context,
+        (theirs, count): (Incarnation, u64),
+        vouched_for: Option<Incarnation>,
+    ) {
+        self.outbox.on_new_recipient(cx, theirs, vouched_for);
+        // What left on the recipient's card was meant for this very incarnation.
+        if std::mem::replace(&mut self.has_met, true) {
+            self.suspend(count);
+            self.outbox.queues_mut().iter_mut().for_each(Queue::on_new_recipient);
+            self.window.left = cx.tuning.first_window as isize;
+        }
+        (self.awaits_answer_to, self.newest_ack, self.full_from) = (Some(count + 1), 0, None);
+        (self.planning, self.resumable, self.window.announced) = Default::default();
+        self.note_progress(cx.now);
+    }
+
+    /// The recipient's report has changed. Waiting for its ack to say the same would cost a round trip.
+    pub(in crate::conversation) fn on_report(&mut self, cx: &Context, links: &PeerLinks) {
+        self.downlink.set_rate(links.report.downlink_kbit_s.map(|rate| rate.max(8)));
+        let routes = Routes::new(cx, &links.report);
+        self.transfers.iter_mut().for_each(|transfer| transfer.top_up(&routes));
+    }
+
+    /// The slower of this office's uplink and the recipient's downlink, if known.
+    pub(super) fn kbit_s(&self, cx: &Context) -> Option<u32> {
+        cx.links.uplink().kbit_s().into_iter().chain(self.downlink.kbit_s()).min()
+    }
+
+    pub(super) fn assumed_kbit_s(&self, cx: &Context) -> u32 {
+        self.kbit_s(cx).unwrap_or(cx.tuning.nominal_kbit_s)
+    }
+
+    /// Others wait for memory. Keeps only the shares that the path will take within the horizon.
+    pub fn shed(&mut self, cx: &Context) {
+        let is_starved = self.window.left <= 0 && cx.now >= self.polling.progress_at + cx.tuning.horizon / 2;
+        let mut keep =
+            if is_starved { cx.tuning.least_credit } else { bytes_in(cx.tuning.horizon, self.assumed_kbit_s(cx)) };
+        for priority in Priority::ALL {
+            for transfer in self.transfers.iter_mut().filter(|transfer| transfer.priority() == priority) {
+                transfer.shed(keep);
+                keep = keep.saturating_sub(transfer.unsent_bytes());
+            }
+        }
+        if keep == 0 || !self.has_transfers() {
+            self.outbox.queues_mut().iter_mut().for_each(|queue| queue.unload(0));
+        }
+    }
+
+    pub(super) fn has_credit_for(&self, transfer: &Transfer, tuning: &OfficeTuning) -> bool {
+        let urgent = self.transfers.iter().filter(|transfer| transfer.priority() == Priority::Urgent);
+        self.window.left > 0
+            || transfer.is_finishing()
+            || transfer.priority() == Priority::Urgent
+                && urgent.map(Transfer::bytes_on_their_way).sum::<usize>() < tuning.urgent_window
+    }
+
+    /// Each priority sends its transfers one after another.
+    pub(super) fn front(&self, priority: Priority) -> Option<usize> {
+        self.transfers.iter().position(|transfer| transfer.priority() == priority && transfer.has_unsent())
+    }
+
+    fn next_to_send(&self, priority: Priority, tuning: &OfficeTuning) -> Option<usize> {
+        self.front(priority)
+            .filter(|at| self.transfers[*at].can_send() && self.has_credit_for(&self.transfers[*at], tuning))
+    }
+
+    /// For each priority with a share that may go, its place in the uplink's queue. If the recipient's downlink is full,
+    /// when to look again instead.
+    pub fn turns(&self, cx: &Context) -> Result<[Option<Time>; 3], Time> {
+        let turns = Priority::ALL.map(|priority| Some(self.transfers[self.next_to_send(priority, cx.tuning)?].turn));
+        if turns.iter().any(Option::is_some) && self.downlink.is_full(cx.now) {
+            Err(self.downlink.refill_at())
+        } else {
+            Ok(turns)
+        }
+    }
+
+    /// Shares of one transfer, until they cost about `most` on the uplink or the path is full.
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        path: &Path,
+        (priority, most): (Priority, usize),
+        key: &TagKey,
+    ) -> Vec<ShareOut> {
+        let Some(at) = self.next_to_send(priority, cx.tuning) else { return Vec::new() };
+        let (routes, mut uplink) = (Routes::new(cx, &path.links.report), cx.links.uplink().clone());
+        let (mut frames, mut cost) = (Vec::new(), 0);
+        while cost < most
+            && !uplink.is_full(cx.now)
+            && !self.downlink.is_full(cx.now)
+            && self.has_credit_for(&self.transfers[at], cx.tuning)
+        {
+            let Some(out) = self.transfers[at].next_frame(&routes, key, &mut self.rng) else { break };
+            let bytes = crate::wire::cost_on_link(out.frame.len());
+            [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
+            self.window.left -= out.len as isize;
+            self.window.announced = self.window.announced.saturating_sub(out.len);
+            cost += bytes;
+            frames.push(out);
+        }
+        if frames.iter().any(|out| !out.is_repair) {
+            self.note_progress(cx.now);
+        }
+        let left_by = uplink.free_at().max(self.downlink.free_at()).max(cx.now);
+        self.transfers[at].note_sent(left_by, cx.tuning.receipt_grace + path.lag * 3 / 2, path.count);
+        let (own, theirs) = self.transfers[at].links_needed(&routes, &mut self.rng);
+        self.please_link.extend(theirs);
+        self.please_link.truncate(Control::MAX_PLEASE_LINK);
+        if !own.is_empty() {
+            cx.emit(Event::Links(LinkHint::Need(own)));
+        }
+        frames
+    }
+
+    /// The credit that it could use, if that is more than it has.
+    fn demand(&self, cx: &Context) -> Option<Demand> {
+        let unsent: usize = self.transfers.iter().map(Transfer::unsent_bytes).sum();
+        let front =
+            Priority::ALL.into_iter().find_map(|priority| self.front(priority)).map(|at| &self.transfers[at])?;
+        // What is still on disk is taken to be like what is under way.
+        let per_message = front.whole_bytes() / front.positions.len();
+        let waiting = self.outbox.queues().iter().filter(|queue| self.has_disk_for(queue.id.stream.priority()));
+        let backlog: usize = waiting
+            .map(|queue| queue.ready_bytes() * 3 / 2 + (queue.unloaded() as usize).saturating_mul(per_message))
+            .sum();
+        // More than the path carries in twice the horizon would only keep memory from other senders.
+        let usable = self.kbit_s(cx).map_or(u32::MAX as usize, |rate| bytes_in(cx.tuning.horizon * 2, rate));
+        let bytes = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
+        let all = bytes(unsent.max(unsent.saturating_add(backlog).min(usable)));
+        (all as isize > self.window.left).then(|| Demand {
+            next: bytes(front.unsent_bytes()),
+            all,
+            is_urgent: front.priority() == Priority::Urgent,
+        })
+    }
+
+    pub(super) fn has_disk_for(&self, priority: Priority) -> bool {
+        self.full_from.is_none_or(|from| priority < from)
+    }
+
+    /// When to send the recipient an offer, and ask for its ack.
+    pub fn ask_at(&self, cx: &Context, needs_report: bool) -> Time {
+        if self.is_empty() || !cx.room.may_send {
+            return Time::MAX;
+        }
+        let (tuning, has_work, polling) = (cx.tuning, self.has_work(), self.polling);
+        let needs_credit = self.demand(cx).is_some_and(|demand| self.window.announced * 2 < demand.all as usize);
+        let is_urgent =
+            self.outbox.is_outdated || has_work && (self.awaits_answer_to.is_some() || needs_credit || needs_report);
+        // A transfer that is still leaving is not late, unless it waits for credit that an ack would bring.
+        let is_waiting = |transfer: &&Transfer| !transfer.has_unsent() || self.window.left <= 0;
+        let ack_due =
+            self.transfers.iter().filter(is_waiting).filter_map(|transfer| Some(transfer.last_sent?.ack_due)).min();
+        let longest = if has_work { tuning.longest_poll_with_mail } else { tuning.longest_poll };
+        let poll_at =
+            polling.polled_at.max(polling.progress_at) + backoff(tuning.first_poll, polling.since_progress, longest);
+        let wanted = if is_urgent { Time::ZERO } else { ack_due.map_or(poll_at, |due| due.min(poll_at)) };
+        let pause = polling.since_progress.checked_sub(2).map(|polls| backoff(tuning.least_poll_pause, polls, longest));
+        wanted.max(pause.map_or(Time::ZERO, |pause| polling.polled_at + pause))
+    }
+
+    pub fn note_poll(&mut self, now: Time) {
+        (self.polling.polled_at, self.polling.since_progress) = (now, self.polling.since_progress + 1);
+    }
+
+    pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Offer {
+        let demand = self.demand(cx);
+        self.window.announced = demand.map_or(0, |demand| demand.all as usize);
+        let slots: Vec<_> = self.please_link.drain(..).map(|slot| (slot.operator.0, slot.index)).collect();
+        Offer {
+            queues: self.outbox.offer(cx, to),
+            epoch: cx.lineage.highest_epoch,
+            settled_below: self.outbox.settled_below(cx.incarnation()),
+            demand,
+            please_link: (!slots.is_empty()).then_some(slots),
+        }
+    }
+
+    pub fn trim(&mut self) {
+        self.transfers.shrink_to_fit();
+        self.please_link.shrink_to_fit();
+        self.resumable.shrink_to_fit();
+        self.outbox.trim();
+    }
+}

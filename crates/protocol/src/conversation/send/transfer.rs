@@ -1,0 +1,348 @@
+//! A train on its way: from its checked ledger, through the disk, to its shares on their lanes.
+
+use super::wave::Wave;
+use crate::conversation::context::{Context, Event, LinkHint};
+use crate::conversation::routes::Routes;
+use crate::job::Work;
+use crate::store::{Command, Keying, Load, Message};
+use crate::wire::{Bits, Manifest, ShareFrame, TransferAck, TransferId};
+use crate::{MessageId, QueueId, Task, Time};
+use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
+use splitmesh_sharing::{Key, Priority, Shares, TagKey};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// How far its ledger has got. Only a permit lets a share leave.
+enum Stage {
+    /// With whether the keys are still to be drawn and stored.
+    Checked(Checked, bool),
+    Syncing(Unsynced),
+    Permitted(Permit),
+}
+
+/// The shares are only a cache: the store can always make the same ones again.
+enum Cache {
+    Loading {
+        ticket: u64,
+    },
+    Splitting {
+        ticket: u64,
+    },
+    Whole(Shares),
+    /// By stripe and index, the few that a slow path will take soon.
+    Some(BTreeMap<(usize, u16), Vec<u8>>),
+}
+
+/// The last share that left.
+#[derive(Clone, Copy)]
+pub(super) struct LastSent {
+    /// When word of it should be back.
+    pub ack_due: Time,
+    /// The count of the last control frame before it.
+    pub count: u64,
+    pub at: Time,
+}
+
+pub(super) struct Transfer {
+    pub id: TransferId,
+    pub queue: QueueId,
+    pub positions: Vec<u64>,
+    pub manifest: Manifest,
+    encoded_manifest: Vec<u8>,
+    stage: Stage,
+    cache: Cache,
+    waves: Vec<Wave>,
+    /// Its place in the uplink's queue.
+    pub turn: Time,
+    pub last_sent: Option<LastSent>,
+    slowest_lane: Time,
+    /// The most shares that the recipient has had, and since when repairs have added none.
+    pub most_arrived: usize,
+    pub stalled_since: Option<Time>,
+    pub was_keyed_before: bool,
+}
+
+/// A frame, the slot to hand it to, and its share's bytes.
+pub(crate) struct ShareOut {
+    pub first: Slot,
+    pub frame: Vec<u8>,
+    pub is_repair: bool,
+    pub(super) len: usize,
+}
+
+impl Transfer {
+    /// The messages are all unkeyed, or all keyed under this ledger.
+    pub fn start(
+        cx: &mut Context,
+        queue: QueueId,
+        (manifest, checked): (Manifest, Checked),
+        messages: Vec<Message>,
+        turn: Time,
+    ) -> Self {
+        let (encoded_manifest, ledger) = (manifest.encode(), checked.ledger());
+        let waves = (0..manifest.train.stripes()).map(|_| Wave::new(ledger.n(), ledger.first_wave())).collect();
+        let (positions, was_keyed_before) =
+            (messages.iter().map(|message| message.position).collect(), messages[0].keying.is_some());
+        let cache = split(cx, &manifest, messages);
+        Self {
+            id: TransferId::of(&encoded_manifest),
+            queue,
+            positions,
+            manifest,
+            encoded_manifest,
+            stage: Stage::Checked(checked, !was_keyed_before),
+            cache,
+            waves,
+            turn,
+            last_sent: None,
+            slowest_lane: Time::ZERO,
+            most_arrived: 0,
+            stalled_since: None,
+            was_keyed_before,
+        }
+    }
+
+    pub fn priority(&self) -> Priority {
+        self.queue.stream.priority()
+    }
+
+    pub fn message_ids(&self, from: splitmesh_roster::OfficeId) -> impl Iterator<Item = MessageId> {
+        self.manifest.seqs.iter().map(move |&seq| MessageId {
+            from,
+            to: self.queue.peer,
+            run: self.queue.incarnation,
+            seq,
+        })
+    }
+
+    pub fn permit(&self) -> Option<&Permit> {
+        if let Stage::Permitted(permit) = &self.stage { Some(permit) } else { None }
+    }
+
+    pub fn is_stalled(&self, now: Time, tuning: &crate::OfficeTuning) -> bool {
+        self.stalled_since.is_some_and(|since| now >= since + tuning.stalled_after)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        matches!(self.stage, Stage::Syncing(_))
+    }
+
+    /// All its shares.
+    pub fn whole_bytes(&self) -> usize {
+        usize::from(self.manifest.train.shape().n) * self.manifest.train.width()
+    }
+
+    pub fn memory(&self) -> usize {
+        match &self.cache {
+            Cache::Some(shares) => shares.values().map(Vec::len).sum(),
+            _ => self.whole_bytes(),
+        }
+    }
+
+    fn bytes(&self, shares: impl Fn(&Wave) -> usize) -> usize {
+        self.waves
+            .iter()
+            .enumerate()
+            .map(|(stripe, wave)| shares(wave) * self.manifest.train.columns(stripe).len())
+            .sum()
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.bytes(|wave| wave.upcoming().len())
+    }
+
+    pub fn bytes_on_their_way(&self) -> usize {
+        self.bytes(Wave::on_their_way)
+    }
+
+    pub fn arrived(&self) -> usize {
+        self.waves.iter().map(Wave::arrived).sum()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.waves.iter().all(Wave::is_complete)
+    }
+
+    /// The stripe and index of the next share.
+    fn next(&self) -> Option<(usize, u16)> {
+        self.waves.iter().enumerate().find_map(|(stripe, wave)| Some((stripe, wave.upcoming().next()?)))
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.next().is_some()
+    }
+
+    fn share(&self, (stripe, index): (usize, u16)) -> Option<&[u8]> {
+        match &self.cache {
+            Cache::Whole(shares) => Some(&shares.get(index)[self.manifest.train.columns(stripe)]),
+            Cache::Some(shares) => shares.get(&(stripe, index)).map(Vec::as_slice),
+            _ => None,
+        }
+    }
+
+    pub fn can_send(&self) -> bool {
+        self.permit().is_some() && self.next().is_some_and(|next| self.share(next).is_some())
+    }
+
+    /// Its next share repairs a stripe that is nearly there, for which credit has been given once already.
+    pub fn is_finishing(&self) -> bool {
+        self.next().is_some_and(|(stripe, _)| self.waves[stripe].is_nearly_there())
+    }
+
+    pub fn needs_reload(&self) -> bool {
+        matches!(self.cache, Cache::Some(_)) && self.next().is_some_and(|next| self.share(next).is_none())
+    }
+
+    pub fn reload(&mut self, cx: &mut Context) {
+        let (ticket, positions) = (cx.ticket(), self.positions.iter().copied().collect());
+        self.cache = Cache::Loading { ticket };
+        cx.emit(Event::Task(Task::Load(Load { ticket, queue: self.queue, positions, bytes: usize::MAX })));
+    }
+
+    pub fn awaits(&self, awaited: u64) -> bool {
+        matches!(self.cache, Cache::Loading { ticket } | Cache::Splitting { ticket } if ticket == awaited)
+    }
+
+    /// Returns whether they are still the messages that it was made of.
+    pub fn on_reloaded(&mut self, cx: &mut Context, messages: Vec<Message>) -> bool {
+        let shapes = messages.iter().map(|message| message.keying.as_ref().map(|keying| &keying.shape));
+        let is_same = shapes.eq(self.manifest.train.shapes().iter().map(Some));
+        if is_same {
+            self.cache = split(cx, &self.manifest, messages);
+        }
+        is_same
+    }
+
+    /// Keeps only the next `keep` bytes of shares, if that frees most of what it holds.
+    pub fn shed(&mut self, keep: usize) {
+        if self.permit().is_none()
+            || !matches!(self.cache, Cache::Whole(_))
+            || keep.min(self.unsent_bytes()) * 2 > self.whole_bytes()
+        {
+            return;
+        }
+        let upcoming =
+            self.waves.iter().enumerate().flat_map(|(stripe, wave)| wave.upcoming().map(move |index| (stripe, index)));
+        let kept = upcoming.take(keep.div_ceil(self.manifest.train.columns(0).len()));
+        self.cache = Cache::Some(kept.filter_map(|next| Some((next, self.share(next)?.to_vec()))).collect());
+    }
+
+    /// Stores new keys, and leaves the number of that command in `last_keying`.
+    pub fn on_split(mut self, cx: &mut Context, (keys, shares): (Vec<Key>, Shares), last_keying: &mut u64) -> Self {
+        self.cache = Cache::Whole(shares);
+        if let Stage::Checked(checked, true) = &self.stage {
+            let (ledger, sharing) = (Arc::new(checked.ledger().clone()), self.manifest.sharing);
+            let keying = |(key, &shape)| Keying { sharing, shape, ledger: ledger.clone(), key };
+            let keyings = keys.into_iter().zip(self.manifest.train.shapes()).map(keying);
+            let keyings = self.message_ids(cx.lineage.office).zip(keyings).collect();
+            *last_keying = cx.apply(Command::Key { keyings, exposure: ledger.exposure(cx.links.roster().rules()) });
+        }
+        self.stage = match self.stage {
+            Stage::Checked(checked, is_new) => {
+                Stage::Syncing(checked.written_as(if is_new { *last_keying } else { 0 }))
+            }
+            other => other,
+        };
+        self
+    }
+
+    pub fn take_permit(mut self, durable: u64) -> Self {
+        if let Stage::Syncing(unsynced) = self.stage {
+            self.stage = unsynced.synced(durable).map_or_else(Stage::Syncing, Stage::Permitted);
+        }
+        self
+    }
+
+    /// The next frame, unless the shares that are left have no lanes or are not in memory.
+    pub fn next_frame(&mut self, routes: &Routes, key: &TagKey, rng: &mut fastrand::Rng) -> Option<ShareOut> {
+        loop {
+            let next @ (stripe, _) = self.next().filter(|next| self.share(*next).is_some())?;
+            let Stage::Permitted(permit) = &self.stage else { return None };
+            let Some(clearance) = self.waves[stripe].take_next(permit, routes, rng) else { continue };
+            self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
+            let data = self.share(next)?;
+            let frame =
+                ShareFrame::forward((&clearance, stripe as u16), (&self.encoded_manifest, data), self.queue.peer, key);
+            let out = ShareOut {
+                first: clearance.lane().first,
+                frame,
+                is_repair: self.waves[stripe].is_repair(),
+                len: data.len(),
+            };
+            if let Cache::Some(shares) = &mut self.cache {
+                shares.remove(&next);
+            }
+            return Some(out);
+        }
+    }
+
+    /// Its shares so far will have left by `at`, and an ack takes `grace` longer than its lanes explain.
+    pub fn note_sent(&mut self, at: Time, grace: Time, count: u64) {
+        self.last_sent = Some(LastSent { ack_due: at + self.slowest_lane * 2 + grace, count, at });
+    }
+
+    /// After a wave that ran out of lanes: the slots that hold the shares left over, for this office and for the peer.
+    pub fn links_needed(&mut self, routes: &Routes, rng: &mut fastrand::Rng) -> (Vec<Slot>, Vec<Slot>) {
+        let mut shares = self.waves.iter_mut().map(Wave::take_shortfall).max_by_key(Vec::len).unwrap_or_default();
+        let Some(permit) = self.permit() else { return Default::default() };
+        rng.shuffle(&mut shares);
+        let needed: Vec<_> = shares.into_iter().map(|index| routes.links_needed(permit, index, rng)).collect();
+        (needed.iter().filter_map(|(own, _)| *own).collect(), needed.iter().filter_map(|(_, theirs)| *theirs).collect())
+    }
+
+    pub fn top_up(&mut self, routes: &Routes) {
+        if let Stage::Permitted(permit) = &self.stage {
+            self.waves.iter_mut().for_each(|wave| wave.top_up(permit, routes, self.manifest.train.shape().needed()));
+        }
+    }
+
+    /// `None` if the recipient has none of it.
+    pub fn on_ack(&mut self, ack: Option<&TransferAck>) {
+        let nothing = Bits::default();
+        (0..).zip(&mut self.waves).for_each(|(stripe, wave)| wave.on_ack(have(ack, stripe, &nothing)));
+    }
+
+    /// Goes on from what the recipient already has, from before a restart or a cut.
+    pub fn resume(&mut self, ack: &TransferAck, spare: usize) {
+        let (nothing, needed) = (Bits::default(), self.manifest.train.shape().needed());
+        self.on_ack(Some(ack));
+        for (stripe, wave) in (0..).zip(&mut self.waves) {
+            have(Some(ack), stripe, &nothing)
+                .filter(|have| have.count() > 0)
+                .into_iter()
+                .for_each(|have| wave.repair(have, needed, spare));
+        }
+    }
+
+    /// Nothing more is arriving. Sends again for each stripe whose wave is over, and returns whether there was one.
+    pub fn repair(&mut self, cx: &mut Context, ack: Option<&TransferAck>, spare: usize) -> bool {
+        let Stage::Permitted(permit) = &self.stage else { return false };
+        let (nothing, needed, mut is_repaired) = (Bits::default(), self.manifest.train.shape().needed(), false);
+        for (stripe, wave) in (0..).zip(&mut self.waves) {
+            let Some(have) = have(ack, stripe, &nothing) else { continue };
+            let suspects = wave.write_off(permit, have);
+            // If none arrived, the recipient had no room, and the lanes are not at fault.
+            if have.count() > 0 && !suspects.is_empty() {
+                cx.emit(Event::Links(LinkHint::Suspect(suspects)));
+            }
+            if wave.upcoming().len() == 0 || have.count() == 0 && wave.has_begun() {
+                wave.repair(have, needed, spare);
+                is_repaired = true;
+            }
+        }
+        self.last_sent = None;
+        is_repaired
+    }
+}
+
+fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>) -> Cache {
+    let messages =
+        messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
+    Cache::Splitting { ticket: cx.start_job(&manifest.train, Work::Split(messages)) }
+}
+
+/// The shares that the recipient has of a stripe. `None` if they are enough.
+fn have<'a>(ack: Option<&'a TransferAck>, stripe: u16, nothing: &'a Bits) -> Option<&'a Bits> {
+    let listed = ack.and_then(|ack| ack.incomplete.iter().find(|(listed, _)| *listed == stripe));
+    (!ack.is_some_and(|ack| ack.complete.contains(stripe))).then(|| listed.map_or(nothing, |(_, have)| have))
+}

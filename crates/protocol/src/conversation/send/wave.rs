@@ -1,0 +1,128 @@
+//! Which shares of one stripe are to be sent next, and which are on their way.
+
+use crate::conversation::routes::Routes;
+use crate::wire::Bits;
+use splitmesh_flow::{Clearance, Lane, Permit, Slot};
+use std::collections::VecDeque;
+
+pub(super) struct Wave {
+    tries: Vec<u8>,
+    /// In order of preference. `quota` more of them are to be sent.
+    candidates: VecDeque<u16>,
+    quota: usize,
+    /// Shares that the recipient has or will have, and those that it is known to have.
+    counted: usize,
+    arrived: usize,
+    /// The lanes that the first wave took, less those that the reserve has made up for.
+    first_lanes: Vec<Lane>,
+    /// Candidates that had no lane.
+    unroutable: Vec<u16>,
+    repairs: u32,
+    is_complete: bool,
+}
+
+impl Wave {
+    /// A share with no lane is passed over, and so the reserve steps in.
+    pub fn new(n: u16, first_wave: u16) -> Self {
+        Self {
+            tries: vec![0; n.into()],
+            candidates: (0..n).collect(),
+            quota: first_wave.into(),
+            counted: 0,
+            arrived: 0,
+            first_lanes: Vec::new(),
+            unroutable: Vec::new(),
+            repairs: 0,
+            is_complete: false,
+        }
+    }
+
+    /// The shares that it would send next, if all have lanes.
+    pub fn upcoming(&self) -> impl ExactSizeIterator<Item = u16> {
+        self.candidates.iter().copied().take(self.quota)
+    }
+
+    pub fn on_their_way(&self) -> usize {
+        if self.is_complete { 0 } else { self.counted.saturating_sub(self.arrived) }
+    }
+
+    pub fn arrived(&self) -> usize {
+        self.arrived
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.candidates.len() < self.tries.len()
+    }
+
+    pub fn is_repair(&self) -> bool {
+        self.repairs > 0
+    }
+
+    /// The recipient holds most of it, in memory that only finishing it can free.
+    pub fn is_nearly_there(&self) -> bool {
+        self.is_repair() && self.arrived * 2 >= self.tries.len()
+    }
+
+    /// The recipient has `have`, or with `None` enough.
+    pub fn on_ack(&mut self, have: Option<&Bits>) {
+        (self.is_complete, self.arrived) = (have.is_none(), have.map_or(self.tries.len(), Bits::count));
+        if self.is_complete {
+            self.quota = 0;
+        }
+    }
+
+    /// What is not among `have` is lost. Returns the slots where those shares began their lanes.
+    pub fn write_off(&mut self, permit: &Permit, have: &Bits) -> Vec<Slot> {
+        self.counted = have.count();
+        let lost = (0..).zip(&self.tries).filter(|(index, tries)| **tries > 0 && !have.contains(*index));
+        lost.map(|(index, _)| permit.ledger().lane(index).first).collect()
+    }
+
+    /// Aims at `needed` shares and `spare` more, doubled with each repair. Those that have failed least often go first.
+    pub fn repair(&mut self, have: &Bits, needed: usize, spare: usize) {
+        let mut missing: Vec<u16> = (0..self.tries.len() as u16).filter(|index| !have.contains(*index)).collect();
+        missing.sort_by_key(|index| self.tries[usize::from(*index)]);
+        (self.arrived, self.counted) = (self.tries.len() - missing.len(), self.tries.len() - missing.len());
+        self.quota = (needed.saturating_sub(self.arrived) + (spare << self.repairs.min(8))).min(missing.len());
+        (self.candidates, self.repairs) = (missing.into(), self.repairs + 1);
+    }
+
+    /// Sends the reserve unasked if many of the first wave's lanes have turned out to be dead, and it can make up for them.
+    pub fn top_up(&mut self, permit: &Permit, routes: &Routes, needed: usize) {
+        let tolerated = usize::from(permit.ledger().first_wave()).saturating_sub(needed) / 2;
+        let lost = self.first_lanes.iter().filter(|lane| !routes.is_open(**lane)).count();
+        if self.is_repair() || self.is_complete || lost <= tolerated {
+            return;
+        }
+        let usable = self.candidates.iter().filter(|index| routes.is_open(permit.ledger().lane(**index))).count();
+        let reserve = usable.saturating_sub(self.quota);
+        if reserve + tolerated >= lost {
+            self.first_lanes.retain(|lane| routes.is_open(*lane));
+            (self.quota, self.counted) = (self.quota + lost.min(reserve), self.counted.saturating_sub(lost));
+        }
+    }
+
+    /// Takes the first of [`Self::upcoming`]. `None` if it has no lane.
+    pub fn take_next(&mut self, permit: &Permit, routes: &Routes, rng: &mut fastrand::Rng) -> Option<Clearance> {
+        let index = self.candidates.pop_front()?;
+        let tries = &mut self.tries[usize::from(index)];
+        let Some(clearance) = routes.clear_share(permit, index, *tries == 0, rng) else {
+            self.unroutable.push(index);
+            return None;
+        };
+        *tries = tries.saturating_add(1);
+        (self.quota, self.counted) = (self.quota - 1, self.counted + 1);
+        self.first_lanes.extend((self.repairs == 0).then_some(clearance.lane()));
+        Some(clearance)
+    }
+
+    /// Once it is over: the shares that it passed over, if it ran out of lanes before it ran out of need.
+    pub fn take_shortfall(&mut self) -> Vec<u16> {
+        let unroutable = if self.upcoming().len() == 0 { std::mem::take(&mut self.unroutable) } else { Vec::new() };
+        if self.quota > 0 { unroutable } else { Vec::new() }
+    }
+}

@@ -1,0 +1,143 @@
+//! Which incarnation of a peer is the living one, decided by challenge and response alone.
+//!
+//! Incarnations of one office never overlap. So one that echoes a frame made after another was adopted is the later.
+
+use crate::Incarnation;
+use crate::wire::{Control, Serial};
+use std::collections::VecDeque;
+
+/// Incarnations whose frames are told from repeats.
+const REMEMBERED: usize = 64;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Heard {
+    Repeat,
+    /// It may be a replay, so nothing in it counts. It gets a challenge.
+    Unproven,
+    Fresh,
+    /// Fresh, and the first from a new incarnation of the peer.
+    Adopted,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    Unknown,
+    /// With the peer's newest frame. The peer may not have adopted this office yet.
+    Opening(Serial),
+    Open(Serial),
+}
+
+/// The counts heard from one incarnation: the newest, and a bit for each of the 64 up to it.
+struct ReplayWindow {
+    newest: Serial,
+    recent: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Session {
+    state: State,
+    /// Of the last frame sent, and of the last before the peer was adopted.
+    count: u64,
+    count_at_adoption: u64,
+    windows: VecDeque<ReplayWindow>,
+}
+
+impl Session {
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// The newest frame of the peer's living incarnation.
+    pub fn adopted(&self) -> Option<Serial> {
+        match self.state {
+            State::Unknown => None,
+            State::Opening(newest) | State::Open(newest) => Some(newest),
+        }
+    }
+
+    /// Each has adopted the other, so no more greetings are needed.
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    pub fn next_serial(&mut self, incarnation: Incarnation) -> Serial {
+        self.count += 1;
+        Serial { incarnation, count: self.count }
+    }
+
+    /// For a peer with a new key.
+    pub fn forget(&mut self) {
+        *self = Self { count: self.count, count_at_adoption: self.count, ..Self::default() };
+    }
+
+    pub fn hear(&mut self, own: Incarnation, frame: &Control) -> Heard {
+        if !self.is_first_hearing(frame.serial) {
+            return Heard::Repeat;
+        }
+        let Some(echo) = frame.echo.filter(|echo| echo.incarnation == own && echo.count <= self.count) else {
+            return Heard::Unproven;
+        };
+        let is_new_echo = echo.count > self.count_at_adoption;
+        match self.adopted() {
+            Some(adopted) if adopted.incarnation == frame.serial.incarnation => {
+                let newest = Serial { count: adopted.count.max(frame.serial.count), ..adopted };
+                self.state = if is_new_echo || self.is_open() { State::Open(newest) } else { State::Opening(newest) };
+                Heard::Fresh
+            }
+            _ if is_new_echo => {
+                (self.state, self.count_at_adoption) = (State::Opening(frame.serial), self.count);
+                Heard::Adopted
+            }
+            _ => Heard::Unproven,
+        }
+    }
+
+    fn is_first_hearing(&mut self, serial: Serial) -> bool {
+        let Some(window) = self.windows.iter_mut().find(|window| window.newest.incarnation == serial.incarnation)
+        else {
+            self.windows.truncate(REMEMBERED - 1);
+            self.windows.push_front(ReplayWindow { newest: serial, recent: 1 });
+            return true;
+        };
+        let distance = serial.count.abs_diff(window.newest.count).min(64) as u32;
+        if serial.count > window.newest.count {
+            *window = ReplayWindow { newest: serial, recent: window.recent.unbounded_shl(distance) | 1 };
+            return true;
+        }
+        let bit = 1u64.unbounded_shl(distance) & !window.recent;
+        window.recent |= bit;
+        bit != 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWN: Incarnation = Incarnation(1);
+
+    fn frame(incarnation: u64, count: u64, echo: Option<Serial>) -> Control {
+        Control::bare(Serial { incarnation: Incarnation(incarnation), count }, echo)
+    }
+
+    #[test]
+    fn a_late_answer_from_a_dead_incarnation_cannot_displace_the_living_one() {
+        let mut session = Session::default();
+        let challenge = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(20, 1, None)), Heard::Unproven);
+        assert_eq!(session.hear(OWN, &frame(20, 2, challenge)), Heard::Adopted);
+        assert_eq!(session.hear(OWN, &frame(10, 9, challenge)), Heard::Unproven);
+        let later = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(30, 1, later)), Heard::Adopted);
+    }
+
+    #[test]
+    fn each_frame_counts_once_in_any_order() {
+        let mut session = Session::default();
+        let challenge = Some(session.next_serial(OWN));
+        let heard = [5, 3, 5, 3, 100, 6].map(|count| session.hear(OWN, &frame(20, count, challenge)));
+        use Heard::*;
+        assert_eq!(heard, [Adopted, Fresh, Repeat, Repeat, Fresh, Repeat]);
+    }
+}

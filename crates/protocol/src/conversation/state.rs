@@ -1,0 +1,318 @@
+//! A conversation's state, and the inputs that are not control frames.
+
+use super::asking::Asking;
+use super::context::{Context, Event};
+use super::keys::Keys;
+use super::peer_links::{Basis, PeerLinks};
+use super::receive::{CreditUse, Intake, Receiver};
+use super::send::{MemoryUse, Path, Sender, ShareOut};
+use super::session::Session;
+use crate::job::Output;
+use crate::pacer::Pacer;
+use crate::store::{Change, Contact, Content, Cursor, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
+use crate::wire::{Serial, ShareFrame};
+use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
+use splitmesh_flow::Lane;
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Priority;
+
+/// What a conversation waits for, after a step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Needs {
+    pub wake_at: Option<Time>,
+    /// For each priority with a share that may go, its place in the uplink's queue.
+    pub turns: [Option<Time>; 3],
+    /// It would call a peer that may be absent: how often it has, and its place among those that have as often.
+    pub probe: Option<(u32, Time)>,
+    pub disk: bool,
+    pub inbox_room: bool,
+    pub links: bool,
+}
+
+/// An answer that is owed: on the lane that the ask came by, and this many in all.
+#[derive(Clone, Copy)]
+pub(super) struct Owed {
+    pub lane: Lane,
+    pub lanes: u8,
+}
+
+/// A frame that may be a replay, and the incarnation of this office that it knew.
+pub(super) struct Unproven {
+    pub serial: Serial,
+    pub owed: Owed,
+    pub knew: Option<Incarnation>,
+}
+
+/// A control frame that tells of something which is not durable until the given command is.
+pub(super) struct Withheld {
+    pub command: u64,
+    pub lanes: Vec<Lane>,
+    pub body: Vec<u8>,
+}
+
+/// Why a control frame is wanted, besides the two sides' own business.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Announcement {
+    #[default]
+    None,
+    /// This office's links have changed.
+    Report,
+    /// The peer may have mail for this office, or need to hear what it last sent.
+    Greeting,
+}
+
+pub(crate) struct Conversation {
+    /// None while the peer is revoked.
+    pub(super) keys: Option<Keys>,
+    pub(super) session: Session,
+    pub(super) asking: Asking,
+    pub(super) sender: Sender,
+    pub(super) receiver: Receiver,
+    pub(super) their_links: PeerLinks,
+    pub(super) heard_at: Option<Time>,
+    /// They have spoken, in this incarnation or an earlier one.
+    pub(super) is_acquainted: bool,
+    /// The peer's epoch when it was last looked at.
+    their_epoch: Option<u32>,
+    /// The incarnation of this office that the peer's living one knew.
+    pub(super) they_knew: Option<Incarnation>,
+    /// The version of this office's link report that the peer is thought to hold.
+    pub(super) report_sent: u32,
+    pub(super) announcement: Announcement,
+    pub(super) owed: Option<Owed>,
+    /// The peer has lately asked for answers on many lanes, so receipts take as many until then.
+    pub(super) wide_until: Time,
+    pub(super) unproven: Vec<Unproven>,
+    pub(super) withheld: Option<Withheld>,
+    /// The last routine frame's lanes, and what was known when they were picked. Picking walks the whole fleet.
+    pub(super) usual_lanes: Option<([u64; 3], Vec<Lane>)>,
+    /// Control frames go ahead of shares, so each kind is held to a part of the uplink.
+    pub(super) control_pacer: Pacer,
+    pub(super) challenge_pacer: Pacer,
+    /// What has been charged to the office's allowance for peers that have yet to answer.
+    pub(super) unanswered: usize,
+    pub(super) rng: fastrand::Rng,
+}
+
+impl Conversation {
+    pub fn new(now: Time, keys: Option<Keys>, their_epoch: Option<u32>, tuning: &Tuning, seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        Self {
+            keys,
+            session: Session::default(),
+            asking: Asking::default(),
+            sender: Sender::new(now, tuning.links.pace_ahead, &tuning.office, rng.u64(..)),
+            receiver: Receiver::default(),
+            their_links: PeerLinks::default(),
+            heard_at: None,
+            is_acquainted: false,
+            their_epoch,
+            they_knew: None,
+            report_sent: 0,
+            announcement: Announcement::None,
+            owed: None,
+            wide_until: Time::ZERO,
+            unproven: Vec::new(),
+            withheld: None,
+            usual_lanes: None,
+            control_pacer: Pacer::new(None, tuning.office.burst),
+            challenge_pacer: Pacer::new(None, tuning.office.burst),
+            unanswered: 0,
+            rng,
+        }
+    }
+
+    pub fn restore_contact(&mut self, contact: Contact) {
+        self.is_acquainted = true;
+        self.sender.restore_contact(contact);
+    }
+
+    /// Call after [`Self::restore_contact`].
+    pub fn restore_queue(&mut self, id: QueueId, rows: StoredQueue) {
+        self.sender.restore(id, rows);
+    }
+
+    /// Call in order of rank.
+    pub fn restore_cursor(&mut self, id: QueueId, cursor: Cursor, inbox: StoredInbox) {
+        self.is_acquainted = true;
+        self.receiver.restore(id, cursor, inbox);
+    }
+
+    /// Whether the roster has anything new to say of the peer, or mail waits on it.
+    pub fn is_affected_by(&self, roster: &splitmesh_roster::Roster, peer: OfficeId) -> bool {
+        self.keys.as_ref().map(|keys| keys.theirs) != Keys::in_force(roster, peer)
+            || self.their_epoch != roster.epoch(peer).map(|epoch| epoch.number)
+            || self.sender.has_work()
+    }
+
+    /// `agree` gives the keys for the peer's entry in the new roster.
+    pub fn on_roster_changed(&mut self, cx: &mut Context, agree: impl FnOnce() -> Option<Keys>) {
+        let roster = cx.links.roster();
+        let has_new_key = self.keys.as_ref().map(|keys| keys.theirs) != Keys::in_force(roster, cx.peer);
+        // Nothing more goes to an old key, or counts from it.
+        if has_new_key {
+            self.sender.suspend(self.session.count());
+            self.receiver.on_new_key();
+            self.session.forget();
+            self.asking.reset();
+            (self.keys, self.their_links, self.heard_at, self.is_acquainted) =
+                (agree(), PeerLinks::default(), None, false);
+            (self.owed, self.withheld, self.unproven) = Default::default();
+        }
+        let epoch = roster.epoch(cx.peer).map(|epoch| epoch.number);
+        let has_new_store = std::mem::replace(&mut self.their_epoch, epoch) < epoch;
+        if let Some(last) = self.receiver.last_received().filter(|_| has_new_store) {
+            let last = MessageId { from: cx.peer, to: cx.lineage.office, run: last.incarnation, seq: last.seq };
+            cx.emit(Event::Warn(Warning::SenderReplaced { from: cx.peer_name(), last }));
+            self.announcement = Announcement::Greeting;
+        }
+    }
+
+    /// Shares that are under way were cleared under other rules, so their ledgers are checked again.
+    pub fn on_rules_changed(&mut self) {
+        self.sender.suspend(self.session.count());
+    }
+
+    /// This office is back. Those that know it may have mail for it, and what it was asking is worth asking again.
+    pub fn on_back_online(&mut self) {
+        if self.is_acquainted || self.asking.tries() > 0 {
+            self.announcement = Announcement::Greeting;
+        }
+        self.asking.reset();
+    }
+
+    pub fn on_links_lost(&mut self, cx: &Context) {
+        if !self.is_stranger(cx.now, cx.tuning) {
+            self.announcement = self.announcement.max(Announcement::Report);
+        }
+    }
+
+    pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Content) {
+        self.sender.on_accepted(cx, row, content);
+    }
+
+    /// For the changes that concern one message that is already there.
+    pub fn on_change(&mut self, cx: &Context, change: &Change) {
+        match change {
+            Change::Withdrawn(row) => self.sender.on_withdrawn(row),
+            Change::Collected(row) => self.receiver.on_collected(cx, row),
+            Change::Damaged(row) => self.receiver.on_damaged(cx, row),
+            Change::Accepted(_) | Change::Refused(_) | Change::Deadlines(_) => {}
+        }
+    }
+
+    pub fn on_loaded(&mut self, cx: &mut Context, request: &Load, loaded: Option<Loaded>) {
+        self.sender.on_loaded(cx, request, loaded);
+    }
+
+    pub fn on_done(&mut self, cx: &mut Context, ticket: u64, output: Output) {
+        match output {
+            Output::Split(split) => self.sender.on_split(cx, ticket, split),
+            other => self.receiver.on_done(cx, ticket, other),
+        }
+    }
+
+    pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame) -> Intake {
+        self.keys.as_ref().map_or(Intake::Dropped, |keys| self.receiver.on_share(cx, frame, keys.receiving()))
+    }
+
+    pub fn grant(&mut self, now: Time, bytes: usize) {
+        self.receiver.grant(now, bytes);
+    }
+
+    pub fn shed(&mut self, cx: &Context) {
+        self.sender.shed(cx);
+    }
+
+    pub fn evict_idle(&mut self, cx: &mut Context) {
+        self.receiver.evict_idle(cx);
+    }
+
+    pub fn usage(&mut self, cx: &Context) -> (MemoryUse, CreditUse) {
+        (self.sender.usage(), self.receiver.usage(cx))
+    }
+
+    pub fn send_shares(&mut self, cx: &mut Context, priority: Priority, most: usize) -> Vec<ShareOut> {
+        let is_stranger = self.is_stranger(cx.now, cx.tuning);
+        let path = Path { links: &self.their_links, lag: self.asking.lag(), count: self.session.count(), is_stranger };
+        self.keys.as_ref().map_or(Vec::new(), |keys| self.sender.send(cx, &path, (priority, most), keys.sending()))
+    }
+
+    pub fn undelivered(&self) -> u64 {
+        self.sender.undelivered()
+    }
+
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.sender.waiting_since()
+    }
+
+    pub fn sending(&self, from: OfficeId, now: Time, tuning: &OfficeTuning) -> impl Iterator<Item = MessageId> {
+        self.sender.sending(from, now, tuning)
+    }
+
+    pub fn activity(&self, now: Time, id: MessageId, tuning: &OfficeTuning) -> Activity {
+        Activity::Waiting(match () {
+            _ if self.sender.is_sending(id, now, tuning) => return Activity::Sending,
+            _ if self.keys.is_none() => Reason::RecipientRevoked,
+            _ if self.asking.tries() > 1 => Reason::RecipientUnreachable,
+            _ => self.sender.reason_to_wait(now, &self.their_links, tuning),
+        })
+    }
+
+    /// It has not been heard from lately, so it may be absent and its report is too old to key on.
+    pub(super) fn is_stranger(&self, now: Time, tuning: &OfficeTuning) -> bool {
+        self.heard_at.is_none_or(|at| now >= at + tuning.report_life)
+    }
+
+    pub(super) fn update_their_links(&mut self, cx: &Context) {
+        if self.their_links.report.version > 0 && self.is_stranger(cx.now, cx.tuning) && !self.sender.has_transfers() {
+            self.their_links = PeerLinks::default();
+        }
+        self.their_links.derive(cx.links, cx.peer);
+        let has_card = cx.links.roster().office(cx.peer).is_some_and(|office| office.card.blocked.is_some());
+        self.their_links.basis = match self.their_links.report.version {
+            _ if self.asking.is_unreachable() => Basis::Guess,
+            0 if has_card && self.asking.tries() <= 1 => Basis::Card,
+            0 => Basis::Guess,
+            _ => Basis::Report,
+        };
+    }
+
+    /// Does all that is due.
+    pub fn step(&mut self, cx: &mut Context) -> Needs {
+        let mut wake_at = self.receiver.step(cx);
+        let mut needs = Needs { inbox_room: self.receiver.is_full(), ..Needs::default() };
+        if self.keys.is_some() && cx.links.is_usable() {
+            self.update_their_links(cx);
+            let is_stranger = self.is_stranger(cx.now, cx.tuning);
+            let path =
+                Path { links: &self.their_links, lag: self.asking.lag(), count: self.session.count(), is_stranger };
+            let first_event = cx.events.queue.len();
+            wake_at = wake_at.min(self.sender.step(cx, &path));
+            let speculated = cx.events.queue[first_event..]
+                .iter()
+                .map(|event| if let Event::Unanswered(bytes) = event { *bytes } else { 0 });
+            self.unanswered += speculated.sum::<usize>();
+            wake_at = wake_at.min(self.send_control(cx, &mut needs));
+            self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
+        } else {
+            self.sender.suspend(self.session.count());
+        }
+        if cx.links.roster().office(cx.peer).is_none_or(|office| office.revoked) {
+            self.sender.on_recipient_revoked(cx);
+        }
+        needs.disk = self.withheld.is_some() || self.sender.awaits_disk(cx) || self.receiver.awaits_disk(cx);
+        Needs { wake_at: (wake_at < Time::MAX).then_some(wake_at), links: self.sender.awaits_links(), ..needs }
+    }
+
+    /// Frees what can be made again. An office may have a conversation with every other, and most are quiet.
+    pub fn trim(&mut self, now: Time, tuning: &OfficeTuning) {
+        if self.is_stranger(now, tuning) && !self.sender.has_transfers() {
+            (self.their_links, self.usual_lanes) = Default::default();
+        }
+        self.keys.iter_mut().for_each(Keys::trim);
+        self.unproven.shrink_to_fit();
+        self.receiver.trim();
+        self.sender.trim();
+    }
+}

@@ -1,0 +1,76 @@
+//! The incarnations that an office's store has been through, and what it can prove about one that is not among them.
+
+use crate::Incarnation;
+use crate::store::{Start, Stored};
+use crate::wire::Latest;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+pub(crate) struct Lineage {
+    pub office: OfficeId,
+    pub living: Start,
+    /// The highest epoch that the office has had, once its relays have confirmed the roster.
+    pub highest_epoch: Option<u32>,
+    ended: BTreeMap<Incarnation, Start>,
+}
+
+impl Lineage {
+    pub fn new(office: OfficeId, stored: &Stored, incarnation: Incarnation, key: u64) -> Self {
+        let ended = stored.starts.iter().chain(&stored.header.start).map(|start| (start.incarnation, *start)).collect();
+        Self { office, living: Start::after(stored.header.start, incarnation, key), highest_epoch: None, ended }
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.living.incarnation
+    }
+
+    pub fn start(&self, incarnation: Incarnation) -> Option<&Start> {
+        self.ended.get(&incarnation).or((incarnation == self.incarnation()).then_some(&self.living))
+    }
+
+    /// Whether this store holds all that `incarnation` ever did.
+    pub fn vouches_for(&self, incarnation: Incarnation) -> bool {
+        self.ended.get(&incarnation).is_some_and(|start| start.stopped_cleanly)
+    }
+
+    /// Whether `incarnation` surely began after the one that a recipient last had mail from.
+    pub fn is_later(&self, incarnation: Incarnation, latest: Latest) -> bool {
+        let Some(start) = self.start(incarnation) else { return false };
+        match self.start(latest.incarnation) {
+            Some(other) => start.number > other.number,
+            None if start.era.key == latest.era.key => {
+                incarnation == self.incarnation() || start.era.epoch > latest.era.epoch
+            }
+            // A key that has been replaced never comes back.
+            None => start.era.key == self.living.era.key,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::Era;
+
+    #[test]
+    fn an_ended_incarnation_follows_an_unknown_one_only_by_a_later_epoch_or_key() {
+        let start = |number, key, epoch| Start {
+            number,
+            incarnation: Incarnation(number),
+            era: Era { key, epoch },
+            had_mail: true,
+            stopped_cleanly: false,
+        };
+        let stored = Stored { starts: vec![start(0, 1, 5), start(1, 2, 0), start(2, 2, 1)], ..Stored::default() };
+        let mut lineage = Lineage::new(OfficeId(0), &stored, Incarnation(3), 2);
+        lineage.living.number = 3;
+        let later_than = |incarnation, key, epoch| {
+            let latest = Latest { incarnation: Incarnation(incarnation), seq: 0, era: Era { key, epoch } };
+            [0, 1, 2, 3].map(|own| lineage.is_later(Incarnation(own), latest))
+        };
+        assert_eq!(later_than(1, 2, 9), [false, false, true, true]);
+        assert_eq!(later_than(99, 2, 0), [false, false, true, true]);
+        assert_eq!(later_than(99, 2, 1), [false, false, false, true]);
+        assert_eq!(later_than(99, 1, 7), [false, true, true, true]);
+    }
+}

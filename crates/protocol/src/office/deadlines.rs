@@ -1,0 +1,82 @@
+//! Keeps the store's clock on network time, and has it give up on messages when their deadlines pass.
+
+use crate::conversation::Events;
+use crate::link_manager::LinkManager;
+use crate::store::{Command, Deadline, Header};
+use crate::{OfficeTuning, Time};
+
+pub(super) struct Deadlines {
+    /// Network time less running time, as it is stored, and whether this incarnation has heard it.
+    offset: Option<(Time, bool)>,
+    next_clock_check: Time,
+    /// The earliest of each kind that the store is known to hold.
+    running: Option<Time>,
+    network: Option<Time>,
+    /// `Expire` commands that have yet to report.
+    expiring: usize,
+    /// Mail may have expired while the office was off, and the store is still working through it.
+    is_catching_up: bool,
+}
+
+impl Deadlines {
+    pub fn new(header: &Header) -> Self {
+        let has_mail = header.outbox_messages > 0;
+        Self {
+            offset: header.clock_offset.map(|(offset, _)| (offset, false)),
+            next_clock_check: Time::ZERO,
+            running: has_mail.then_some(Time::ZERO),
+            network: None,
+            expiring: 0,
+            is_catching_up: has_mail,
+        }
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up
+    }
+
+    pub fn note(&mut self, deadline: Deadline) {
+        let (earliest, at) = match deadline {
+            Deadline::Running(at) => (&mut self.running, at),
+            Deadline::Network(at) => (&mut self.network, at),
+        };
+        *earliest = Some(earliest.map_or(at, |earliest| earliest.min(at)));
+    }
+
+    pub fn on_expired(&mut self, now: Time, earliest: Vec<Deadline>) {
+        earliest.into_iter().for_each(|deadline| self.note(deadline));
+        self.expiring -= 1;
+        self.is_catching_up &= self.expiring > 0 || self.due() <= now;
+    }
+
+    /// In running time. Once network time is known, deadlines of the other kind are due to be converted.
+    fn due(&self) -> Time {
+        let running =
+            self.running.map(|at| if self.offset.is_some_and(|(_, is_fresh)| is_fresh) { Time::ZERO } else { at });
+        let network = self.network.zip(self.offset).map(|(at, (offset, _))| at.saturating_sub(offset));
+        running.into_iter().chain(network).min().unwrap_or(Time::MAX)
+    }
+
+    /// Returns when to be called again.
+    pub fn advance(&mut self, now: Time, links: &LinkManager, events: &mut Events, tuning: &OfficeTuning) -> Time {
+        let stored = self.offset.and_then(|(offset, is_fresh)| is_fresh.then_some(offset));
+        if (stored.is_none() || now >= self.next_clock_check)
+            && let Some(offset) = links.network_time(now).map(|time| time.saturating_sub(now))
+        {
+            self.next_clock_check = now + tuning.clock_step;
+            if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step) {
+                self.offset = Some((offset, true));
+                events.apply(Command::SetClock(offset));
+                if self.expiring > 0 || self.network.is_some() && self.due() <= now {
+                    self.is_catching_up = true;
+                }
+            }
+        }
+        if self.expiring == 0 && self.due() <= now {
+            let revoked = links.roster().offices().filter(|(_, office)| office.revoked).map(|(id, _)| id).collect();
+            events.apply(Command::Expire { revoked });
+            (self.running, self.network, self.expiring) = (None, None, 1);
+        }
+        if self.expiring > 0 { Time::MAX } else { self.due() }
+    }
+}

@@ -1,0 +1,84 @@
+//! Claims a new epoch for a store that is new, restored or found to be old.
+//!
+//! An incarnation counts an epoch as its own only once the relays hold the claim. Any later one then hears of it from
+//! them, whatever store it starts on.
+
+use crate::Time;
+use crate::conversation::Events;
+use crate::lineage::Lineage;
+use crate::link_manager::LinkManager;
+use crate::store::{Command, Epoch, Standing};
+use crate::wire::Latest;
+use splitmesh_roster::Identity;
+
+pub(super) struct Claims {
+    standing: Standing,
+    /// This incarnation has claimed one, so no peer's word can make it claim another.
+    has_claimed: bool,
+    /// The id for its next claim.
+    next_id: u64,
+}
+
+impl Claims {
+    pub fn new(standing: Standing, seed: u64) -> Self {
+        Self { standing, has_claimed: false, next_id: seed }
+    }
+
+    /// A peer has had mail from an incarnation that this store does not know.
+    pub fn on_unknown_incarnation(&mut self, latest: Latest, lineage: &Lineage, events: &mut Events) {
+        let era = lineage.living.era;
+        let is_provably_earlier = latest.era.key != era.key || latest.era.epoch < era.epoch;
+        if !is_provably_earlier && !self.has_claimed && matches!(self.standing, Standing::First | Standing::Holding(_))
+        {
+            self.set(Standing::Old, events);
+        }
+    }
+
+    fn set(&mut self, standing: Standing, events: &mut Events) {
+        self.standing = standing;
+        events.apply(Command::SetStanding(standing));
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Time,
+        identity: &Identity,
+        links: &mut LinkManager,
+        lineage: &mut Lineage,
+        events: &mut Events,
+    ) {
+        let in_roster = links.roster().epoch(lineage.office);
+        let highest = in_roster.map_or(0, |epoch| epoch.number).max(lineage.living.era.epoch);
+        let is_current = match self.standing {
+            Standing::First => in_roster.is_none(),
+            Standing::Holding(epoch) => in_roster == Some(epoch),
+            Standing::New | Standing::Old | Standing::Claiming(_) => false,
+        };
+        lineage.highest_epoch = lineage.highest_epoch.map(|known| known.max(highest));
+        if is_current && lineage.highest_epoch.is_some() || !links.is_usable() || !links.is_member() {
+            return;
+        }
+        if !links.roster_is_confirmed() {
+            return links.confirm_roster(now);
+        }
+        lineage.highest_epoch = Some(highest);
+        match self.standing {
+            _ if is_current => {}
+            Standing::Claiming(epoch) if in_roster == Some(epoch) => {
+                lineage.living.era.epoch = epoch.number;
+                self.set(Standing::Holding(epoch), events);
+            }
+            // A thief who has claimed the last number leaves none, until the key is replaced.
+            _ if highest == u32::MAX => {}
+            _ => {
+                let epoch = Epoch { number: highest + 1, id: self.next_id };
+                (self.has_claimed, self.next_id) = (true, self.next_id.wrapping_add(1));
+                self.set(Standing::Claiming(epoch), events);
+                if let Ok(update) = links.roster().sign_epoch(identity, epoch) {
+                    // If it is refused, the roster does not show it, and it is made again.
+                    let _ = links.submit_update(now, &update);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! What the driver tells an office about its links, its store and its jobs, and what clients ask of it.
+
+use super::state::Office;
+use super::status::OfficeStatus;
+use crate::conversation::Intake;
+use crate::link_manager::Delivery;
+use crate::store::{Admission, Change, Load, Loaded, Reason};
+use crate::wire::Body;
+use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
+use splitmesh_flow::{Planner, Request};
+use splitmesh_roster::{Applied, PublicKey, Update};
+
+impl Office {
+    pub fn poll_task(&mut self) -> Option<Task> {
+        self.tasks.pop_front()
+    }
+
+    /// Takes every change of every command, a client's too, once it is durable. They must come in order, and before an
+    /// [`Self::on_durable`] that covers that command or a later one.
+    pub fn on_change(&mut self, now: Time, change: Change) {
+        self.now = now;
+        let peer = match change {
+            Change::Accepted(admissions) => {
+                for admission in admissions {
+                    let Admission::New(row, content) = admission else { continue };
+                    self.deadlines.note(row.deadline);
+                    self.waiting.woken.insert(row.id.to);
+                    self.call(row.id.to, |it, cx| it.on_accepted(cx, &row, content));
+                }
+                return;
+            }
+            Change::Deadlines(earliest) => {
+                let was_catching_up = self.deadlines.is_catching_up();
+                self.deadlines.on_expired(now, earliest);
+                if was_catching_up && !self.deadlines.is_catching_up() {
+                    self.waiting.woken.extend(self.conversations.keys());
+                }
+                return;
+            }
+            Change::Refused(_) => return,
+            Change::Withdrawn(row) => row.id.to,
+            Change::Collected(row) | Change::Damaged(row) => row.id.from,
+        };
+        self.waiting.woken.insert(peer);
+        self.call(peer, |it, cx| it.on_change(cx, &change));
+    }
+
+    /// So many of the office's own commands are durable.
+    pub fn on_durable(&mut self, now: Time, commands: u64) {
+        (self.now, self.durable) = (now, commands);
+        self.credits.on_durable(commands);
+        self.waiting.woken.append(&mut self.waiting.for_disk);
+    }
+
+    /// `None` if the read failed. The office asks again later.
+    pub fn on_loaded(&mut self, now: Time, request: &Load, loaded: Option<Loaded>) {
+        self.now = now;
+        self.wake(request.queue.peer, |it, cx| it.on_loaded(cx, request, loaded));
+    }
+
+    pub fn on_done(&mut self, now: Time, Done { peer, ticket, output }: Done) {
+        self.now = now;
+        self.wake(peer, |it, cx| it.on_done(cx, ticket, output));
+    }
+
+    /// The free disk that the inbox may still take, after what is kept for the office's own mail.
+    pub fn set_inbox_room(&mut self, now: Time, bytes: u64) {
+        (self.now, self.inbox_room) = (now, bytes);
+        self.waiting.woken.append(&mut self.waiting.for_inbox_room);
+    }
+
+    /// Applies a roster update, and hands it to relays.
+    pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
+        self.now = now;
+        let applied = self.links.submit_update(now, update);
+        self.apply_link_changes();
+        applied
+    }
+
+    /// The live view of a pending message.
+    pub fn activity(&self, id: MessageId) -> Activity {
+        let activity = self.conversations.get(&id.to).map(|it| it.activity(self.now, id, &self.tuning.office));
+        let can_plan = || *self.can_plan.get_or_init(|| self.why_no_plan().is_none());
+        match activity.unwrap_or(Activity::Waiting(Reason::Queued)) {
+            Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !can_plan() => {
+                Activity::Waiting(Reason::NoSafePlan)
+            }
+            activity => activity,
+        }
+    }
+
+    /// The messages whose activity is `Sending`, in no order.
+    pub fn sending(&self) -> Vec<MessageId> {
+        self.conversations.values().flat_map(|it| it.sending(self.id(), self.now, &self.tuning.office)).collect()
+    }
+
+    /// Why this office could not send even to one with the same links.
+    fn why_no_plan(&self) -> Option<String> {
+        let (ends, rules) = (self.links.ends(), self.roster().rules());
+        let request = Request { rules, sender: ends, recipient: ends, payload_len: 4096, kbit_s: None, seed: 0 };
+        Planner::default().plan(&request).err().map(|no_plan| no_plan.to_string())
+    }
+
+    pub fn status(&self, now: Time) -> OfficeStatus {
+        let links = &self.links;
+        let why_not = if !links.is_member() {
+            Some("this office's key has been revoked".to_owned())
+        } else if !links.is_settled() && !links.ends().is_empty() {
+            Some("still linking to relays".to_owned())
+        } else {
+            self.why_no_plan()
+        };
+        let mut counters = self.counters.clone();
+        counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
+        counters.sent_frames = links.counters().sent_frames;
+        counters.dropped_frames += links.counters().malformed + links.counters().overflowed;
+        let oldest = self.conversations.values().filter_map(|it| it.waiting_since()).min();
+        OfficeStatus {
+            can_send: why_not.is_none(),
+            why_not,
+            links_settled: links.is_settled(),
+            links_up: links.ends().len(),
+            refused: links.refused(),
+            revoked: !links.is_member(),
+            operators: links.operator_status(),
+            undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),
+            oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
+            memory_bytes: self.send_memory.used() + self.credits.used(),
+            memory_budget_bytes: self.memory_bytes,
+            counters,
+        }
+    }
+
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery) {
+        self.counters.received_frames += 1;
+        let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
+        let intake = match Body::parse(body) {
+            _ if !is_enrolled => Intake::Dropped,
+            Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame)),
+            Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
+            Ok(Body::Unknown) => Intake::Dropped,
+            Err(_) => Intake::BadTag,
+        };
+        self.counters.dropped_frames += u64::from(matches!(intake, Intake::Dropped | Intake::BadTag));
+        match intake {
+            Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
+            Intake::Spare => {}
+            Intake::Dropped => self.links.note_useless(self.now, from, back, body.len()),
+            Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
+        }
+        if is_enrolled && matches!(intake, Intake::TakenWithNews | Intake::Dropped) {
+            self.wake(from, |_, _| {});
+        }
+    }
+}
+
+impl Machine for Office {
+    fn on_incoming(&mut self, _now: Time) -> Option<LinkId> {
+        None
+    }
+
+    fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
+        self.links.on_connected(now, link, key);
+    }
+
+    fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
+        self.now = now;
+        if let Some(delivery) = self.links.on_frame(now, link, frame) {
+            self.on_delivery(delivery);
+        }
+        self.apply_link_changes();
+    }
+
+    fn on_closed(&mut self, now: Time, link: LinkId) {
+        self.links.on_closed(now, link);
+    }
+
+    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+        self.links.on_pressure(now, link, blocked);
+    }
+
+    fn advance(&mut self, now: Time) -> Time {
+        self.now = now;
+        self.take_turn()
+    }
+
+    fn poll_link(&mut self) -> Option<LinkAction> {
+        self.links.poll_link()
+    }
+
+    fn poll_notice(&mut self) -> Option<Notice> {
+        self.links.poll_notice()
+    }
+}

@@ -1,0 +1,266 @@
+//! An office's state, and the one way in which it calls a conversation.
+
+use super::credit::Credits;
+use super::deadlines::Deadlines;
+use super::epoch::Claims;
+use super::line::Line;
+use super::probes::{Allowance, Probes};
+use super::send_memory::SendMemory;
+use super::status::OfficeCounters;
+use super::uplink::Turns;
+use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
+use crate::ids::short_hash;
+use crate::lineage::Lineage;
+use crate::link_manager::{LinkConfig, LinkManager};
+use crate::pacer::time_to_send;
+use crate::store::{Command, Standing, Stored, StoredInbox};
+use crate::wire::forward_header;
+use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
+use rustc_hash::FxHashMap;
+use splitmesh_flow::{Planner, Rules};
+use splitmesh_roster::{Identity, OfficeId, Roster};
+use std::cell::OnceCell;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// The conversations that wait for something other than memory or the uplink.
+#[derive(Default)]
+pub(super) struct Waiting {
+    /// They have something new to act on.
+    pub woken: BTreeSet<OfficeId>,
+    pub timers: Line<Time>,
+    pub for_disk: BTreeSet<OfficeId>,
+    pub for_inbox_room: BTreeSet<OfficeId>,
+    pub for_links: BTreeSet<OfficeId>,
+}
+
+pub struct Office {
+    pub(super) identity: Identity,
+    pub(super) tuning: Arc<Tuning>,
+    pub(super) memory_bytes: usize,
+    pub(super) now: Time,
+    pub(super) links: LinkManager,
+    pub(super) lineage: Lineage,
+    pub(super) claims: Claims,
+    pub(super) deadlines: Deadlines,
+    pub(super) conversations: FxHashMap<OfficeId, Box<Conversation>>,
+    pub(super) waiting: Waiting,
+    pub(super) turns: Turns,
+    pub(super) probes: Probes,
+    pub(super) send_memory: SendMemory,
+    pub(super) credits: Credits,
+    pub(super) inbox_room: u64,
+    planner: Planner,
+    pub(super) events: Events,
+    pub(super) tasks: VecDeque<Task>,
+    /// How many commands have been handed to `tasks`, and how many are durable.
+    issued: u64,
+    pub(super) durable: u64,
+    /// What the ledgers under way were checked against.
+    pub(super) rules: Rules,
+    /// Worked out when a client asks, and forgotten when the links change.
+    pub(super) can_plan: OnceCell<bool>,
+    pub(super) next_reclaim: Time,
+    pub(super) next_trim: Time,
+    pub(super) counters: OfficeCounters,
+    rng: fastrand::Rng,
+}
+
+impl Office {
+    /// Its first task is [`Command::Start`], which the driver must apply before any `Accept`.
+    pub fn new(
+        identity: &Identity,
+        roster: Roster,
+        config: OfficeConfig,
+        incarnation: Incarnation,
+        stored: Stored,
+        now: Time,
+    ) -> Result<Self, StartError> {
+        // A revoked office still starts, so that it can say so.
+        let own = roster.offices().find(|(_, office)| office.key == identity.public());
+        let (id, _) = own.ok_or(StartError::NotEnrolled("an office"))?;
+        let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(incarnation.0));
+        let (key, rules) = (short_hash(&identity.public().0), roster.rules().clone());
+        let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes } = config;
+        let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
+        let sending = memory_bytes / 100 * tuning.office.sending_percent;
+        let mut office = Self {
+            identity: identity.clone(),
+            memory_bytes,
+            now,
+            links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
+            lineage: Lineage::new(id, &stored, incarnation, key),
+            claims: Claims::new(stored.header.standing, rng.u64(..)),
+            deadlines: Deadlines::new(&stored.header),
+            conversations: FxHashMap::default(),
+            waiting: Waiting::default(),
+            turns: Turns::default(),
+            probes: Probes::default(),
+            send_memory: SendMemory::new(sending),
+            credits: Credits::new(memory_bytes - sending),
+            inbox_room: u64::MAX,
+            planner: Planner::default(),
+            events: Events::default(),
+            tasks: VecDeque::new(),
+            issued: 0,
+            durable: 0,
+            rules,
+            can_plan: OnceCell::new(),
+            next_reclaim: now,
+            next_trim: now,
+            counters: OfficeCounters::default(),
+            tuning,
+            rng,
+        };
+        office.events.apply(Command::Start { key });
+        office.handle_events(id);
+        office.restore(stored);
+        Ok(office)
+    }
+
+    fn restore(&mut self, mut stored: Stored) {
+        if stored.header.standing == Standing::New {
+            self.links.warn(Warning::StoreReplaced);
+        }
+        stored.contacts.into_iter().for_each(|(peer, contact)| self.wake(peer, |it, _| it.restore_contact(contact)));
+        stored.outbox.into_iter().for_each(|(id, rows)| self.wake(id.peer, |it, _| it.restore_queue(id, rows)));
+        stored.cursors.sort_by_key(|(_, cursor)| cursor.rank);
+        for (id, cursor) in stored.cursors {
+            let inbox = stored.inbox.remove(&id).unwrap_or_default();
+            self.wake(id.peer, |it, _| it.restore_cursor(id, cursor, inbox));
+        }
+    }
+
+    pub fn id(&self) -> OfficeId {
+        self.lineage.office
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.links.roster()
+    }
+
+    pub(super) fn probe_allowance(&self) -> Allowance {
+        Allowance::of(self.links.uplink().kbit_s(), &self.tuning.office)
+    }
+
+    fn room_for(&self, peer: OfficeId) -> Room {
+        let ((to_send, to_read_ahead), allowance) = (self.send_memory.room_for(peer), self.probe_allowance());
+        Room {
+            to_send,
+            to_read_ahead,
+            for_first_windows: self.credits.for_first_windows(),
+            for_one_sender: self.credits.for_one_sender(),
+            is_crowded: self.credits.is_crowded(self.now),
+            disk_is_behind: self.credits.is_disk_behind(),
+            inbox: self.inbox_room,
+            may_send: !self.deadlines.is_catching_up(),
+            may_probe: self.probes.may_probe(self.now, peer, allowance),
+            may_speculate: self.probes.may_speculate(self.now, allowance),
+        }
+    }
+
+    /// Calls the conversation with `peer`, and carries out what it emits.
+    pub(super) fn call<T>(&mut self, peer: OfficeId, action: impl FnOnce(&mut Conversation, &mut Context) -> T) -> T {
+        let (room, roster) = (self.room_for(peer), self.links.roster());
+        let conversation = self.conversations.entry(peer).or_insert_with(|| {
+            let keys = Keys::agree(&self.identity, roster, self.lineage.office, peer);
+            Box::new(Conversation::new(
+                self.now,
+                keys,
+                roster.epoch(peer).map(|epoch| epoch.number),
+                &self.tuning,
+                self.rng.u64(..),
+            ))
+        });
+        let Self { now, links, lineage, tuning, durable, planner, events, .. } = self;
+        let mut cx = Context {
+            now: *now,
+            peer,
+            links,
+            lineage,
+            tuning: &tuning.office,
+            room,
+            durable: *durable,
+            planner,
+            events,
+        };
+        let result = action(conversation, &mut cx);
+        self.handle_events(peer);
+        result
+    }
+
+    /// The same, and what it now holds is booked.
+    pub(super) fn call_and_book<T>(
+        &mut self,
+        peer: OfficeId,
+        action: impl FnOnce(&mut Conversation, &mut Context) -> T,
+    ) -> T {
+        let (result, (memory, credit)) = self.call(peer, |it, cx| (action(it, cx), it.usage(cx)));
+        let (rate, patience) =
+            (self.links.uplink().kbit_s().unwrap_or(self.tuning.office.nominal_kbit_s), self.tuning.office.patience);
+        self.send_memory.book(peer, memory, |bytes| self.now + time_to_send(bytes, rate) * patience);
+        self.credits.book(peer, credit);
+        result
+    }
+
+    /// The same, and it is stepped at the next `advance`.
+    pub(super) fn wake<T>(&mut self, peer: OfficeId, action: impl FnOnce(&mut Conversation, &mut Context) -> T) -> T {
+        self.waiting.woken.insert(peer);
+        self.call_and_book(peer, action)
+    }
+
+    pub(super) fn handle_events(&mut self, peer: OfficeId) {
+        let mut events = std::mem::take(&mut self.events.queue);
+        events.drain(..).for_each(|event| self.handle(peer, event));
+        // Handling one can add another.
+        std::mem::swap(&mut self.events.queue, &mut events);
+        events.into_iter().for_each(|event| self.handle(peer, event));
+    }
+
+    fn handle(&mut self, peer: OfficeId, event: Event) {
+        let now = self.now;
+        match event {
+            Event::Task(task) => self.hand_out(task),
+            Event::Control(lanes, body) => {
+                for lane in lanes {
+                    let mut frame = forward_header(peer, lane.second, body.len());
+                    frame.extend_from_slice(&body);
+                    self.counters.sent_bytes.control += self.links.send(now, lane.first, peer, frame) as u64;
+                }
+            }
+            Event::Warn(warning) => self.links.warn(warning),
+            Event::WarnSparingly(warning) => self.links.warn_sparingly(now, warning),
+            Event::Unanswered(bytes) => self.probes.charge(now, bytes as isize, self.probe_allowance()),
+            Event::Answered(bytes) => self.probes.charge(now, -(bytes as isize), self.probe_allowance()),
+            Event::StoreIsBehind(latest) => {
+                let last = MessageId { from: self.id(), to: peer, run: latest.incarnation, seq: latest.seq };
+                self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
+                self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
+            }
+            Event::Crowded => self.credits.note_crowding(now, &self.tuning.office),
+            Event::Repaired => self.counters.repairs += 1,
+            Event::Evicted => self.counters.evictions += 1,
+            Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),
+            Event::Links(LinkHint::Sweep) => self.links.sweep(now),
+            Event::Links(LinkHint::Compare(report)) => self.links.compare(now, peer, &report),
+            Event::Links(LinkHint::Need(slots)) => self.links.demand(now, peer, slots),
+            Event::Links(LinkHint::PeerNeeds(slots)) => self.links.request(now, peer, slots),
+            Event::Links(LinkHint::NeedMore) => self.links.be_eager(now),
+        }
+    }
+
+    fn hand_out(&mut self, task: Task) {
+        self.issued += u64::from(matches!(task, Task::Apply(_)));
+        match &task {
+            Task::Apply(Command::Deliver { content, .. }) => {
+                let disk = StoredInbox::disk_for(content.body.len());
+                self.credits.add_unsynced(self.issued, disk as usize);
+                self.inbox_room = self.inbox_room.saturating_sub(disk);
+                self.counters.messages_received += 1;
+            }
+            Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
+            _ => {}
+        }
+        self.tasks.push_back(task);
+    }
+}

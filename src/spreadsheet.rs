@@ -37,13 +37,15 @@ impl Row<'_> {
         Ok(cell)
     }
 
-    /// `1000`, `1 000` and `1000.0` are clear. `1,000` and `1.000` mean different things in different countries.
+    /// `1000`, `1 000`, `1000.0` and `1.0E+03` are clear. `1,000` and `1.000` mean different things in different countries.
     pub fn whole_number<T: TryFrom<u64>>(&self, column: &str) -> Result<T> {
         let cell = self.text(column)?;
-        let compact: String = cell.split_whitespace().collect();
+        let compact: String = cell.nfkc().filter(|c| !c.is_whitespace()).collect();
         let digits = [".0", ",0", ".00", ",00"].iter().find_map(|zeros| compact.strip_suffix(zeros));
-        let number: u64 = digits.unwrap_or(&compact).parse().map_err(|_| {
-            anyhow!("`{column}` is {cell:?}: write a whole number, with no unit and no thousands separator")
+        let scientific = compact.contains(['e', 'E']).then(|| compact.replace(',', ".").parse::<f64>().ok()).flatten();
+        let whole = scientific.filter(|number| *number >= 0.0 && number.fract() == 0.0).map(|number| number as u64);
+        let number: u64 = whole.or(digits.unwrap_or(&compact).parse().ok()).with_context(|| {
+            format!("`{column}` is {cell:?}: write a whole number, with no unit and no thousands separator")
         })?;
         number.try_into().map_err(|_| anyhow!("`{column}` is {cell}, which is too large"))
     }
@@ -165,8 +167,9 @@ mod tests {
         let others = [
             "\u{feff}Relays, May;;\r\n;;\r\nNotes;MBIT/S;Relay\r\n;1 000;Thiès\r\n;;\r\n\"a;\r\nb\";200,0; Goma ",
             "sep=\t\rName \tMbit s\t\rThie\u{300}s\t1000.00\t\r\rGoma\t200\t\r",
+            "name,mbit_s\nThiès,1.000E+03\nGoma,２００",
         ];
-        for bytes in [plain.as_bytes(), &utf16, others[0].as_bytes(), others[1].as_bytes()] {
+        for bytes in [plain.as_bytes(), &utf16].into_iter().chain(others.map(str::as_bytes)) {
             assert_eq!(read_bytes(bytes).unwrap(), [("Thiès".to_owned(), 1000), ("Goma".to_owned(), 200)]);
         }
     }

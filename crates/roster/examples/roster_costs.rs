@@ -28,6 +28,21 @@ fn size(value: &impl serde::Serialize) -> usize {
     postcard::to_stdvec(value).expect("plain data").len()
 }
 
+/// As a relay takes in an import: the deltas come in any order, and after each it looks up who is on its links.
+fn take_in_offices(blueprint: &Blueprint, network: &Founded) -> Result<Duration, Error> {
+    let empty = Founded::new(&Blueprint { offices: Vec::new(), ..blueprint.clone() }, Keys::Seeded(1))?.roster;
+    let mut updates = network.roster.updates_since(&empty.versions());
+    fastrand::Rng::with_seed(1).shuffle(&mut updates);
+    let linked = network.offices[0].public();
+    Ok(time(|| {
+        let mut roster = empty.clone();
+        for update in &updates {
+            roster.apply(update).expect("the delegate signed it");
+            black_box(roster.member(&linked));
+        }
+    }))
+}
+
 fn main() -> Result<(), Error> {
     let folder = tempfile::tempdir()?;
     let path = folder.path().join("roster");
@@ -49,6 +64,9 @@ fn main() -> Result<(), Error> {
         println!("  load                 {:.2?}", time(|| file::load(&path)));
         println!("  load and verify      {:.2?}", time(|| file::import(&path)));
         println!("  found                {:.2?}", time(|| Founded::new(&blueprint, Keys::Seeded(1))));
+
+        println!("  take in every office {:.2?}", take_in_offices(&blueprint, &network)?);
+        println!("  suggest a name       {:.2?}", time(|| network.roster.office_named("ofice-1")));
 
         let old = network.roster.clone();
         let (churn, revocation) = (network.enrol_relay(&blueprint.relays[0])?.1, network.revoke(OfficeId(0))?);

@@ -133,3 +133,66 @@ The first four were taken up later, in [the outage](outage.md) and [recovery](re
 
 [recovery.md](recovery.md) takes up most of these. Run 32 is the test of it: six power cuts gave a p99 of 13 s, where run 26 gave 109 s. Its
 machines were larger and its network ten times the size, so the two do not compare exactly.
+
+## The figures that version 0.2.0 reported
+
+Each is from a single run of protocol 1, with six jammers and churn except for the one pair.
+
+**Hardware.** Virtual machines with AMD EPYC cores and 4 GiB a core, on Linux with BBR. Their processors vary by up
+to a factor of 2. All traffic went through tunnels in user space, which share the machines' cores, add delay, and
+carried at most about 47,000 packets or 250 MB a second into one machine. The MTU was 60,000 unless stated.
+
+```sh
+workloads/mission.py mission --seed SEED OPTIONS
+splitmesh-lab run mission --out record --data /srv/lab --hosts HOSTS --host PLACE --start-at UNIX_S \
+    --seed SEED --relay-hosts RELAY_HOSTS --observe N        # on every host
+splitmesh-lab check mission gathered
+```
+
+Unless a row says otherwise, 600 relays ran on 61 machines of 3 cores, and 3,000 offices on 42 of 4. Headquarters shared its
+machine with 14 field offices.
+
+### Higher loads
+
+With `--links 10`. A fifth of all messages go to headquarters.
+
+| load | commit, seed, seconds | messages | read | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `--load 4`, 8 million an hour | `f5b8d26`, 7605, 60 | all | 132,758 of 132,758 | 182 ms | 1,029 ms |
+| `--load 5`, 10 million | `a954b60`, 7602, 50 | all | 139,064 of 139,064 | 209 ms | 5,057 ms |
+| `--load 10`, 20 million | `a954b60`, 7601, 60 | between other offices | 241,349 of 241,349 | 206 ms | 1,348 ms |
+| | | from headquarters | 21,107 of 23,904 | 14 s | not reached |
+| | | to headquarters | 22,983 of 67,133 | not reached | not reached |
+
+**Four times the load is held on these machines, and ten times is not.** The relays and the other offices carry ten times with a
+shorter p99 than at mission load. Headquarters then needs about 230 MB/s, mostly in small packets, and its machine's tunnel
+carries about 250 at best in large ones. No thread of the office was more than 44% busy. On one large machine it
+does carry its part of ten times the load.
+
+Past its network's limit a hub delivers less than at its best: 260 to 430 messages a second, against 560 at five times the
+load. Its memory peaked at 487 MB. Give a hub a machine of its own, with 8 cores.
+
+### Losing a tenth of the relays' machines
+
+Commit `a954b60`, `--seed 7603 --seconds 90`. At 44 s, 6 of the 61 machines with relays fell silent for the rest of the run.
+
+| read | p50 | p99 | longest | uplink bytes a message byte |
+| --- | --- | --- | --- | --- |
+| 49,451 of 49,451 | 194 ms | 1,735 ms, 1.62 times the floor's | 12.1 s | 1.73 |
+
+Between offices other than headquarters, p99 was 1.7 to 1.9 s before the loss, 2.4 s in the 10 s around it, and 1.6 to 2.0 s afterwards.
+
+### Real faults
+
+| fault | commit, workload, machines | read | p50 | p99 | longest |
+| --- | --- | --- | --- | --- | --- |
+| None, at an MTU of 1,500 | `1624992`, `--seed 7101 --offices 600 --seconds 60`, 12 of 4 cores | 6,827 of 6,827 | 182 ms | 1,683 ms | 6.5 s |
+| 2% of packets lost each way, at an MTU of 1,500 | The same with `--seed 7102` | 6,566 of 6,566 | 199 ms | 1,685 ms | 5.0 s |
+| Both offices lose power for 4 s, about 0.2 s after the last of 1,000 `accepted` | `f99f7ad`, the first 1,000 rows of `variants.py one-pair --seed 7306 --relays 120 --seconds 1.5 --rate 1000`, 4 of 2 cores | 1,000 of 1,000 | 7.3 s | 7.8 s | 7.8 s |
+| Six power cuts of 4 s in 90 s | `f5b8d26`, `--seed 7604 --seconds 140` | 78,046 of 78,046 | 273 ms | 13.3 s | 56 s |
+| Five partitions of 10 to 15 s, two of them one-way | `264325c`, `--seed 7307 --offices 300 --load 2 --seconds 180`, 12 of 2 cores | 20,084 of 20,084 | 737 ms | 30 s | 63 s |
+
+- A power cut kills a machine's processes and drops its unsynced writes. The cuts took headquarters' machine, a
+  machine of relays, every office, a machine that was still recovering, every relay, and then everything.
+- The partitions cut off two whole operators, split the machines in half, silenced what headquarters' machine sent, then
+  what a third of the relays sent, and parted all offices from all relays. Waits outlast a partition, as TCP backs off.

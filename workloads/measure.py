@@ -147,7 +147,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "cpu": (cpu, "plain --seconds 60", f"{LARGE} --no-shaping"),
     "regular-files": (second_half, "regular-files --seconds 240", ""),
     "queued-notes": (waits, "queued-notes", ""),
-    "pair-bursts": (waits, "pair-bursts --seconds 45", ""),
+    "pair-bursts": (waits, "pair-bursts --seconds 45 --bytes 4096", ""),
     "roll-call": (roll_call, "roll-call --seconds 40 --bytes 204800", LARGE),
     "cold-start": (cold_start, "cold-start", ""),
     "field-links": (waits, "field-links --seconds 120", f"{LARGE} --drain-s 300"),

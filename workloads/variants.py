@@ -55,8 +55,8 @@ class Draft:
         self.traffic, self.faults = [], [fault for fault in self.faults if fault[0] == 0]
         return "field", hq.name
 
-    def size(self) -> int:
-        return min(max(round(self.rng.lognormvariate(math.log(32_768), 1.5)), 4_096), 2_097_152)
+    def size(self, median: int = 32_768) -> int:
+        return min(max(round(self.rng.lognormvariate(math.log(median), 1.5)), 4_096), 2_097_152)
 
     def arrivals(self, per_second: float) -> Iterator[int]:
         times = itertools.accumulate(self.rng.expovariate(per_second) * 1000 for _ in itertools.count())
@@ -230,9 +230,10 @@ def regular_files(draft: Draft) -> None:
 
 
 def pair_bursts(draft: Draft) -> None:
-    """600 messages of mixed sizes at once every 15 s, on 200 Mbit/s and 80 ms one way."""
+    """600 messages at once every 15 s, on 200 Mbit/s and 80 ms one way. Sizes are mixed, with a median of --bytes."""
     sender, recipient = draft.pair(200, 75)
-    draft.traffic = [(at, sender, recipient, draft.size()) for at in range(0, draft.end_ms, 15_000) for _ in range(600)]
+    times = [at for at in range(0, draft.end_ms, 15_000) for _ in range(600)]
+    draft.traffic = [(at, sender, recipient, draft.size(draft.args.bytes)) for at in times]
 
 
 def cold_start(draft: Draft) -> None:

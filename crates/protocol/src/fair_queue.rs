@@ -19,6 +19,7 @@ pub(crate) trait Queue: Default {
     fn pop(&mut self) -> Option<Vec<u8>>;
     /// Drops the newest frame of whoever holds the most.
     fn shed(&mut self) -> Option<Vec<u8>>;
+    fn retain(&mut self, keep: &impl Fn(&[u8]) -> bool);
     fn bytes(&self) -> usize;
 }
 
@@ -46,6 +47,11 @@ impl Queue for Fifo {
 
     fn shed(&mut self) -> Option<Vec<u8>> {
         self.frames.pop_back().inspect(|frame| self.bytes -= weight(frame))
+    }
+
+    fn retain(&mut self, keep: &impl Fn(&[u8]) -> bool) {
+        self.frames.retain(|frame| keep(frame));
+        self.bytes = self.frames.iter().map(weight).sum();
     }
 
     fn bytes(&self) -> usize {
@@ -95,6 +101,12 @@ impl<K: Ord + Copy, Q: Queue> Queue for Turns<K, Q> {
     fn shed(&mut self) -> Option<Vec<u8>> {
         let key = *self.queues.iter().max_by_key(|(_, queue)| queue.bytes())?.0;
         self.take(key, Q::shed)
+    }
+
+    fn retain(&mut self, keep: &impl Fn(&[u8]) -> bool) {
+        self.queues.values_mut().for_each(|queue| queue.retain(keep));
+        self.queues.retain(|_, queue| queue.bytes() > 0);
+        self.bytes = self.queues.values().map(Q::bytes).sum();
     }
 
     fn bytes(&self) -> usize {

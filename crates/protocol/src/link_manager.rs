@@ -1,16 +1,21 @@
 //! An office's links to relays: which it wants, which are alive, and how far away they are.
 
+mod blame;
 mod card;
 mod confirmation;
 mod dialling;
 mod facade;
 mod fleet;
+mod floods;
+mod guards;
 mod lateness;
 mod liveness;
 mod losses;
+mod network_time;
 mod revival;
 mod slot_link;
 mod spares;
+mod twins;
 
 pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
@@ -57,7 +62,7 @@ pub struct OperatorStatus {
     pub links_up: usize,
     /// Tried, and dead or silent.
     pub links_down: usize,
-    /// Frames from its relays that were malformed or failed their tag.
+    /// Frames that failed their tag on a lane that is wholly its own, from a sender whose other frames pass.
     pub bad_shares: u64,
 }
 
@@ -82,6 +87,7 @@ pub(crate) struct LinkManager {
     config: LinkConfig,
     tuning: Arc<Tuning>,
     links: Links,
+    guards: guards::Guards,
     uplink: Pacer,
     /// What the queued shares were cleared under.
     rules: Rules,
@@ -141,7 +147,8 @@ impl LinkManager {
             next_card_check: now,
             card_published_at: now,
             fleet: Fleet::new(&roster),
-            links: Links::new(identity.public(), roster),
+            links: Links::new(identity.public(), roster, tuning.clone()),
+            guards: guards::Guards::new(identity, seed),
             operators: BTreeMap::new(),
             slots: FxHashMap::default(),
             slot_on: FxHashMap::default(),
@@ -227,7 +234,7 @@ impl LinkManager {
 
     /// Until then, plans and reports would be narrower than they need be.
     pub fn is_settled(&self) -> bool {
-        self.settled
+        self.settled && self.serves()
     }
 
     /// A jammer can say so at any time, so it counts only while no relay has the office in.
@@ -275,12 +282,6 @@ impl LinkManager {
             .map(|(id, of_operator)| (*id, of_operator.lost_at))
     }
 
-    pub fn count_bad_frame(&mut self, slot: Slot) {
-        if let Some(operator) = self.operators.get_mut(&slot.operator) {
-            operator.bad_frames += 1;
-        }
-    }
-
     pub fn operator_status(&self) -> Vec<OperatorStatus> {
         let status = |(&operator, of_operator): (&OperatorId, &OperatorLinks)| OperatorStatus {
             name: self.roster().operator_name(operator).unwrap_or_default().to_owned(),
@@ -298,9 +299,15 @@ impl LinkManager {
 
     fn on_up(&mut self, now: Time, link: LinkId, member: Member) {
         match self.slot_on.get(&link).copied() {
-            Some(slot) if member == Member::Relay(slot) => _ = self.ping(now, slot),
+            Some(slot) if member == Member::Relay(slot) => {
+                self.guard_link(now, link, slot);
+                self.ping(now, slot);
+            }
             // Whoever it is, it is in the roster and may have a newer one.
-            None if self.seed_link == Some(link) => self.links.send_upkeep(link, &Frame::Ping),
+            None if self.seed_link == Some(link) => {
+                self.stand_by_on(link);
+                self.links.send_upkeep(link, &Frame::Ping);
+            }
             wrong => {
                 wrong.into_iter().for_each(|slot| self.links.warn_sparingly(now, Warning::WrongRelay(slot)));
                 self.links.close(link);
@@ -309,6 +316,7 @@ impl LinkManager {
     }
 
     fn on_down(&mut self, now: Time, link: LinkId) {
+        self.unguard_link(link);
         self.seed_link.take_if(|seed| *seed == link);
         let Some(slot) = self.slot_on.remove(&link) else { return };
         let Some(entry) = self.slots.get_mut(&slot) else { return };
@@ -341,6 +349,7 @@ impl LinkManager {
     }
 
     fn on_relay_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
+        self.guard_frame(now, link, slot, frame);
         if let (Frame::Pong { roster_digest, .. }, Some(entry)) = (frame, self.slots.get_mut(&slot)) {
             entry.roster_digest = Some(*roster_digest);
         }
@@ -381,6 +390,7 @@ impl LinkManager {
     }
 
     pub fn take_changes(&mut self) -> Changes {
+        self.changes.back_online &= self.serves();
         std::mem::take(&mut self.changes)
     }
 

@@ -1,29 +1,23 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
+mod rate_limit;
 mod spacing;
 mod updates;
 
+pub(crate) use rate_limit::RateLimit;
+
 use crate::fair_queue::{FairQueue, Queue, Source};
+use crate::tuning::{RelayTuning, Tuning};
 use crate::wire::{Frame, FrameError, Refusal, cost_on_link};
-use crate::{LinkAction, LinkId, MAX_FRAME, Notice, Time, Warning};
+use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, Warning};
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 use updates::Ration;
-
-/// To connect and prove a key that is in the roster.
-const ADMISSION_TIME: Time = Time::from_secs(20);
-const STRANGER_TIME: Time = Time::from_secs(6);
-const MAX_UNADMITTED: usize = 4096;
-/// A link that takes nothing for this long is closed, so that no share rests in a queue.
-const MAX_BLOCKED_TIME: Time = Time::from_secs(60);
-const MAX_LINK_QUEUE: usize = 8 << 20;
-const MAX_ALL_QUEUES: usize = 24 << 20;
-/// Each change costs a frame on every link.
-const SPACING_STEP_MS: u128 = 5;
-const WARNING_INTERVAL: Time = Time::from_secs(10);
 
 pub(crate) enum LinkEvent {
     Up(LinkId, Member),
@@ -37,8 +31,11 @@ struct Link {
     key: Option<PublicKey>,
     member: Option<Member>,
     dialled: bool,
-    /// A stranger's ping is answered once it is admitted.
+    opened_at: Time,
+    handshake_time: Time,
+    /// A stranger's ping and hello count once it is admitted.
     owed_pong: bool,
+    early_hello: Option<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -54,6 +51,11 @@ pub(crate) struct LinkCounters {
 pub(crate) struct Links {
     own_key: PublicKey,
     roster: Roster,
+    tuning: Arc<Tuning>,
+    /// How many links the node has sockets for.
+    pub most_links: usize,
+    /// A time, and what a relay's wall clock read then.
+    pub wall_clock: Option<(Time, Duration)>,
     table: FxHashMap<LinkId, Link>,
     next_link: u64,
     /// When each link that is not yet admitted, or is blocked, will be closed.
@@ -67,7 +69,7 @@ pub(crate) struct Links {
     /// What this office has asked of its relays.
     spacing_ms: u8,
     next_sync: Time,
-    rations: BTreeMap<Ration, Time>,
+    rations: BTreeMap<Ration, RateLimit>,
     next_warning: BTreeMap<&'static str, Time>,
     /// The relays that have refused this node, and not answered a ping since.
     refusers: BTreeSet<Slot>,
@@ -78,10 +80,12 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(own_key: PublicKey, roster: Roster) -> Self {
+    pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
         Self {
             own_key,
             roster,
+            most_links: usize::MAX,
+            wall_clock: None,
             table: FxHashMap::default(),
             next_link: 0,
             unadmitted: BTreeMap::new(),
@@ -89,7 +93,7 @@ impl Links {
             deadlines: BTreeSet::new(),
             queues: BTreeMap::new(),
             queued_bytes: 0,
-            spacer: Spacer::default(),
+            spacer: Spacer::new(&tuning.relay.spacing),
             meter: Meter::default(),
             spacing_ms: 0,
             next_sync: Time::ZERO,
@@ -100,11 +104,29 @@ impl Links {
             notices: VecDeque::new(),
             events: VecDeque::new(),
             counters: LinkCounters::default(),
+            tuning,
         }
     }
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn tuning(&self) -> &RelayTuning {
+        &self.tuning.relay
+    }
+
+    pub fn jammers(&self) -> usize {
+        self.roster.rules().policy.jammers.into()
+    }
+
+    /// For an accepted link, one round trip and the far end's work.
+    pub fn handshake_time(&self, link: LinkId) -> Time {
+        self.table.get(&link).map_or(Time::ZERO, |state| state.handshake_time)
+    }
+
+    pub fn take_early_hello(&mut self, link: LinkId) -> Option<Vec<u8>> {
+        self.table.get_mut(&link)?.early_hello.take()
     }
 
     pub fn is_member(&self) -> bool {
@@ -119,7 +141,7 @@ impl Links {
     pub fn warn_sparingly(&mut self, now: Time, warning: Warning) {
         let next = self.next_warning.entry(warning.kind()).or_default();
         if now >= *next {
-            *next = now + WARNING_INTERVAL;
+            *next = now + self.tuning.relay.table.warning_pause;
             self.warn(warning);
         }
     }
@@ -135,43 +157,70 @@ impl Links {
     }
 
     pub fn accept(&mut self, now: Time) -> LinkId {
-        // Turning newcomers away would let idle connections lock members out.
-        if self.unadmitted.len() >= MAX_UNADMITTED
-            && let Some((&oldest, _)) = self.unadmitted.first_key_value()
-        {
-            self.close(oldest);
-        }
         self.open(now, false)
     }
 
+    /// Turning newcomers away would let idle connections lock members out, so the oldest stranger goes instead.
+    fn make_room(&mut self) {
+        let (tuning, strangers) = (&self.tuning.relay.table, self.unadmitted.len());
+        let is_short = self.table.len() >= self.most_links && strangers >= tuning.fewest_strangers;
+        let is_accepted = |link: &&LinkId| self.table.get(link).is_some_and(|state| !state.dialled);
+        if (is_short || strangers >= tuning.most_strangers)
+            && let Some(&oldest) = self.unadmitted.keys().find(is_accepted)
+        {
+            self.close(oldest);
+        }
+    }
+
     fn open(&mut self, now: Time, dialled: bool) -> LinkId {
+        self.make_room();
         self.next_link += 1;
         let link = LinkId(self.next_link);
-        self.table.insert(link, Link { dialled, ..Link::default() });
-        set_deadline(&mut self.unadmitted, &mut self.deadlines, link, Some(now + ADMISSION_TIME));
+        self.table.insert(link, Link { dialled, opened_at: now, ..Link::default() });
+        set_deadline(
+            &mut self.unadmitted,
+            &mut self.deadlines,
+            link,
+            Some(now + self.tuning.relay.table.handshake_time),
+        );
         link
     }
 
     pub fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
         let Some(state) = self.table.get_mut(&link) else { return };
-        state.key = Some(key);
-        self.judge(link);
+        (state.key, state.handshake_time) = (Some(key), now - state.opened_at);
+        self.judge(now, link);
         if self.unadmitted.contains_key(&link) {
             // It may hold the very update that enrols it.
-            set_deadline(&mut self.unadmitted, &mut self.deadlines, link, Some(now + STRANGER_TIME));
+            set_deadline(
+                &mut self.unadmitted,
+                &mut self.deadlines,
+                link,
+                Some(now + self.tuning.relay.table.stranger_time),
+            );
             self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: false });
         }
     }
 
+    /// Anyone can speak an old protocol, so only a member is reported.
+    pub fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+        let who = match self.roster.member(&key) {
+            Some(Member::Office(office)) => Some(OfficeName::of(&self.roster, office).to_string()),
+            Some(Member::Relay(slot)) => self.roster.relay(slot).map(|relay| format!("the relay {}", relay.name)),
+            None => None,
+        };
+        who.into_iter().for_each(|who| self.warn_sparingly(now, Warning::OldProtocol(who)));
+    }
+
     /// Admits, keeps or closes a link by what the roster now says of its key.
-    fn judge(&mut self, link: LinkId) {
+    fn judge(&mut self, now: Time, link: LinkId) {
         let Some(state) = self.table.get_mut(&link) else { return };
         let Some(key) = state.key else { return };
         match (state.member, self.roster.member(&key)) {
             (None, Some(member)) => {
                 state.member = Some(member);
                 if state.owed_pong {
-                    self.send_pong(link);
+                    self.send_pong(now, link);
                 }
                 set_deadline(&mut self.unadmitted, &mut self.deadlines, link, None);
                 if self.spacing_ms > 0 {
@@ -213,7 +262,12 @@ impl Links {
 
     pub fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
         if self.table.contains_key(&link) {
-            set_deadline(&mut self.blocked, &mut self.deadlines, link, blocked.then_some(now + MAX_BLOCKED_TIME));
+            set_deadline(
+                &mut self.blocked,
+                &mut self.deadlines,
+                link,
+                blocked.then_some(now + self.tuning.relay.table.longest_blocked),
+            );
         }
     }
 
@@ -232,8 +286,8 @@ impl Links {
             self.queued_bytes -= queue.bytes();
             queue.push((source.0, (source.1, ())), frame);
             self.queued_bytes += queue.bytes();
-            self.shed_down_to(link, MAX_LINK_QUEUE);
-            while self.queued_bytes > MAX_ALL_QUEUES
+            self.shed_down_to(link, self.tuning.relay.table.link_queue_bytes);
+            while self.queued_bytes > self.tuning.relay.table.all_queues_bytes
                 && let Some((&longest, queue)) = self.queues.iter().max_by_key(|(_, queue)| queue.bytes())
             {
                 self.shed_down_to(longest, queue.bytes() / 8 * 7);
@@ -241,10 +295,20 @@ impl Links {
         }
     }
 
+    /// Drops the bodies that wait for any link. Upkeep stays.
     pub fn drop_queued(&mut self) {
-        self.queues.clear();
-        self.spacer.drop_bodies();
-        self.queued_bytes = 0;
+        let is_body = |frame: &Frame| matches!(frame, Frame::Forward { .. });
+        self.table.keys().copied().collect::<Vec<_>>().into_iter().for_each(|link| self.drop_queued_on(link, is_body));
+    }
+
+    pub fn drop_queued_on(&mut self, link: LinkId, is_unwanted: impl Fn(&Frame) -> bool) {
+        let keep = |frame: &[u8]| !Frame::parse(frame).is_ok_and(|frame| is_unwanted(&frame));
+        self.spacer.retain(link, keep);
+        if let Some(queue) = self.queues.get_mut(&link) {
+            self.queued_bytes -= queue.bytes();
+            queue.retain(&keep);
+            self.queued_bytes += queue.bytes();
+        }
     }
 
     fn shed_down_to(&mut self, link: LinkId, limit: usize) {
@@ -264,8 +328,9 @@ impl Links {
     /// For an office: while it is busy, both ends of each link space their writes, by no more than `affordable`.
     pub fn space_while_busy(&mut self, now: Time, affordable: impl FnOnce() -> Time) {
         let frames = self.counters.sent_frames + self.counters.received_frames;
-        let Some(spacing) = self.meter.review(now, frames, self.table.len(), affordable) else { return };
-        let millis = (spacing.min(spacing::LONGEST_SPACING).as_millis() / SPACING_STEP_MS * SPACING_STEP_MS) as u8;
+        let tuning = &self.tuning.relay.spacing;
+        let Some(spacing) = self.meter.review(tuning, now, frames, self.table.len(), affordable) else { return };
+        let millis = spacing.min(tuning.longest).as_millis() as u8 / tuning.step_ms * tuning.step_ms;
         // Links come and go, so one step down is no reason to change.
         if millis > self.spacing_ms || millis <= self.spacing_ms / 2 && millis != self.spacing_ms {
             self.spacing_ms = millis;
@@ -283,15 +348,17 @@ impl Links {
     pub fn send_upkeep(&mut self, link: LinkId, frame: &Frame) {
         let frame = frame.encode();
         self.counters.upkeep_bytes += cost_on_link(frame.len()) as u64;
-        if self.blocked.contains_key(&link) {
+        // Behind what is queued, so that a later hello never passes an earlier one.
+        if self.blocked.contains_key(&link) || self.is_writable(link) && self.queues.contains_key(&link) {
             self.send(link, (link, OfficeId(u32::MAX)), frame);
         } else if frame.len() <= MAX_FRAME && self.table.get(&link).is_some_and(|state| state.key.is_some()) {
             self.emit(link, frame);
         }
     }
 
-    fn send_pong(&mut self, link: LinkId) {
-        self.send_upkeep(link, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms: None });
+    fn send_pong(&mut self, now: Time, link: LinkId) {
+        let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
+        self.send_upkeep(link, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms });
     }
 
     /// Deals with upkeep, and returns a member's frame if the owner has anything to do with it.
@@ -304,15 +371,18 @@ impl Links {
         match (state.member, frame) {
             (_, Frame::Update(update)) => self.on_update(now, link, &update),
             (None, Frame::Ping) => state.owed_pong = true,
+            (None, hello @ Frame::Hello { .. }) => state.early_hello = Some(hello.encode()),
             (None, _) => {}
-            (Some(_), Frame::Ping) => self.send_pong(link),
+            (Some(_), Frame::Ping) => self.send_pong(now, link),
             (Some(Member::Office(_)), Frame::Space { millis }) => {
                 self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
             }
             (Some(member), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, member, &versions, mutual),
             (Some(member), frame) => {
-                if matches!(frame, Frame::Pong { roster_digest, .. } if roster_digest != self.roster.digest()) {
-                    self.sync(now, link, member);
+                if let Frame::Pong { roster_digest, .. } = frame
+                    && roster_digest != self.roster.digest()
+                {
+                    self.sync(now, link, member, Some(roster_digest));
                 }
                 self.weigh_refusal(now, member, &frame);
                 return Some((member, frame));
@@ -327,7 +397,7 @@ impl Links {
             (Member::Relay(slot), Frame::Pong { .. }) => _ = self.refusers.remove(&slot),
             (Member::Relay(slot), Frame::Refused(refusal)) => {
                 self.refusers.insert(slot);
-                if self.refusers.len() > usize::from(self.roster.rules().policy.jammers) || !self.is_member() {
+                if self.refusers.len() > self.jammers() || !self.is_member() {
                     self.warn_sparingly(now, Warning::Refused(*refusal));
                 }
             }

@@ -33,6 +33,8 @@ pub trait Machine {
     fn on_incoming(&mut self, now: Time) -> Option<LinkId>;
     /// TLS has proved `key`. The machine checks it against the roster.
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey);
+    /// A node with `key` speaks only protocol 1. Its link closes, and the machine should say why.
+    fn on_old_protocol(&mut self, _now: Time, _key: PublicKey) {}
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]);
     /// The link has ended, or its dial has failed.
     fn on_closed(&mut self, now: Time, link: LinkId);

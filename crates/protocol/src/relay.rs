@@ -1,21 +1,19 @@
 //! A relay: it forwards along the lane that the sender wrote, and spreads the roster.
 
+mod offices;
+
 use crate::links::{LinkEvent, Links, backoff, jitter};
-use crate::wire::Frame;
+use crate::wire::{Frame, MuteTarget};
 use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, Warning};
+use offices::{NoRoute, Offices};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{Applied, Identity, Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::BTreeMap;
-
-const UPKEEP_INTERVAL: Time = Time::from_secs(4);
-const PONG_TIME: Time = Time::from_secs(20);
-/// Standing links to other operators, which carry the roster.
-const FOREIGN_LINKS: usize = 4;
-/// How many relays, of its own operator and of the others, are told of an update at once. Pings catch the rest.
-const FAN_OUT: usize = 4;
+use std::sync::Arc;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RelayStats {
@@ -26,6 +24,7 @@ pub struct RelayStats {
     pub upkeep_bytes: u64,
     pub queued_bytes: usize,
     pub dropped_no_route: u64,
+    pub dropped_muted: u64,
     pub dropped_malformed: u64,
     pub dropped_queue_full: u64,
     pub refused_links: u64,
@@ -48,8 +47,8 @@ impl Neighbour {
         self.dialled.max(self.accepted)
     }
 
-    fn may_dial(&self, now: Time, longest_pause: Time) -> bool {
-        let pause = backoff(Time::from_millis(250), self.failures, longest_pause);
+    fn may_dial(&self, now: Time, first_pause: Time, longest_pause: Time) -> bool {
+        let pause = backoff(first_pause, self.failures, longest_pause);
         self.link().is_none() && (self.failures == 0 || now >= self.tried_at + pause)
     }
 }
@@ -57,7 +56,7 @@ impl Neighbour {
 pub struct Relay {
     slot: Slot,
     links: Links,
-    offices: FxHashMap<OfficeId, LinkId>,
+    offices: Offices,
     neighbours: BTreeMap<Slot, Neighbour>,
     neighbour_on: FxHashMap<LinkId, Slot>,
     next_upkeep: Time,
@@ -72,14 +71,24 @@ impl Relay {
         };
         Ok(Self {
             slot,
-            links: Links::new(identity.public(), roster),
-            offices: FxHashMap::default(),
+            links: Links::new(identity.public(), roster, Arc::default()),
+            offices: Offices::default(),
             neighbours: BTreeMap::new(),
             neighbour_on: FxHashMap::default(),
             next_upkeep: now,
             rng: fastrand::Rng::with_seed(seed),
             stats: RelayStats::default(),
         })
+    }
+
+    /// What the wall clock reads at `now`, since the Unix epoch. Until it is set, offices get no time from this relay.
+    pub fn set_wall_clock(&mut self, now: Time, clock: Duration) {
+        self.links.wall_clock = Some((now, clock));
+    }
+
+    /// With this many links, each new one takes the place of a stranger's.
+    pub fn limit_links(&mut self, sockets: usize) {
+        self.links.most_links = sockets;
     }
 
     pub fn slot(&self) -> Slot {
@@ -105,33 +114,58 @@ impl Relay {
     }
 
     pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
-        let applied = self.links.apply(update, None);
+        let applied = self.links.apply(now, update, None);
         self.handle_link_events(now);
         applied
     }
 
-    fn route(&mut self, now: Time, link: LinkId, member: Member, frame: Frame) {
-        let (from, next, onward) = match (member, frame) {
+    fn on_member_frame(&mut self, now: Time, link: LinkId, member: Member, frame: Frame) {
+        match (member, frame) {
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
-                None => (from, self.offices.get(&to).copied(), Frame::Deliver { from, via: None, body }),
-                Some(via) => (from, self.link_to(now, via, Time::from_secs(4)), Frame::Pass { from, to, body }),
+                None => self.deliver(now, link, (from, None), to, body),
+                Some(via) => {
+                    let next = self.link_to(now, via, self.links.tuning().mesh.longest_redial_pause_in_use);
+                    self.forward((link, from), next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
+                }
             },
             (Member::Relay(first), Frame::Pass { from, to, body }) if self.roster().office(from).is_some() => {
-                (from, self.offices.get(&to).copied(), Frame::Deliver { from, via: Some(first), body })
+                self.deliver(now, link, (from, Some(first)), to, body);
+            }
+            (Member::Office(office), Frame::Hello { incarnation, serves, nonce }) => {
+                self.offices.on_hello(&mut self.links, (office, link), incarnation, serves, nonce);
+            }
+            (Member::Office(office), frame @ Frame::Twin { .. }) => {
+                self.offices.pass_to_twins(&mut self.links, office, link, &frame);
+            }
+            (Member::Office(office), Frame::Mute { target, seconds }) => {
+                if self.offices.mute(&self.links, now, (office, link), (target, Time::from_secs(seconds.into()))) {
+                    self.links.drop_queued_on(link, |frame| is_muted_by(target, frame));
+                }
             }
             (Member::Relay(slot), Frame::Pong { .. }) => {
                 let neighbour = self.neighbours.entry(slot).or_default();
                 (neighbour.pinged, neighbour.failures) = (None, 0);
-                return;
             }
-            (_, Frame::Refused(_)) => return,
-            _ => return self.links.counters.malformed += 1,
-        };
-        let Some(next) = next else { return self.stats.dropped_no_route += 1 };
-        let onward = onward.encode();
-        self.stats.forwarded_frames += 1;
-        self.stats.forwarded_bytes += onward.len() as u64;
-        self.links.send(next, (link, from), onward);
+            (_, Frame::Refused(_)) => {}
+            _ => self.links.counters.malformed += 1,
+        }
+    }
+
+    fn deliver(&mut self, now: Time, link: LinkId, (from, via): (OfficeId, Option<Slot>), to: OfficeId, body: &[u8]) {
+        self.forward((link, from), self.offices.route(now, from, via, to), &Frame::Deliver { from, via, body });
+    }
+
+    fn forward(&mut self, source: (LinkId, OfficeId), next: Result<LinkId, NoRoute>, frame: &Frame) {
+        match next {
+            Err(NoRoute::NotLinked) => self.stats.dropped_no_route += 1,
+            Err(NoRoute::Muted) => self.stats.dropped_muted += 1,
+            Ok(next) => {
+                let frame = frame.encode();
+                self.stats.forwarded_frames += 1;
+                self.stats.forwarded_bytes += frame.len() as u64;
+                self.links.send(next, source, frame);
+            }
+        }
     }
 
     fn planted_detour(&self) -> Option<Slot> {
@@ -146,7 +180,7 @@ impl Relay {
         }
         let address = self.roster().relay(slot).filter(|_| slot != self.slot)?.address.clone();
         let neighbour = self.neighbours.entry(slot).or_default();
-        if neighbour.may_dial(now, longest_pause) {
+        if neighbour.may_dial(now, self.links.tuning().mesh.redial_pause, longest_pause) {
             let link = self.links.dial(now, &address);
             (neighbour.dialled, neighbour.tried_at) = (Some(link), now);
             self.neighbour_on.insert(link, slot);
@@ -171,7 +205,14 @@ impl Relay {
                 Some(link)
             }
             (Some(slot), _) => return self.ping(now, slot),
-            (None, Member::Office(office)) => self.offices.insert(office, link),
+            (None, Member::Office(office)) => {
+                self.offices.on_up(&mut self.links, office, link);
+                return self
+                    .links
+                    .take_early_hello(link)
+                    .into_iter()
+                    .for_each(|hello| self.on_frame(now, link, &hello));
+            }
             (None, Member::Relay(slot)) => {
                 self.neighbour_on.insert(link, slot);
                 self.neighbours.entry(slot).or_default().accepted.replace(link)
@@ -188,10 +229,8 @@ impl Relay {
             neighbour.accepted.take_if(|accepted| *accepted == link);
             neighbour.pinged.take_if(|(pinged, _)| *pinged == link);
             (neighbour.failures, neighbour.tried_at) = (neighbour.failures + 1, now);
-        } else if let Some(Member::Office(office)) = member
-            && self.offices.get(&office) == Some(&link)
-        {
-            self.offices.remove(&office);
+        } else if let Some(Member::Office(office)) = member {
+            self.offices.on_down(&mut self.links, office, link);
         }
     }
 
@@ -213,9 +252,9 @@ impl Relay {
     }
 
     fn spread(&mut self, update: Box<Update>, from: Option<LinkId>) {
-        let frame = Frame::Update(update);
+        let (frame, fan_out) = (Frame::Update(update), self.links.tuning().mesh.fan_out);
         for own_operator in [true, false] {
-            for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(FAN_OUT)
+            for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(fan_out)
             {
                 self.links.send_upkeep(link, &frame);
             }
@@ -223,9 +262,11 @@ impl Relay {
     }
 
     fn upkeep(&mut self, now: Time) {
-        self.next_upkeep = now + jitter(&mut self.rng, UPKEEP_INTERVAL);
+        let tuning = self.links.tuning().mesh.clone();
+        self.next_upkeep = now + jitter(&mut self.rng, tuning.upkeep_pause);
         let pinged = self.neighbours.values().filter_map(|neighbour| neighbour.pinged);
-        let silent: Vec<LinkId> = pinged.filter(|(_, at)| now >= *at + PONG_TIME).map(|(link, _)| link).collect();
+        let silent: Vec<LinkId> =
+            pinged.filter(|(_, at)| now >= *at + tuning.pong_time).map(|(link, _)| link).collect();
         silent.into_iter().for_each(|link| self.links.close(link));
 
         let own_operator = self.rng.bool();
@@ -237,16 +278,20 @@ impl Relay {
         let own = self.slot;
         let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
         let mut wanted: Vec<Slot> = (own.index + 1..slots).map(|index| Slot { index, ..own }).collect();
-        let missing = FOREIGN_LINKS.saturating_sub(self.linked(false).len());
+        let missing = tuning.foreign_links.saturating_sub(self.linked(false).len());
         if missing > 0 {
             let foreign =
                 self.links.roster().relays().map(|(slot, _)| slot).filter(|slot| slot.operator != own.operator);
             wanted.extend(self.rng.choose_multiple(foreign, missing));
         }
         for slot in wanted {
-            self.link_to(now, slot, Time::from_secs(60));
+            self.link_to(now, slot, tuning.longest_redial_pause);
         }
     }
+}
+
+fn is_muted_by(target: MuteTarget, frame: &Frame) -> bool {
+    matches!(*frame, Frame::Deliver { from, via, .. } if MuteTarget::covering(from, via).any(|each| each == target))
 }
 
 impl Machine for Relay {
@@ -259,9 +304,13 @@ impl Machine for Relay {
         self.handle_link_events(now);
     }
 
+    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+        self.links.on_old_protocol(now, key);
+    }
+
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
         if let Some((member, frame)) = self.links.on_frame(now, link, frame) {
-            self.route(now, link, member, frame);
+            self.on_member_frame(now, link, member, frame);
         }
         self.handle_link_events(now);
     }

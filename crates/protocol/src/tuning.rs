@@ -7,6 +7,7 @@ mod relay;
 pub use links::LinkTuning;
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
+pub(crate) use relay::{Rate, SpacingTuning};
 
 /// Nodes need not agree on any of it, and no promise rests on it.
 #[derive(Clone, Debug, Default)]

@@ -27,7 +27,9 @@ impl LinkManager {
         let mut delivery = None;
         if let Some((Member::Relay(slot), frame)) = self.links.on_frame(now, link, frame) {
             self.on_relay_frame(now, link, slot, &frame);
-            if let Frame::Deliver { from, via, body } = frame {
+            if let Frame::Deliver { from, via, body } = frame
+                && self.serves()
+            {
                 delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
             }
         }
@@ -47,10 +49,11 @@ impl LinkManager {
     /// Call before stepping conversations, and again after they have sent. Returns when to be called next.
     pub fn advance(&mut self, now: Time) -> Time {
         self.maintain(now);
+        let guards_due = self.advance_guards(now);
         self.keep_card_true(now);
         let confirmation_due = self.seek_confirmation(now);
         self.links.space_while_busy(now, || self.report.farthest() / 2);
-        let due = self.links.advance(now).min(confirmation_due);
+        let due = self.links.advance(now).min(confirmation_due).min(guards_due);
         let is_unfinished = !self.links.events.is_empty() || self.changes != Default::default();
         self.handle_events(now);
         if is_unfinished { now } else { due.min(self.due()).max(now) }
@@ -67,7 +70,7 @@ impl LinkManager {
     /// Sends an encoded [`Frame::Forward`] for `peer`. Returns its cost on the uplink, or 0 if `first` has no live link.
     pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
         let cost = cost_on_link(frame.len());
-        let Some(link) = self.load_link(now, first, cost) else { return 0 };
+        let Some(link) = self.load_link(now, first, cost).filter(|_| self.serves()) else { return 0 };
         self.uplink.charge(now, cost);
         self.links.send(link, (link, peer), frame);
         cost
@@ -96,7 +99,7 @@ impl LinkManager {
 
     /// Applies a roster update, and hands it to relays.
     pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
-        let applied = self.links.apply(update, None);
+        let applied = self.links.apply(now, update, None);
         self.handle_events(now);
         applied
     }

@@ -1,25 +1,13 @@
 //! Spaces out the writes on a busy office's links, so that several frames share each packet and system call.
 
-use crate::wire::Frame;
+use crate::tuning::SpacingTuning;
 use crate::{LinkAction, LinkId, Time};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-/// The most that an office can ask of a relay.
-pub const LONGEST_SPACING: Time = Time::from_millis(40);
-/// This much fills its packets by itself, and waits for nothing.
-const WORTH_A_WRITE: usize = 32 << 10;
 /// Covers a frame's allocation, so that the limit in bytes also limits the count.
 const FRAME_OVERHEAD: usize = 64;
-
-const WINDOW: Time = Time::from_millis(200);
-/// Frames a second, in and out together. Headquarters has 19,000 at the mission's load.
-const BUSY_RATE: u64 = 32_000;
-const CALM_RATE: u64 = 24_000;
-const CALM_FOR: Time = Time::from_secs(5);
-/// What a busy office aims for, each way, over all its links.
-const WRITES_A_SECOND: u32 = 20_000;
 
 #[derive(Default)]
 struct Spaced {
@@ -37,18 +25,23 @@ impl Spaced {
 }
 
 /// Holds a spaced link's frames until its last write is long enough ago. A frame after a pause goes at once.
-#[derive(Default)]
 pub(super) struct Spacer {
+    longest: Time,
+    full_write_bytes: usize,
     links: FxHashMap<LinkId, Spaced>,
     /// One entry for each link with frames. Entries of links that have been flushed since are skipped.
     writes: BinaryHeap<Reverse<(Time, LinkId)>>,
 }
 
 impl Spacer {
+    pub fn new(&SpacingTuning { longest, full_write_bytes, .. }: &SpacingTuning) -> Self {
+        Self { longest, full_write_bytes, links: FxHashMap::default(), writes: BinaryHeap::new() }
+    }
+
     /// Zero sends what is held, and forgets the link.
     pub fn set(&mut self, link: LinkId, spacing: Time, actions: &mut VecDeque<LinkAction>) {
         if !spacing.is_zero() {
-            self.links.entry(link).or_default().spacing = spacing.min(LONGEST_SPACING);
+            self.links.entry(link).or_default().spacing = spacing.min(self.longest);
         } else if let Some(mut spaced) = self.links.remove(&link) {
             spaced.release(link, actions);
         }
@@ -58,11 +51,8 @@ impl Spacer {
         self.links.remove(&link);
     }
 
-    /// Keeps the links' upkeep.
-    pub fn drop_bodies(&mut self) {
-        for spaced in self.links.values_mut() {
-            spaced.frames.retain(|frame| !matches!(Frame::parse(frame), Ok(Frame::Forward { .. })));
-        }
+    pub fn retain(&mut self, link: LinkId, keep: impl Fn(&[u8]) -> bool) {
+        self.links.get_mut(&link).into_iter().for_each(|spaced| spaced.frames.retain(|frame| keep(frame)));
     }
 
     pub fn send(&mut self, link: LinkId, frame: Vec<u8>, actions: &mut VecDeque<LinkAction>) {
@@ -74,7 +64,7 @@ impl Spacer {
         }
         spaced.bytes += frame.len() + FRAME_OVERHEAD;
         spaced.frames.push(frame);
-        if spaced.bytes >= WORTH_A_WRITE {
+        if spaced.bytes >= self.full_write_bytes {
             spaced.release(link, actions);
         }
     }
@@ -103,17 +93,24 @@ pub(super) struct Meter {
 
 impl Meter {
     /// Once in each window, the spacing that `links` should have. It is at most `affordable`.
-    pub fn review(&mut self, now: Time, frames: u64, links: usize, affordable: impl FnOnce() -> Time) -> Option<Time> {
+    pub fn review(
+        &mut self,
+        tuning: &SpacingTuning,
+        now: Time,
+        frames: u64,
+        links: usize,
+        affordable: impl FnOnce() -> Time,
+    ) -> Option<Time> {
         let (since, before) = self.window;
-        if now < since + WINDOW {
+        if now < since + tuning.window {
             return None;
         }
         self.window = (now, frames);
         let rate = (frames - before) * 1000 / (now - since).as_millis() as u64;
-        if rate >= if now < self.busy_until { CALM_RATE } else { BUSY_RATE } {
-            self.busy_until = now + CALM_FOR;
+        if rate >= if now < self.busy_until { tuning.calm_rate } else { tuning.busy_rate } {
+            self.busy_until = now + tuning.calm_for;
         }
-        let wanted = Time::from_secs(links as u64) / WRITES_A_SECOND;
+        let wanted = Time::from_secs(links as u64) / tuning.writes_a_second;
         Some(if now < self.busy_until { wanted.min(affordable()) } else { Time::ZERO })
     }
 }
@@ -130,7 +127,7 @@ mod tests {
 
     /// Offers a frame of `len` bytes at each time, and returns when writes were made and how many frames each had.
     fn writes(spacing: Time, offers: &[(u64, usize)]) -> Vec<(u64, usize)> {
-        let (mut spacer, mut actions) = (Spacer::default(), VecDeque::new());
+        let (mut spacer, mut actions) = (Spacer::new(&SpacingTuning::default()), VecDeque::new());
         spacer.set(LINK, spacing, &mut actions);
         let turn = |now| {
             for (_, len) in offers.iter().filter(|(at, _)| *at == now) {
@@ -161,9 +158,15 @@ mod tests {
         let seconds = [(19_000, 80), (30_000, 80), (50_000, 80), (50_000, 0), (25_000, 10), (0, 80)];
         let spacings = (1..).zip(seconds).map(|(second, (rate, affordable))| {
             frames += rate;
-            meter.review(Time::from_secs(second), frames, 600, || ms(affordable)).unwrap().as_millis()
+            meter
+                .review(&SpacingTuning::default(), Time::from_secs(second), frames, 600, || ms(affordable))
+                .unwrap()
+                .as_millis()
         });
         assert_eq!(spacings.collect::<Vec<_>>(), [0, 0, 30, 0, 10, 30]);
-        assert_eq!(meter.review(Time::from_secs(10), frames, 600, || ms(80)), Some(Time::ZERO));
+        assert_eq!(
+            meter.review(&SpacingTuning::default(), Time::from_secs(10), frames, 600, || ms(80)),
+            Some(Time::ZERO)
+        );
     }
 }

@@ -1,45 +1,66 @@
 //! Trades roster updates over links, at rates that no member can abuse.
 
 use super::{Link, LinkEvent, Links};
+use crate::tuning::Rate;
 use crate::wire::{Frame, Refusal};
-use crate::{LinkId, MAX_FRAME, Notice, Time, Warning};
+use crate::{LinkId, MAX_FRAME, Notice, OfficeName, Time, Warning};
+use splitmesh_flow::OperatorId;
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Signer, Update, Versions};
 use std::collections::BTreeSet;
 
-const SYNC_INTERVAL: Time = Time::from_secs(1);
-/// Long enough that jammers who all claim a different roster leave most turns to honest relays.
-const SYNC_INTERVAL_WITH_ONE: Time = Time::from_secs(20);
-/// A member that asks for updates waits as if they had gone at this rate, so that asking cannot fill an uplink.
-const SYNC_BYTES_PER_SECOND: u64 = 512;
-/// Limits the roster traffic that a stolen office can cause: by itself, and through other relays.
-const CARD_INTERVAL: Time = Time::from_secs(600);
-const RELAYED_CARD_INTERVAL: Time = Time::from_secs(10);
-
-/// What may happen only so often. It is kept by member, since a new link costs nothing.
+/// What may happen only so often. It is kept by member or signer, since a new link costs nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Ration {
     AskOf(Member),
+    /// Counted in pauses between syncs, of which a long answer costs several.
     AnswerTo(Member),
+    InvalidFrom(Member),
     CardBorneBy(OfficeId),
     CardSignedBy(OfficeId),
+    EpochClaimedBy(OfficeId),
+    RelaySignedBy(OperatorId),
 }
 
 impl Links {
-    fn is_due(&self, now: Time, ration: Ration) -> bool {
-        self.rations.get(&ration).is_none_or(|next| now >= *next)
+    fn rate(&self, ration: Ration) -> Rate {
+        let tuning = &self.tuning.relay.gossip;
+        match ration {
+            Ration::AskOf(_) => Rate { burst: 1, interval: tuning.sync_pause_with_one },
+            Ration::AnswerTo(_) => Rate { burst: 1, interval: tuning.sync_pause },
+            Ration::InvalidFrom(_) => tuning.invalid_updates,
+            Ration::CardBorneBy(_) => tuning.cards_borne,
+            Ration::CardSignedBy(_) => tuning.cards_signed,
+            Ration::EpochClaimedBy(_) => tuning.epoch_claims,
+            Ration::RelaySignedBy(operator) => {
+                let slots = self.roster.charter().operator(operator).map_or(1, |operator| operator.slots.max(1));
+                let burst = tuning.updates_a_slot * u32::from(slots);
+                Rate { burst, interval: tuning.operator_period / burst }
+            }
+        }
     }
 
-    /// One at a time, so that an office with 240 links fetches each update once.
-    pub(super) fn sync(&mut self, now: Time, link: LinkId, member: Member) {
-        if now >= self.next_sync && self.is_due(now, Ration::AskOf(member)) {
-            self.rations.insert(Ration::AskOf(member), now + SYNC_INTERVAL_WITH_ONE);
-            self.next_sync = now + SYNC_INTERVAL;
-            self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: true });
+    fn allows(&self, now: Time, ration: Ration) -> bool {
+        self.rations.get(&ration).is_none_or(|limit| limit.allows(now, self.rate(ration)))
+    }
+
+    fn charge(&mut self, now: Time, ration: Ration, count: u32) {
+        let rate = self.rate(ration);
+        self.rations.entry(ration).or_default().charge(now, Rate { interval: rate.interval * count, ..rate });
+    }
+
+    /// `their_digest` lets the request leave out what is the same on both sides.
+    pub(super) fn sync(&mut self, now: Time, link: LinkId, member: Member, their_digest: Option<u64>) {
+        if now >= self.next_sync && self.allows(now, Ration::AskOf(member)) {
+            self.charge(now, Ration::AskOf(member), 1);
+            self.next_sync = now + self.tuning.relay.gossip.sync_pause;
+            let versions =
+                their_digest.map_or_else(|| self.roster.versions(), |theirs| self.roster.versions_for(theirs));
+            self.send_upkeep(link, &Frame::Sync { versions, mutual: true });
         }
     }
 
     pub(super) fn answer_sync(&mut self, now: Time, link: LinkId, member: Member, versions: &Versions, mutual: bool) {
-        if !self.is_due(now, Ration::AnswerTo(member)) {
+        if !self.allows(now, Ration::AnswerTo(member)) {
             return;
         }
         // Relays have each other to learn the rest from.
@@ -51,39 +72,58 @@ impl Links {
             }
         }
         if mutual {
-            self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: false });
+            self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions_answering(versions), mutual: false });
         }
-        let pause = Time::from_secs((self.counters.upkeep_bytes - before) / SYNC_BYTES_PER_SECOND);
-        self.rations.insert(Ration::AnswerTo(member), now + pause.max(SYNC_INTERVAL));
+        let tuning = &self.tuning.relay.gossip;
+        let pause = Time::from_secs((self.counters.upkeep_bytes - before) / tuning.sync_bytes_a_second);
+        self.charge(now, Ration::AnswerTo(member), pause.div_duration_f32(tuning.sync_pause).max(1.0) as u32);
     }
 
+    /// An update past its ration is dropped unchecked. A later sync fetches whatever of it has not been overwritten.
     pub(super) fn on_update(&mut self, now: Time, link: LinkId, update: &Update) {
         let member = self.table.get(&link).and_then(|state| state.member);
         let ration = match (update.signer(), member) {
-            // A card enrols nobody.
+            // Neither a card nor a claim enrols anybody.
             (Signer::Office(_), None) => return,
-            (Signer::Office(_), Some(Member::Office(bearer))) => Some((Ration::CardBorneBy(bearer), CARD_INTERVAL)),
-            (Signer::Office(signer), Some(_)) => Some((Ration::CardSignedBy(signer), RELAYED_CARD_INTERVAL)),
-            _ => None,
+            (Signer::Office(signer), _) if update.claims_epoch() => Some(Ration::EpochClaimedBy(signer)),
+            (Signer::Office(_), Some(Member::Office(bearer))) => Some(Ration::CardBorneBy(bearer)),
+            (Signer::Office(signer), _) => Some(Ration::CardSignedBy(signer)),
+            (Signer::Operator(operator), _) => Some(Ration::RelaySignedBy(operator)),
+            // A revocation must never wait, and these two could revoke everyone anyway.
+            (Signer::Root | Signer::Delegate, _) => None,
         };
-        if ration.is_some_and(|(ration, _)| !self.is_due(now, ration)) {
+        if !ration.into_iter().chain(member.map(Ration::InvalidFrom)).all(|ration| self.allows(now, ration)) {
             return;
         }
-        match (self.apply(update, Some(link)), member) {
-            (Ok(Applied::New), _) => self.rations.extend(ration.map(|(ration, pause)| (ration, now + pause))),
+        // Only an update that is taken is charged to its signer, so nobody can spend another's ration.
+        match (self.apply(now, update, Some(link)), member) {
+            (Ok(Applied::New), _) => ration.into_iter().for_each(|ration| self.charge(now, ration, 1)),
             (Ok(Applied::Known), _) => {}
-            (Err(error), Some(member)) if error.is_gap() => self.sync(now, link, member),
+            (Err(error), Some(member)) if error.is_gap() => self.sync(now, link, member, None),
+            // An honest peer that lags can send one, and the update that enrols a stranger may follow it.
+            (Err(error), _) if error.is_outdated() => {}
             (Err(error), _) => {
-                self.warn_sparingly(now, Warning::RosterRefused(error.to_string()));
-                // The update that enrols a stranger may follow one that this roster has moved past.
-                if member.is_none() && !error.is_outdated() {
-                    self.refuse(link, Refusal::Unknown);
+                self.warn_sparingly(now, Warning::RosterRefused(self.explain(update.signer(), &error)));
+                match member {
+                    Some(member) => self.charge(now, Ration::InvalidFrom(member), 1),
+                    None => self.refuse(link, Refusal::Unknown),
                 }
             }
         }
     }
 
-    pub fn apply(&mut self, update: &Update, from: Option<LinkId>) -> Result<Applied, splitmesh_roster::Error> {
+    /// The roster's errors know an office only by its number.
+    fn explain(&self, signer: Signer, error: &splitmesh_roster::Error) -> String {
+        let Signer::Office(office) = signer else { return error.to_string() };
+        error.to_string().replace(&signer.to_string(), &OfficeName::of(&self.roster, office).to_string())
+    }
+
+    pub fn apply(
+        &mut self,
+        now: Time,
+        update: &Update,
+        from: Option<LinkId>,
+    ) -> Result<Applied, splitmesh_roster::Error> {
         let contested: BTreeSet<PublicKey> = self.roster.contested_keys().collect();
         let applied = self.roster.apply(update)?;
         if matches!(applied, Applied::New) {
@@ -95,7 +135,7 @@ impl Links {
             }
             let is_affected = |state: &Link| state.key.is_some_and(|key| update.may_change(key, state.member));
             let affected = self.table.iter().filter(|(_, state)| is_affected(state)).map(|(link, _)| *link);
-            affected.collect::<BTreeSet<LinkId>>().into_iter().for_each(|link| self.judge(link));
+            affected.collect::<BTreeSet<LinkId>>().into_iter().for_each(|link| self.judge(now, link));
             self.events.push_back(LinkEvent::RosterChanged(Box::new(update.clone()), from));
         }
         Ok(applied)

@@ -6,7 +6,7 @@ use super::job::{Done, Output};
 use crate::link_manager::Delivery;
 use crate::wire::Body;
 use crate::{LinkAction, LinkId, Machine, MessageId, Notice, Time};
-use splitmesh_flow::{Lane, Slot};
+use splitmesh_flow::Lane;
 use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
 
 impl Office {
@@ -61,6 +61,10 @@ impl Office {
         }
     }
 
+    pub fn is_standing_down(&self) -> bool {
+        self.shared.links.is_standing_down()
+    }
+
     /// The live view of a pending message.
     pub fn activity(&self, id: MessageId) -> Activity {
         let activity =
@@ -85,14 +89,15 @@ impl Office {
         self.shared.counters.received_frames += 1;
         let is_enrolled = self.peers.contains_key(&from) || self.roster().office(from).is_some();
         let body = Body::parse(bytes).ok().filter(|_| is_enrolled);
-        let Some(body) = body else { return self.count_bad_frame(back.first) };
+        let Some(body) = body else { return self.count_bad_frame(now, from, back, bytes.len()) };
         let (peer, shared) = self.peer(from);
         if matches!(&body, Body::Share(header, _) if !peer.inbound.wants(header)) {
             return;
         }
         if !peer.keys.as_ref().is_some_and(|keys| Body::is_tagged_by(bytes, keys.receiving())) {
-            return self.count_bad_frame(back.first);
+            return self.count_bad_frame(now, from, back, bytes.len());
         }
+        shared.links.note_good_tag(now, from);
         let stirs = match body {
             Body::Share(header, data) => peer.inbound.on_share(now, shared, &header, data),
             Body::Talk(talk) => {
@@ -106,9 +111,9 @@ impl Office {
         }
     }
 
-    fn count_bad_frame(&mut self, slot: Slot) {
+    fn count_bad_frame(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
         self.shared.counters.dropped_frames += 1;
-        self.shared.links.count_bad_frame(slot);
+        self.shared.links.note_bad_tag(now, from, back, len);
     }
 }
 
@@ -119,6 +124,10 @@ impl Machine for Office {
 
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
         self.shared.links.on_connected(now, link, key);
+    }
+
+    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+        self.shared.links.on_old_protocol(now, key);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {

@@ -57,6 +57,8 @@ impl Office {
         let ends = links.ends();
         let why_not = if !links.is_member() {
             Some("this office's key has been revoked".to_owned())
+        } else if links.is_standing_down() {
+            Some(crate::Warning::StandingDown.to_string())
         } else if !links.is_settled() && !ends.is_empty() {
             Some("still linking to relays".to_owned())
         } else {

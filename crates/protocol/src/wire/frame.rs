@@ -7,7 +7,7 @@ use super::cbor::{number, optional_number, postcard_bytes};
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{OfficeId, Update, Versions};
+use splitmesh_roster::{OfficeId, SignedPresence, Update, Versions};
 
 /// The longest header of a forwarding frame, and the length prefix that the link puts before it.
 const HEADER_ROOM: usize = 16;
@@ -81,20 +81,55 @@ pub enum Frame<'a> {
         #[n(1)]
         seconds: u16,
     },
+    /// Office to relay, first on every link and again whenever `serves` changes.
+    #[n(10)]
+    Hello {
+        /// Tells one start of the office from another.
+        #[n(0)]
+        incarnation: u64,
+        /// Whether the office's frames are to come on this link.
+        #[n(1)]
+        serves: bool,
+        /// A question for any twin on this relay.
+        #[n(2)]
+        nonce: Option<u64>,
+    },
+    /// The answer to a question from an office that does not serve: no twin serves here, unless it answers in this time.
+    #[n(11)]
+    Vacancy {
+        #[n(0)]
+        after_ms: u16,
+    },
+    /// Between copies of one office. A relay passes it to that office's other links.
+    #[n(12)]
+    Twin {
+        #[n(0)]
+        nonce: Option<u64>,
+        #[cbor(n(1), with = "postcard_bytes")]
+        proof: Option<Box<SignedPresence>>,
+    },
 }
 
+/// A relay that holds too many forgets the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(flat)]
 pub enum MuteTarget {
     /// One office, by whatever lane.
     #[n(0)]
     Office(#[cbor(n(0), with = "number")] OfficeId),
-    /// One office, when it comes through this first relay, or with `None` through no other.
-    #[n(1)]
-    Lane(#[cbor(n(0), with = "number")] OfficeId, #[cbor(n(1), with = "optional_number", has_nil)] Option<Slot>),
     /// Every office, when it comes through this first relay.
-    #[n(2)]
+    #[n(1)]
     Relay(#[cbor(n(0), with = "number")] Slot),
+    /// One office, when it comes through this first relay, or with `None` through no other.
+    #[n(2)]
+    Lane(#[cbor(n(0), with = "number")] OfficeId, #[cbor(n(1), with = "optional_number", has_nil)] Option<Slot>),
+}
+
+impl MuteTarget {
+    /// Each target that takes in a frame from this office, through this first relay.
+    pub(crate) fn covering(from: OfficeId, via: Option<Slot>) -> impl Iterator<Item = Self> {
+        [Self::Office(from), Self::Lane(from, via)].into_iter().chain(via.map(Self::Relay))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize, thiserror::Error)]

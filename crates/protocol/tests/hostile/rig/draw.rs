@@ -3,7 +3,7 @@
 use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::wire::{Account, Bits, LinkReport, Offer, PartialAccount, RunAccount, RunOffer, Seqs};
-use splitmesh_protocol::wire::{Frame, LatestRun, Refusal, ShareHeader, Tail, Uptime};
+use splitmesh_protocol::wire::{Frame, LatestRun, MuteTarget, Refusal, ShareHeader, Tail, Uptime};
 use splitmesh_protocol::{RunId, Time};
 use splitmesh_roster::{OfficeId, Update, Versions};
 use splitmesh_sharing::Shape;
@@ -145,7 +145,7 @@ impl<'a> Draw<'a> {
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
     pub fn frame(&mut self, body: &[u8], updates: &[Update]) -> Vec<u8> {
-        let frame = match self.below(13) {
+        let frame = match self.below(17) {
             0..3 => Frame::Forward { to: self.office(), via: self.maybe(Self::slot), body },
             3 | 4 => Frame::Pass { from: self.office(), to: self.office(), body },
             5 => Frame::Deliver { from: self.office(), via: self.maybe(Self::slot), body },
@@ -155,6 +155,10 @@ impl<'a> Draw<'a> {
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),
             11 => Frame::Space { millis: self.number() as u8 },
+            12 => Frame::Hello { incarnation: self.number(), serves: self.any(), nonce: self.maybe(Self::number) },
+            13 => Frame::Vacancy { after_ms: self.any() },
+            14 => Frame::Twin { nonce: self.maybe(Self::number), proof: None },
+            15 => Frame::Mute { target: MuteTarget::Lane(self.office(), Some(self.slot())), seconds: self.any() },
             _ => return self.bytes().to_vec(),
         };
         frame.encode()

@@ -135,6 +135,9 @@ impl World {
     fn relay(&mut self, from: OfficeId, slot: Slot, frame: Frame) {
         match frame {
             Frame::Ping => self.post(from, slot, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms: None }),
+            Frame::Hello { serves: false, nonce: Some(_), .. } => {
+                self.post(from, slot, &Frame::Vacancy { after_ms: 0 })
+            }
             Frame::Sync { versions, .. } if slot != self.jammer() => {
                 for update in self.roster.updates_since(&versions) {
                     self.post(from, slot, &Frame::Update(Box::new(update)));

@@ -1,0 +1,39 @@
+//! Decides whether a bad tag is evidence against an operator.
+//!
+//! It is when the sender is known to hold the right keys, and the whole lane is that operator's. A sender whose roster
+//! is old tags under the wrong key, and on a lane across two operators either relay may have lied.
+
+use crate::Time;
+use rustc_hash::{FxHashMap, FxHashSet};
+use splitmesh_flow::{Lane, OperatorId};
+use splitmesh_roster::{OfficeId, PublicKey, Roster};
+
+#[derive(Default)]
+pub(super) struct Blame {
+    /// The key under which a sender's tag has verified, and from when all its own frames will.
+    proved: FxHashMap<OfficeId, (PublicKey, Time)>,
+    /// Senders in whose name only bad tags have come.
+    doubted: FxHashSet<OfficeId>,
+}
+
+impl Blame {
+    pub fn note_good_tag(&mut self, now: Time, roster: &Roster, sender: OfficeId, key_change_time: Time) {
+        if !self.proved.contains_key(&sender)
+            && let Some(office) = roster.office(sender)
+        {
+            let from = if self.doubted.remove(&sender) { now + key_change_time } else { now };
+            self.proved.insert(sender, (office.key, from));
+        }
+    }
+
+    pub fn note_bad_tag(&mut self, now: Time, roster: &Roster, sender: OfficeId, lane: Lane) -> Option<OperatorId> {
+        let office = roster.office(sender)?;
+        let Some((_, from)) = self.proved.get(&sender).filter(|(key, _)| *key == office.key && !office.revoked) else {
+            self.proved.remove(&sender);
+            self.doubted.insert(sender);
+            return None;
+        };
+        let operator = lane.first.operator;
+        (now >= *from && lane.slots().all(|slot| slot.operator == operator)).then_some(operator)
+    }
+}

@@ -1,0 +1,130 @@
+//! What an office does on its links besides keeping them: it tells the time, yields to a twin, and ends floods.
+
+#[cfg(test)]
+mod mesh;
+#[cfg(test)]
+mod tests;
+
+use super::LinkManager;
+use super::blame::Blame;
+use super::floods::{Floods, Junk};
+use super::network_time::NetworkTime;
+use super::twins::Twins;
+use crate::wire::{Frame, cost_on_link};
+use crate::{LinkId, Time};
+use splitmesh_flow::{Lane, Slot};
+use splitmesh_roster::{Identity, OfficeId, PublicKey};
+use std::time::Duration;
+
+pub(super) struct Guards {
+    clock: NetworkTime,
+    twins: Twins,
+    floods: Floods,
+    blame: Blame,
+}
+
+impl Guards {
+    pub fn new(identity: &Identity, seed: u64) -> Self {
+        let (clock, floods, blame) = Default::default();
+        Self { clock, twins: Twins::new(identity, seed), floods, blame }
+    }
+}
+
+impl LinkManager {
+    /// Since the Unix epoch, once enough relays have told the time that jammers cannot move it.
+    pub fn network_time(&self, now: Time) -> Option<Duration> {
+        self.guards.clock.read(now, self.links.tuning().clock.fresh_for, self.links.jammers())
+    }
+
+    /// Another running copy of this office has proved itself. This one sends and gets no bodies meanwhile.
+    pub fn is_standing_down(&self) -> bool {
+        self.guards.twins.is_standing_down()
+    }
+
+    /// Whether it has ever stood down after it had served. Peers may since have taken up with its twin.
+    pub fn was_displaced(&self) -> bool {
+        self.guards.twins.was_displaced()
+    }
+
+    /// Has all this office's relays drop what `office` sends it, for longer each time. A jammer can replay an honest
+    /// office's frames, so call it only for frames that cannot be replays.
+    pub fn mute(&mut self, now: Time, office: OfficeId) {
+        self.guards.floods.mute(now, &mut self.links, office);
+    }
+
+    pub fn note_good_tag(&mut self, now: Time, from: OfficeId) {
+        self.guards.blame.note_good_tag(now, self.links.roster(), from, self.links.tuning().floods.key_change_time);
+    }
+
+    /// For a body that does not parse or fails its tag.
+    pub fn note_bad_tag(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
+        let culprit = self.guards.blame.note_bad_tag(now, self.links.roster(), from, back);
+        if let Some(operator) = culprit.and_then(|culprit| self.operators.get_mut(&culprit)) {
+            operator.bad_frames += 1;
+        }
+        self.note_junk(now, Junk { from, back, bytes: cost_on_link(len) as u64, has_bad_tag: true });
+    }
+
+    /// For a body of a sort that an honest sender sends few of, whether its tag is good or unchecked. It may be a replay.
+    pub fn note_useless(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
+        self.note_junk(now, Junk { from, back, bytes: cost_on_link(len) as u64, has_bad_tag: false });
+    }
+
+    fn note_junk(&mut self, now: Time, junk: Junk) {
+        let downlink_kbit_s = self.downlink_kbit_s();
+        self.guards.floods.note(now, &mut self.links, junk, downlink_kbit_s);
+    }
+
+    pub fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+        self.links.on_old_protocol(now, key);
+    }
+
+    /// False until the relays have been asked for a twin, and while one is alive.
+    pub(super) fn serves(&self) -> bool {
+        self.guards.twins.serves()
+    }
+
+    /// Comes before anything else is sent on the link.
+    pub(super) fn guard_link(&mut self, now: Time, link: LinkId, slot: Slot) {
+        self.guards.twins.on_up(now, &mut self.links, link, slot);
+        self.guards.floods.on_up(now, &mut self.links, link, slot);
+    }
+
+    /// For a link that carries only the roster. It speaks as another incarnation, so that it displaces no link.
+    pub(super) fn stand_by_on(&mut self, link: LinkId) {
+        self.links.send_upkeep(link, &Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None });
+    }
+
+    pub(super) fn unguard_link(&mut self, link: LinkId) {
+        self.guards.twins.on_down(link);
+        self.guards.floods.on_down(link);
+    }
+
+    pub(super) fn guard_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
+        let (Guards { clock, twins, .. }, links) = (&mut self.guards, &mut self.links);
+        let (fresh_for, jammers, served) = (links.tuning().clock.fresh_for, links.jammers(), twins.serves());
+        match frame {
+            Frame::Pong { clock_ms, .. } => {
+                clock_ms.iter().for_each(|ms| clock.note(now, slot, Duration::from_millis(*ms), jammers));
+                twins.on_heard(now, links, || clock.read(now, fresh_for, jammers));
+            }
+            Frame::Vacancy { after_ms } => twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into())),
+            Frame::Twin { nonce, proof } => {
+                twins.on_heard(now, links, || clock.read(now, fresh_for, jammers));
+                twins.on_twin_frame(now, links, link, *nonce, proof.as_deref());
+            }
+            _ => {}
+        }
+        self.changes.links |= served != twins.serves();
+    }
+
+    /// Returns when to be called again.
+    pub(super) fn advance_guards(&mut self, now: Time) -> Time {
+        let served = self.serves();
+        let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng);
+        if !served && self.is_settled() {
+            (self.changes.links, self.changes.back_online) = (true, true);
+        }
+        due
+    }
+}

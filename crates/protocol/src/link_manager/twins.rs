@@ -1,0 +1,268 @@
+//! Makes sure that only one running copy of an office serves.
+//!
+//! A copy stands down only on its twin's signature over a fresh nonce. A relay's word can shorten the wait for one,
+//! and never stands in for it. If two copies come to serve, the one that has served longer goes on.
+
+use crate::links::{Links, RateLimit};
+use crate::wire::Frame;
+use crate::{LinkId, Time, Warning};
+use splitmesh_flow::Slot;
+use splitmesh_roster::{Identity, Presence, SignedPresence};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+enum Role {
+    /// It has asked the relays in `vacant_at` for a twin, and holds when each will have shown none.
+    Asking {
+        vacant_at: BTreeMap<Slot, Time>,
+        give_up_at: Time,
+    },
+    /// `since_ms` is `from` in network time. It is fixed once known, so that both copies compare the same numbers.
+    Serving {
+        from: Time,
+        since_ms: Option<u64>,
+    },
+    StandingDown {
+        until: Time,
+        ask_at: Time,
+    },
+}
+
+impl Role {
+    fn asking() -> Self {
+        Self::Asking { vacant_at: BTreeMap::new(), give_up_at: Time::MAX }
+    }
+}
+
+pub(super) struct Twins {
+    identity: Identity,
+    incarnation: u64,
+    role: Role,
+    /// It has stood down, and not served since.
+    has_yielded: bool,
+    was_displaced: bool,
+    relays: BTreeMap<LinkId, (Slot, RateLimit)>,
+    /// With when each was drawn, oldest first.
+    nonces: VecDeque<(u64, Time)>,
+    heard_at: Time,
+    /// Until when a junior twin is known to be alive.
+    junior_until: Time,
+}
+
+impl Twins {
+    /// `seed` must differ at every start.
+    pub fn new(identity: &Identity, seed: u64) -> Self {
+        Self {
+            identity: identity.clone(),
+            incarnation: secret_number(identity, seed, Time::MAX),
+            role: Role::asking(),
+            has_yielded: false,
+            was_displaced: false,
+            relays: BTreeMap::new(),
+            nonces: VecDeque::new(),
+            heard_at: Time::ZERO,
+            junior_until: Time::ZERO,
+        }
+    }
+
+    pub fn serves(&self) -> bool {
+        matches!(self.role, Role::Serving { .. })
+    }
+
+    pub fn is_standing_down(&self) -> bool {
+        self.has_yielded
+    }
+
+    pub fn was_displaced(&self) -> bool {
+        self.was_displaced
+    }
+
+    pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
+        self.relays.insert(link, (slot, RateLimit::default()));
+        let asks = self.serves() || self.enlist(now, links, slot);
+        self.greet(now, links, link, asks);
+    }
+
+    pub fn on_down(&mut self, link: LinkId) {
+        self.relays.remove(&link);
+    }
+
+    /// Only the first relays to link are asked. They are the best ranked, which a twin has chosen too.
+    fn enlist(&mut self, now: Time, links: &Links, slot: Slot) -> bool {
+        let Role::Asking { vacant_at, give_up_at } = &mut self.role else { return false };
+        if vacant_at.len() < quorum(links).asked && !vacant_at.contains_key(&slot) {
+            vacant_at.insert(slot, Time::MAX);
+            *give_up_at = now + links.tuning().twins.longest_wait;
+        }
+        vacant_at.contains_key(&slot)
+    }
+
+    fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
+        let nonce = asks.then(|| self.nonce(now, links));
+        links.send_upkeep(link, &Frame::Hello { incarnation: self.incarnation, serves: self.serves(), nonce });
+    }
+
+    fn greet_all(&mut self, now: Time, links: &mut Links) {
+        for link in self.relays.keys().copied().collect::<Vec<_>>() {
+            self.greet(now, links, link, self.serves());
+        }
+    }
+
+    fn nonce(&mut self, now: Time, links: &Links) -> u64 {
+        let tuning = &links.tuning().twins;
+        self.nonces.retain(|(_, drawn_at)| now < *drawn_at + tuning.proof_life);
+        if let Some(&(nonce, _)) = self.nonces.back().filter(|(_, drawn_at)| now < *drawn_at + tuning.ask_pause / 2) {
+            return nonce;
+        }
+        let nonce = secret_number(&self.identity, self.incarnation, now);
+        self.nonces.push_back((nonce, now));
+        nonce
+    }
+
+    /// Call for every pong, and before [`Self::on_twin_frame`].
+    pub fn on_heard(&mut self, now: Time, links: &Links, network_time: impl FnOnce() -> Option<Duration>) {
+        let silence = now - std::mem::replace(&mut self.heard_at, now);
+        let Role::Serving { from, since_ms } = &mut self.role else { return };
+        if silence > links.tuning().twins.seniority_lapse {
+            (*from, *since_ms) = (now, None);
+        }
+        if since_ms.is_none() {
+            *since_ms = network_time().map(|time| time.saturating_sub(now - *from).as_millis() as u64);
+        }
+    }
+
+    fn serving_since(&self) -> Option<u64> {
+        if let Role::Serving { since_ms, .. } = self.role { since_ms.or(Some(u64::MAX)) } else { None }
+    }
+
+    pub fn on_vacancy(&mut self, now: Time, slot: Slot, after: Time) {
+        if let Role::Asking { vacant_at, .. } = &mut self.role {
+            vacant_at.entry(slot).and_modify(|at| *at = (now + after).min(*at));
+        }
+    }
+
+    /// A question is answered with a proof and a question in return, and that with a proof alone.
+    pub fn on_twin_frame(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        link: LinkId,
+        nonce: Option<u64>,
+        proof: Option<&SignedPresence>,
+    ) {
+        if !self.relays.get_mut(&link).is_some_and(|(_, limit)| limit.take(now, links.tuning().twins.frames)) {
+            return;
+        }
+        let network = links.roster().network();
+        let twin = proof.and_then(|proof| proof.verify(network, self.identity.public()));
+        let has_rival = twin.is_some_and(|twin| self.judge(now, links, twin));
+        if let Some(nonce) = nonce {
+            let presence = Presence { nonce, incarnation: self.incarnation, serving_since: self.serving_since() };
+            let answer = Some(Box::new(SignedPresence::new(&self.identity, network, presence)));
+            let nonce = proof.is_none().then(|| self.nonce(now, links));
+            links.send_upkeep(link, &Frame::Twin { nonce, proof: answer });
+        } else if has_rival {
+            // Its own question has gone stale, and this prompts another.
+            self.greet(now, links, link, true);
+        }
+    }
+
+    /// Returns whether the twin serves, though it is the junior.
+    fn judge(&mut self, now: Time, links: &mut Links, twin: Presence) -> bool {
+        let tuning = &links.tuning().twins;
+        let (drawn, ask_at) = (self.nonces.iter().find(|(nonce, _)| *nonce == twin.nonce), now + tuning.ask_pause);
+        let alive_until = drawn.map_or(Time::ZERO, |(_, drawn_at)| *drawn_at + tuning.proof_life);
+        // A relay can hand this office its own question, and then its own answer.
+        if alive_until <= now || twin.incarnation == self.incarnation {
+            return false;
+        }
+        let own = self.serving_since().map(|since| (since, self.incarnation));
+        if twin.serving_since.is_some_and(|since| own.is_none_or(|own| (since, twin.incarnation) < own)) {
+            self.stand_down(now, links, alive_until, ask_at);
+            return false;
+        }
+        if self.serves() {
+            if now >= self.junior_until {
+                links.warn(Warning::TwinStarted);
+            }
+            self.junior_until = self.junior_until.max(alive_until);
+        }
+        twin.serving_since.is_some()
+    }
+
+    fn stand_down(&mut self, now: Time, links: &mut Links, alive_until: Time, ask_at: Time) {
+        if let Role::StandingDown { until, .. } = &mut self.role {
+            *until = alive_until.max(*until);
+            return;
+        }
+        if !std::mem::replace(&mut self.has_yielded, true) {
+            links.warn(Warning::StandingDown);
+        }
+        let has_served = self.serves();
+        self.role = Role::StandingDown { until: alive_until, ask_at };
+        if has_served {
+            self.was_displaced = true;
+            links.drop_queued();
+            self.greet_all(now, links);
+        }
+    }
+
+    /// Returns when to be called again.
+    pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng) -> Time {
+        match &mut self.role {
+            Role::Serving { .. } => return Time::MAX,
+            Role::Asking { vacant_at, give_up_at } => {
+                let mut times: Vec<Time> = vacant_at.values().copied().collect();
+                times.sort_unstable();
+                let answered_at = times.get(quorum(links).needed - 1).map_or(*give_up_at, |at| *at.min(give_up_at));
+                if now < answered_at {
+                    return answered_at;
+                }
+                self.serve(now, links);
+            }
+            Role::StandingDown { until, .. } if now >= *until => {
+                self.role = Role::asking();
+                for (link, (slot, _)) in self.relays.clone() {
+                    if self.enlist(now, links, slot) {
+                        self.greet(now, links, link, true);
+                    }
+                }
+            }
+            Role::StandingDown { until, ask_at } if now < *ask_at => return *ask_at.min(until),
+            Role::StandingDown { ask_at, .. } => {
+                *ask_at = now + links.tuning().twins.ask_pause;
+                for link in rng.choose_multiple(self.relays.keys().copied(), links.jammers() + 1) {
+                    self.greet(now, links, link, true);
+                }
+            }
+        }
+        now
+    }
+
+    fn serve(&mut self, now: Time, links: &mut Links) {
+        (self.role, self.heard_at) = (Role::Serving { from: now, since_ms: None }, now);
+        if std::mem::take(&mut self.has_yielded) {
+            links.warn(Warning::TakingOver);
+        }
+        self.greet_all(now, links);
+    }
+}
+
+/// A relay that could foresee a nonce would have it signed early, and keep a copy down after its twin had gone.
+fn secret_number(identity: &Identity, seed: u64, now: Time) -> u64 {
+    let material = [&identity.seed()[..], &seed.to_le_bytes(), &now.as_nanos().to_le_bytes()].concat();
+    let key = blake3::derive_key("splitmesh 2 twin nonce", &material);
+    u64::from_le_bytes(std::array::from_fn(|at| key[at]))
+}
+
+/// How many relays are asked for a twin, and how many of those must show none.
+struct Quorum {
+    asked: usize,
+    needed: usize,
+}
+
+/// Jammers can neither delay a start by saying nothing, nor hide a twin that is linked to half of those asked.
+fn quorum(links: &Links) -> Quorum {
+    let asked = links.roster().relays().take(4 * links.jammers() + 1).count().max(1);
+    Quorum { asked, needed: asked - (asked - 1) / 4 }
+}

@@ -106,8 +106,13 @@ impl Floods {
         }
         let downlink = downlink_kbit_s.map_or(u64::MAX, |kbit_s| u64::from(kbit_s) * 125);
         let flood = downlink.clamp(tuning.least_flood_bytes, tuning.most_flood_bytes);
-        self.window.bad_tag_bytes += if junk.has_bad_tag { junk.bytes } else { 0 };
-        let lane_bytes = self.window.count_lane(junk, tuning.most_lanes);
+        let is_lane_flooded = if junk.has_bad_tag {
+            // An honest lane carries no bad tags, so in a flood of them one is enough.
+            self.window.bad_tag_bytes += junk.bytes;
+            self.window.bad_tag_bytes > flood
+        } else {
+            self.window.count_lane(junk, tuning.most_lanes) > flood / tuning.lane_fraction
+        };
         let has_record = times > 0 && now < muted_until + tuning.window;
         let allowed = if has_record { flood / tuning.lane_fraction } else { flood };
         // A relay that this roster lacks cannot be discounted, and may be a jammer.
@@ -116,8 +121,7 @@ impl Floods {
             self.window.tallies.remove(&junk.from);
             return self.mute(now, links, junk.from);
         }
-        // An honest lane carries no bad tags, so in a flood of them one is enough.
-        if lane_bytes > flood / tuning.lane_fraction || junk.has_bad_tag && self.window.bad_tag_bytes > flood {
+        if is_lane_flooded {
             self.mute_lane(now, links, junk);
         }
     }

@@ -32,7 +32,7 @@ MAX_BODY = 8 << 20
 ANSWER_S = 120
 BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
 
-Stamp = tuple[float, float, str, int]
+Outcome = tuple[float, float, str, int]
 Draft = tuple[Part, bytes]
 
 
@@ -56,7 +56,7 @@ def call(
     body: bytes = b"",
     headers: dict[str, str] | None = None,
     hang_up_at: int | None = None,
-) -> tuple[Stamp, bytes]:
+) -> tuple[Outcome, bytes]:
     """One request. With `hang_up_at`, it sends that many bytes of the body and waits for no answer."""
     start, status, answer = monotonic(), NO_ANSWER, b""
     headers = {"Authorization": f"Bearer {office.token}", "Content-Length": str(len(body)), **(headers or {})}
@@ -75,30 +75,30 @@ def call(
     return (start, monotonic(), office.name, status), answer
 
 
-def report_of(stamp: Stamp, message: dict[str, Any]) -> Report:
+def report_of(outcome: Outcome, message: dict[str, Any]) -> Report:
     exposure = message["exposure"] and [message["exposure"][name] for name in ("z", "k", "worst_coalition")]
     doubt = message.get("maybe_delivered", False)
     state, reason = message["state"], message["reason"]
-    return Report(*stamp, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])
+    return Report(*outcome, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])
 
 
 def list_outbox(office: Node, query: str = "") -> list[Report] | None:
-    stamp, answer = call(office, "GET", f"/v1/messages{query}")
-    return [report_of(stamp, message) for message in json.loads(answer)["messages"]] if stamp[3] == 200 else None
+    outcome, answer = call(office, "GET", f"/v1/messages{query}")
+    return [report_of(outcome, message) for message in json.loads(answer)["messages"]] if outcome[3] == 200 else None
 
 
 def audit(office: Node, query: str = "") -> Audit:
-    stamp, answer = call(office, "GET", f"/v1/audit{query}")
-    rows = json.loads(answer)["ledgers"] if stamp[3] == 200 else []
+    outcome, answer = call(office, "GET", f"/v1/audit{query}")
+    rows = json.loads(answer)["ledgers"] if outcome[3] == 200 else []
     texts = {row["id"]: json.dumps([row["sharing"], row["shape"], row["ledger"]], sort_keys=True) for row in rows}
-    return Audit(*stamp, {message: hashlib.sha256(text.encode()).hexdigest() for message, text in texts.items()})
+    return Audit(*outcome, {message: hashlib.sha256(text.encode()).hexdigest() for message, text in texts.items()})
 
 
 def sample_ledgers(office: Node, history: History, stop: Event) -> None:
     """Reads the newest ledgers, so that the last audit can show whether packing or an upgrade changed one."""
     while not stop.wait(1):
-        stamp, answer = call(office, "GET", "/v1/messages?order=newest&limit=20")
-        if stamp[3] == 200 and (rows := json.loads(answer)["messages"]):
+        outcome, answer = call(office, "GET", "/v1/messages?order=newest&limit=20")
+        if outcome[3] == 200 and (rows := json.loads(answer)["messages"]):
             history.audits.append(audit(office, f"?after={rows[-1]['cursor']}&limit=20"))
 
 
@@ -162,8 +162,8 @@ class Writer:
         if key:
             headers["Idempotency-Key"] = key
         hang_up_at = None if fraction is None else int(len(body) * fraction)
-        stamp, answer = call(self.office, "POST", path, body, headers, hang_up_at)
-        send = Send(*stamp, [part for part, _ in drafts], key, [], must_refuse)
+        outcome, answer = call(self.office, "POST", path, body, headers, hang_up_at)
+        send = Send(*outcome, [part for part, _ in drafts], key, [], must_refuse)
         if send.status == 202:
             accepted = json.loads(answer)
             send.ids = [message["id"] for message in accepted.get("messages", [accepted])]
@@ -214,9 +214,9 @@ class Writer:
     def cancel(self, among: int = 20) -> None:
         if self.ids:
             message = self.random.choice(self.ids[-among:])
-            stamp, answer = call(self.office, "DELETE", f"/v1/messages/{message}")
-            report = report_of(stamp, json.loads(answer)) if stamp[3] == 200 else None
-            self.history.cancels.append(Cancel(*stamp, message, report.state if report else None))
+            outcome, answer = call(self.office, "DELETE", f"/v1/messages/{message}")
+            report = report_of(outcome, json.loads(answer)) if outcome[3] == 200 else None
+            self.history.cancels.append(Cancel(*outcome, message, report.state if report else None))
             self.history.reports += [report] if report else []
 
     def follow(self) -> None:
@@ -224,8 +224,8 @@ class Writer:
             self.history.reports += list_outbox(self.office, "?order=newest&limit=60") or []
             return
         message = self.random.choice(self.ids[-self.random.choice([3, 300]) :])
-        stamp, answer = call(self.office, "GET", f"/v1/messages/{message}")
-        report = report_of(stamp, json.loads(answer)) if stamp[3] == 200 else Report(*stamp, message, "unknown")
+        outcome, answer = call(self.office, "GET", f"/v1/messages/{message}")
+        report = report_of(outcome, json.loads(answer)) if outcome[3] == 200 else Report(*outcome, message, "unknown")
         self.history.reports.append(report)
 
 
@@ -250,12 +250,12 @@ class Reader:
     def list_inbox(self, from_start: bool, limit: int) -> None:
         cursor = None if from_start else self.cursor
         query = urlencode({"limit": limit, "wait_s": self.random.randint(0, 1)} | ({"after": cursor} if cursor else {}))
-        stamp, answer = call(self.office, "GET", f"/v1/inbox?{query}")
-        rows = json.loads(answer)["messages"] if stamp[3] == 200 else []
+        outcome, answer = call(self.office, "GET", f"/v1/inbox?{query}")
+        rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
         entries = [
             Entry(r["id"], r["from"], r["filename"], r["bytes"], r["content_type"], r["redelivered"]) for r in rows
         ]
-        self.history.listings.append(Listing(*stamp, entries, cursor is not None, len(rows) < limit))
+        self.history.listings.append(Listing(*outcome, entries, cursor is not None, len(rows) < limit))
         self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries]))
         if rows:
             self.cursor = rows[-1]["cursor"]
@@ -265,11 +265,11 @@ class Reader:
         self.random.shuffle(chosen)
         held = []
         for message in chosen:
-            stamp, body = call(self.office, "GET", f"/v1/inbox/{message}")
-            self.history.reads.append(Read(*stamp, message, hashlib.sha256(body).hexdigest()))
-            if stamp[3] == 200:
+            outcome, body = call(self.office, "GET", f"/v1/inbox/{message}")
+            self.history.reads.append(Read(*outcome, message, hashlib.sha256(body).hexdigest()))
+            if outcome[3] == 200:
                 held.append(message)
-            elif stamp[3] == 404:
+            elif outcome[3] == 404:
                 self.in_hand.remove(message)
             else:
                 break
@@ -279,7 +279,7 @@ class Reader:
             self.collect(held[2:], "POST", "/v1/collect", json.dumps({"ids": held[2:]}).encode())  # One is a repeat.
 
     def collect(self, ids: list[str], method: str, path: str, body: bytes) -> None:
-        stamp, _ = call(self.office, method, path, body, {"Content-Type": "application/json"})
-        self.history.collects.append(Collect(*stamp, ids))
-        if stamp[3] == 204:
+        outcome, _ = call(self.office, method, path, body, {"Content-Type": "application/json"})
+        self.history.collects.append(Collect(*outcome, ids))
+        if outcome[3] == 204:
             self.in_hand = [message for message in self.in_hand if message not in ids]

@@ -112,8 +112,8 @@ class RelayFaults(Faults):
     def watch(self, office: Node, start: float) -> None:
         """Notes when the office first says that it cannot send."""
         while monotonic() < start + STARVE_S:
-            stamp, answer = call(office, "GET", "/v1/status")
-            if stamp[3] == 200 and not json.loads(answer)["can_send"]:
+            outcome, answer = call(office, "GET", "/v1/status")
+            if outcome[3] == 200 and not json.loads(answer)["can_send"]:
                 self.note("cannot_send", office.name, start)
                 return
             sleep(0.002)

@@ -7,6 +7,7 @@ pub mod parts;
 pub use observed::{Observed, RelayRef, Sharing, SharingRef, Sighting};
 
 use serde::{Deserialize, Serialize};
+use splitmesh_node::api;
 use std::collections::BTreeMap;
 
 pub type Sha256 = [u8; 32];
@@ -54,6 +55,19 @@ pub enum State {
     Refused,
     /// The office no longer knows the id, or never answered.
     Unknown,
+}
+
+impl From<api::State> for State {
+    fn from(state: api::State) -> Self {
+        match state {
+            api::State::Waiting => Self::Waiting,
+            api::State::Sending => Self::Sending,
+            api::State::Overdue => Self::Overdue,
+            api::State::Delivered => Self::Delivered,
+            api::State::Collected => Self::Collected,
+            api::State::Failed => Self::Failed,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

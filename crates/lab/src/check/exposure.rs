@@ -140,7 +140,7 @@ impl Judge<'_> {
         }
     }
 
-    /// A receipt or a fault can end a wave early, so `n` is the better witness where the record has it.
+    /// A receipt or a fault can end a wave early, so `n` is the better evidence where the record has it.
     fn check_width(&mut self, seen: &Seen, was_read: bool) {
         let Sharing { id, z, k, n, .. } = seen.sharing;
         let whole_wave = was_read && !self.history.loses_frames && !self.record.run.taps_incomplete;

@@ -33,7 +33,7 @@ const QUIET_MS: f64 = 5_000.0;
 pub type Apis = BTreeMap<usize, Arc<Api>>;
 
 /// What all of one office's clients share.
-struct Desk {
+struct Application {
     workload: Arc<Workload>,
     office: usize,
     /// Its traffic.
@@ -45,7 +45,7 @@ struct Desk {
 }
 
 pub struct Clients {
-    desks: Vec<Arc<Desk>>,
+    applications: Vec<Arc<Application>>,
     senders: JoinSet<Result<()>>,
     readers: JoinSet<Result<()>>,
     ending: watch::Sender<bool>,
@@ -56,7 +56,7 @@ impl Clients {
         let mut rows = vec![Vec::new(); workload.offices.len()];
         workload.traffic.iter().enumerate().for_each(|(row, message)| rows[message.from].push(row));
         let mut clients = Self {
-            desks: Vec::new(),
+            applications: Vec::new(),
             senders: JoinSet::new(),
             readers: JoinSet::new(),
             ending: watch::Sender::new(false),
@@ -64,10 +64,10 @@ impl Clients {
         for (&office, api) in apis {
             let (workload, api, journal, rows) =
                 (workload.clone(), api.clone(), journal.clone(), std::mem::take(&mut rows[office]));
-            let desk = Arc::new(Desk { workload, office, rows, api, journal, clock, seed });
-            sender::start(&desk, &mut clients.senders);
-            clients.readers.spawn(reader::read(desk.clone(), clients.ending.subscribe()));
-            clients.desks.push(desk);
+            let app = Arc::new(Application { workload, office, rows, api, journal, clock, seed });
+            sender::start(&app, &mut clients.senders);
+            clients.readers.spawn(reader::read(app.clone(), clients.ending.subscribe()));
+            clients.applications.push(app);
         }
         clients.senders.spawn(measure_lag(journal.clone()));
         clients
@@ -75,7 +75,7 @@ impl Clients {
 
     /// Ends when every message has settled, or at `deadline`. One host cannot tell that `other_hosts` are done.
     pub async fn finish(mut self, deadline: Instant, other_hosts: bool) -> Result<()> {
-        let settled = timeout_at(deadline, until_settled(&self.desks)).await.is_ok();
+        let settled = timeout_at(deadline, until_settled(&self.applications)).await.is_ok();
         if other_hosts {
             sleep_until(deadline).await;
         }
@@ -84,7 +84,7 @@ impl Clients {
             outcome.or_else(|error| if error.is_cancelled() { Ok(Ok(())) } else { Err(error) })??;
         }
         if !settled {
-            join_all(self.desks.iter().map(|desk| timeout(LAST_ANSWER, states::refresh(desk)))).await;
+            join_all(self.applications.iter().map(|app| timeout(LAST_ANSWER, states::refresh(app)))).await;
         }
         // Readers outlast the last question on every host, so whatever was reported delivered can have been read.
         if other_hosts {
@@ -107,19 +107,19 @@ async fn measure_lag(journal: Arc<Journal>) -> Result<()> {
     }
 }
 
-async fn until_settled(desks: &[Arc<Desk>]) {
-    let Some(Desk { workload, journal, clock, .. }) = desks.first().map(|desk| &**desk) else { return };
+async fn until_settled(applications: &[Arc<Application>]) {
+    let Some(Application { workload, journal, clock, .. }) = applications.first().map(|app| &**app) else { return };
     sleep_until(clock.at(workload.last_event_ms())).await;
     let unread = || workload.traffic.len().saturating_sub(journal.lock().collected.len());
     while unread() > 0 && clock.now_ms() < workload.last_event_ms() + QUIET_MS {
         sleep(RETRY).await;
     }
     let mut watchers = JoinSet::new();
-    for desk in desks {
-        let desk = desk.clone();
+    for app in applications {
+        let app = app.clone();
         watchers.spawn(async move {
             let mut pause = STATE_POLL;
-            while !states::refresh(&desk).await.unwrap_or(false) {
+            while !states::refresh(&app).await.unwrap_or(false) {
                 sleep(pause).await;
                 pause = (pause + STATE_POLL).min(LAST_ANSWER);
             }

@@ -65,9 +65,3 @@ impl Api {
 pub fn escape(text: &str) -> impl std::fmt::Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }
-
-/// The answer that lists messages.
-#[derive(serde::Deserialize)]
-pub struct Page<T> {
-    pub messages: Vec<T>,
-}

@@ -3,8 +3,8 @@
 //! An office's recipients are dealt over a few queues. Each queue has one request under way, which carries all that
 //! has fallen due, so a slow office gets bigger batches and never holds the clock back.
 
-use super::api::{Page, escape};
-use super::{Desk, RETRY};
+use super::api::escape;
+use super::{Application, RETRY};
 use crate::record::{Sent, Sha256, State};
 use crate::run::journal::Event;
 use crate::workload::Priority;
@@ -13,8 +13,8 @@ use bytes::Bytes;
 use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Builder;
 use hyper::{Method, StatusCode};
-use serde::Deserialize;
 use sha2::Digest;
+use splitmesh_node::api::{Messages, Receipt};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -34,22 +34,16 @@ struct Prepared {
     sha256: Sha256,
 }
 
-#[derive(Deserialize)]
-struct Accepted {
-    id: String,
-    state: State,
-}
-
-pub fn start(desk: &Arc<Desk>, tasks: &mut JoinSet<Result<()>>) {
-    let mut queues = vec![Vec::new(); desk.api.width];
-    let notes = desk.journal.lock();
-    for &row in desk.rows.iter().filter(|row| notes.sent.get(row).is_none_or(is_unanswered)) {
-        queues[desk.workload.traffic[row].to % desk.api.width].push(row);
+pub fn start(app: &Arc<Application>, tasks: &mut JoinSet<Result<()>>) {
+    let mut queues = vec![Vec::new(); app.api.width];
+    let notes = app.journal.lock();
+    for &row in app.rows.iter().filter(|row| notes.sent.get(row).is_none_or(is_unanswered)) {
+        queues[app.workload.traffic[row].to % app.api.width].push(row);
     }
     for rows in queues.into_iter().filter(|rows| !rows.is_empty()) {
         let (to_queue, queue) = mpsc::channel(BATCH_MESSAGES);
-        tasks.spawn(prepare(desk.clone(), rows, to_queue));
-        tasks.spawn(hand_over(desk.clone(), queue));
+        tasks.spawn(prepare(app.clone(), rows, to_queue));
+        tasks.spawn(hand_over(app.clone(), queue));
     }
 }
 
@@ -57,25 +51,25 @@ pub fn is_unanswered(sent: &Sent) -> bool {
     sent.id.is_empty() && sent.state != State::Refused
 }
 
-async fn prepare(desk: Arc<Desk>, rows: Vec<usize>, queue: mpsc::Sender<Prepared>) -> Result<()> {
-    let key = blake3::derive_key("splitmesh lab message bytes", &desk.seed.to_le_bytes());
+async fn prepare(app: Arc<Application>, rows: Vec<usize>, queue: mpsc::Sender<Prepared>) -> Result<()> {
+    let key = blake3::derive_key("splitmesh lab message bytes", &app.seed.to_le_bytes());
     for row in rows {
-        let message = desk.workload.traffic[row];
-        if message.at_ms - PREPARE_MS > desk.clock.now_ms() {
-            sleep_until(desk.clock.at(message.at_ms - PREPARE_MS)).await;
+        let message = app.workload.traffic[row];
+        if message.at_ms - PREPARE_MS > app.clock.now_ms() {
+            sleep_until(app.clock.at(message.at_ms - PREPARE_MS)).await;
         }
         // They follow from the seed, so that a host that resumes offers the same bytes under the same key.
         let mut body = vec![0; message.bytes];
         blake3::Hasher::new_keyed(&key).update(&row.to_le_bytes()).finalize_xof().fill(&mut body);
         let sha256 = sha2::Sha256::digest(&body).into();
-        if queue.send(Prepared { row, due: desk.clock.at(message.at_ms), body: body.into(), sha256 }).await.is_err() {
+        if queue.send(Prepared { row, due: app.clock.at(message.at_ms), body: body.into(), sha256 }).await.is_err() {
             break;
         }
     }
     Ok(())
 }
 
-async fn hand_over(desk: Arc<Desk>, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
+async fn hand_over(app: Arc<Application>, mut queue: mpsc::Receiver<Prepared>) -> Result<()> {
     let mut next = queue.recv().await;
     while let Some(first) = next.take() {
         if first.due > Instant::now() {
@@ -91,7 +85,7 @@ async fn hand_over(desk: Arc<Desk>, mut queue: mpsc::Receiver<Prepared>) -> Resu
             }
             batch.push(another);
         }
-        offer(&desk, &batch).await?;
+        offer(&app, &batch).await?;
         if next.is_none() {
             next = queue.recv().await;
         }
@@ -99,38 +93,41 @@ async fn hand_over(desk: Arc<Desk>, mut queue: mpsc::Receiver<Prepared>) -> Resu
     Ok(())
 }
 
-async fn offer(desk: &Desk, batch: &[Prepared]) -> Result<()> {
-    batch.iter().try_for_each(|message| note(desk, message, String::new(), State::Unknown))?;
+async fn offer(app: &Application, batch: &[Prepared]) -> Result<()> {
+    batch.iter().try_for_each(|message| note(app, message, String::new(), State::Unknown))?;
     if batch.len() > 1 {
         let content_type = format!("multipart/form-data; boundary={BOUNDARY}");
-        let request = || desk.api.request(Method::POST, "/v1/batch").header(CONTENT_TYPE, &content_type);
-        if let (StatusCode::ACCEPTED, answer) = insist(desk, request, multipart(desk, batch)).await {
-            let page: Page<Accepted> = serde_json::from_slice(&answer).context("an office's answer to a batch")?;
+        let request = || app.api.request(Method::POST, "/v1/batch").header(CONTENT_TYPE, &content_type);
+        if let (StatusCode::ACCEPTED, answer) = insist(app, request, multipart(app, batch)).await {
+            let page: Messages<Receipt> = serde_json::from_slice(&answer).context("an office's answer to a batch")?;
             ensure!(page.messages.len() == batch.len(), "an office answered for only part of a batch");
-            return batch.iter().zip(page.messages).try_for_each(|(message, it)| note(desk, message, it.id, it.state));
+            return batch
+                .iter()
+                .zip(page.messages)
+                .try_for_each(|(message, it)| note(app, message, it.id, it.state.into()));
         }
     }
     // A batch is refused whole, so only this tells which of its messages the office will not take.
     for message in batch {
-        let options = options(desk, message).map(|(name, value)| format!("&{name}={}", escape(value)));
-        let path = format!("/v1/messages?to={}{}", escape(recipient(desk, message)), String::from_iter(options));
-        let request = || desk.api.request(Method::POST, &path).header("idempotency-key", key(message));
-        let (status, answer) = insist(desk, request, message.body.clone()).await;
+        let options = options(app, message).map(|(name, value)| format!("&{name}={}", escape(value)));
+        let path = format!("/v1/messages?to={}{}", escape(recipient(app, message)), String::from_iter(options));
+        let request = || app.api.request(Method::POST, &path).header("idempotency-key", key(message));
+        let (status, answer) = insist(app, request, message.body.clone()).await;
         if status == StatusCode::ACCEPTED {
-            let Accepted { id, state } = serde_json::from_slice(&answer).context("an office's answer to a message")?;
-            note(desk, message, id, state)?;
+            let Receipt { id, state } = serde_json::from_slice(&answer).context("an office's answer to a message")?;
+            note(app, message, id, state.into())?;
         } else {
-            desk.journal.lock().reasons.insert(message.row, format!("refused with {}", status.as_u16()));
-            note(desk, message, String::new(), State::Refused)?;
+            app.journal.lock().reasons.insert(message.row, format!("refused with {}", status.as_u16()));
+            note(app, message, String::new(), State::Refused)?;
         }
     }
     Ok(())
 }
 
 /// Tries until the office accepts or refuses.
-async fn insist(desk: &Desk, request: impl Fn() -> Builder, body: Bytes) -> (StatusCode, Bytes) {
+async fn insist(app: &Application, request: impl Fn() -> Builder, body: Bytes) -> (StatusCode, Bytes) {
     loop {
-        match desk.api.send(request(), body.clone()).await {
+        match app.api.send(request(), body.clone()).await {
             Ok((status, answer)) if !status.is_server_error() || status == StatusCode::INSUFFICIENT_STORAGE => {
                 return (status, answer);
             }
@@ -139,9 +136,9 @@ async fn insist(desk: &Desk, request: impl Fn() -> Builder, body: Bytes) -> (Sta
     }
 }
 
-fn note(desk: &Desk, message: &Prepared, id: String, state: State) -> Result<()> {
-    let accepted_ms = (!id.is_empty()).then(|| desk.clock.now_ms());
-    desk.journal.note(Event::Sent(Sent {
+fn note(app: &Application, message: &Prepared, id: String, state: State) -> Result<()> {
+    let accepted_ms = (!id.is_empty()).then(|| app.clock.now_ms());
+    app.journal.note(Event::Sent(Sent {
         row: message.row,
         id,
         sha256: message.sha256,
@@ -151,25 +148,25 @@ fn note(desk: &Desk, message: &Prepared, id: String, state: State) -> Result<()>
     }))
 }
 
-fn recipient<'a>(desk: &'a Desk, message: &Prepared) -> &'a str {
-    &desk.workload.offices[desk.workload.traffic[message.row].to].name
+fn recipient<'a>(app: &'a Application, message: &Prepared) -> &'a str {
+    &app.workload.offices[app.workload.traffic[message.row].to].name
 }
 
 /// Those that differ from the default, by the name that both a query and a part's header give them.
-fn options<'a>(desk: &'a Desk, message: &Prepared) -> impl Iterator<Item = (&'static str, &'a str)> + use<'a> {
-    let message = &desk.workload.traffic[message.row];
+fn options<'a>(app: &'a Application, message: &Prepared) -> impl Iterator<Item = (&'static str, &'a str)> + use<'a> {
+    let message = &app.workload.traffic[message.row];
     let priority = (message.priority != Priority::default()).then(|| ("priority", message.priority.name()));
-    desk.workload.channel_of(message).map(|channel| ("channel", channel)).into_iter().chain(priority)
+    app.workload.channel_of(message).map(|channel| ("channel", channel)).into_iter().chain(priority)
 }
 
 fn key(message: &Prepared) -> String {
     format!("row-{}", message.row)
 }
 
-fn multipart(desk: &Desk, batch: &[Prepared]) -> Bytes {
+fn multipart(app: &Application, batch: &[Prepared]) -> Bytes {
     let head = |message| {
-        let (to, key) = (recipient(desk, message), key(message));
-        let options: String = options(desk, message).map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+        let (to, key) = (recipient(app, message), key(message));
+        let options: String = options(app, message).map(|(name, value)| format!("{name}: {value}\r\n")).collect();
         format!(
             "--{BOUNDARY}\r\nContent-Disposition: form-data; name=\"m\"\r\nTo: {to}\r\nIdempotency-Key: {key}\r\n{options}\r\n"
         )

@@ -1,7 +1,7 @@
 //! Asks an office what became of the messages that it accepted.
 
-use super::Desk;
-use super::api::{Page, escape};
+use super::Application;
+use super::api::escape;
 use super::sender::is_unanswered;
 use crate::record::{Sent, State};
 use crate::run::journal::Notes;
@@ -9,46 +9,36 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
+use splitmesh_node::api::{Message, Messages};
 
 const PAGE: usize = 10_000;
 /// Above this many, one listing is cheaper than asking for each.
 const MOST_ASKED_BY_ID: usize = 16;
 
-#[derive(Deserialize)]
-struct Reported {
-    id: String,
-    state: State,
-    reason: Option<String>,
-    #[serde(default)]
-    maybe_delivered: bool,
-    cursor: String,
-}
-
 /// Whether all of the office's traffic has settled.
-pub async fn refresh(desk: &Desk) -> Result<bool> {
+pub async fn refresh(app: &Application) -> Result<bool> {
     let open: Vec<_> = {
-        let notes = desk.journal.lock();
-        let accepted = desk.rows.iter().filter_map(|row| notes.sent.get(row)).filter(|sent| !sent.id.is_empty());
+        let notes = app.journal.lock();
+        let accepted = app.rows.iter().filter_map(|row| notes.sent.get(row)).filter(|sent| !sent.id.is_empty());
         accepted.filter(|sent| !is_settled(sent, &notes)).map(|sent| (sent.row, sent.id.clone())).collect()
     };
-    let mut listed = if open.len() > MOST_ASKED_BY_ID { list(desk).await? } else { FxHashMap::default() };
+    let mut listed = if open.len() > MOST_ASKED_BY_ID { list(app).await? } else { FxHashMap::default() };
     for (row, id) in open {
         let reported = match listed.remove(&id) {
             Some(reported) => Some(reported),
-            None => ask(desk, &id).await?,
+            None => ask(app, &id).await?,
         };
         let (outcome, reason) =
-            reported.map_or(((State::Unknown, false), None), |it| ((it.state, it.maybe_delivered), it.reason));
-        let mut notes = desk.journal.lock();
+            reported.map_or(((State::Unknown, false), None), |it| ((it.state.into(), it.maybe_delivered), it.reason));
+        let mut notes = app.journal.lock();
         notes.sent.entry(row).and_modify(|sent| (sent.state, sent.maybe_delivered) = outcome);
         match reason {
             Some(reason) => notes.reasons.insert(row, reason),
             None => notes.reasons.remove(&row),
         };
     }
-    let notes = desk.journal.lock();
-    Ok(desk.rows.iter().all(|row| notes.sent.get(row).is_some_and(|sent| is_settled(sent, &notes))))
+    let notes = app.journal.lock();
+    Ok(app.rows.iter().all(|row| notes.sent.get(row).is_some_and(|sent| is_settled(sent, &notes))))
 }
 
 /// A sender may take minutes to learn that a message was collected, and the lab knows at once.
@@ -61,10 +51,10 @@ fn is_settled(sent: &Sent, notes: &Notes) -> bool {
     }
 }
 
-async fn list(desk: &Desk) -> Result<FxHashMap<String, Reported>> {
+async fn list(app: &Application) -> Result<FxHashMap<String, Message>> {
     let (mut all, mut after) = (FxHashMap::default(), String::new());
     loop {
-        let page = desk.api.json::<Page<Reported>>(&format!("/v1/messages?limit={PAGE}{after}")).await?.messages;
+        let page = app.api.json::<Messages<Message>>(&format!("/v1/messages?limit={PAGE}{after}")).await?.messages;
         let next = page.get(PAGE - 1).map(|last| format!("&after={}", escape(&last.cursor)));
         all.extend(page.into_iter().map(|reported| (reported.id.clone(), reported)));
         let Some(next) = next else { return Ok(all) };
@@ -73,9 +63,9 @@ async fn list(desk: &Desk) -> Result<FxHashMap<String, Reported>> {
 }
 
 /// `None` if the office does not know the id.
-async fn ask(desk: &Desk, id: &str) -> Result<Option<Reported>> {
+async fn ask(app: &Application, id: &str) -> Result<Option<Message>> {
     let (status, body) =
-        desk.api.send(desk.api.request(Method::GET, &format!("/v1/messages/{id}")), Bytes::new()).await?;
+        app.api.send(app.api.request(Method::GET, &format!("/v1/messages/{id}")), Bytes::new()).await?;
     ensure!(matches!(status, StatusCode::OK | StatusCode::NOT_FOUND), "asking after {id} gave {status}");
     Ok((status == StatusCode::OK).then(|| serde_json::from_slice(&body)).transpose()?)
 }

@@ -41,7 +41,7 @@ pub enum Error {
     Stranger { url: String },
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Draft<'a> {
     pub to: &'a str,
     pub body: &'a [u8],
@@ -121,8 +121,8 @@ impl Client {
         self.read_all(self.stream(&path_of("inbox", id)?, &[])?)
     }
 
-    pub fn collect(&self, messages: &[InboxEntry]) -> Result<()> {
-        let ids = Ids { ids: messages.iter().map(|message| message.id.clone()).collect() };
+    pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
+        let ids = Ids { ids: ids.into_iter().cloned().collect() };
         let request = self.authorised(self.agent.post(self.url_of("collect"))).content_type("application/json");
         self.answer(request.send(serde_json::to_string(&ids)?)).map(drop)
     }
@@ -181,6 +181,15 @@ impl Client {
 
 pub fn is_unreachable(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Unreachable { .. }))
+}
+
+/// Whether the same request may soon succeed.
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    is_unreachable(error) || matches!(code_of(error), Some(Code::Busy | Code::OutcomeUnknown))
+}
+
+pub fn code_of(error: &anyhow::Error) -> Option<Code> {
+    if let Some(Error::Refused(refusal)) = error.downcast_ref() { Some(refusal.error) } else { None }
 }
 
 fn path_of(collection: &str, id: &str) -> Result<String> {

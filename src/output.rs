@@ -55,10 +55,29 @@ pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
 
 /// A status line that shows only on a terminal, and is erased when dropped.
 pub fn spinner(message: impl Into<String>) -> ProgressBar {
-    let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {msg}").expect("a valid template");
-    let spinner = ProgressBar::new_spinner().with_style(style).with_message(message.into());
+    let spinner = ProgressBar::new_spinner();
+    show_as_spinner(&spinner);
+    spinner.set_message(message.into());
     if !spinner.is_hidden() {
         spinner.enable_steady_tick(Duration::from_millis(100));
     }
     spinner
+}
+
+/// A status line with a bar, for so many bytes.
+pub fn bar(bytes: u64, message: impl Into<String>) -> ProgressBar {
+    let bar = spinner(message);
+    show_as_bar(&bar, 0, bytes);
+    bar
+}
+
+pub fn show_as_spinner(line: &ProgressBar) {
+    line.set_style(ProgressStyle::with_template("{spinner} {elapsed:>3} {msg}").expect("a valid template"));
+}
+
+pub fn show_as_bar(line: &ProgressBar, done: u64, bytes: u64) {
+    let template = "{spinner} {elapsed:>3} [{bar:24}] {bytes} of {total_bytes}  {msg}";
+    line.set_length(bytes);
+    line.set_position(done);
+    line.set_style(ProgressStyle::with_template(template).expect("a valid template").progress_chars("=> "));
 }

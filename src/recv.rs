@@ -1,14 +1,16 @@
 //! `splitmesh recv`. A message is collected only after it is safely written.
 
 mod files;
+mod items;
 
 use crate::client::{self, Client, LONGEST_WAIT, OfficeDir};
 use crate::exit;
-use crate::output::{self, say};
+use crate::output::{self, plain, say};
 use anyhow::{Context, Result, ensure};
 use files::OutFolder;
 use indicatif::{HumanBytes, ProgressBar};
-use splitmesh_node::api::InboxEntry;
+use items::{Item, Scan};
+use splitmesh_node::api::{InboxEntry, Piece};
 use splitmesh_node::folder::Folder;
 use std::fs::File;
 use std::io::{IsTerminal, Write};
@@ -19,6 +21,7 @@ use std::time::Duration;
 
 const LISTED_AT_ONCE: usize = 10_000;
 const SAVED_AT_ONCE: usize = 256;
+const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,10 +42,13 @@ pub struct Args {
     /// Print a line of JSON for each message listed or saved
     #[arg(long)]
     json: bool,
+    /// Remove one message unread, or all pieces of a file that will never be whole
+    #[arg(long, value_name = "ID", conflicts_with_all = ["out", "follow", "peek", "wait", "json"])]
+    discard: Option<String>,
 }
 
 enum Mode {
-    List { after: Option<String> },
+    List,
     Pipe,
     Files(OutFolder),
 }
@@ -53,13 +59,18 @@ struct Reader {
     json: bool,
     /// Locked while taking messages, so that two readers of one office never take the same one.
     turn: File,
+    scan: Scan,
     progress: ProgressBar,
     taken: u64,
     taken_bytes: u64,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut reader = Reader::open(&args)?;
+    let client = Client::open(&args.office.dir)?;
+    if let Some(id) = &args.discard {
+        return discard(&client, id);
+    }
+    let mut reader = Reader::open(client, &args)?;
     let mut was_reached = false;
     loop {
         let patient = args.follow || (args.wait && reader.taken == 0);
@@ -69,98 +80,140 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Ok(_) => was_reached = true,
             Err(error) if patient && was_reached && client::is_unreachable(&error) => {
                 reader.progress.set_message("the office is not running; waiting for it");
-                std::thread::sleep(Duration::from_secs(1));
+                std::thread::sleep(PAUSE);
             }
             Err(error) => return Err(error),
         }
     }
     reader.progress.finish_and_clear();
+    let is_piped = matches!(reader.mode, Mode::Pipe);
+    if !is_piped || reader.taken == 0 {
+        reader.scan.partial().for_each(|item| eprintln!("Not whole yet: {}", describe(item)));
+    }
     match reader.mode {
-        _ if reader.taken == 0 => eprintln!("The inbox is empty."),
-        Mode::List { .. } if !args.peek => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
+        _ if reader.taken == 0 && reader.scan.partial().count() == 0 => eprintln!("The inbox is empty."),
+        Mode::List if !args.peek => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
         _ => {}
     }
     // In a pipe, only the code can tell no message from an empty one.
-    let nothing_piped = reader.taken == 0 && matches!(reader.mode, Mode::Pipe);
-    Ok(if nothing_piped { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS })
+    Ok(if is_piped && reader.taken == 0 { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS })
+}
+
+fn discard(client: &Client, id: &str) -> Result<ExitCode> {
+    let (mut scan, is_it) = (Scan::default(), |item: &&Item| item.ids.iter().any(|each| each == id));
+    loop {
+        let items = scan.next(client, LISTED_AT_ONCE)?;
+        let is_end = items.is_empty();
+        if let Some(item) = items.iter().chain(scan.partial().filter(|_| is_end)).find(is_it) {
+            client.collect(&item.ids)?;
+            say!("Discarded {}", describe(item));
+            return Ok(ExitCode::SUCCESS);
+        }
+        ensure!(!is_end, "{} is not in the inbox", plain(id));
+    }
 }
 
 impl Reader {
-    fn open(args: &Args) -> Result<Self> {
-        let client = Client::open(&args.office.dir)?;
+    fn open(client: Client, args: &Args) -> Result<Self> {
         let mode = match &args.out {
             Some(folder) if !args.peek => Mode::Files(OutFolder::create(folder)?),
             None if !args.peek && !std::io::stdout().is_terminal() => Mode::Pipe,
-            _ => Mode::List { after: None },
+            _ => Mode::List,
         };
         ensure!(!(args.json && matches!(mode, Mode::Pipe)), "--json needs --peek or --out: a pipe gets the raw bytes");
         let turn = File::open(Folder::at(&args.office.dir).token_path())?;
         // A spinner would garble what the other end of a pipe prints.
         let progress = if matches!(mode, Mode::Pipe) { ProgressBar::hidden() } else { output::spinner("") };
-        Ok(Self { client, mode, json: args.json, turn, progress, taken: 0, taken_bytes: 0 })
+        Ok(Self { client, mode, json: args.json, turn, scan: Scan::default(), progress, taken: 0, taken_bytes: 0 })
     }
 
     /// Takes what is in the inbox, up to a limit, and returns how many that was.
     fn round(&mut self, patient: bool) -> Result<usize> {
-        let messages = self.take()?;
-        self.taken += messages.len() as u64;
-        self.taken_bytes += messages.iter().map(|message| u64::from(message.bytes)).sum::<u64>();
+        let items = self.take()?;
+        self.taken += items.len() as u64;
+        self.taken_bytes += items.iter().map(|item| u64::from(item.entry.bytes)).sum::<u64>();
         let so_far = format!("{}, {}", output::count(self.taken, "message"), HumanBytes(self.taken_bytes));
-        if messages.is_empty() && patient {
-            self.progress.set_message(format!("{so_far}; waiting"));
-            let after = if let Mode::List { after } = &self.mode { after.as_deref() } else { None };
-            match self.client.inbox(after, 1, LONGEST_WAIT) {
-                Err(error) if !client::is_unreachable(&error) => return Err(error),
-                _ => {}
-            }
-        } else {
+        if !items.is_empty() || !patient {
             self.progress.set_message(so_far);
+            return Ok(items.len());
         }
-        Ok(messages.len())
+        let (come, whole) = self.scan.partial().fold((0, 0), |(come, whole), item| {
+            (come + item.parts.len() as u64 * Piece::LEN, whole + u64::from(item.entry.bytes))
+        });
+        if whole > 0 {
+            output::show_as_bar(&self.progress, come.min(whole), whole);
+        }
+        self.progress.set_message(format!("{so_far}; waiting"));
+        let waited = self.client.inbox(self.scan.cursor.as_deref(), 1, LONGEST_WAIT);
+        output::show_as_spinner(&self.progress);
+        match waited {
+            Err(error) if !client::is_unreachable(&error) => Err(error),
+            _ => Ok(0),
+        }
     }
 
-    fn take(&mut self) -> Result<Vec<InboxEntry>> {
-        if let Mode::List { after } = &mut self.mode {
-            let messages = self.client.inbox(after.as_deref(), LISTED_AT_ONCE, Duration::ZERO)?;
-            *after = messages.last().map(|message| message.cursor.clone()).or(after.take());
-            self.print(messages.iter().map(|message| (message, None)))?;
-            return Ok(messages);
+    fn take(&mut self) -> Result<Vec<Item>> {
+        if let Mode::List = self.mode {
+            let items = self.scan.next(&self.client, LISTED_AT_ONCE)?;
+            self.print(items.iter().map(|item| (item, None)))?;
+            return Ok(items);
         }
         self.turn.lock().context("cannot lock the office's inbox")?;
-        let messages = match &self.mode {
-            Mode::Files(folder) => self.save(folder),
-            _ => self.pipe(),
-        };
+        let items = self.take_in_turn();
         self.turn.unlock()?;
-        messages
+        items
     }
 
-    fn pipe(&self) -> Result<Vec<InboxEntry>> {
-        let messages = self.client.inbox(None, 1, Duration::ZERO)?;
-        if let [message] = messages.as_slice() {
-            let mut out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
-            out.write_all(&self.client.content(&message.id)?).context("cannot write the message, so it is kept")?;
-            if out.metadata()?.is_file() {
-                out.sync_all().context("cannot sync the message, so it is kept")?;
+    fn take_in_turn(&mut self) -> Result<Vec<Item>> {
+        let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
+        // Another reader may have taken what the last scan saw.
+        self.scan = Scan::default();
+        let mut items = self.scan.next(&self.client, wanted)?;
+        items.truncate(wanted);
+        match &self.mode {
+            Mode::Files(folder) => self.save(folder, items),
+            _ => items.iter().try_for_each(|item| self.pipe(item)).map(|()| items),
+        }
+    }
+
+    fn pipe(&self, item: &Item) -> Result<()> {
+        let mut out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+        for (index, id) in &item.parts {
+            let bytes = self.client.content(id).map_err(|error| match index {
+                0 => error,
+                // No longer the client's error, so that nobody tries again and writes the first pieces twice.
+                _ => anyhow::anyhow!("the file is cut short, and stays in the inbox: {error:#}"),
+            })?;
+            out.write_all(&bytes).context("cannot write the message, so it is kept")?;
+        }
+        if out.metadata()?.is_file() {
+            out.sync_all().context("cannot sync the message, so it is kept")?;
+        }
+        self.client.collect(&item.ids)
+    }
+
+    fn save(&self, folder: &OutFolder, mut items: Vec<Item>) -> Result<Vec<Item>> {
+        // A large file goes by itself, so that the mail before it does not wait for it.
+        match items.iter().position(|item| item.count > 1) {
+            Some(0) => {
+                items.truncate(1);
+                output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
             }
-            self.client.collect(&messages)?;
+            Some(place) => items.truncate(place),
+            None => {}
         }
-        Ok(messages)
+        let (paths, outcome) = folder.save(&items, &self.client, &self.progress);
+        output::show_as_spinner(&self.progress);
+        items.truncate(paths.len());
+        if !items.is_empty() {
+            self.client.collect(items.iter().flat_map(|item| &item.ids))?;
+            self.print(items.iter().zip(paths.iter().map(|path| Some(path.as_path()))))?;
+        }
+        outcome.map(|()| items)
     }
 
-    fn save(&self, folder: &OutFolder) -> Result<Vec<InboxEntry>> {
-        let mut messages = self.client.inbox(None, SAVED_AT_ONCE, Duration::ZERO)?;
-        let (paths, outcome) = folder.save(&messages, &self.client);
-        messages.truncate(paths.len());
-        if !messages.is_empty() {
-            self.client.collect(&messages)?;
-            self.print(messages.iter().zip(paths.iter().map(|path| Some(path.as_path()))))?;
-        }
-        outcome.map(|()| messages)
-    }
-
-    fn print<'a>(&self, rows: impl Iterator<Item = (&'a InboxEntry, Option<&'a Path>)>) -> Result<()> {
-        let lines = rows.map(|(message, path)| line(message, path, self.json)).collect::<Result<Vec<_>>>()?;
+    fn print<'a>(&self, rows: impl Iterator<Item = (&'a Item, Option<&'a Path>)>) -> Result<()> {
+        let lines = rows.map(|(item, path)| line(item, path, self.json)).collect::<Result<Vec<_>>>()?;
         self.progress.suspend(|| {
             if !lines.is_empty() {
                 say!("{}", lines.join("\n"));
@@ -170,22 +223,29 @@ impl Reader {
     }
 }
 
-fn line(message: &InboxEntry, path: Option<&Path>, json: bool) -> Result<String> {
+fn line(item: &Item, path: Option<&Path>, json: bool) -> Result<String> {
     #[derive(serde::Serialize)]
     struct Row<'a> {
         #[serde(flatten)]
-        message: &'a InboxEntry,
+        entry: &'a InboxEntry,
         #[serde(skip_serializing_if = "Option::is_none")]
         path: Option<&'a Path>,
     }
     Ok(match path {
-        _ if json => serde_json::to_string(&Row { message, path })?,
+        _ if json => serde_json::to_string(&Row { entry: &item.entry, path })?,
         Some(path) => path.display().to_string(),
-        None => {
-            let name = output::plain(message.filename.as_deref().unwrap_or("-"));
-            let again = if message.redelivered { "  (may have been shown before)" } else { "" };
-            let size = HumanBytes(message.bytes.into()).to_string();
-            format!("{}  from {}  {size:>10}  {name}{again}", message.id, output::plain(&message.from))
-        }
+        None => describe(item),
     })
+}
+
+fn describe(item: &Item) -> String {
+    let entry = &item.entry;
+    let (name, size) = (plain(entry.filename.as_deref().unwrap_or("-")), HumanBytes(entry.bytes.into()).to_string());
+    let notes = [
+        (!item.is_whole()).then(|| format!("{} of {} pieces", item.parts.len(), item.count)),
+        entry.sender_revoked.then(|| "its sender has been revoked".into()),
+        entry.redelivered.then(|| "may have been shown before".into()),
+    ];
+    let notes: String = notes.iter().flatten().map(|note| format!("  ({note})")).collect();
+    format!("{}  from {}  {size:>10}  {name}{notes}", entry.id, plain(&entry.from))
 }

@@ -1,12 +1,17 @@
 //! `splitmesh send` and `splitmesh cancel`.
 
+mod input;
+mod pieces;
+
 use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};
-use anyhow::{Context, Result, ensure};
-use indicatif::HumanBytes;
-use splitmesh_sharing::MAX_BODY;
-use std::io::{IsTerminal, Read};
+use anyhow::{Result, ensure};
+use indicatif::{HumanBytes, ProgressBar};
+use input::Input;
+use pieces::Transfer;
+use splitmesh_node::api::{Message, Piece, Receipt};
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -20,7 +25,7 @@ pub struct Args {
     /// The recipient's name
     #[arg(long, value_name = "NAME")]
     to: String,
-    /// The file to send, 8 MiB at most [default: standard input, also written as -]
+    /// The file to send, 2 GiB at most [default: standard input, also written as -]
     file: Option<PathBuf>,
     /// Wait until it is delivered (exit 0) or has failed (exit 4)
     #[arg(long)]
@@ -59,23 +64,84 @@ pub struct CancelArgs {
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     let file = args.file.as_deref().filter(|path| *path != Path::new("-"));
-    let body = read_body(file)?;
+    let input = input::read(file, &args.office.dir)?;
     let own_name = file.filter(|path| path.is_file()).and_then(Path::file_name).map(|name| name.to_string_lossy());
     let filename = args.filename.as_deref().or(own_name.as_deref());
     let content_type = args.content_type.as_deref().or_else(|| mime_guess::from_path(filename?).first_raw());
     let key = args.key.as_deref();
-    let draft = Draft { to: &args.to, body: &body, filename, content_type, key, deadline: args.deadline };
+    let draft = Draft { to: &args.to, body: &[], filename, content_type, key, deadline: args.deadline };
+    match input {
+        Input::Message(body) => {
+            let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
+            let receipt = client.send(&Draft { body: &body, ..draft })?;
+            drop(progress);
+            report(&client, &[receipt], &args, || output::spinner("accepted"))
+        }
+        Input::Large(file) => {
+            let (size, transfer) = (file.size, Transfer::begin(&client, &args.office.dir, &draft, &file)?);
+            let receipts = transfer.hand_over(&client, &draft, file)?;
+            let code = report(&client, &receipts, &args, || output::bar(size, "accepted"))?;
+            if code == ExitCode::SUCCESS {
+                transfer.end()?;
+            }
+            Ok(code)
+        }
+    }
+}
 
-    let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
-    let accepted = client.send(&draft)?;
-    drop(progress);
-    let id = &accepted.id;
+/// A file in pieces goes by the id of its last.
+fn report(
+    client: &Client,
+    receipts: &[Receipt],
+    args: &Args,
+    progress: impl FnOnce() -> ProgressBar,
+) -> Result<ExitCode> {
+    let last = receipts.last().expect("every send has a receipt");
     match (args.json, args.wait) {
-        (false, _) => say!("{id}"),
-        (true, false) => output::json(&accepted)?,
+        (false, _) => say!("{}", last.id),
+        (true, false) => output::json(last)?,
         (true, true) => {}
     }
-    if args.wait { wait(&client, id, &args) } else { Ok(ExitCode::SUCCESS) }
+    if !args.wait {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let (started, progress) = (Instant::now(), progress());
+    let is_late = || args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
+    let mut message = wait(client, &receipts[0].id, is_late, &progress)?;
+    for receipt in &receipts[1..] {
+        if message.has_arrived() {
+            progress.inc(Piece::LEN);
+            message = wait(client, &receipt.id, is_late, &progress)?;
+        }
+    }
+    drop(progress);
+    if args.json {
+        output::json(&message)?;
+    }
+    if message.has_arrived() {
+        if std::io::stderr().is_terminal() {
+            eprintln!("delivered in {:.2} s", started.elapsed().as_secs_f64());
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
+    eprintln!("splitmesh: {}", describe::message(&message));
+    Ok(if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into())
+}
+
+/// The message is durable by now, so the wait outlasts a restart of the office.
+fn wait(client: &Client, id: &str, is_late: impl Fn() -> bool, progress: &ProgressBar) -> Result<Message> {
+    loop {
+        match client.message(id, POLL) {
+            Err(error) if !is_late() && client::may_pass(&error) => {
+                progress.set_message("the office is not running; the message goes on when it starts");
+                std::thread::sleep(POLL);
+            }
+            Ok(message) if !is_late() && !message.has_arrived() && !message.has_failed() => {
+                progress.set_message(describe::state(&message));
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
@@ -96,51 +162,4 @@ fn parse_duration(text: &str) -> Result<Duration> {
     let duration = text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))?;
     ensure!(duration.as_secs() > 0 && duration.subsec_nanos() == 0, "give whole seconds, 1 or more");
     Ok(duration)
-}
-
-fn read_body(file: Option<&Path>) -> Result<Vec<u8>> {
-    let name = file.map_or("standard input".into(), Path::to_string_lossy);
-    let source: Box<dyn Read> = match file {
-        Some(path) => Box::new(std::fs::File::open(path).with_context(|| format!("cannot open {name}"))?),
-        None => Box::new(std::io::stdin()),
-    };
-    if file.is_none() && std::io::stdin().is_terminal() {
-        eprintln!("Type the message, then press Ctrl-D on a line of its own.");
-    }
-    let mut body = Vec::new();
-    source.take(MAX_BODY as u64 + 1).read_to_end(&mut body).with_context(|| format!("cannot read {name}"))?;
-    ensure!(body.len() <= MAX_BODY, "{name} is over the limit of {} MiB; send it in parts", MAX_BODY >> 20);
-    Ok(body)
-}
-
-/// The message is durable by now, so the wait outlasts a restart of the office.
-fn wait(client: &Client, id: &str, args: &Args) -> Result<ExitCode> {
-    let started = Instant::now();
-    let progress = output::spinner("accepted");
-    let message = loop {
-        let answer = client.message(id, POLL);
-        let timed_out = args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
-        if !timed_out && answer.as_ref().is_err_and(client::is_unreachable) {
-            progress.set_message("the office is not running; the message goes on when it starts");
-            std::thread::sleep(POLL);
-            continue;
-        }
-        let message = answer?;
-        if timed_out || message.has_arrived() || message.has_failed() {
-            break message;
-        }
-        progress.set_message(describe::state(&message));
-    };
-    drop(progress);
-    if args.json {
-        output::json(&message)?;
-    }
-    if message.has_arrived() {
-        if std::io::stderr().is_terminal() {
-            eprintln!("delivered in {:.2} s", started.elapsed().as_secs_f64());
-        }
-        return Ok(ExitCode::SUCCESS);
-    }
-    eprintln!("splitmesh: {}", describe::message(&message));
-    Ok(if message.has_failed() { exit::MESSAGE_FAILED } else { exit::NOTHING_YET }.into())
 }

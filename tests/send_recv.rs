@@ -132,8 +132,9 @@ fn bad_input_is_refused_with_its_cause_and_sends_nothing() {
         |options: &[&str], body: &[u8]| run(sender.command(&["send", "--to", &recipient.name]).args(options), body);
 
     sender.run(&["send", "--to", "nobody"]).fails_with("nobody");
-    send(&[], &vec![0; MAX_BODY + 1]).fails_with("over the limit of 8 MiB");
-    send(&["/dev/zero"], b"").fails_with("over the limit of 8 MiB");
+    fs::File::create(network.path("huge")).unwrap().set_len((2 << 30) + 1).unwrap();
+    send(&[&network.path("huge")], b"").fails_with("over the limit of 2 GiB");
+    send(&["/dev/zero"], b"").fails_with("over the limit of 2 GiB");
     send(&[&network.path("absent")], b"").fails_with("cannot open");
     send(&[&network.path("logs")], b"").fails_with("cannot read");
     send(&["--key", "a\nb"], b"").fails_with("cannot be sent");

@@ -1,9 +1,11 @@
 //! Saving messages under names that their senders chose.
 
+use super::items::Item;
 use crate::client::Client;
 use crate::output::is_deceptive;
 use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
 use splitmesh_node::api::InboxEntry;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
@@ -27,10 +29,10 @@ impl OutFolder {
     }
 
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
-    pub fn save(&self, messages: &[InboxEntry], client: &Client) -> (Vec<PathBuf>, Result<()>) {
-        let drafts = parallel::map(messages, SYNCS_AT_ONCE, |message| self.write(&client.content(&message.id)?));
+    pub fn save(&self, items: &[Item], client: &Client, progress: &ProgressBar) -> (Vec<PathBuf>, Result<()>) {
+        let drafts = parallel::map(items, SYNCS_AT_ONCE, |item| self.write(item, client, progress));
         let mut paths = Vec::new();
-        let outcome = messages.iter().zip(drafts).try_for_each(|(message, draft)| {
+        let outcome = items.iter().map(|item| &item.entry).zip(drafts).try_for_each(|(message, draft)| {
             let path = draft.and_then(|draft| Ok(self.name(draft, message)?));
             paths.push(path.with_context(|| self.cannot_save(message))?);
             Ok(())
@@ -46,11 +48,22 @@ impl OutFolder {
     }
 
     /// Written under a hidden name first, so that no other program finds half a file.
-    fn write(&self, body: &[u8]) -> Result<TempPath> {
-        let mut file = splitmesh_durable::draft_in(&self.0, splitmesh_durable::Access::Private)?;
-        file.write_all(body)?;
-        file.as_file().sync_all()?;
-        Ok(file.into_temp_path())
+    fn write(&self, item: &Item, client: &Client, progress: &ProgressBar) -> Result<TempPath> {
+        let (mut file, mut path) =
+            splitmesh_durable::draft_in(&self.0, splitmesh_durable::Access::Private)?.into_parts();
+        if item.count > 1 {
+            // The same name each time, so that gigabytes left by a `recv` that was killed are replaced.
+            let name = self.0.join(format!(".splitmesh-{}", item.entry.id));
+            path.persist(&name)?;
+            path = TempPath::try_from_path(name)?;
+        }
+        for id in item.parts.values() {
+            let bytes = client.content(id)?;
+            file.write_all(&bytes)?;
+            progress.inc(bytes.len() as u64);
+        }
+        file.sync_all()?;
+        Ok(path)
     }
 
     fn name(&self, mut file: TempPath, message: &InboxEntry) -> std::io::Result<PathBuf> {

@@ -1,0 +1,98 @@
+//! Files of over 8 MiB, which travel in pieces.
+
+mod common;
+
+use common::{Network, Office, run, seeded_bytes};
+use std::fs;
+
+const PIECE: usize = 4 << 20;
+
+fn sent(office: &Office) -> Vec<serde_json::Value> {
+    office.get("/v1/messages")["messages"].as_array().unwrap().clone()
+}
+
+#[test]
+fn a_large_file_or_stream_comes_out_as_one_with_its_name_and_type() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let (file, body) = (network.path("survey.pdf"), seeded_bytes(1, 40_000_000));
+    fs::write(&file, &body).unwrap();
+    let id = sender.send(recipient, b"", &[&file, "--wait"]);
+    sender.send(recipient, &body[..2 * PIECE + 1], &[]);
+    sender.send(recipient, b"a note", &["--wait"]);
+
+    let listed = recipient.run(&["recv", "--peek", "--json"]).ok().json_lines();
+    assert_eq!(listed.iter().map(|item| &item["bytes"]).collect::<Vec<_>>(), [body.len(), 2 * PIECE + 1, 6]);
+    assert_eq!((&listed[0]["id"], &listed[0]["content_type"]), (&id.into(), &"application/pdf".into()));
+    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
+
+    // The same command, once it has ended, sends the file anew.
+    sender.send(recipient, b"", &[&file, "--wait"]);
+    let paths = recipient.run(&["recv", "--out", &network.path("out")]).ok().stdout();
+    let saved: Vec<_> = paths.lines().map(|path| fs::read(path).unwrap()).collect();
+    assert!(saved == [&body[..2 * PIECE + 1], b"a note", &body]);
+    assert!(paths.ends_with("survey.pdf") && fs::read_dir(network.path("out")).unwrap().count() == 3);
+    assert_eq!(recipient.get("/v1/inbox")["messages"].as_array().unwrap().len(), 0);
+}
+
+#[test]
+fn a_file_that_stopped_halfway_stays_hidden_holds_up_nothing_and_is_resumed() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let (file, out, body) = (network.path("map.tif"), network.path("out"), seeded_bytes(2, 4 * PIECE + 9));
+    fs::write(&file, &body).unwrap();
+    let settings = sender.dir.join("settings.toml");
+    let original = fs::read_to_string(&settings).unwrap();
+    fs::write(&settings, format!("outbox_mb_per_recipient = 9\n{original}")).unwrap();
+    sender.kill();
+    let cramped = sender.start();
+    sender.run(&["send", "--to", &recipient.name, &file]).fails_with("stopped at piece 3 of 5");
+    sender.send(recipient, b"a note", &["--wait"]);
+
+    let first_try = recipient.run(&["recv", "--out", &out]).ok();
+    assert!(first_try.stderr().contains("2 of 5 pieces"), "{}", first_try.stderr());
+    assert_eq!(fs::read(first_try.stdout()).unwrap(), b"a note");
+    assert_eq!(fs::read_dir(&out).unwrap().count(), 1);
+    recipient.run(&["recv"]).code(5);
+
+    drop(cramped);
+    fs::write(&settings, original).unwrap();
+    let _sender = sender.start();
+    sender.send(recipient, b"", &[&file, "--wait"]);
+    assert_eq!(sent(sender).len(), 5 + 1, "no piece goes twice");
+    assert!(fs::read(recipient.run(&["recv", "--out", &out]).ok().stdout()).unwrap() == body);
+}
+
+#[test]
+fn pieces_that_failed_are_sent_again_and_a_key_sends_a_file_once() {
+    let network = Network::up(2, 0);
+    let (sender, recipient) = network.pair();
+    let (file, body) = (network.path("map.tif"), seeded_bytes(3, 3 * PIECE));
+    fs::write(&file, &body).unwrap();
+    let send = || sender.run(&["send", "--to", &recipient.name, &file, "--wait", "--timeout", "1"]);
+    send().code(5);
+    sender.http("DELETE", &format!("/v1/messages/{}", sent(sender)[1]["id"].as_str().unwrap()), &[], b"");
+    send().code(5);
+    assert_eq!(
+        sent(sender).iter().map(|piece| &piece["state"]).collect::<Vec<_>>(),
+        ["waiting", "failed", "waiting", "waiting"]
+    );
+
+    let ids = [(); 2].map(|()| sender.send(recipient, &body, &["--key", "map"]));
+    assert!(ids[0] == ids[1] && sent(sender).len() == 4 + 3);
+    run(&mut sender.command(&["send", "--to", &recipient.name, "--key", "map"]), &body[1..]).fails_with("other bytes");
+}
+
+#[test]
+fn a_file_that_will_never_be_whole_can_be_discarded() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let piece = format!("application/vnd.splitmesh.piece; file=1; index=3; size={}", 3 * PIECE + 1);
+    let path = format!("/v1/messages?to={}", recipient.name);
+    let ids = [(); 2].map(|()| sender.http("POST", &path, &[("Content-Type", &piece)], b"x").json()["id"].clone());
+    sender.send(recipient, b"a note", &["--wait"]);
+
+    assert!(recipient.run(&["recv", "--discard", ids[0].as_str().unwrap()]).ok().stdout().contains("1 of 4 pieces"));
+    recipient.run(&["recv", "--discard", ids[1].as_str().unwrap()]).fails_with("is not in the inbox");
+    assert_eq!(recipient.run(&["recv"]).ok().stdout(), "a note");
+}

@@ -60,8 +60,8 @@ impl Relaying for Rigged {
         &mut self.machine
     }
 
-    fn relay(&self) -> &Relay {
-        self.machine.inner().relay()
+    fn relay(&mut self) -> &mut Relay {
+        self.machine.inner_mut().relay_mut()
     }
 
     fn before_advance(&mut self) -> Result<()> {

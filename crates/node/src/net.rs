@@ -15,6 +15,7 @@ mod gathering;
 mod handover;
 mod link;
 mod links;
+mod meter;
 mod notices;
 mod probe;
 mod proxy;
@@ -29,6 +30,7 @@ mod tunnel;
 
 pub use clock::Clock;
 pub use links::{Carrier, LinkStats, Links};
+pub use meter::{ByteCounts, Meter, Metered};
 pub use notices::Notices;
 pub use probe::{ProbeError, probe};
 pub use proxy::Proxy;

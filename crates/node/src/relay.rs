@@ -10,6 +10,10 @@ use anyhow::{Result, anyhow};
 use exporter::Exporter;
 use splitmesh_protocol::{Machine, Relay, Time};
 use std::path::Path;
+use std::time::SystemTime;
+
+/// Files that links may not take: the node's own, and the connections of one turn, which come before any is evicted.
+const SPARE_FILES: u64 = 96;
 
 /// A relay, or something that has one inside.
 pub trait Relaying {
@@ -17,7 +21,7 @@ pub trait Relaying {
 
     fn machine(&mut self) -> &mut Self::Machine;
 
-    fn relay(&self) -> &Relay;
+    fn relay(&mut self) -> &mut Relay;
 
     /// Runs once a turn, after the inputs and before anything that they cause is sent.
     fn before_advance(&mut self) -> Result<()> {
@@ -32,7 +36,7 @@ impl Relaying for Relay {
         self
     }
 
-    fn relay(&self) -> &Relay {
+    fn relay(&mut self) -> &mut Relay {
         self
     }
 }
@@ -59,6 +63,8 @@ pub fn run_with<T: Transport, R: Relaying>(
     let mut tcp = Tcp::for_process(Some(settings.listen))?;
     settings.second_listen.into_iter().try_for_each(|address| tcp.listen(address))?;
     let transport = wrap_tcp(tcp)?;
+    let (files, _) = rlimit::Resource::NOFILE.get()?;
+    node.relay().limit_links(files.saturating_sub(SPARE_FILES).max(files / 2).try_into().unwrap_or(usize::MAX));
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
@@ -66,7 +72,9 @@ pub fn run_with<T: Transport, R: Relaying>(
 
     while !links.is_stopped() {
         node.before_advance()?;
-        let due = node.machine().advance(links.now());
+        let now = links.now();
+        SystemTime::UNIX_EPOCH.elapsed().into_iter().for_each(|clock| node.relay().set_wall_clock(now, clock));
+        let due = node.machine().advance(now);
         notices.drain(node.machine());
         if let Some(exporter) = &exporter {
             exporter.answer_scrapes(node.relay(), &links, &notices);

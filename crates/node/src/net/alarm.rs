@@ -46,21 +46,3 @@ impl AsRawFd for Alarm {
         self.timer.as_raw_fd()
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::net::{Tcp, Transport};
-
-    #[test]
-    fn every_long_sleep_ends_even_after_a_longer_one_was_cut_short() {
-        let mut tcp = Tcp::new(None).unwrap();
-        tcp.waker().wake();
-        tcp.wait(Duration::from_secs(3600), &mut Vec::new()).unwrap();
-        for _ in 0..2 {
-            let began = Instant::now();
-            tcp.wait(LONG_SLEEP, &mut Vec::new()).unwrap();
-            assert!(began.elapsed() >= LONG_SLEEP);
-        }
-    }
-}

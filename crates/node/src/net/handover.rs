@@ -14,6 +14,7 @@ const MOST_OUTPUT: usize = 2 << 20;
 
 enum Input {
     Connected(PublicKey),
+    OldProtocol(PublicKey),
     Frame { len: usize },
     Closed,
     Pressure(bool),
@@ -32,6 +33,7 @@ impl Inputs {
         for (link, input) in self.list.drain(..) {
             match input {
                 Input::Connected(key) => machine.on_connected(now, link, key),
+                Input::OldProtocol(key) => machine.on_old_protocol(now, key),
                 Input::Frame { len } => {
                     let frame;
                     (frame, frames) = frames.split_at(len);
@@ -71,6 +73,10 @@ impl Machine for Deputy {
 
     fn on_connected(&mut self, _now: Time, link: LinkId, key: PublicKey) {
         self.inputs.list.push((link, Input::Connected(key)));
+    }
+
+    fn on_old_protocol(&mut self, _now: Time, key: PublicKey) {
+        self.inputs.list.push((LinkId(0), Input::OldProtocol(key)));
     }
 
     fn on_frame(&mut self, _now: Time, link: LinkId, frame: &[u8]) {

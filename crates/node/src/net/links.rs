@@ -6,7 +6,7 @@ use super::gathering::Gathering;
 use super::link::{Link, LinkError, PRESSURE, Scratch};
 use super::proxy::Proxy;
 use super::session::Session;
-use super::tls::Tls;
+use super::tls::{OldProtocol, Tls};
 use super::transport::{Event, SocketId, Transport, Waker};
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
@@ -262,7 +262,10 @@ impl<T: Transport> Links<T> {
     fn fail(&mut self, socket: SocketId, error: &LinkError, machine: &mut impl Machine) {
         let Some(link) = self.remove(socket) else { return };
         tracing::debug!(link = link.id.0, %error, "link lost");
-        self.stats.tls_errors += u64::from(matches!(error, LinkError::Tls(_)));
+        if let LinkError::Tls(error) = error {
+            self.stats.tls_errors += 1;
+            OldProtocol::behind(error).into_iter().for_each(|old| machine.on_old_protocol(self.now(), old.0));
+        }
         self.report_closed(link.id, machine);
     }
 

@@ -1,4 +1,4 @@
-//! R12: TLS 1.3 only, hybrid post-quantum key exchange only, and a raw Ed25519 key proved by each end.
+//! TLS 1.3 only, hybrid post-quantum key exchange only, and a raw Ed25519 key proved by each end.
 //!
 //! Any key passes here. The machine judges it against the roster, which changes while links live.
 
@@ -12,14 +12,17 @@ use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, OtherError,
+    PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use splitmesh_roster::{Identity, PublicKey};
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 const ALPN: &[u8] = b"splitmesh/2";
+/// Offered only so that the handshake gets far enough to show who needs an upgrade. No frame passes under it.
+const OLD_ALPN: &[u8] = b"splitmesh/1";
 /// The DER that comes before the 32 bytes of an Ed25519 public key (RFC 8410).
 const ED25519_SPKI_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
 
@@ -50,7 +53,7 @@ impl Tls {
             .dangerous()
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
-        client.alpn_protocols = vec![ALPN.to_vec()];
+        client.alpn_protocols = vec![ALPN.to_vec(), OLD_ALPN.to_vec()];
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
 
@@ -58,7 +61,7 @@ impl Tls {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![ALPN.to_vec()];
+        server.alpn_protocols = vec![ALPN.to_vec(), OLD_ALPN.to_vec()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
@@ -66,12 +69,33 @@ impl Tls {
     }
 }
 
+/// A peer that has proved this key, and speaks only protocol 1.
+#[derive(thiserror::Error)]
+#[error("it runs splitmesh 0.2 or older, and cannot link to this version: upgrade it")]
+pub struct OldProtocol(pub PublicKey);
+
+/// rustls shows an error of ours by its `Debug`.
+impl fmt::Debug for OldProtocol {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl OldProtocol {
+    pub fn behind(error: &Error) -> Option<&Self> {
+        if let Error::Other(OtherError(cause)) = error { cause.downcast_ref() } else { None }
+    }
+}
+
 /// The key that the peer of a finished handshake proved.
 pub fn peer_key(connection: &CommonState) -> Result<PublicKey, Error> {
-    if connection.alpn_protocol() != Some(ALPN) {
-        return Err(Error::NoApplicationProtocol);
+    let key =
+        ed25519_key(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)?;
+    match connection.alpn_protocol() {
+        Some(ALPN) => Ok(key),
+        Some(OLD_ALPN) => Err(Error::Other(OtherError(Arc::new(OldProtocol(key))))),
+        _ => Err(Error::NoApplicationProtocol),
     }
-    ed25519_key(connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented)?)
 }
 
 fn ed25519_key(spki: &CertificateDer<'_>) -> Result<PublicKey, Error> {

@@ -71,6 +71,7 @@ fn render(relay: &RelayStats, links: LinkStats, notices: &Notices) -> String {
     let directions = [("in", links.bytes_read), ("out", links.bytes_written)];
     let drops = [
         ("no_route", relay.dropped_no_route),
+        ("muted", relay.dropped_muted),
         ("malformed", relay.dropped_malformed),
         ("queue_full", relay.dropped_queue_full),
     ];

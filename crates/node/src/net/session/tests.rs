@@ -1,6 +1,7 @@
 //! Two sessions back to back, in memory.
 
 use super::*;
+use crate::net::tls::OldProtocol;
 use rustls::ClientConfig;
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -111,4 +112,23 @@ fn a_client_that_does_not_name_the_protocol_is_refused() {
     let mut client = ClientConfig::clone(&tls(1).client);
     client.alpn_protocols.clear();
     assert_eq!(shake_hands(&with_client(client), usize::MAX).err(), Some(Error::NoApplicationProtocol));
+}
+
+#[test]
+fn a_node_of_protocol_1_gets_no_link_and_is_known_by_its_key() {
+    let (mut client, mut server) = (ClientConfig::clone(&tls(1).client), rustls::ServerConfig::clone(&tls(2).server));
+    (client.alpn_protocols, server.alpn_protocols) = (vec![b"splitmesh/1".into()], vec![b"splitmesh/1".into()]);
+    let old_key = |session: &Session| OldProtocol::behind(&session.peer().unwrap_err()).map(|old| old.0);
+
+    let refusal = shake_hands(&with_client(client), usize::MAX).err().unwrap();
+    assert!(refusal.to_string().contains("0.2 or older"), "{refusal}");
+
+    let mut wire = Vec::new();
+    let mut new_client = Session::client(&tls(1), &mut wire).unwrap();
+    let mut old_server = Session::server(&Tls { server: Arc::new(server), ..tls(2) }).unwrap();
+    deliver(&mut old_server, &mut wire, usize::MAX).unwrap();
+    deliver(&mut new_client, &mut wire, usize::MAX).unwrap();
+    assert_eq!(old_key(&new_client), Some(identity(2).public()));
+    deliver(&mut old_server, &mut wire, usize::MAX).unwrap();
+    assert_eq!(old_key(&old_server), Some(identity(1).public()));
 }

@@ -1,0 +1,83 @@
+//! What happens on the links between real offices and relays: copies of an office, and crowds of strangers.
+
+mod common;
+
+use common::{Network, Office, Process, eventually};
+use rustix::process::Signal;
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+fn setting(dir: &Path, name: &str) -> String {
+    let settings = std::fs::read_to_string(dir.join("settings.toml")).unwrap();
+    let line = settings.lines().find(|line| line.starts_with(&format!("{name} = "))).unwrap();
+    line.split('"').nth(1).unwrap().to_owned()
+}
+
+/// A copy of a stopped office's folder, with an address of its own for the API.
+fn copy_of(office: &Office, dir: &Path) -> Office {
+    assert!(Command::new("cp").arg("-a").args([&office.dir, dir]).status().unwrap().success());
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let settings = std::fs::read_to_string(dir.join("settings.toml")).unwrap();
+    std::fs::write(dir.join("settings.toml"), settings.replace(&setting(dir, "api"), &address)).unwrap();
+    Office { dir: dir.to_owned(), api: format!("http://{address}"), ..office.clone() }
+}
+
+fn wait_for_warning(office: &Office, kind: &str) {
+    let find = || office.get("/v1/status")["warnings"].as_array()?.iter().find(|each| each["kind"] == kind).cloned();
+    eventually(&format!("it warns of {kind}"), find);
+}
+
+fn inbox_len(office: &Office) -> usize {
+    office.get("/v1/inbox")["messages"].as_array().unwrap().len()
+}
+
+#[test]
+fn a_copy_of_a_running_office_stands_down_and_no_mail_suffers() {
+    let network = Network::small();
+    let (original, friend) = network.pair();
+    original.kill();
+    let copy = copy_of(original, network.path("copy").as_ref());
+    let mut original_process = original.start();
+    original.wait_for_can_send(true);
+
+    let mut copy_process = copy.start();
+    (0..10).for_each(|_| _ = friend.send(original, b"for the real one", &["--wait"]));
+    assert_eq!((inbox_len(original), inbox_len(&copy)), (10, 0));
+    wait_for_warning(&copy, "standing_down");
+    wait_for_warning(original, "twin_started");
+    assert!(copy.wait_for_can_send(false)["why_not"].as_str().unwrap().contains("another copy"));
+    original.send(friend, b"while the copy runs", &["--wait"]);
+
+    copy_process.stop(Signal::TERM);
+    original.send(friend, b"after the copy", &["--wait"]);
+
+    let _copy_process = copy.start();
+    wait_for_warning(&copy, "standing_down");
+    original_process.stop(Signal::KILL);
+    wait_for_warning(&copy, "taking_over");
+    copy.wait_for_can_send(true);
+    copy.send(friend, b"from the copy", &["--wait"]);
+    assert_eq!(inbox_len(friend), 3);
+}
+
+#[test]
+fn idle_connections_give_way_to_offices_at_a_relay_that_is_short_of_files() {
+    let network = Network::up(1, 12);
+    let (office, relay) = (&network.offices[0], &network.relays[0]);
+    office.kill();
+    relay.kill();
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 200 && exec "$0" relay --dir "$1""#, env!("CARGO_BIN_EXE_splitmesh")]);
+    let _relay = Process::spawn(limited.arg(&relay.dir).stderr(Stdio::null()));
+    let address = setting(&relay.dir, "listen");
+    let strangers: Vec<TcpStream> =
+        (0..700).map(|_| eventually("the relay listens", || TcpStream::connect(&address).ok())).collect();
+
+    let _office = office.start();
+    eventually("the office has every link", || (office.get("/v1/status")["links_up"] == 12).then_some(()));
+    // Of its 200 files, the relay keeps 96 for itself and for new connections.
+    let is_open = |stranger: &&TcpStream| stranger.set_nonblocking(true).is_ok() && stranger.peek(&mut [0]).is_err();
+    let kept = strangers.iter().filter(is_open).count();
+    assert!((16..=104).contains(&kept), "{kept} strangers are still connected");
+}

@@ -1,6 +1,8 @@
 //! A relay: it forwards along the lane that the sender wrote, and spreads the roster.
 
 mod offices;
+#[cfg(test)]
+mod tests;
 
 use crate::links::{LinkEvent, Links, backoff, jitter};
 use crate::wire::{Frame, MuteTarget};

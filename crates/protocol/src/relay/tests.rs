@@ -1,0 +1,112 @@
+use super::*;
+use splitmesh_flow::OperatorId;
+use splitmesh_roster::founding::{Blueprint, Founded, Keys};
+use splitmesh_roster::{Card, Enrolment, Epoch, RelayEntry};
+
+const OFFICE: OfficeId = OfficeId(0);
+const SECOND: Time = Time::from_secs(1);
+
+fn start() -> (Founded, Relay) {
+    let network = Founded::new(&Blueprint::uniform(12, 120, 3), Keys::Seeded(1)).unwrap();
+    let relay = Relay::new(&network.relays[0], network.roster.clone(), 1, Time::ZERO).unwrap();
+    (network, relay)
+}
+
+fn connect(relay: &mut Relay, identity: &Identity) -> LinkId {
+    let link = relay.on_incoming(Time::ZERO).unwrap();
+    relay.on_connected(Time::ZERO, link, identity.public());
+    link
+}
+
+/// Returns whether the relay took it.
+fn offer(relay: &mut Relay, now: Time, link: LinkId, update: &Update) -> bool {
+    relay.on_frame(now, link, &Frame::Update(Box::new(update.clone())).encode());
+    std::iter::from_fn(|| relay.poll_notice()).filter(|notice| matches!(notice, Notice::RosterUpdated(_))).count() > 0
+}
+
+fn sign_slot_again(network: &mut Founded, operator: u16, mbit_s: u32) -> Update {
+    let (holder, slot) = (Identity::from_seed([operator as u8; 32]), Slot { operator: OperatorId(operator), index: 9 });
+    let entry = RelayEntry { key: holder.public(), mbit_s, ..network.roster.relay(slot).unwrap().clone() };
+    let enrolment = Enrolment::new(&holder, network.roster.network(), slot, entry);
+    let update = network.roster.sign_relay(&network.operators[usize::from(operator)], enrolment).unwrap();
+    network.roster.apply(&update).unwrap();
+    update
+}
+
+#[test]
+fn an_operator_that_signs_a_slot_5000_times_is_rationed_and_holds_up_no_other_signer() {
+    let (mut network, mut relay) = start();
+    let bearers = [1, 2, 3].map(|bearer| connect(&mut relay, &network.relays[bearer]));
+    let updates: Vec<Update> = (1..=5000).map(|mbit_s| sign_slot_again(&mut network, 2, mbit_s)).collect();
+    let offers = updates.iter().zip(bearers.iter().cycle());
+    assert_eq!(offers.filter(|(update, link)| offer(&mut relay, SECOND, **link, update)).count(), 20);
+
+    assert!(offer(&mut relay, SECOND, bearers[0], &sign_slot_again(&mut network, 3, 1)));
+    assert!(offer(&mut relay, SECOND, bearers[0], &network.revoke(OFFICE).unwrap()));
+    // One more turn brings the operator's last word.
+    assert!(offer(&mut relay, SECOND * 31, bearers[0], &updates[4999]));
+    assert_eq!(relay.roster().digest(), network.roster.digest());
+}
+
+#[test]
+fn forgeries_spend_only_their_bearers_ration() {
+    let (mut network, mut relay) = start();
+    let [jammer, honest] = [1, 2].map(|bearer| connect(&mut relay, &network.relays[bearer]));
+    let update = sign_slot_again(&mut network, 2, 1);
+    let mut forged = Frame::Update(Box::new(update.clone())).encode();
+    *forged.last_mut().unwrap() ^= 1;
+    (0..1000).for_each(|_| relay.on_frame(SECOND, jammer, &forged));
+    assert!(!offer(&mut relay, SECOND, jammer, &update));
+    assert!(offer(&mut relay, SECOND, honest, &update));
+}
+
+#[test]
+fn claims_of_an_epoch_pass_at_once_after_a_card_and_are_rationed_too() {
+    let (Founded { mut roster, offices, .. }, mut relay) = start();
+    let link = connect(&mut relay, &offices[0]);
+    let card = roster.sign_card(&offices[0], Card { links: Some(99), ..Card::default() }).unwrap();
+    assert!(offer(&mut relay, SECOND, link, &card));
+    let taken = (1..=6).map(|number| {
+        let claim = roster.sign_epoch(&offices[0], Epoch { number, id: 7 }).unwrap();
+        roster.apply(&claim).unwrap();
+        offer(&mut relay, SECOND, link, &claim)
+    });
+    assert_eq!(taken.collect::<Vec<_>>(), [true, true, true, true, false, false]);
+}
+
+#[test]
+fn a_mute_also_drops_what_waits_for_a_slow_link() {
+    let (network, mut relay) = start();
+    let [victim, friend, thief] = [0, 1, 2].map(|office| connect(&mut relay, &network.offices[office]));
+    relay.on_pressure(SECOND, victim, true);
+    for link in [thief, friend, thief] {
+        relay.on_frame(SECOND, link, &Frame::Forward { to: OFFICE, via: None, body: b"body" }.encode());
+    }
+    relay.on_frame(SECOND, victim, &Frame::Mute { target: MuteTarget::Office(OfficeId(2)), seconds: 5 }.encode());
+    relay.on_pressure(SECOND, victim, false);
+    relay.advance(SECOND);
+    let sent: Vec<_> =
+        std::iter::from_fn(|| relay.poll_link()).filter(|action| matches!(action, LinkAction::Send { .. })).collect();
+    let frame = Frame::Deliver { from: OfficeId(1), via: None, body: b"body" }.encode();
+    assert_eq!(sent, [LinkAction::Send { link: victim, frame }]);
+}
+
+#[test]
+fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
+    let (mut network, mut relay) = start();
+    let (newcomer, enrolment) = network.succeed(OFFICE).unwrap();
+    let link = connect(&mut relay, &newcomer);
+    relay.on_frame(SECOND, link, &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1) }.encode());
+    assert!(offer(&mut relay, SECOND, link, &enrolment));
+    let vacancy = LinkAction::Send { link, frame: Frame::Vacancy { after_ms: 0 }.encode() };
+    assert!(std::iter::from_fn(|| relay.poll_link()).any(|action| action == vacancy));
+}
+
+#[test]
+fn only_a_member_with_an_old_protocol_is_reported_and_by_name() {
+    let (network, mut relay) = start();
+    relay.on_old_protocol(SECOND, Identity::from_seed([9; 32]).public());
+    relay.on_old_protocol(SECOND, network.offices[1].public());
+    let notices: Vec<Notice> = std::iter::from_fn(|| relay.poll_notice()).collect();
+    assert!(matches!(&notices[..], [Notice::Warning(Warning::OldProtocol(who))] if who == "office-1"), "{notices:?}");
+}

@@ -1,18 +1,23 @@
 //! `splitmesh doctor`: finds why a node cannot do its work, whether or not it is running.
 
 mod machine;
-mod network;
+mod office;
+mod relays;
+mod roster;
 
 use crate::client::Client;
 use crate::node::NodeDir;
 use crate::output::{self, plain, say};
 use crate::status::has_tried_its_links;
 use anyhow::{Context, Result};
+use relays::Prober;
 use serde::Serialize;
+use splitmesh_flow::{End, Slot};
 use splitmesh_node::api::Status;
 use splitmesh_node::folder::Folder;
+use splitmesh_node::net::Proxy;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
-use splitmesh_roster::PublicKey;
+use splitmesh_roster::{PublicKey, RelayEntry};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -33,17 +38,23 @@ struct Finding {
     check: &'static str,
     /// A stable name for scripts, if something is wrong.
     problem: Option<&'static str>,
+    /// The same, for what deserves attention and does not stop the node.
+    warning: Option<String>,
     detail: String,
     advice: Option<String>,
 }
 
 impl Finding {
     fn good(check: &'static str, detail: impl Into<String>) -> Self {
-        Self { check, problem: None, detail: detail.into(), advice: None }
+        Self { check, problem: None, warning: None, detail: detail.into(), advice: None }
     }
 
     fn bad(check: &'static str, problem: &'static str, detail: impl Into<String>, advice: impl Into<String>) -> Self {
-        Self { check, problem: Some(problem), detail: detail.into(), advice: Some(advice.into()) }
+        Self { problem: Some(problem), advice: Some(advice.into()), ..Self::good(check, detail) }
+    }
+
+    fn warning(check: &'static str, warning: &str, detail: impl Into<String>, advice: impl Into<String>) -> Self {
+        Self { warning: Some(warning.into()), advice: Some(advice.into()), ..Self::good(check, detail) }
     }
 }
 
@@ -64,7 +75,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn show(finding: &Finding) -> Result<()> {
-    let mark = if finding.problem.is_some() { "PROBLEM" } else { "ok" };
+    let mark = finding.problem.map(|_| "PROBLEM").or(finding.warning.as_ref().map(|_| "warning")).unwrap_or("ok");
     let detail: Vec<_> = finding.detail.lines().map(plain).collect();
     say!("{mark:8}{:9}{}", finding.check, detail.join(&format!("\n{:17}", "")));
     if let Some(advice) = &finding.advice {
@@ -74,7 +85,7 @@ fn show(finding: &Finding) -> Result<()> {
 }
 
 fn examine(folder: &Folder) -> Result<Vec<Finding>> {
-    let key = folder.identity().context("this is not a node's folder")?.public();
+    let key = folder.identity().context("cannot read the node's key")?.public();
     if !folder.roster_path().exists() {
         let advice = format!("Once it is enrolled: splitmesh roster update --dir {} FILE", folder.path().display());
         return Ok(vec![Finding::bad("folder", "no_roster", "it has not been given a roster yet", advice)]);
@@ -89,34 +100,44 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let status = answer.as_ref().ok();
     // Read after the wait: a revoked office may only now have learnt so.
     let roster = folder.roster()?;
-    let fleet = network::fleet(&roster);
-    let is_thin = fleet.problem.is_some();
+    let prober = Prober::new(Proxy::choose(None)?)?;
     let mut findings = vec![
         machine::secrets(folder)?,
         machine::disk(folder, status.map(|status| &status.store))?,
         machine::office_process(folder, settings.api, &answer),
-        network::key(&roster, key, status.map(|status| &status.office)),
-        fleet,
-        network::reach(&roster, &network::probe_relays(&roster)?, is_thin),
+        roster::key(&roster, key, status.map(|status| &status.office)),
+        roster::fleet(&roster),
+        prober.examine(&roster, true),
     ];
-    // What the office says of itself matters only if nothing above explains it.
-    if findings.iter().all(|finding| finding.problem.is_none()) {
-        findings.extend(status.map(network::sending));
+    findings.extend(roster::names(&roster));
+    if let Some(status) = status {
+        // Why the office cannot send matters only if nothing above explains it.
+        if findings.iter().all(|finding| finding.problem.is_none()) {
+            findings.push(office::sending(status, &roster, settings.links));
+        }
+        findings.extend(office::roster_saved(status));
+        findings.extend(office::warnings(status));
     }
-    findings.extend(network::names(&roster));
-    let advice = "Check the folder's owner and the disk. The office tries again every 10 seconds.";
-    let unsaved = status.and_then(|status| status.roster_error.as_ref());
-    findings.extend(unsaved.map(|error| Finding::bad("roster", "roster_unsaved", error, advice)));
     Ok(findings)
 }
 
 fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
-    let roster = folder.roster()?;
-    let settings: RelaySettings = folder.settings()?;
-    let mut findings = vec![machine::secrets(folder)?, machine::disk(folder, None)?, network::key(&roster, key, None)];
-    findings.push(network::relay_port(folder, &roster, key, settings.listen)?);
-    findings.push(network::reach(&roster, &network::probe_relays(&roster)?, true));
-    Ok(findings)
+    let (roster, settings) = (folder.roster()?, folder.settings::<RelaySettings>()?);
+    let prober = Prober::new(Proxy::default())?;
+    Ok(vec![
+        machine::secrets(folder)?,
+        machine::disk(folder, None)?,
+        roster::key(&roster, key, None),
+        machine::relay_process(folder, &prober, &roster, key, &settings),
+        prober.examine(&roster, false),
+    ])
+}
+
+fn ends<'a>(relays: impl Iterator<Item = (Slot, &'a RelayEntry)>) -> Vec<End> {
+    let mut ends: Vec<_> =
+        relays.map(|(slot, relay)| End { slot, mbit_s: relay.mbit_s, site: 0, delay_ms: 0 }).collect();
+    ends.sort_by_key(|end| end.slot);
+    ends
 }
 
 fn settled_status(client: &Client) -> Result<Status> {

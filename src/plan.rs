@@ -8,10 +8,14 @@ use crate::output::{self, say};
 use anyhow::{Context, Result};
 use fleet::Fleet;
 use serde::Serialize;
-use splitmesh_flow::{End, Ledger, NoPlan, Planner, Request};
-use splitmesh_sharing::{Envelope, MAX_BODY, payload_len};
+use splitmesh_flow::{End, Ledger, NoPlan, Planner, Request, Rules, wire_bytes};
+use splitmesh_sharing::{Envelope, MAX_BODY, Shape, payload_len};
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+const SMALL_MESSAGE: usize = 4000;
+/// An ample fleet carries a small message in under five times its size.
+const COSTLY: usize = 10 * SMALL_MESSAGE;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,7 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let fleet = Fleet::read(&args.relays)?;
     let payload_len = payload_len(&Envelope::default(), args.bytes as usize);
     let links = fleet.links(args.links.map_or(usize::MAX, |links| links as usize));
-    let ledger = match plan(&fleet, &links, payload_len) {
+    let ledger = match plan(&fleet.rules, &links, payload_len) {
         Ok(ledger) => ledger,
         Err(no_plan) => return refuse(&what_is_missing(&fleet, links.len(), &no_plan, payload_len), args.json),
     };
@@ -57,17 +61,33 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         say!("{}", table::render(&fleet, &links, checked.ledger(), args.bytes as usize, payload_len)?);
     }
+    if let Some(cost) = small_message_cost(&fleet.rules, &links).ok().and_then(costly_warning) {
+        eprintln!("splitmesh: warning: {cost}. Add relays at the smaller operators, or raise --links.");
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn plan(fleet: &Fleet, links: &[End], payload_len: usize) -> Result<Ledger, NoPlan> {
-    let request = Request { rules: &fleet.rules, sender: links, recipient: links, payload_len, kbit_s: None, seed: 0 };
+/// The bytes that a 4 KB message puts on its sender's uplink.
+pub fn small_message_cost(rules: &Rules, links: &[End]) -> Result<usize, NoPlan> {
+    let payload_len = payload_len(&Envelope::default(), SMALL_MESSAGE);
+    let ledger = plan(rules, links, payload_len)?;
+    let shape = Shape::new(ledger.n(), ledger.z(), ledger.k(), payload_len).expect("every plan has a shape");
+    Ok(usize::from(ledger.first_wave()) * wire_bytes(shape.share_len as usize))
+}
+
+pub fn costly_warning(cost: usize) -> Option<String> {
+    (cost > COSTLY)
+        .then(|| format!("so few relays make a message of 4 KB cost {} KB on each office's link", cost / 1000))
+}
+
+fn plan(rules: &Rules, links: &[End], payload_len: usize) -> Result<Ledger, NoPlan> {
+    let request = Request { rules, sender: links, recipient: links, payload_len, kbit_s: None, seed: 0 };
     Planner::default().plan(&request)
 }
 
 /// More relays would not help if it is the links that are too few, and the other way round.
 fn what_is_missing(fleet: &Fleet, links: usize, no_plan: &NoPlan, payload_len: usize) -> String {
-    let plan_with = |links| plan(fleet, &fleet.links(links), payload_len);
+    let plan_with = |links| plan(&fleet.rules, &fleet.links(links), payload_len);
     if let Err(with_all) = plan_with(usize::MAX) {
         return with_all.to_string();
     }

@@ -287,6 +287,8 @@ fn a_relay_keeps_its_second_address_for_as_long_as_its_first() {
         agency.roster("north")["relays"][0]["second_address"].clone()
     };
     assert_eq!(second_after("a", "--address a.invalid:7400 --second-address a.invalid:443"), "a.invalid:443");
+    let settings = String::from_utf8(agency.read("a/settings.toml")).unwrap();
+    assert_eq!(settings, "listen = \"[::]:7400\"\nsecond_listen = \"[::]:443\"\n");
     assert_eq!(second_after("b", ""), "a.invalid:443");
     assert_eq!(second_after("c", "--address c.invalid:7400"), json!(null));
 }

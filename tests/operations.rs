@@ -1,79 +1,11 @@
-//! `doctor`, `audit`, `backup`, `restore` and `page`.
+//! `audit`, `backup`, `restore` and `page`.
 
 mod common;
 
-use common::{Network, Office, eventually, http, run, seeded_bytes, splitmesh};
-use serde_json::Value;
-use splitmesh_node::folder::Folder;
-use splitmesh_roster::{OfficeEntry, file};
+use common::{Network, http, run, seeded_bytes, splitmesh};
+use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
-
-/// The problems that `doctor` names.
-fn diagnose(dir: &Path) -> Vec<String> {
-    let ran = run(splitmesh().args(["doctor", "--json", "--dir"]).arg(dir), b"");
-    let report = ran.json();
-    let findings = report["findings"].as_array().unwrap().iter();
-    let problems: Vec<_> = findings.filter_map(|finding| Some(finding["problem"].as_str()?.to_owned())).collect();
-    ran.code(i32::from(!problems.is_empty()));
-    problems
-}
-
-fn revocation(network: &Network, office: &Office) -> Vec<u8> {
-    let roster = file::load(Path::new(&network.path("roster"))).unwrap();
-    let id = roster.office_named(&office.name).unwrap();
-    let entry = OfficeEntry { revoked: true, ..roster.office(id).unwrap().clone() };
-    let delegate = Folder::at(network.path("keys/delegate")).identity().unwrap();
-    file::encode_updates(&roster.sign_offices(&delegate, [(id, entry)].into()).unwrap())
-}
-
-#[test]
-fn doctor_tells_a_blocked_port_from_a_revoked_key_and_a_stopped_node() {
-    let network = Network::small();
-    let (office, seized) = network.pair();
-    assert_eq!(diagnose(&office.dir), [""; 0]);
-    assert_eq!(diagnose(&network.relays[0].dir), [""; 0]);
-    assert_eq!(office.get("/v1/status")["links_up"], 48, "the probes displaced no link");
-
-    assert_eq!(office.http("POST", "/v1/roster", &[], &revocation(&network, seized)).status, 200);
-    eventually("doctor finds the revocation", || (diagnose(&seized.dir) == ["revoked_key"]).then_some(()));
-
-    network.relays[..4].iter().for_each(|relay| relay.kill());
-    assert_eq!(diagnose(&office.dir), [""; 0], "a few relays are always down");
-    assert_eq!(diagnose(&network.relays[0].dir), ["not_running"]);
-    network.relays[4..24].iter().for_each(|relay| relay.kill());
-    assert_eq!(diagnose(&office.dir), ["blocked_port"]);
-    assert!(office.run(&["doctor"]).code(1).stdout().contains("24 of the 48 relays tried answer"));
-
-    office.kill();
-    assert_eq!(diagnose(&office.dir), ["not_running", "blocked_port"]);
-    let squatter = std::net::TcpListener::bind(office.api.trim_start_matches("http://")).unwrap();
-    std::thread::spawn(move || squatter.incoming().for_each(drop));
-    assert_eq!(diagnose(&office.dir), ["port_taken", "blocked_port"]);
-    assert_eq!(diagnose(Path::new(&network.path("logs"))), ["bad_folder"]);
-    fs::remove_file(office.dir.join("roster")).unwrap();
-    assert_eq!(diagnose(&office.dir), ["no_roster"]);
-}
-
-#[test]
-fn doctor_tells_a_thin_fleet_from_a_disk_that_takes_no_more() {
-    let network = Network::up(2, 12);
-    let (office, other) = network.pair();
-    assert_eq!(diagnose(&office.dir), ["thin_fleet"]);
-
-    // A limit on file size fills the disk for this one process, without needing root.
-    office.kill();
-    let mut limited = std::process::Command::new("sh");
-    limited.args([
-        "-c",
-        r#"trap '' XFSZ; ulimit -f 2048; exec "$0" office --dir "$1""#,
-        env!("CARGO_BIN_EXE_splitmesh"),
-    ]);
-    let _office = office.start_with(limited.arg(&office.dir));
-    run(&mut office.command(&["send", "--to", &other.name]), &seeded_bytes(1, 4 << 20)).fails_with("disk");
-    assert_eq!(diagnose(&office.dir), ["disk_full", "thin_fleet"]);
-}
 
 #[test]
 fn ledgers_outlive_their_messages_and_are_checked_offline() {
@@ -100,6 +32,14 @@ fn ledgers_outlive_their_messages_and_are_checked_offline() {
     let joined = |lines: &[Value]| lines.iter().map(|line| format!("{line}\n")).collect::<String>();
     check(&joined(&lines[..3]), &roster).fails_with("cut short");
     check("hello", &roster).fails_with("not an audit export");
+    check(&text.replace('\n', "\r\n"), &roster).ok();
+    let one_left_out = json!({ "ledgers": 1, "signature": lines[3]["signature"] });
+    let verbatim: Vec<_> = text.lines().collect();
+    check(&format!("{}\n{}\n{}", verbatim[0], verbatim[1], one_left_out), &roster).fails_with("did not sign it");
+    let released =
+        [json!({ "splitmesh_audit": 1, "network": lines[0]["network"] }), lines[1].clone(), json!({ "ledgers": 1 })];
+    check(&joined(&released), &roster).fails_with("--allow-unsigned");
+    run(splitmesh().args(["audit", "check", &export, "--allow-unsigned", "--roster", &roster]), b"").ok();
     let stranger = Network::up(1, 0);
     check(&text, &stranger.path("roster")).fails_with("another network");
 
@@ -153,23 +93,6 @@ fn the_pages_link_holds_the_token_in_its_fragment_and_every_file_is_served() {
 }
 
 #[test]
-fn a_revocation_that_cannot_be_saved_is_reported_until_it_is() {
-    let network = Network::up(2, 0);
-    let (office, seized) = network.pair();
-    let (path, updates) = (office.dir.join("roster"), revocation(&network, seized));
-    fs::remove_file(&path).unwrap();
-    fs::create_dir(&path).unwrap();
-    let answer = office.http("POST", "/v1/roster", &[], &updates);
-    assert!(answer.status == 500 && answer.json()["message"].as_str().unwrap().contains("cannot be saved"));
-    assert!(office.run(&["status"]).stdout().contains("revocations too"));
-
-    fs::remove_dir(&path).unwrap();
-    assert_eq!(office.http("POST", "/v1/roster", &[], &updates).status, 200);
-    assert_eq!(office.get("/v1/status")["roster_error"], Value::Null);
-    assert!(Folder::at(&office.dir).roster().unwrap().offices().any(|(_, office)| office.revoked));
-}
-
-#[test]
 fn what_root_writes_in_a_nodes_folder_stays_the_nodes() {
     const SERVICE: u32 = 65534;
     let network = Network::up(1, 0);
@@ -181,4 +104,29 @@ fn what_root_writes_in_a_nodes_folder_stays_the_nodes() {
     std::os::unix::fs::chown(&office.dir, Some(SERVICE), Some(SERVICE)).unwrap();
     run(splitmesh().args(["roster", "update", &network.path("roster"), "--dir"]).arg(&office.dir), b"").ok();
     assert_eq!(office.dir.join("roster").metadata().unwrap().uid(), SERVICE);
+}
+
+#[test]
+fn exports_of_a_period_are_checked_together_and_the_missing_offices_named() {
+    let network = Network::small();
+    let (first, second) = network.pair();
+    first.send(second, b"hello", &["--wait"]);
+    let folder = network.path("exports");
+    fs::create_dir(&folder).unwrap();
+    for (name, period) in [("all", ["--from", "2020-01-01"]), ("none", ["--until", "2020-01-01"])] {
+        first.run(&["audit", "export", "--out", &format!("{folder}/{name}"), period[0], period[1]]).ok();
+    }
+    first.run(&["audit", "export", "--from", "2027-01-02", "--until", "2027-01-01"]).fails_with("--from is after");
+
+    let check =
+        || run(splitmesh().args(["audit", "check", &folder, "--json", "--roster", &network.path("roster")]), b"");
+    let report = check().ok().json();
+    let exports = report["exports"].as_array().unwrap().iter();
+    let seen: Vec<_> = exports.map(|export| json!([export["office"], export["until"], export["ledgers"]])).collect();
+    assert_eq!(seen, [json!([first.name, null, 1]), json!([first.name, "2020-01-01", 0])]);
+    assert_eq!(report["missing"], json!([second.name]));
+
+    let widened = fs::read_to_string(format!("{folder}/none")).unwrap().replace("2020-01-01", "2030-01-01");
+    fs::write(format!("{folder}/none"), widened).unwrap();
+    assert_eq!(check().code(1).json()["exports"][1]["signature"], "bad");
 }

@@ -112,3 +112,10 @@ fn bad_input_is_refused_with_its_cause() {
     plan(&fleet(&[65_536]), &args).fails_with("the limit is 65535");
     assert!(plan(&fleet(&[10; 12]), &["--bytes", "8388609"]).code(2).stderr().contains("8388608"));
 }
+
+#[test]
+fn a_fleet_so_thin_that_small_messages_cost_many_times_their_size_is_warned_of() {
+    let warning = |relays: &[usize]| plan(&fleet(relays), &["--bytes", TWO_MB, "--json"]).ok().stderr();
+    assert!(warning(&[3; 12]).contains("a message of 4 KB cost 15"), "{}", warning(&[3; 12]));
+    assert_eq!(warning(&[10; 12]), "");
+}

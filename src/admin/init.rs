@@ -164,7 +164,12 @@ impl RelayDetails {
         };
         entry.validate()?;
         let listen = self.listen.map_or_else(|| listener_for(&entry.address), Ok)?;
-        let settings = RelaySettings { listen, second_listen: None, metrics: self.metrics };
+        let second_listen = entry.second_address.as_deref().map(listener_for).transpose()?;
+        // An open listener already serves a second address on its own port.
+        let is_served =
+            |second: &SocketAddr| *second == listen || second.port() == listen.port() && listen.ip().is_unspecified();
+        let second_listen = second_listen.filter(|second| !is_served(second));
+        let settings = RelaySettings { listen, second_listen, metrics: self.metrics };
         settings.validate()?;
         Ok(RelayOrder { network: roster.network(), slot, entry, settings })
     }
@@ -175,8 +180,9 @@ fn listener_for(address: &str) -> Result<SocketAddr> {
     check_address(address)?;
     Ok(match address.parse::<SocketAddr>() {
         Ok(exact) if exact.ip().is_loopback() => exact,
-        Ok(SocketAddr::V6(exact)) => (Ipv6Addr::UNSPECIFIED, exact.port()).into(),
-        _ => (Ipv4Addr::UNSPECIFIED, address.rsplit(':').next().unwrap_or_default().parse()?).into(),
+        Ok(SocketAddr::V4(exact)) => (Ipv4Addr::UNSPECIFIED, exact.port()).into(),
+        // A name may lead to either family, and `[::]` takes both.
+        _ => (Ipv6Addr::UNSPECIFIED, address.rsplit(':').next().unwrap_or_default().parse()?).into(),
     })
 }
 

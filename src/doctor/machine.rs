@@ -1,10 +1,14 @@
 //! Checks of this machine: the folder, the disk and the process.
 
 use super::Finding;
+use super::relays::Prober;
+use crate::client::local_address;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use splitmesh_node::api::{Status, StoreStatus};
 use splitmesh_node::folder::Folder;
+use splitmesh_node::settings::RelaySettings;
+use splitmesh_roster::{PublicKey, Roster};
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
@@ -14,12 +18,13 @@ const LEAST_FREE: u64 = 72 << 20;
 
 pub fn secrets(folder: &Folder) -> Result<Finding> {
     for path in [folder.identity_path(), folder.token_path()].iter().filter(|path| path.exists()) {
-        if path.metadata()?.permissions().mode() & 0o077 != 0 {
-            let (detail, advice) = (format!("other users can read {}", path.display()), "Give it mode 0600.");
-            return Ok(Finding::bad("folder", "exposed_secret", detail, advice));
+        let mode = path.metadata()?.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            let detail = format!("{} has mode {mode:04o}, which does not keep it to its owner", path.display());
+            return Ok(Finding::bad("folder", "exposed_secret", detail, "Give it mode 0600."));
         }
     }
-    Ok(Finding::good("folder", "complete, and its secrets are private"))
+    Ok(Finding::good("folder", "its files can be read, and its secrets are private"))
 }
 
 pub fn disk(folder: &Folder, store: Option<&StoreStatus>) -> Result<Finding> {
@@ -34,10 +39,10 @@ pub fn disk(folder: &Folder, store: Option<&StoreStatus>) -> Result<Finding> {
 fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) -> Finding {
     let no_room =
         matches!(trial.as_ref().map(io::Error::kind), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
-    let refusal = store.and_then(|store| store.write_error.clone().or(store.disk_refusal.clone()));
-    let office_found_full = refusal.is_some() || store.is_some_and(|store| store.disk_full);
-    let error = refusal.or(trial.map(|error| error.to_string()));
-    if free < LEAST_FREE || no_room || office_found_full {
+    let refusal = store.and_then(|store| store.disk_refusal.clone());
+    let is_full = free < LEAST_FREE || no_room || refusal.is_some();
+    let error = refusal.or(store.and_then(|store| store.write_error.clone())).or(trial.map(|error| error.to_string()));
+    if is_full {
         let cause = error.map(|error| format!("; {error}")).unwrap_or_default();
         let detail = format!("the disk or its quota is full, or nearly so ({} free{cause})", HumanBytes(free));
         let advice = "Free some space, outside the node's folder. It resumes by itself, with its backlog intact.";
@@ -45,7 +50,7 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
     }
     match error {
         Some(error) => {
-            let advice = "Check the folder's owner, the mount and the disk's health.";
+            let advice = "Check the folder's owner, its quota, the mount and the disk's health.";
             Finding::bad("disk", "disk_error", format!("writing fails: {error}"), advice)
         }
         None => Finding::good("disk", format!("{} free", HumanBytes(free))),
@@ -55,18 +60,54 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
 pub fn office_process(folder: &Folder, api: SocketAddr, answer: &Result<Status>) -> Finding {
     match answer {
         Ok(_) => Finding::good("process", format!("running, with its API on {api}")),
-        Err(_) if TcpListener::bind(api).is_err() => {
-            let detail = format!("{api} is not free, and what has it does not answer as this office");
-            let advice = "Stop the program that has the port, or change `api` in settings.toml.";
-            Finding::bad("process", "port_taken", detail, advice)
-        }
-        Err(_) => not_running(folder, "office"),
+        Err(error) => silent(folder, "office", ("api", api), &format!("{error:#}")),
     }
 }
 
-pub fn not_running(folder: &Folder, role: &str) -> Finding {
-    let advice = format!("Start it: splitmesh {role} --dir {}", folder.path().display());
-    Finding::bad("process", "not_running", format!("the {role} is not running"), advice)
+pub fn relay_process(
+    folder: &Folder,
+    prober: &Prober,
+    roster: &Roster,
+    key: PublicKey,
+    settings: &RelaySettings,
+) -> Finding {
+    let answers_at = |address: &str| prober.fault_at(address, key).is_none();
+    let second = settings.second_listen.map(|second| ("second_listen", second));
+    let mut listeners = std::iter::once(("listen", settings.listen)).chain(second);
+    if let Some(listener) = listeners.find(|(_, address)| !answers_at(&local_address(*address).to_string())) {
+        return silent(folder, "relay", listener, &format!("{} does not prove its key", listener.1));
+    }
+    let own = roster.relays().filter(|(_, relay)| relay.key == key);
+    match own.flat_map(|(_, relay)| relay.addresses()).find(|address| !answers_at(address)) {
+        None => Finding::good("process", format!("running on {}", settings.listen)),
+        Some(address) => {
+            let detail = format!("it runs, but this machine does not reach it at {address}, its address in the roster");
+            let advice = "Open or forward that port, for incoming TCP. Some routers do so only for other machines.";
+            Finding::bad("process", "blocked_port", detail, advice)
+        }
+    }
+}
+
+/// Why a node gives no answer at the address in one of its settings. Only the folder's lock shows that it runs.
+fn silent(folder: &Folder, role: &str, (setting, address): (&str, SocketAddr), seen: &str) -> Finding {
+    if folder.lock().is_err() {
+        let advice = "Restart it if it is stuck, or if its settings or its token have changed since it started.";
+        return Finding::bad("process", "not_answering", format!("the {role} is running, but {seen}"), advice);
+    }
+    match TcpListener::bind(address).err().map(|error| error.kind()) {
+        Some(ErrorKind::AddrInUse) => {
+            let advice = format!("Stop the program that has the port, or change `{setting}` in settings.toml.");
+            Finding::bad("process", "port_taken", format!("the {role} is not running, and {address} is taken"), advice)
+        }
+        Some(ErrorKind::AddrNotAvailable) => {
+            let detail = format!("the {role} is not running, and {} is not this machine's address", address.ip());
+            Finding::bad("process", "bad_address", detail, format!("Change `{setting}` in settings.toml."))
+        }
+        _ => {
+            let advice = format!("Start it: splitmesh {role} --dir {}", folder.path().display());
+            Finding::bad("process", "not_running", format!("the {role} is not running"), advice)
+        }
+    }
 }
 
 #[cfg(test)]
@@ -81,5 +122,12 @@ mod tests {
         assert_eq!(problem(1 << 20, None), Some("disk_full"));
         assert_eq!(problem(plenty, Some(ErrorKind::QuotaExceeded)), Some("disk_full"));
         assert_eq!(problem(plenty, Some(ErrorKind::ReadOnlyFilesystem)), Some("disk_error"));
+    }
+
+    #[test]
+    fn an_address_of_another_machine_is_not_taken_for_a_taken_port() {
+        let folder = tempfile::tempdir().unwrap();
+        let finding = silent(&Folder::at(folder.path()), "office", ("api", "192.0.2.1:7480".parse().unwrap()), "");
+        assert_eq!(finding.problem, Some("bad_address"));
     }
 }

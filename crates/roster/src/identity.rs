@@ -19,6 +19,18 @@ pub struct NetworkId(pub [u8; 32]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Signature([[u8; 32]; 2]);
 
+impl From<ed25519_dalek::Signature> for Signature {
+    fn from(signature: ed25519_dalek::Signature) -> Self {
+        Self([*signature.r_bytes(), *signature.s_bytes()])
+    }
+}
+
+impl From<Signature> for ed25519_dalek::Signature {
+    fn from(Signature([r, s]): Signature) -> Self {
+        Self::from_components(r, s)
+    }
+}
+
 /// Something that can be signed. The purpose keeps a signature on one kind from passing for another.
 pub(crate) trait Statement: Serialize {
     const PURPOSE: &'static str;
@@ -26,6 +38,14 @@ pub(crate) trait Statement: Serialize {
     fn hash(&self, network: NetworkId) -> [u8; 32] {
         blake3::derive_key(Self::PURPOSE, &encode(&(network, self)))
     }
+}
+
+/// The hash of an export of an office's ledgers.
+#[derive(Serialize)]
+struct Export([u8; 32]);
+
+impl Statement for Export {
+    const PURPOSE: &'static str = "splitmesh audit export";
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -47,9 +67,12 @@ impl PublicKey {
         VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
     }
 
+    pub fn signed_export(&self, network: NetworkId, hash: [u8; 32], signature: [u8; 64]) -> bool {
+        self.signed(network, &Export(hash), ed25519_dalek::Signature::from_bytes(&signature).into())
+    }
+
     pub(crate) fn signed(&self, network: NetworkId, statement: &impl Statement, signature: Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
-        self.point().is_some_and(|key| key.verify_strict(&statement.hash(network), &signature).is_ok())
+        self.point().is_some_and(|key| key.verify_strict(&statement.hash(network), &signature.into()).is_ok())
     }
 }
 
@@ -123,9 +146,13 @@ impl Identity {
         Some(peer.key.point()?.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
     }
 
+    /// Signs the hash of an export of this office's ledgers.
+    pub fn sign_export(&self, network: NetworkId, hash: [u8; 32]) -> [u8; 64] {
+        ed25519_dalek::Signature::from(self.sign(network, &Export(hash))).to_bytes()
+    }
+
     pub(crate) fn sign(&self, network: NetworkId, statement: &impl Statement) -> Signature {
-        let signature = self.0.sign(&statement.hash(network));
-        Signature([*signature.r_bytes(), *signature.s_bytes()])
+        self.0.sign(&statement.hash(network)).into()
     }
 }
 

@@ -1,0 +1,109 @@
+//! Checks one export, with no office and no network.
+
+use super::format::{FORMAT, Footer, Header, Period};
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Serialize;
+use splitmesh_node::api::AuditEntry;
+use splitmesh_protocol::MessageId;
+use splitmesh_roster::{OfficeEntry, OfficeId, PublicKey, Roster};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+/// Several times the longest ledger.
+const MAX_LINE: u64 = 1 << 20;
+
+#[derive(Serialize)]
+pub struct Checked {
+    pub office: Option<String>,
+    #[serde(flatten)]
+    pub period: Period,
+    pub ledgers: u64,
+    pub signature: Signature,
+    #[serde(skip)]
+    pub breaches: Vec<Breach>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Signature {
+    Good,
+    /// By a key that the office no longer has, so its thief could have made it.
+    RevokedKey,
+    Missing,
+    Bad,
+}
+
+#[derive(Serialize)]
+pub struct Breach {
+    pub id: String,
+    pub reason: String,
+}
+
+pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
+    let mut source = BufReader::new(File::open(path)?);
+    // Mail programs and editors change line ends, so those are not signed.
+    let mut next_line = || {
+        let mut line = Vec::new();
+        source.by_ref().take(MAX_LINE).read_until(b'\n', &mut line).map(|_| line.trim_ascii_end().to_vec())
+    };
+    let first = next_line()?;
+    let header: Header = serde_json::from_slice(&first).map_err(|_| anyhow!("it is not an audit export"))?;
+    ensure!(header.splitmesh_audit <= FORMAT, "it is in format {}; use a newer splitmesh", header.splitmesh_audit);
+    ensure!(header.network == roster.network().to_string(), "it comes from another network than the roster");
+    let office = header.office.map(|id| roster.office(id).context("the roster lacks its office; use a newer roster"));
+    let office = office.transpose()?;
+
+    let (mut hasher, mut ledgers, mut breaches) = (blake3::Hasher::new(), 0, Vec::new());
+    hasher.update(&first);
+    let footer: Footer = loop {
+        let line = next_line()?;
+        ensure!(!line.is_empty(), "it is cut short; export it again");
+        if let Ok(footer) = serde_json::from_slice(&line) {
+            break footer;
+        }
+        hasher.update(&line);
+        ledgers += 1;
+        let entry: AuditEntry = serde_json::from_slice(&line).with_context(|| format!("line {}", ledgers + 1))?;
+        let id = entry.id.clone();
+        let fault = judge(entry, header.office, roster).err();
+        breaches.extend(fault.map(|reason| Breach { id, reason: reason.to_string() }));
+    };
+    ensure!(footer.ledgers == ledgers, "it should hold {} ledgers, and holds {ledgers}", footer.ledgers);
+    ensure!(next_line()?.is_empty(), "it goes on after its last line; keep each export in a file of its own");
+
+    let mut signature = [0; 64];
+    let is_whole = hex::decode_to_slice(footer.signature.unwrap_or_default(), &mut signature).is_ok();
+    let is_by = |key: &PublicKey| is_whole && key.signed_export(roster.network(), hasher.finalize().into(), signature);
+    let signature = office.map_or(Signature::Missing, |office| signer_among(office, is_by));
+    Ok(Checked {
+        office: office.map(|office| office.name.clone()),
+        period: header.period,
+        ledgers,
+        signature,
+        breaches,
+    })
+}
+
+fn signer_among(office: &OfficeEntry, is_by: impl Fn(&PublicKey) -> bool) -> Signature {
+    match is_by(&office.key) {
+        true if office.revoked => Signature::RevokedKey,
+        true => Signature::Good,
+        false if office.former_keys.iter().any(is_by) => Signature::RevokedKey,
+        false => Signature::Bad,
+    }
+}
+
+/// The office's own figure for the exposure is not used.
+fn judge(entry: AuditEntry, exporter: Option<OfficeId>, roster: &Roster) -> Result<()> {
+    let id: MessageId = entry.id.parse().map_err(|_| anyhow!("its id is malformed"))?;
+    ensure!(exporter.is_none_or(|exporter| exporter == id.from), "it is not from the office that exported it");
+    let both_listed = roster.office(id.from).is_some() && roster.office(id.to).is_some();
+    ensure!(both_listed, "the roster does not list its sender or recipient; use a newer roster");
+    let (ledger, shape) =
+        entry.ledger.zip(entry.shape).context("the office's copy is damaged, so it proves nothing")?;
+    let fits = (shape.n, shape.z, shape.k) == (ledger.n(), ledger.z(), ledger.k());
+    ensure!(fits, "the message was shared with another n, z or k than its ledger's");
+    ledger.check(roster.rules())?;
+    Ok(())
+}

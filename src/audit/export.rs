@@ -1,0 +1,56 @@
+//! Writes a running office's ledgers, and signs them with its key.
+
+use super::format::{FORMAT, Footer, Header, Period};
+use crate::client::Client;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use splitmesh_node::api::AuditEntry;
+use splitmesh_node::folder::Folder;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+const PAGE: (&str, &str) = ("limit", "1000");
+
+#[derive(Deserialize)]
+struct Page {
+    ledgers: Vec<AuditEntry>,
+}
+
+/// Returns the number of ledgers.
+pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
+    period.validate()?;
+    let (client, folder) = (Client::open(dir)?, Folder::at(dir));
+    let (identity, roster) = (folder.identity()?, folder.roster()?);
+    let own = roster.offices().find(|(_, office)| office.key == identity.public());
+    let (office, _) = own.context("the roster no longer lists this office's key")?;
+    let mut page: Page = client.get("audit", &[PAGE])?;
+
+    let mut lines = Lines { out: BufWriter::new(out), hasher: blake3::Hasher::new() };
+    let network = roster.network();
+    lines.write(&Header { splitmesh_audit: FORMAT, network: network.to_string(), office: Some(office), period })?;
+    let mut ledgers = 0;
+    while let Some(last) = page.ledgers.last() {
+        for entry in page.ledgers.iter().filter(|entry| period.holds(entry.accepted_at)) {
+            lines.write(entry)?;
+            ledgers += 1;
+        }
+        page = client.get("audit", &[PAGE, ("after", &last.cursor)])?;
+    }
+    let signature = identity.sign_export(network, lines.hasher.finalize().into());
+    lines.write(&Footer { ledgers, signature: Some(hex::encode(signature)) })?;
+    lines.out.flush()?;
+    Ok(ledgers)
+}
+
+struct Lines<W> {
+    out: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> Lines<W> {
+    fn write(&mut self, value: &impl Serialize) -> Result<()> {
+        let line = serde_json::to_string(value)?;
+        self.hasher.update(line.as_bytes());
+        Ok(writeln!(self.out, "{line}")?)
+    }
+}

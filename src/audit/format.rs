@@ -1,0 +1,110 @@
+//! An export is lines of JSON: a header, one line for each ledger, and a footer that signs all the lines before it.
+
+use anyhow::{Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use splitmesh_roster::OfficeId;
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, UNIX_EPOCH};
+
+pub const FORMAT: u32 = 2;
+const DAY_S: u64 = 24 * 3600;
+
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    pub splitmesh_audit: u32,
+    pub network: String,
+    /// Format 1 names no office, and has no signature.
+    pub office: Option<OfficeId>,
+    #[serde(flatten)]
+    pub period: Period,
+}
+
+/// Without it, an export that was cut short would pass.
+#[derive(Serialize, Deserialize)]
+pub struct Footer {
+    pub ledgers: u64,
+    pub signature: Option<String>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize, clap::Args)]
+pub struct Period {
+    /// Only messages accepted on this day or later, such as 2027-03-01 (UTC)
+    #[arg(long, value_name = "DATE")]
+    pub from: Option<Day>,
+    /// Only messages accepted on this day or earlier
+    #[arg(long, value_name = "DATE")]
+    pub until: Option<Day>,
+}
+
+impl Period {
+    pub fn validate(self) -> Result<()> {
+        ensure!(self.from.zip(self.until).is_none_or(|(from, until)| from <= until), "--from is after --until");
+        Ok(())
+    }
+
+    pub fn holds(self, unix_s: u64) -> bool {
+        let day = Day(unix_s / DAY_S);
+        self.from.is_none_or(|from| from <= day) && self.until.is_none_or(|until| day <= until)
+    }
+}
+
+impl fmt::Display for Period {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.from, self.until) {
+            (None, None) => f.write_str("all dates"),
+            (Some(from), None) => write!(f, "from {from}"),
+            (None, Some(until)) => write!(f, "until {until}"),
+            (Some(from), Some(until)) => write!(f, "{from} to {until}"),
+        }
+    }
+}
+
+/// A day in UTC, counted from 1970.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Day(u64);
+
+impl FromStr for Day {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let start = humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
+        let start = start.map_err(|_| anyhow!("write a date as YYYY-MM-DD, such as 2027-03-01"))?;
+        Ok(Self(start.duration_since(UNIX_EPOCH)?.as_secs() / DAY_S))
+    }
+}
+
+impl fmt::Display for Day {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let start = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(self.0 * DAY_S));
+        f.write_str(start.to_string().trim_end_matches("T00:00:00Z"))
+    }
+}
+
+impl TryFrom<String> for Day {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<Day> for String {
+    fn from(day: Day) -> Self {
+        day.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_holds_the_whole_of_its_first_and_last_days() {
+        let period = Period { from: "1970-01-02".parse().ok(), until: "1970-01-03".parse().ok() };
+        assert_eq!([DAY_S - 1, DAY_S, 3 * DAY_S - 1, 3 * DAY_S].map(|at| period.holds(at)), [false, true, true, false]);
+        assert_eq!(period.to_string(), "1970-01-02 to 1970-01-03");
+        assert!(["01/02/2027", "2027-02-30", ""].iter().all(|text| text.parse::<Day>().is_err()));
+    }
+}

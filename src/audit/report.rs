@@ -1,0 +1,125 @@
+//! Checks many exports, and says what they show together.
+
+use super::check::{Breach, Checked, Signature, check};
+use crate::output::{self, count, plain, say, some_of};
+use crate::parallel;
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use splitmesh_roster::Roster;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Pass exports that have no signature, as those of version 0.2 and earlier
+    #[arg(long)]
+    allow_unsigned: bool,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    network: String,
+    ledgers: u64,
+    breaches: Vec<Breach>,
+    exports: Vec<Export>,
+    /// The offices that signed none of the exports with their present key.
+    missing: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Export {
+    file: String,
+    #[serde(flatten)]
+    checked: Option<Checked>,
+    /// Why it does not count.
+    error: Option<String>,
+}
+
+/// Each source is an export, or a folder of them.
+pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options) -> Result<ExitCode> {
+    let files = files_in(sources)?;
+    let mut report = Report { network: roster.network().to_string(), ..Report::default() };
+    let threads = std::thread::available_parallelism()?.get();
+    for (file, mut checked) in files.iter().zip(parallel::map(&files, threads, |file| check(file, roster))) {
+        let error = match &mut checked {
+            Err(error) => Some(format!("{error:#}")),
+            Ok(checked) => {
+                report.ledgers += checked.ledgers;
+                report.breaches.append(&mut checked.breaches);
+                signature_fault(checked.signature, options).map(str::to_owned)
+            }
+        };
+        if let Some(error) = &error {
+            eprintln!("splitmesh: {}", plain(&format!("{} does not pass: {error}", file.display())));
+        }
+        report.exports.push(Export { file: file.display().to_string(), checked: checked.ok(), error });
+    }
+    let checked = report.exports.iter().filter_map(|export| export.checked.as_ref());
+    let signed = checked.filter(|checked| checked.signature == Signature::Good);
+    let signers: BTreeSet<_> = signed.filter_map(|checked| checked.office.as_ref()).collect();
+    let silent = roster.offices().filter(|(_, office)| !office.revoked && !signers.contains(&office.name));
+    report.missing = silent.map(|(_, office)| office.name.clone()).collect();
+
+    if options.json { output::json(&report) } else { show(&report, roster) }?;
+    let passes = report.breaches.is_empty() && report.exports.iter().all(|export| export.error.is_none());
+    Ok(if passes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn files_in(sources: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut files = BTreeSet::new();
+    for source in sources {
+        if source.is_dir() {
+            let entries = source.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            let entries = entries.with_context(|| format!("cannot list {}", source.display()))?.into_iter();
+            let shown = entries.filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+            files.extend(shown.map(|entry| entry.path()).filter(|path| path.is_file()));
+        } else {
+            files.insert(source.clone());
+        }
+    }
+    ensure!(!files.is_empty(), "there is no export to check");
+    Ok(files.into_iter().collect())
+}
+
+fn signature_fault(signature: Signature, options: &Options) -> Option<&'static str> {
+    match signature {
+        Signature::Bad => Some("its office did not sign it as it stands, or did so with a key that this roster lacks"),
+        Signature::Missing if !options.allow_unsigned => {
+            Some("it has no signature; add --allow-unsigned to accept that")
+        }
+        _ => None,
+    }
+}
+
+fn show(report: &Report, roster: &Roster) -> Result<()> {
+    say!("network {}, charter version {}", report.network, roster.charter().version);
+    for checked in report.exports.iter().filter_map(|export| export.checked.as_ref()) {
+        let signature = match checked.signature {
+            Signature::Good => "signed",
+            Signature::RevokedKey => "signed by a key that has since been REVOKED",
+            Signature::Missing => "NOT SIGNED",
+            Signature::Bad => "BAD SIGNATURE",
+        };
+        let office = plain(checked.office.as_deref().unwrap_or("an unnamed office"));
+        say!("{office}: {}, {}, {signature}", count(checked.ledgers, "ledger"), checked.period);
+    }
+    for breach in &report.breaches {
+        say!("BREACH {}: {}", plain(&breach.id), breach.reason);
+    }
+    if !report.missing.is_empty() {
+        say!("No signed export from {}: {}.", count(report.missing.len(), "office"), plain(&some_of(&report.missing)));
+    }
+    let failed = report.exports.iter().filter(|export| export.error.is_some()).count();
+    say!(
+        "{} checked against one operator and {} more relays: {} in breach.{}",
+        count(report.ledgers, "ledger"),
+        roster.rules().policy.coalition_relays(),
+        report.breaches.len(),
+        if failed > 0 { format!(" {} did not pass.", count(failed, "export")) } else { String::new() }
+    );
+    Ok(())
+}

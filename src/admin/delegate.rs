@@ -67,6 +67,15 @@ pub enum Command {
         name: String,
         new_name: String,
     },
+    /// Let an office see the whole fleet: every other office then reports its health to it
+    Observer {
+        #[command(flatten)]
+        desk: DeskArgs,
+        name: String,
+        /// End that
+        #[arg(long)]
+        remove: bool,
+    },
     /// Sign the whole list of offices again, as a new delegate key must do first
     Reissue {
         #[command(flatten)]
@@ -93,6 +102,7 @@ pub fn run(command: Command) -> Result<Report> {
         Command::Rename { desk, name, new_name } => change(open(desk)?, &name, "has its new name", |_, office| {
             Ok(OfficeEntry { name: new_name, ..office.clone() })
         }),
+        Command::Observer { desk, name, remove } => set_observer(open(desk)?, &name, !remove),
         Command::Reissue { desk, as_in } => open(desk)?.reissue(as_in.as_deref()),
     }
 }
@@ -123,12 +133,24 @@ fn change(
     outcome: &str,
     edit: impl FnOnce(&Roster, &OfficeEntry) -> Result<OfficeEntry>,
 ) -> Result<Report> {
-    // Twins can be hard to type, so `roster show` gives their numbers.
-    let numbered = name.strip_prefix('#').and_then(|number| number.parse().ok()).map(OfficeId);
-    let id = numbered.map_or_else(|| desk.roster.find_office(name), Ok)?;
-    let office = desk.roster.enrolled_office(id).with_context(|| format!("there is no office {name}"))?;
+    let (id, office) = find(&desk.roster, name)?;
     let entry = edit(&desk.roster, office)?;
     sign(desk, id, entry, outcome)
+}
+
+/// Twins can be hard to type, so an office also goes by `#` and the number that `roster show` gives it.
+fn find<'a>(roster: &'a Roster, name: &str) -> Result<(OfficeId, &'a OfficeEntry)> {
+    let numbered = name.strip_prefix('#').and_then(|number| number.parse().ok()).map(OfficeId);
+    let id = numbered.map_or_else(|| roster.find_office(name), Ok)?;
+    Ok((id, roster.enrolled_office(id).with_context(|| format!("there is no office {name}"))?))
+}
+
+fn set_observer(mut desk: Desk, name: &str, observes: bool) -> Result<Report> {
+    let (id, office) = find(&desk.roster, name)?;
+    let line = format!("Office {} is {} observer.", office.name, if observes { "an" } else { "no" });
+    let report = Report::new(line, json!({ "id": id.0, "name": office.name, "observer": observes }));
+    desk.record(desk.roster.sign_observer(&desk.identity, id, observes))?;
+    desk.hand_out(report)
 }
 
 fn sign(mut desk: Desk, id: OfficeId, entry: OfficeEntry, outcome: &str) -> Result<Report> {

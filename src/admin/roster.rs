@@ -126,12 +126,17 @@ fn show(roster: &Roster, all: bool) -> Report {
         }
         lines.push(if operator.removed { line + ", removed" } else { line });
     }
+    lines.extend(observers(roster).map(|name| format!("observer  {name}")));
     let warnings = warnings(roster);
     lines.extend(warnings.iter().map(|warning| format!("warning   {warning}")));
     if all {
         lines.extend(member_lines(roster));
     }
     Report { lines, json: to_json(roster, &warnings) }
+}
+
+fn observers(roster: &Roster) -> impl Iterator<Item = &str> {
+    roster.observers().filter_map(|id| Some(roster.office(id)?.name.as_str()))
 }
 
 fn root_count(roster: &Roster) -> String {
@@ -198,6 +203,7 @@ fn to_json(roster: &Roster, warnings: &[String]) -> Value {
         "operators": operators.collect::<Value>(),
         "relays": relays.collect::<Value>(),
         "offices": offices.collect::<Value>(),
+        "observers": observers(roster).collect::<Vec<_>>(),
         "warnings": warnings,
     })
 }

@@ -3,10 +3,10 @@
 use crate::claims::{Claims, Content, short_hash};
 use crate::error::require;
 use crate::identity::encode;
-use crate::list::{List, SignedDelta};
+use crate::list::{Item, List, SignedDelta};
 use crate::sync::CLAIM_BITS;
 use crate::update::{FORMAT, Kind};
-use crate::{Enrolment, Error, MAX_OFFICES, MAX_UPDATE, NetworkId, OfficeEntry, Proposal, PublicKey};
+use crate::{Enrolment, Error, MAX_OFFICES, MAX_UPDATE, NetworkId, Proposal, PublicKey};
 use crate::{Roster, Signer, Update};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
@@ -37,6 +37,7 @@ impl Roster {
             rules: Arc::default(),
             relays: Arc::default(),
             offices: Arc::new(List::new(0)),
+            roles: Arc::new(List::new(0)),
             cards: Claims::new(),
             profiles: Claims::new(),
             contested: BTreeSet::new(),
@@ -84,7 +85,8 @@ impl Roster {
         let applied = match &update.kind {
             Kind::Charter(proposal) => self.judge_charter(proposal),
             Kind::Relays(delta) => self.judge_relays(delta),
-            Kind::Offices(delta) => self.judge_offices(delta),
+            Kind::Offices(delta) => self.judge_delegates(&self.offices, delta),
+            Kind::Roles(delta) => self.judge_delegates(&self.roles, delta),
             Kind::Card(card) => self.cards.judge(card, self.network, &self.offices),
             Kind::Profile(profile) => self.profiles.judge(profile, self.network, &self.offices),
         }?;
@@ -137,11 +139,11 @@ impl Roster {
         }
     }
 
-    fn judge_offices(&self, signed: &SignedDelta<OfficeEntry>) -> Result<Applied, Error> {
+    fn judge_delegates<T: Item>(&self, list: &List<T>, signed: &SignedDelta<T>) -> Result<Applied, Error> {
         signed.body.validate()?;
-        self.offices.judge(&signed.body, Signer::Delegate, || {
+        list.judge(&signed.body, Signer::Delegate, || {
             signed.verify(self.network, self.charter().delegate.key, Signer::Delegate)?;
-            validate_offices(signed)
+            validate_by_office(signed)
         })
     }
 
@@ -164,7 +166,8 @@ impl Roster {
                 }
                 relay.iter().try_for_each(|relay| relay.entry.validate())
             }
-            Kind::Offices(signed) => signed.body.validate().and_then(|()| validate_offices(signed)),
+            Kind::Offices(signed) => validate_by_office(signed),
+            Kind::Roles(signed) => validate_by_office(signed),
             Kind::Card(signed) => signed.body.content.validate(),
             Kind::Profile(signed) => signed.body.content.validate(),
         }
@@ -184,6 +187,7 @@ impl Roster {
                 self.cards.refresh(&changed, &self.offices);
                 self.profiles.refresh(&changed, &self.offices);
             }
+            Kind::Roles(delta) => _ = Arc::make_mut(&mut self.roles).insert(delta),
             Kind::Card(card) => self.cards.insert(card, &self.offices),
             Kind::Profile(profile) => self.profiles.insert(profile, &self.offices),
         }
@@ -205,6 +209,7 @@ impl Roster {
         }
         if self.offices.mark().epoch != charter.delegate.epoch {
             Arc::make_mut(&mut self.offices).begin_epoch(charter.delegate.epoch);
+            Arc::make_mut(&mut self.roles).begin_epoch(charter.delegate.epoch);
         }
         self.rules = Arc::new(charter.rules());
         Arc::make_mut(&mut self.charters).push(proposal.clone());
@@ -215,16 +220,17 @@ impl Roster {
         let suspects = self.contested_keys().chain(suspects);
         self.contested = suspects.filter(|&key| self.slots_of(key).count() > 1).collect();
         let relays: Vec<_> = self.relays.iter().map(|list| list.summary()).collect();
-        let lists = (self.network, self.charters.len(), relays, self.offices.summary());
+        let lists = (self.network, self.charters.len(), relays, self.offices.summary(), self.roles.summary());
         let claims = self.cards.sum() ^ self.profiles.sum();
         self.digest = short_hash(blake3::hash(&encode(&lists)).into()) & !CLAIM_BITS | claims & CLAIM_BITS;
     }
 }
 
-fn validate_offices(signed: &SignedDelta<OfficeEntry>) -> Result<(), Error> {
-    signed.body.items.iter().try_for_each(|(id, office)| {
+fn validate_by_office<T: Item>(signed: &SignedDelta<T>) -> Result<(), Error> {
+    signed.body.validate()?;
+    signed.body.items.iter().try_for_each(|(id, item)| {
         require!(*id < MAX_OFFICES, "a network has at most {MAX_OFFICES} offices");
-        office.validate()
+        item.validate()
     })
 }
 

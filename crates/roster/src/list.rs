@@ -28,6 +28,10 @@ pub(crate) trait Item: Serialize + Clone + Eq {
         &[]
     }
 
+    fn validate(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// `None` unless it is looked up by name.
     fn name(&self) -> Option<&str> {
         None
@@ -53,6 +57,10 @@ impl Item for OfficeEntry {
 
     fn former_keys(&self) -> &[PublicKey] {
         &self.former_keys
+    }
+
+    fn validate(&self) -> Result<(), Error> {
+        OfficeEntry::validate(self)
     }
 
     fn name(&self) -> Option<&str> {

@@ -52,7 +52,8 @@ impl OwnFile {
         if is_fit {
             file.write_all(&self.form.frames(updates))?;
             // A revocation or a tighter policy must outlive a power cut. The rest is only fetched again.
-            if updates.iter().any(|update| matches!(update.kind, Kind::Charter(_) | Kind::Offices(_))) {
+            if updates.iter().any(|update| matches!(update.kind, Kind::Charter(_) | Kind::Offices(_) | Kind::Roles(_)))
+            {
                 file.sync_data()?;
             }
         }

@@ -5,6 +5,7 @@ use crate::index;
 use crate::list::List;
 use crate::names::{self, NameError, Twins};
 use crate::profile::EncodedProfile;
+use crate::roles::Roles;
 use crate::{Card, Epoch};
 use crate::{Charter, Enrolment, Member, NetworkId, OfficeEntry, OfficeId, Proposal, PublicKey, RelayEntry, Signer};
 use splitmesh_flow::{OperatorId, Rules, Slot};
@@ -27,6 +28,8 @@ pub struct Roster {
     /// One for each operator, empty once it is removed.
     pub(crate) relays: Arc<Vec<Arc<RelayList>>>,
     pub(crate) offices: Arc<List<OfficeEntry>>,
+    /// By office. The delegate signs it too.
+    pub(crate) roles: Arc<List<Roles>>,
     pub(crate) cards: Claims<Card>,
     pub(crate) profiles: Claims<EncodedProfile>,
     pub(crate) contested: BTreeSet<PublicKey>,
@@ -169,7 +172,7 @@ impl Roster {
     /// Whether the signer has a new key, and its list still stands on the old key's signatures.
     pub fn awaits_reissue(&self, signer: Signer) -> bool {
         match signer {
-            Signer::Delegate => self.offices.awaits_reissue(),
+            Signer::Delegate => self.offices.awaits_reissue() || self.roles.awaits_reissue(),
             Signer::Operator(id) => self.relays.get(usize::from(id.0)).is_some_and(|list| list.awaits_reissue()),
             Signer::Root | Signer::Office(_) => false,
         }

@@ -133,14 +133,19 @@ impl Roster {
         let Some(Signer::Operator(id)) = self.signer_with(identity.public()) else {
             let since = self.offices.iter().map(|(id, office)| (OfficeId(id), disowned(id, office)));
             let trusted = good.offices.iter().map(|(id, office)| (OfficeId(id), office.clone()));
-            return self.sign_entries(identity, since.chain(trusted).collect());
+            let offices = self.sign_entries(identity, since.chain(trusted).collect())?;
+            return Ok([self.reissue_roles(identity, good)?, offices].concat());
         };
         let relay_at = |place| good.relays.get(usize::from(id.0))?.get(place)?.clone();
         let slots = 0..u32::from(self.charter().operators[usize::from(id.0)].slots);
         self.sign_slots(identity, id, slots.map(|place| (place, relay_at(place))).collect())
     }
 
-    fn as_signer<'a>(&self, identity: &'a Identity, signer: Signer) -> Result<(&'a Identity, Signer), Error> {
+    pub(crate) fn as_signer<'a>(
+        &self,
+        identity: &'a Identity,
+        signer: Signer,
+    ) -> Result<(&'a Identity, Signer), Error> {
         let key = identity.public();
         if self.signer_with(key) == Some(signer) { Ok((identity, signer)) } else { Err(Error::NotASigner(key)) }
     }

@@ -16,6 +16,7 @@ pub(crate) const CLAIM_BITS: u64 = u32::MAX as u64;
 pub struct Versions {
     charter: u32,
     offices: Mark,
+    roles: Mark,
     relays: Vec<Mark>,
     /// `None` if claims are not to be compared.
     claims: Option<Buckets>,
@@ -23,7 +24,13 @@ pub struct Versions {
 
 impl Default for Versions {
     fn default() -> Self {
-        Self { charter: 0, offices: Mark::default(), relays: Vec::new(), claims: Some(Buckets::new()) }
+        Self {
+            charter: 0,
+            offices: Mark::default(),
+            roles: Mark::default(),
+            relays: Vec::new(),
+            claims: Some(Buckets::new()),
+        }
     }
 }
 
@@ -46,6 +53,7 @@ impl Roster {
         Versions {
             charter: self.charter().version,
             offices: self.offices.mark(),
+            roles: self.roles.mark(),
             relays: self.relays.iter().map(|list| list.mark()).collect(),
             claims: claims.then(|| self.buckets()),
         }
@@ -69,9 +77,10 @@ impl Roster {
         let marks = theirs.relays.iter().copied().chain(std::iter::repeat(Mark::default()));
         let charters = self.charters.iter().skip(theirs.charter as usize).cloned().map(Kind::Charter);
         let offices = self.offices.since(theirs.offices).into_iter().map(Kind::Offices);
+        let roles = self.roles.since(theirs.roles).into_iter().map(Kind::Roles);
         let relays = self.relays.iter().zip(marks).flat_map(|(list, mark)| list.since(mark)).map(Kind::Relays);
         let claims = theirs.claims.iter().flat_map(|theirs| self.claims_unlike(theirs));
-        let mut kinds: Vec<_> = charters.chain(offices).chain(relays).chain(claims).collect();
+        let mut kinds: Vec<_> = charters.chain(offices).chain(roles).chain(relays).chain(claims).collect();
         kinds.retain(|kind| self.last_charter_for(kind) >= theirs.charter.min(self.charter().version));
         kinds.sort_by_key(|kind| self.last_charter_for(kind));
         kinds.into_iter().map(Update::new).collect()
@@ -82,6 +91,7 @@ impl Roster {
         let holds = |charter: &Charter| match kind {
             Kind::Charter(proposal) => charter.version == proposal.charter.version,
             Kind::Offices(delta) => charter.delegate.epoch == delta.body.epoch,
+            Kind::Roles(delta) => charter.delegate.epoch == delta.body.epoch,
             Kind::Relays(delta) => {
                 let operator = charter.operator(OperatorId(delta.body.list));
                 operator.is_some_and(|operator| operator.signer.epoch == delta.body.epoch)

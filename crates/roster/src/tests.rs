@@ -67,5 +67,6 @@ fn assert_same(a: &Roster, b: &Roster) {
     assert_eq!(a.relays().collect::<Vec<_>>(), b.relays().collect::<Vec<_>>());
     assert_eq!(a.offices().collect::<Vec<_>>(), b.offices().collect::<Vec<_>>());
     assert!(a.offices().all(|(id, _)| a.epoch(id) == b.epoch(id)));
+    assert!(a.observers().eq(b.observers()));
     assert_eq!(a.digest(), b.digest());
 }

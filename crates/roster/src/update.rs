@@ -4,6 +4,7 @@ use crate::claims::SignedClaim;
 use crate::identity::{Signature, Statement};
 use crate::list::{Item, SignedDelta};
 use crate::profile::EncodedProfile;
+use crate::roles::Roles;
 use crate::{Card, Enrolment, Error, Identity, Member, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) enum Kind {
     Offices(SignedDelta<OfficeEntry>),
     Card(SignedClaim<Card>),
     Profile(SignedClaim<EncodedProfile>),
+    Roles(SignedDelta<Roles>),
 }
 
 impl Update {
@@ -37,7 +39,7 @@ impl Update {
     /// False if [`crate::Roster::member`] is sure to say of `key` what it `was` before. It is far quicker than asking.
     pub fn may_change(&self, key: PublicKey, was: Option<Member>) -> bool {
         match (&self.kind, was) {
-            (Kind::Card(_) | Kind::Profile(_), _) => false,
+            (Kind::Card(_) | Kind::Profile(_) | Kind::Roles(_), _) => false,
             (Kind::Charter(_), _) | (_, None) => true,
             (Kind::Offices(_), Some(member)) => matches!(member, Member::Office(_)),
             (Kind::Relays(delta), Some(member)) => {
@@ -60,7 +62,7 @@ impl Update {
         match &self.kind {
             Kind::Charter(_) => Signer::Root,
             Kind::Relays(delta) => Signer::Operator(splitmesh_flow::OperatorId(delta.body.list)),
-            Kind::Offices(_) => Signer::Delegate,
+            Kind::Offices(_) | Kind::Roles(_) => Signer::Delegate,
             Kind::Card(card) => Signer::Office(card.body.office),
             Kind::Profile(profile) => Signer::Office(profile.body.office),
         }

@@ -7,7 +7,7 @@ fn change(net: &mut Founded, rng: &mut fastrand::Rng) -> Vec<Update> {
     let (id, slot) = (OfficeId(office as u32), slot(operator, rng.u16(..4)));
     let new_key = Identity::from_seed(std::array::from_fn(|_| rng.u8(..)));
     let (mut updates, before) = (Vec::new(), net.roster.clone());
-    match rng.u8(..14) {
+    match rng.u8(..15) {
         0 => updates.push(net.revoke(id).unwrap()),
         1 => {
             let (key, update) = net.succeed(id).unwrap();
@@ -38,6 +38,7 @@ fn change(net: &mut Founded, rng: &mut fastrand::Rng) -> Vec<Update> {
         9 | 10 => {
             updates.extend(before.sign_epoch(&net.offices[office], Epoch { number: rng.u32(..3), id: rng.u64(..) }))
         }
+        11 => updates.extend(before.sign_observer(&net.delegate, id, rng.bool()).unwrap()),
         _ => updates.push(net.enrol_relay(&relay_at(slot)).unwrap().1),
     }
     net.roster.apply_all(&updates).unwrap();

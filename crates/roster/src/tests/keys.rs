@@ -94,3 +94,18 @@ fn every_mistyped_digit_of_a_printed_key_is_caught_and_bare_hex_still_reads() {
         assert!(at == 64 || format!("{before}{after}").parse::<PublicKey>().is_err());
     }
 }
+
+#[test]
+fn an_observer_that_a_thief_named_ends_with_a_reissue_that_never_knew_of_it() {
+    let mut net = network();
+    let mut victim = net.roster.clone();
+    assert!(net.roster.sign_observer(&net.offices[3], OfficeId(3), true).is_err());
+    victim.apply_all(&net.roster.sign_observer(&net.delegate, OfficeId(3), true).unwrap()).unwrap();
+    assert!(victim.observers().eq([OfficeId(3)]));
+
+    net.amend(|charter| charter.delegate = charter.appoint(identity(9).public())).unwrap();
+    net.roster.apply_all(&net.roster.reissue(&identity(9), &net.roster).unwrap()).unwrap();
+    catch_up(&mut victim, &net.roster);
+    assert_eq!(victim.observers().count(), 0);
+    assert_same(&victim, &net.roster);
+}

@@ -70,3 +70,44 @@ Of 50 automatically made variants of a small office list, 38 read the same and 9
 cause (control characters in a name, a stray text row, an empty or missing name column, no rows). The other 3 changed
 the spelling of a site. One of them mattered: nodes compare sites byte for byte, so `Africa` would have been far from
 `africa`. Sites are now lowered on entry.
+
+## Epochs
+
+A field in the card would have changed bytes that released signatures cover, and tied an epoch, which mail waits for, to a
+card, which relays ration. So the epoch is a second claim, kept by the same code. Its rank is the epoch first and its own
+version second: a stale copy of an office can sign any number of profiles without displacing a later store's.
+
+Until then few offices signed anything, and the versions were 29 B. With a claim from every office they are 7 KB, and an
+office exchanges them both ways for each of 30 replaced relays an hour: 0.9 kbit/s by arithmetic, of a budget of 1.
+
+| option | outcome |
+| --- | --- |
+| 256 buckets | A quarter of that, for ever, and four times the claims resent for each difference. |
+| Send the sum first, and buckets on request | A third step, which the ration on answers would block. |
+| **Split the digest: 32 bits for claims, 32 for the rest** | Chosen. The pong already says which half differs, and churn costs 30 B again. |
+
+## A large import
+
+Three things were linear in the number of offices for each delta of 48: sorting the index of keys again, looking for a
+second delta under the same version, and checking every card against the new list. Each now touches only the delta's own
+places. The search for a revoked key, once for each row of a sheet and for each stranger, uses the same index.
+
+| offices | 0.2.0 | now |
+| --- | --- | --- |
+| 3,000: `roster_costs`, deltas shuffled | 23 ms | 4.5 ms |
+| 30,000: the same | 2,100 ms | 50 ms |
+| 3,000: CPU of each of 60 real relays | 56 ms | 36 ms |
+| 30,000: the same | 1,803 ms | 261 ms |
+| 30,000: longest wait of a message sent every 0.1 s meanwhile | 2,112 ms | 374 ms |
+
+Single runs on a machine that was compiling throughout (load 70 on 32 cores), where all 63 nodes check the same 625
+signatures at once. The indexes cost memory: 11.2 MB in place of 8.4 at 30,000 offices, with that of names, which relays
+never build.
+
+## Saving
+
+`roster update` as root left a file that the node could not append to, and the node only logged that. Keeping the owner
+fixes that case and no other. The node now has a second copy of the roster beside the file, which shares its entries, and
+after any failure writes the file afresh from that: a failed sync, a deleted file and a wrong owner are then one case. It
+runs on its own thread, since an import meant 625 syncs between frames. Sending that thread snapshots was the first idea,
+but each snapshot makes the next delta copy the whole list.

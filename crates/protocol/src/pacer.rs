@@ -50,3 +50,8 @@ impl Pacer {
 pub(crate) fn time_to_send(bytes: usize, kbit_s: u32) -> Time {
     Time::from_nanos(bytes as u64 * 8_000_000 / u64::from(kbit_s.max(1)))
 }
+
+/// What a link carries in `time`.
+pub(crate) fn bytes_in(time: Time, kbit_s: u32) -> usize {
+    usize::try_from(time.as_micros() * u128::from(kbit_s) / 8000).unwrap_or(usize::MAX)
+}

@@ -18,10 +18,10 @@ const UNPROVEN_KEPT: usize = 4;
 impl Conversation {
     /// `back` is the lane that it came by, reversed.
     pub fn on_control(&mut self, cx: &mut Context, sealed: SealedControl, back: Lane) -> Intake {
-        let Some(keys) = &self.keys else { return Intake::Dropped };
+        let Some(keys) = &self.keys else { return Intake::Useless };
         let frame = match sealed.open(keys.receiving()) {
             None => return Intake::BadTag,
-            Some(Err(_)) => return Intake::Dropped,
+            Some(Err(_)) => return Intake::Useless,
             Some(Ok(frame)) => frame,
         };
         let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());

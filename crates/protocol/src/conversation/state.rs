@@ -213,7 +213,7 @@ impl Conversation {
     }
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame) -> Intake {
-        self.keys.as_ref().map_or(Intake::Dropped, |keys| self.receiver.on_share(cx, frame, keys.receiving()))
+        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, frame, keys.receiving()))
     }
 
     pub fn grant(&mut self, now: Time, bytes: usize) {
@@ -244,10 +244,6 @@ impl Conversation {
 
     pub fn waiting_since(&self) -> Option<Time> {
         self.sender.waiting_since()
-    }
-
-    pub fn sending(&self, from: OfficeId, now: Time, tuning: &OfficeTuning) -> impl Iterator<Item = MessageId> {
-        self.sender.sending(from, now, tuning)
     }
 
     pub fn activity(&self, now: Time, id: MessageId, tuning: &OfficeTuning) -> Activity {

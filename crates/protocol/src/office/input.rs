@@ -89,9 +89,13 @@ impl Office {
         }
     }
 
-    /// The messages whose activity is `Sending`, in no order.
-    pub fn sending(&self) -> Vec<MessageId> {
-        self.conversations.values().flat_map(|it| it.sending(self.id(), self.now, &self.tuning.office)).collect()
+    /// Another copy of this office is running, so this one takes no mail.
+    pub fn is_standing_down(&self) -> bool {
+        self.links.is_standing_down()
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        !self.links.is_member()
     }
 
     /// Why this office could not send even to one with the same links.
@@ -105,6 +109,8 @@ impl Office {
         let links = &self.links;
         let why_not = if !links.is_member() {
             Some("this office's key has been revoked".to_owned())
+        } else if links.is_standing_down() {
+            Some(crate::Warning::StandingDown.to_string())
         } else if !links.is_settled() && !links.ends().is_empty() {
             Some("still linking to relays".to_owned())
         } else {
@@ -122,6 +128,7 @@ impl Office {
             links_up: links.ends().len(),
             refused: links.refused(),
             revoked: !links.is_member(),
+            standing_down: links.is_standing_down(),
             operators: links.operator_status(),
             undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
@@ -135,20 +142,20 @@ impl Office {
         self.counters.received_frames += 1;
         let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
-            _ if !is_enrolled => Intake::Dropped,
+            _ if !is_enrolled => Intake::Useless,
             Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame)),
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
-            Ok(Body::Unknown) => Intake::Dropped,
+            Ok(Body::Unknown) => Intake::Useless,
             Err(_) => Intake::BadTag,
         };
-        self.counters.dropped_frames += u64::from(matches!(intake, Intake::Dropped | Intake::BadTag));
         match intake {
             Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
-            Intake::Spare => {}
-            Intake::Dropped => self.links.note_useless(self.now, from, back, body.len()),
+            Intake::Spare | Intake::NoRoom => {}
+            Intake::Useless => self.links.note_useless(self.now, from, back, body.len()),
             Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
         }
-        if is_enrolled && matches!(intake, Intake::TakenWithNews | Intake::Dropped) {
+        self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));
+        if matches!(intake, Intake::TakenWithNews | Intake::NoRoom) {
             self.wake(from, |_, _| {});
         }
     }
@@ -175,7 +182,11 @@ impl Machine for Office {
         self.links.on_closed(now, link);
     }
 
-    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+ self.links.on_old_protocol(now, key);
+ }
+
+ fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
         self.links.on_pressure(now, link, blocked);
     }
 

@@ -225,7 +225,8 @@ impl Office {
                 for lane in lanes {
                     let mut frame = forward_header(peer, lane.second, body.len());
                     frame.extend_from_slice(&body);
-                    self.counters.sent_bytes.control += self.links.send(now, lane.first, peer, frame) as u64;
+                    let len = frame.len() as u64;
+ if self.links.send(now, lane.first, peer, frame) > 0 { self.counters.sent_bytes.control += len; }
                 }
             }
             Event::Warn(warning) => self.links.warn(warning),

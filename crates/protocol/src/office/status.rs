@@ -16,6 +16,8 @@ pub struct OfficeStatus {
     pub refused: Option<Refusal>,
     /// The office's own roster shows its key as revoked.
     pub revoked: bool,
+/// It yields to another running copy of itself.
+pub standing_down: bool,
     pub operators: Vec<OperatorStatus>,
     /// Messages not yet delivered or failed.
     pub undelivered: usize,
@@ -29,7 +31,7 @@ pub struct OfficeStatus {
 /// Since the start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct OfficeCounters {
-    /// With TLS and TCP/IP headers, but without handshakes.
+    /// Frames alone, without TLS and TCP/IP headers.
     pub sent_bytes: BytesByPurpose,
     pub sent_frames: u64,
     pub received_frames: u64,

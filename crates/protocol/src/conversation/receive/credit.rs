@@ -43,6 +43,9 @@ pub(super) struct Credit {
     allowed: Option<usize>,
     unacked: usize,
     turns: u64,
+    /// Bytes of shares that were of no use, less what the useful ones excuse, and since when they are counted.
+    wasted: isize,
+    wasted_since: Time,
     /// The usual time between two shares of a transfer, and their usual length.
     gap: Time,
     share_len: usize,
@@ -62,10 +65,20 @@ impl Credit {
             let gap = (now - self.progress_at).min(self.gap * 4 + tuning.stall * 2);
             (self.gap, self.share_len) = ((self.gap * 7 + gap) / 8, (self.share_len * 7 + len) / 8);
         }
-        self.promised = self.promised.saturating_sub(len);
+        self.wasted -= if self.allowed == Some(0) { 0 } else { len as isize };
+self.promised = self.promised.saturating_sub(len);
         self.allowed = Some(self.allowed.unwrap_or(tuning.first_window).saturating_sub(len));
         self.demand.all = self.demand.all.saturating_sub(len as u32);
         (self.unacked, self.progress_at) = (self.unacked + len, now);
+    }
+
+    /// Whether an honest sender may have sent this share that is of no use: a spare, or one that found no room.
+    pub fn tolerate(&mut self, now: Time, len: usize, tuning: &OfficeTuning) -> bool {
+        if now >= self.wasted_since + tuning.idle_credit {
+            (self.wasted, self.wasted_since) = (self.wasted.min(0) / 2, now);
+        }
+        self.wasted += len as isize;
+        self.wasted <= 2 * tuning.first_window as isize
     }
 
     pub fn on_transfer_done(&mut self) {

@@ -27,8 +27,9 @@ pub(crate) enum Intake {
     TakenWithNews,
     /// Its transfer has enough without it.
     Spare,
-    /// There is no room, or no use for it.
-    Dropped,
+    NoRoom,
+    /// An honest sender sends few of its sort, or has sent more spares than one would.
+    Useless,
     BadTag,
 }
 
@@ -132,20 +133,27 @@ impl Receiver {
         (self.offer, self.ask_at) = (Some(StandingOffer { offer, serial, era }), None);
     }
 
-    /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
+        match self.take_share(cx, frame, key) {
+            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => Intake::Useless,
+            intake => intake,
+        }
+    }
+
+    /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
+    fn take_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
         let id = frame.transfer();
         let new = match self.transfers.get(id) {
             Some(partial) if !partial.wants(frame) => return Intake::Spare,
             Some(partial) if !self.has_room(cx, frame.data.len()) && !self.is_last_resort(partial, frame) => {
-                return Intake::Dropped;
+                return Intake::NoRoom;
             }
             Some(_) => None,
-            None if self.refused == Some(id) => return Intake::Dropped,
+            None if self.refused == Some(id) => return Intake::NoRoom,
             None => match frame.manifest() {
                 Err(_) => return Intake::BadTag,
                 Ok(manifest) if self.transfers.is_finished(&manifest) => return Intake::Spare,
-                Ok(manifest) if !self.may_be_owed(cx, &manifest) => return Intake::Dropped,
+                Ok(manifest) if !self.may_be_owed(cx, &manifest) => return Intake::NoRoom,
                 Ok(manifest) => Some(manifest),
             },
         };
@@ -154,7 +162,7 @@ impl Receiver {
         }
         let is_first = new.is_some();
         if new.is_some_and(|manifest| !self.admit(cx, id, manifest, frame)) {
-            return Intake::Dropped;
+            return Intake::NoRoom;
         }
         let was_update_due = self.credit.is_update_due();
         let completes_stripe = self.transfers.add(cx, id, frame);

@@ -13,7 +13,6 @@ use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Offer, TransferAck};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
 use splitmesh_flow::Slot;
-use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Priority, TagKey};
 
 /// What the rest of the conversation knows of the way to the recipient.
@@ -159,12 +158,6 @@ impl Sender {
         let held =
             self.transfers.iter().map(Transfer::memory).chain(self.outbox.queues().iter().map(Queue::memory)).sum();
         MemoryUse { held, wanted: self.wanted }
-    }
-
-    /// The messages whose shares are moving.
-    pub fn sending(&self, from: OfficeId, now: Time, tuning: &OfficeTuning) -> impl Iterator<Item = MessageId> {
-        let moving = self.transfers.iter().filter(move |transfer| !transfer.is_stalled(now, tuning));
-        moving.flat_map(move |transfer| transfer.message_ids(from))
     }
 
     pub fn is_sending(&self, id: MessageId, now: Time, tuning: &OfficeTuning) -> bool {

@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod backup;
 mod budget;
+mod bulletins;
 mod claim;
 mod connections;
 mod download;

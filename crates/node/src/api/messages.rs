@@ -90,7 +90,7 @@ pub async fn view(api: &Api, id: MessageId) -> Result<Message> {
     Ok(views(api, &[row(api, id)?]).await?.remove(0))
 }
 
-fn row(api: &Api, id: MessageId) -> Result<SentRow> {
+pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {
     let unknown = || format!("this office has no record of sending {id}");
     api.office.reader().sent(id)?.ok_or_else(|| Error::new(Code::UnknownMessage, unknown()))
 }

@@ -3,7 +3,7 @@
 use super::access::{self, Access};
 use super::error::{Error, Result};
 use super::types::{Code, Right};
-use super::{Api, audit, backup, claim, inbox, messages, roster, send, status};
+use super::{Api, audit, backup, bulletins, claim, inbox, messages, roster, send, status};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header;
@@ -17,7 +17,9 @@ pub fn router(api: Arc<Api>) -> Router {
     let sending = Router::new()
         .route("/v1/messages", post(send::one).get(messages::list))
         .route("/v1/messages/{id}", get(messages::show).delete(messages::cancel))
-        .route("/v1/batch", post(send::batch));
+        .route("/v1/batch", post(send::batch))
+        .route("/v1/bulletins", post(bulletins::send))
+        .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
         .route("/v1/inbox", get(inbox::list))
         .route("/v1/inbox/bodies", get(inbox::bodies))

@@ -16,6 +16,7 @@ use axum::response::IntoResponse;
 use futures_util::{TryStreamExt, future};
 use serde::Deserialize;
 use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -34,6 +35,8 @@ const IDEMPOTENCY_KEY: &str = "idempotency-key";
 #[serde(deny_unknown_fields)]
 pub struct Options {
     pub to: Option<String>,
+    /// For a bulletin, in place of `to`.
+    pub site: Option<String>,
     pub deadline_s: Option<Seconds>,
     pub filename: Option<String>,
     /// In place of the header, for clients that cannot choose theirs.
@@ -43,15 +46,20 @@ pub struct Options {
     pub priority: Option<Priority>,
 }
 
+impl Options {
+    pub fn with_type_from(self, headers: &HeaderMap) -> Result<Self> {
+        Ok(Self { content_type: self.content_type.or(text(headers, header::CONTENT_TYPE.as_str())?), ..self })
+    }
+}
+
 pub async fn one(
     api: App,
     access: Access,
-    Query(mut options): Query<Options>,
+    Query(options): Query<Options>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    options.content_type = options.content_type.or(text(&headers, header::CONTENT_TYPE.as_str())?);
-    let blank = blank_draft(&api, &access, options)?;
+    let blank = blank_draft(&api, &access, options.with_type_from(&headers)?)?;
     let key = idempotency_key(&access, &headers)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
     access.confirm(&api)?;
@@ -111,6 +119,7 @@ fn part_options(part: &multer::Field<'_>, defaults: Options) -> Result<Options> 
     let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
     Ok(Options {
         to: header("to")?.or(defaults.to).or(part.name().map(str::to_owned)),
+        site: defaults.site,
         deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
         filename: part.file_name().map(str::to_owned).or(defaults.filename),
         content_type: defaults.content_type.or(header("content-type")?),
@@ -131,10 +140,16 @@ fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, inde
 
 /// All that can be checked before the body is read.
 pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft> {
-    let name = options.to.ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
+    let name = options.to.as_ref().ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
+    blank_draft_for(params::office(api, name)?, access, options)
+}
+
+pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
+    if options.site.is_some() {
+        return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));
+    }
     let channel = options.channel.map(params::channel).transpose()?.flatten();
     access.require_channel(channel.as_deref())?;
-    let to = params::office(api, &name)?;
     let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
         return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));
@@ -165,10 +180,15 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
     draft
 }
 
-pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+pub fn check_can_send(api: &Api) -> Result<()> {
     if api.is_revoked() {
         return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
     }
+    Ok(())
+}
+
+pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+    check_can_send(api)?;
     let admissions =
         api.office.accept(drafts, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     let mut receipts = Vec::with_capacity(admissions.len());

@@ -5,6 +5,7 @@ use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
 pub use splitmesh_sharing::Priority;
 use splitmesh_sharing::Shape;
+use std::collections::BTreeMap;
 
 /// The channel of a message that names none.
 pub const DEFAULT_CHANNEL: &str = "default";
@@ -23,7 +24,7 @@ pub struct Messages<T> {
     pub messages: Vec<T>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Waiting,
@@ -85,6 +86,33 @@ pub struct ExposureView {
 pub struct OperatorShares {
     pub operator: String,
     pub shares: u16,
+}
+
+/// The answer to `POST /v1/bulletins`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinReceipt {
+    pub id: String,
+    pub recipients: usize,
+    /// The offices that it is not sent to, because the outbox holds all that it may for them.
+    pub left_out: Vec<String>,
+}
+
+/// Who has a bulletin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinReport {
+    pub id: String,
+    pub bytes: u32,
+    pub counts: BTreeMap<State, usize>,
+    pub recipients: Vec<BulletinRecipient>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinRecipient {
+    pub to: String,
+    pub id: String,
+    pub state: State,
+    pub reason: Option<String>,
+    pub maybe_delivered: bool,
 }
 
 /// A message that has been delivered here, and not collected.

@@ -4,6 +4,7 @@
 mod harness;
 
 mod accepting;
+mod bulletins;
 mod channels;
 mod crowding;
 mod delivering;

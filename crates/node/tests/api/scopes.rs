@@ -7,6 +7,7 @@ use splitmesh_node::api::Right::{self, Admin, Metrics, Read, Send};
 fn rights_for(operation: &str) -> &'static [Right] {
     match operation {
         "send" | "sendBatch" | "listMessages" | "showMessage" | "cancel" => &[Send],
+        "sendBulletin" | "showBulletin" | "cancelBulletin" => &[Send],
         "listInbox" | "readMany" | "claim" | "read" | "collect" | "collectMany" => &[Read],
         "exportRoster" | "updateRoster" | "audit" | "backup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],

@@ -1,0 +1,182 @@
+//! One message for many offices. Each gets a message of its own, with its own key, and all share one stored body.
+
+use super::access::Access;
+use super::error::{Error, Result};
+use super::messages;
+use super::params::Query;
+use super::send::{self, Options};
+use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code, Priority};
+use super::{Api, App};
+use crate::office::Failure;
+use crate::store::{Filter, SentRow};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Path;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use serde::Deserialize;
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Refusal};
+use splitmesh_roster::OfficeId;
+use splitmesh_roster::names::spelling;
+use splitmesh_sharing::MAX_BODY;
+use std::fmt;
+use std::sync::Arc;
+use tokio::sync::OwnedSemaphorePermit;
+
+const PAGE: usize = 500;
+
+/// One commit numbers its messages in a row, so their range names the bulletin, and nothing more is stored.
+struct BulletinId {
+    incarnation: Incarnation,
+    first: u64,
+    last: u64,
+}
+
+impl BulletinId {
+    fn parse(text: &str) -> Option<Self> {
+        let mut parts = text.strip_prefix("b-")?.split('-');
+        let incarnation = Incarnation(u64::from_str_radix(parts.next()?, 16).ok()?);
+        Some(Self { incarnation, first: parts.next()?.parse().ok()?, last: parts.next()?.parse().ok()? })
+    }
+}
+
+impl fmt::Display for BulletinId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "b-{:016x}-{}-{}", self.incarnation.0, self.first, self.last)
+    }
+}
+
+pub async fn send(
+    api: App,
+    access: Access,
+    Query(options): Query<Options>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse> {
+    let key = send::idempotency_key(&access, &headers)?;
+    let blanks = blank_drafts(&api, &access, options.with_type_from(&headers)?)?;
+    let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
+    access.confirm(&api)?;
+    Ok((StatusCode::ACCEPTED, Json(accept(&api, blanks, key.as_deref(), body, memory).await?)))
+}
+
+/// One for each office that is not revoked, but for this one.
+pub fn blank_drafts(api: &Api, access: &Access, mut options: Options) -> Result<Vec<Draft>> {
+    if options.to.is_some() {
+        return Err(Error::bad_request("a bulletin has no `to`: it goes to all offices, or to those of one `site`"));
+    }
+    let site = options.site.take();
+    options.priority.get_or_insert(Priority::Bulk);
+    let blank = send::blank_draft_for(api.office.id, access, options)?;
+    let is_at_site = |own: &str| site.as_ref().is_none_or(|site| spelling(site) == spelling(own));
+    let drafts: Vec<_> = (api.office.roster().offices())
+        .filter(|(id, office)| *id != api.office.id && !office.revoked && is_at_site(&office.card.site))
+        .map(|(to, _)| Draft { to, ..blank.clone() })
+        .collect();
+    if drafts.is_empty() {
+        let place = site.map_or_else(|| "in the roster".into(), |site| format!("at the site {site:?}"));
+        return Err(Error::new(
+            Code::UnknownRecipient,
+            format!("no other office is {place}: /v1/offices lists them all"),
+        ));
+    }
+    Ok(drafts)
+}
+
+/// Leaves out a recipient whose share of the outbox is full, so that one office that is away cannot stop a bulletin.
+pub async fn accept(
+    api: &Api,
+    blanks: Vec<Draft>,
+    key: Option<&[u8]>,
+    body: Vec<u8>,
+    memory: OwnedSemaphorePermit,
+) -> Result<BulletinReceipt> {
+    send::check_can_send(api)?;
+    let (digest, body, memory) = (blake3::hash(&body), Bytes::from(body), Arc::new(memory));
+    let fill = |blank: Draft| {
+        let key = key.map(|key| [key, b"\0bulletin", &blank.to.0.to_be_bytes()].concat());
+        // The digest stands in for the body, which would otherwise be hashed for each recipient.
+        let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
+        Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
+    };
+    let (mut drafts, mut left_out): (Vec<_>, Vec<OfficeId>) = (blanks.into_iter().map(fill).collect(), Vec::new());
+    let admissions = loop {
+        match api.office.accept(drafts.clone(), memory.clone()).await? {
+            Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to))) if drafts.len() > 1 => {
+                drafts.retain(|draft| draft.to != to);
+                left_out.push(to);
+            }
+            outcome => break outcome.map_err(|failure| Error::refused(failure, &api.office))?,
+        }
+    };
+    let left_out = left_out.into_iter().map(|office| api.office.office_name(office)).collect();
+    Ok(BulletinReceipt { id: id_of(api, &admissions)?.to_string(), recipients: admissions.len(), left_out })
+}
+
+/// A repeat keeps the id of the first try, also if it reaches offices that have been enrolled since.
+fn id_of(api: &Api, admissions: &[Admission]) -> Result<BulletinId> {
+    let mut accepted = Vec::new();
+    for admission in admissions {
+        accepted.push(match admission {
+            Admission::New(message, _) => (true, message.order, message.id.run),
+            Admission::Repeat(id) => (false, messages::row(api, *id)?.order, id.run),
+        });
+    }
+    accepted.sort_unstable();
+    let (is_new, first, incarnation) = accepted[0];
+    let first_try = accepted.iter().take_while(|each| (each.0, each.2) == (is_new, incarnation));
+    Ok(BulletinId { incarnation, first, last: first_try.last().map_or(first, |each| each.1) })
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoQuery {}
+
+pub async fn report(
+    api: App,
+    access: Access,
+    Path(id): Path<String>,
+    _: Query<NoQuery>,
+) -> Result<Json<BulletinReport>> {
+    let rows = rows(&api, &access, &id)?;
+    let mut report = BulletinReport { id, bytes: rows[0].bytes(), counts: Default::default(), recipients: Vec::new() };
+    for page in rows.chunks(PAGE) {
+        for message in messages::views(&api, page).await? {
+            *report.counts.entry(message.state).or_default() += 1;
+            let (to, id, state, reason) = (message.to, message.id, message.state, message.reason);
+            report.recipients.push(BulletinRecipient {
+                to,
+                id,
+                state,
+                reason,
+                maybe_delivered: message.maybe_delivered,
+            });
+        }
+    }
+    Ok(Json(report))
+}
+
+/// Stops it for all who do not have it yet.
+pub async fn cancel(api: App, access: Access, id: Path<String>, query: Query<NoQuery>) -> Result<Json<BulletinReport>> {
+    let pending = rows(&api, &access, &id)?.into_iter().filter(|row| row.progress == Progress::Pending);
+    for outcome in try_join_all(pending.map(|row| api.office.cancel(row.id))).await? {
+        outcome.map_err(|failure| Error::refused(failure, &api.office))?;
+    }
+    report(api, access, id, query).await
+}
+
+/// Never empty.
+fn rows(api: &Api, access: &Access, text: &str) -> Result<Vec<SentRow>> {
+    let unknown = || Error::new(Code::UnknownMessage, format!("this office has no record of a bulletin {text:?}"));
+    let BulletinId { incarnation, first, last } = BulletinId::parse(text).ok_or_else(unknown)?;
+    let most = api.office.roster().next_office_id().0 as usize;
+    let filter = Filter { after: first.checked_sub(1), ..Filter::default() };
+    let mut rows =
+        api.office.reader().list_sent(filter, most.min(last.saturating_sub(first).saturating_add(1) as usize))?;
+    rows.retain(|row| row.order <= last && row.id.run == incarnation);
+    rows.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
+    if rows.is_empty() { Err(unknown()) } else { Ok(rows) }
+}

@@ -1,0 +1,78 @@
+//! One message for many offices.
+
+use crate::harness::{Network, Office, SAFE_FLEET, eventually, noise, text};
+use serde_json::{Value, json};
+use splitmesh_node::api::Right;
+use splitmesh_node::settings::OfficeSettings;
+use splitmesh_roster::Card;
+use splitmesh_roster::founding::OfficeSpec;
+
+fn report(office: &Office, receipt: &Value) -> Value {
+    office.get(&format!("/v1/bulletins/{}", text(&receipt["id"]))).json(200)
+}
+
+fn enrol(network: &mut Network, office: &Office, names: impl Iterator<Item = String>, site: &str) {
+    let specs = names.map(|name| OfficeSpec { name, card: Card { site: site.into(), ..Card::default() } });
+    let updates: Vec<_> = specs.map(|spec| network.founded.enrol_office(&spec).unwrap().1).collect();
+    office.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&updates)).json(200);
+}
+
+#[test]
+fn each_office_gets_it_under_its_own_key_and_one_report_says_who_has_it() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, near) = (network.office(0), network.office(1));
+    let body = noise(1, 200_000);
+    let receipt = sender.post("/v1/bulletins?subject=Curfew", &[], &body).json(202);
+    assert_eq!((&receipt["recipients"], &receipt["left_out"]), (&json!(2), &json!([])));
+    let take = |office: &Office| {
+        let entry = office.await_inbox(1).remove(0);
+        assert_eq!((&entry["subject"], &entry["priority"]), (&json!("Curfew"), &json!("bulk")));
+        let path = format!("/v1/inbox/{}", text(&entry["id"]));
+        assert!(office.get(&path).bytes(200) == body);
+        office.delete(&path).bytes(204);
+    };
+    take(&near);
+    eventually("one has it", || report(&sender, &receipt)["counts"] == json!({"collected": 1, "waiting": 1}));
+    assert_eq!(report(&sender, &receipt)["recipients"][1]["to"], "office-2");
+
+    let late = network.office(2);
+    take(&late);
+    eventually("both have it", || report(&sender, &receipt)["counts"] == json!({"collected": 2}));
+    assert_eq!(sender.get("/v1/audit").json(200)["ledgers"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn it_is_stored_once_for_a_site_and_can_be_repeated_and_cancelled() {
+    let mut network = Network::start(0);
+    let mut office = network.office(0);
+    enrol(&mut network, &office, (0..100).map(|n| format!("camp {n}")), "Sahel");
+    let (body, key) = (noise(1, 1 << 20), &[("Idempotency-Key", "curfew")]);
+    let receipt = office.post("/v1/bulletins?site=sahel", key, &body).json(202);
+    assert_eq!(receipt["recipients"], 100);
+    let on_disk: u64 = office.data().read_dir().unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    assert!(on_disk < 20 << 20, "{on_disk}");
+
+    office.restart();
+    office.send("office-1", b"no part of it");
+    assert_eq!(office.post("/v1/bulletins?site=sahel", key, &body).json(202), receipt);
+    office.post("/v1/bulletins?site=sahel", key, b"other").error(409, "idempotency_conflict");
+    office.post("/v1/bulletins?site=Sahle", &[], b"").error(404, "unknown_recipient");
+    office.post("/v1/bulletins?to=office-1", &[], b"").error(400, "bad_request");
+    office.post("/v1/messages?to=office-1&site=Sahel", &[], b"").error(400, "bad_request");
+    office.get("/v1/bulletins/b-0-1-18446744073709551615").error(404, "unknown_message");
+
+    let path = format!("/v1/bulletins/{}", text(&receipt["id"]));
+    office.scoped("hr", &[Right::Send], &["pay"]).delete(&path).error(403, "forbidden");
+    assert_eq!(office.delete(&path).json(200)["counts"], json!({"failed": 100}));
+    assert_eq!(office.list("/v1/messages?state=waiting").len(), 1);
+}
+
+#[test]
+fn an_office_with_a_full_outbox_is_left_out_by_name() {
+    let settings = OfficeSettings { outbox_messages_per_recipient: Some(1), ..OfficeSettings::default() };
+    let office = Network::start(0).office_with(0, settings);
+    office.send("office-1", b"");
+    let receipt = office.post("/v1/bulletins", &[], b"").json(202);
+    assert_eq!((&receipt["recipients"], &receipt["left_out"]), (&json!(1), &json!(["office-1"])));
+    office.post("/v1/bulletins", &[], b"").error(507, "outbox_full");
+}

@@ -21,4 +21,4 @@ pub(crate) use context::{Context, Event, Events, LinkHint, Room};
 pub(crate) use keys::Keys;
 pub(crate) use receive::{CreditUse, Intake};
 pub(crate) use send::MemoryUse;
-pub(crate) use state::{Conversation, Needs};
+pub(crate) use state::Conversation;

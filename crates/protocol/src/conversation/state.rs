@@ -278,7 +278,7 @@ impl Conversation {
     pub fn step(&mut self, cx: &mut Context) -> Needs {
         let mut wake_at = self.receiver.step(cx);
         let mut needs = Needs { inbox_room: self.receiver.is_full(), ..Needs::default() };
-        if self.keys.is_some() && cx.links.is_usable() {
+        if self.keys.is_some() && cx.links.is_settled() {
             self.update_their_links(cx);
             let is_stranger = self.is_stranger(cx.now, cx.tuning);
             let path =

@@ -183,10 +183,10 @@ impl Machine for Office {
     }
 
     fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
- self.links.on_old_protocol(now, key);
- }
+        self.links.on_old_protocol(now, key);
+    }
 
- fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
+    fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
         self.links.on_pressure(now, link, blocked);
     }
 

@@ -125,9 +125,10 @@ impl Office {
             let mut sent = 1;
             for share in self.call(peer, |it, cx| it.send_shares(cx, priority, most)) {
                 let len = share.frame.len() as u64;
-let cost = self.links.send(self.now, share.first, peer, share.frame);
+                let cost = self.links.send(self.now, share.first, peer, share.frame);
                 let bytes = &mut self.counters.sent_bytes;
-                *(if share.is_repair { &mut bytes.repair } else { &mut bytes.first_wave }) += if cost > 0 { len } else { 0 };
+                *(if share.is_repair { &mut bytes.repair } else { &mut bytes.first_wave }) +=
+                    if cost > 0 { len } else { 0 };
                 sent += cost;
             }
             self.turns.charge(priority, sent as u64 * self.tuning.office.turn_costs[priority as usize]);

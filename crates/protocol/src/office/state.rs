@@ -226,7 +226,9 @@ impl Office {
                     let mut frame = forward_header(peer, lane.second, body.len());
                     frame.extend_from_slice(&body);
                     let len = frame.len() as u64;
- if self.links.send(now, lane.first, peer, frame) > 0 { self.counters.sent_bytes.control += len; }
+                    if self.links.send(now, lane.first, peer, frame) > 0 {
+                        self.counters.sent_bytes.control += len;
+                    }
                 }
             }
             Event::Warn(warning) => self.links.warn(warning),

@@ -16,8 +16,8 @@ pub struct OfficeStatus {
     pub refused: Option<Refusal>,
     /// The office's own roster shows its key as revoked.
     pub revoked: bool,
-/// It yields to another running copy of itself.
-pub standing_down: bool,
+    /// It yields to another running copy of itself.
+    pub standing_down: bool,
     pub operators: Vec<OperatorStatus>,
     /// Messages not yet delivered or failed.
     pub undelivered: usize,

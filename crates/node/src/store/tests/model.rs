@@ -36,7 +36,10 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
         }
         (11, ..) if draw[3] < 64 => Command::SetClock(Time::from_secs(1_800_000_000 + step * 60)),
         (11, ..) => Command::Expire { revoked: Vec::new() },
-        (12, ..) => Command::SetContact(peer, Contact { incarnation: Some(Incarnation(step)), doubts: Vec::new() }),
+        (12, ..) => Command::SetContact(
+            peer,
+            Contact { incarnation: Some(Incarnation(step)), offered_by: step, doubts: Vec::new() },
+        ),
         _ => Command::Accept(vec![Draft { to: peer, content, deadline: Time::from_secs(draw[3] * 20), ..draft(step) }]),
     }
 }

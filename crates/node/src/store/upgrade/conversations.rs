@@ -85,7 +85,7 @@ impl Conversations {
                 let NotesRecord::First { their_run, doubts, recent_runs } = decode(value)?;
                 self.in_notes.extend(recent_runs);
                 let doubts = doubts.into_iter().map(|(run, below)| (Stream::DEFAULT, run, below)).collect();
-                Some(Record::Contact(peer, Contact { incarnation: their_run, doubts }))
+                Some(Record::Contact(peer, Contact { incarnation: their_run, offered_by: u64::MAX, doubts }))
             }
             (peer, Some(incarnation)) => {
                 let (PlaceRecord::First(place) | PlaceRecord::Second(place)) = decode(value)?;

@@ -66,7 +66,7 @@ impl Credit {
             (self.gap, self.share_len) = ((self.gap * 7 + gap) / 8, (self.share_len * 7 + len) / 8);
         }
         self.wasted -= if self.allowed == Some(0) { 0 } else { len as isize };
-self.promised = self.promised.saturating_sub(len);
+        self.promised = self.promised.saturating_sub(len);
         self.allowed = Some(self.allowed.unwrap_or(tuning.first_window).saturating_sub(len));
         self.demand.all = self.demand.all.saturating_sub(len as u32);
         (self.unacked, self.progress_at) = (self.unacked + len, now);

@@ -135,7 +135,9 @@ impl Receiver {
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
         match self.take_share(cx, frame, key) {
-            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => Intake::Useless,
+            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => {
+                Intake::Useless
+            }
             intake => intake,
         }
     }

@@ -83,8 +83,9 @@ impl Outbox {
 
     pub fn add(&mut self, row: &Outgoing, content: Content) {
         let at = self.index(row.queue()).unwrap_or_else(|| {
-            let mut idle = self.queues.iter().filter(|queue| queue.is_empty()).count();
-            self.queues.retain(|queue| !queue.is_empty() || std::mem::replace(&mut idle, idle - 1) < IDLE_QUEUES_KEPT);
+            if self.queues.iter().filter(|queue| queue.is_empty()).count() >= IDLE_QUEUES_KEPT {
+                self.queues.retain(|queue| !queue.is_empty());
+            }
             let at = self.queues.partition_point(|queue| queue.id.stream <= row.stream);
             self.queues.insert(at, Queue::new(row.queue(), StoredQueue::default()));
             at
@@ -138,8 +139,9 @@ impl Outbox {
         for stream in self.queues.chunk_by_mut(|a, b| a.id.stream == b.id.stream) {
             streams_left -= 1;
             for queue in stream {
-                if !is_needed(queue) && std::mem::replace(&mut audits_left, audits_left.saturating_sub(1)) == 0 {
-                    continue;
+                if !is_needed(queue) {
+                    let Some(left) = audits_left.checked_sub(1) else { continue };
+                    audits_left = left;
                 }
                 if offers.len() + streams_left >= Control::MAX_QUEUES {
                     offers

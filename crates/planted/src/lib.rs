@@ -12,6 +12,10 @@ pub enum Bug {
     TooFewRelays,
     /// Once a recipient has restarted, all its later mail is marked `redelivered`.
     FalseMarks,
+    /// No message is ever marked as a possible repeat.
+    MissingMarks,
+    /// Every key has the same bytes.
+    KeyUsedTwice,
 }
 
 #[cfg(feature = "armed")]

@@ -1,5 +1,6 @@
 //! The random key pieces, on which all secrecy rests.
 
+use splitmesh_planted::{Bug, is_planted};
 use crate::{Crew, Error, Shape};
 use std::fmt;
 
@@ -35,6 +36,9 @@ impl Key {
         shape.validate()?;
         let mut bytes = vec![0; shape.key_len()];
         entropy.fill(&mut bytes)?;
+        if is_planted(Bug::KeyUsedTwice) {
+            bytes.iter_mut().zip((0..=u8::MAX).cycle()).for_each(|(byte, fixed)| *byte = fixed);
+        }
         Ok(Key(bytes))
     }
 

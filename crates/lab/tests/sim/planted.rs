@@ -48,3 +48,13 @@ fn a_plan_with_too_few_relays_is_caught() {
 fn marking_new_mail_long_after_a_restart_is_caught() {
     assert_caught(Bug::FalseMarks, Promise::ExactlyOnce);
 }
+
+#[test]
+fn a_repeat_without_its_mark_is_caught() {
+    assert_caught(Bug::MissingMarks, Promise::ExactlyOnce);
+}
+
+#[test]
+fn a_key_used_twice_is_caught() {
+    assert_caught(Bug::KeyUsedTwice, Promise::Secrecy);
+}

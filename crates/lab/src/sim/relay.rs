@@ -44,7 +44,7 @@ impl RelayNode {
 
     pub fn set_wall_clock(&mut self, context: &Context) {
         if let Some(tap) = &mut self.process {
-            _ = (tap, context); // PENDING:             tap.inner_mut().relay_mut().set_wall_clock(context.clock(), context.wall_clock());
+            tap.inner_mut().relay_mut().set_wall_clock(context.clock(), context.wall_clock());
         }
     }
 

@@ -28,6 +28,7 @@ impl Sender {
             self.reload(cx, priority);
             while self.has_disk_for(priority) && self.launch(cx, path, priority).is_some() {}
         }
+        self.outbox.queues_mut().iter_mut().filter(|queue| !queue.is_loading()).for_each(|queue| queue.reserved = 0);
         // What could not leave yet stays in memory only while that is idle, and its turn is near.
         let is_near = may_launch && !self.planning.has_no_plan();
         let keep = if is_near { cx.room.to_read_ahead.min(2 * cx.tuning.train_bytes) } else { 0 };
@@ -77,8 +78,10 @@ impl Sender {
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
         };
+        // A queue that waits for memory keeps its turn.
+        let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
         let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last.stream));
-        (after..queues.len()).chain(0..after).find(may_go)
+        waiting.chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
     /// Starts one transfer, or the load that it needs. `None` if no more can start now.
@@ -107,8 +110,11 @@ impl Sender {
             } else {
                 load_bytes
             };
-            if (is_needed || bytes <= cx.room.to_read_ahead) && self.take_memory(cx, priority, bytes).is_some() {
-                self.outbox.queues_mut()[at].load(cx, bytes);
+            let reserved = if is_needed { bytes.max(queue.launch_bytes) } else { bytes };
+            if (is_needed || bytes <= cx.room.to_read_ahead) && self.take_memory(cx, priority, reserved).is_some() {
+                let queue = &mut self.outbox.queues_mut()[at];
+                queue.reserved = reserved;
+                queue.load(cx, bytes);
             }
         }
         if !is_due || is_empty || is_futile {
@@ -126,7 +132,9 @@ impl Sender {
         // The messages' own bytes are held already, and go once they are split.
         let held: usize =
             self.outbox.queues()[at].ready.iter().take(plan.train.shapes().len()).map(super::queue::memory_for).sum();
+        let held = held.max(self.outbox.queues()[at].reserved);
         if self.take_memory(cx, priority, plan.share_bytes().saturating_sub(held)).is_none() {
+            self.outbox.queues_mut()[at].launch_bytes = plan.share_bytes();
             self.wanted = self.wanted.map(|(first, bytes)| (first, bytes.max(plan.share_bytes())));
             return None;
         }

@@ -28,6 +28,9 @@ pub(super) struct Queue {
     loading: Option<(u64, usize)>,
     /// The size of the first of `unloaded`, if known.
     pub next_len: usize,
+    /// The memory that its next launch lacked. It is taken before the next load, and is `reserved` until that launch.
+    pub launch_bytes: usize,
+    pub reserved: usize,
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
@@ -68,6 +71,8 @@ impl Queue {
             ready_bytes: 0,
             loading: None,
             next_len: 0,
+            launch_bytes: 0,
+            reserved: 0,
             audit_from: 0,
             doubt_below: 0,
             delivered_below,
@@ -125,7 +130,7 @@ impl Queue {
     }
 
     pub fn memory(&self) -> usize {
-        self.ready_bytes + self.loading.map_or(0, |(_, bytes)| bytes)
+        self.reserved.max(self.ready_bytes + self.loading.map_or(0, |(_, bytes)| bytes))
     }
 
     /// The recipient is still to be sent it.
@@ -177,6 +182,7 @@ impl Queue {
 
     pub fn take_ready(&mut self, count: usize) -> Vec<Message> {
         let messages: Vec<Message> = self.ready.drain(..count).collect();
+        (self.launch_bytes, self.reserved) = (0, 0);
         self.ready_bytes -= messages.iter().map(memory_for).sum::<usize>();
         messages
     }
@@ -358,8 +364,9 @@ impl Queue {
         let certain = skipped.difference(&doubtful);
         effect.withdrawal = self.settle(cx, doubtful, Verdict::Skipped { in_doubt: true });
         effect.withdrawal = effect.withdrawal.max(self.settle(cx, certain, Verdict::Skipped { in_doubt: false }));
+        let arrived: Ranges = present.iter().chain(collected.within(0..present.end())).collect();
+        self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
         effect.last_command = self.settle(cx, collected, Verdict::Collected);
-        self.settle(cx, present.difference(&self.rows.delivered), Verdict::Delivered);
         self.rows.delivered.insert_all(&present);
         self.rows.offered.insert_all(&present);
         self.unresolved.remove_all(&present);

@@ -290,7 +290,8 @@ impl Sender {
         for priority in Priority::ALL {
             for transfer in self.transfers.iter_mut().filter(|transfer| transfer.priority() == priority) {
                 transfer.shed(keep);
-                keep = keep.saturating_sub(transfer.unsent_bytes());
+                // Those behind it cannot go before it has its shares again, for which it needs their memory.
+                keep = if transfer.needs_reload() { 0 } else { keep.saturating_sub(transfer.unsent_bytes()) };
             }
         }
         if keep == 0 || !self.has_transfers() {

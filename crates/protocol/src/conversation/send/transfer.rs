@@ -215,10 +215,8 @@ impl Transfer {
 
     /// Keeps only the next `keep` bytes of shares, if that frees most of what it holds.
     pub fn shed(&mut self, keep: usize) {
-        if self.permit().is_none()
-            || !matches!(self.cache, Cache::Whole(_))
-            || keep.min(self.unsent_bytes()) * 2 > self.whole_bytes()
-        {
+        let has_shares = matches!(self.cache, Cache::Whole(_) | Cache::Some(_));
+        if self.permit().is_none() || !has_shares || keep.min(self.unsent_bytes()) * 2 >= self.memory() {
             return;
         }
         let upcoming =

@@ -34,7 +34,7 @@ mod tests;
 
 pub use backup::{Backups, restore, verify_backup};
 pub use cipher::DiskKey;
-pub(crate) use cipher::{Aead, random};
+pub(crate) use cipher::{ValueKey, random};
 pub use commit::Commit;
 pub use disk::Disk;
 pub use documents::DocumentEdit;

@@ -1,6 +1,6 @@
 //! What `identity.key` holds: the private key as 64 hex digits, or the same locked under a secret that lies elsewhere.
 
-use crate::store::{Aead, DiskKey, random};
+use crate::store::{DiskKey, ValueKey, random};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use parking_lot::Mutex;
@@ -89,14 +89,14 @@ impl Secret {
         }
     }
 
-    fn cipher(&self, salt: &[u8]) -> Result<Aead> {
+    fn cipher(&self, salt: &[u8]) -> Result<ValueKey> {
         let mut stretched = [0; 32];
         Params::new(WORK.0, WORK.1, 1, None)
             .and_then(|work| {
                 Argon2::new(Algorithm::Argon2id, Version::V0x13, work).hash_password_into(&self.0, salt, &mut stretched)
             })
             .map_err(|error| anyhow!("cannot derive a key from the secret: {error}"))?;
-        Ok(Aead::derive("splitmesh 3 locked key", &stretched))
+        Ok(ValueKey::derive("splitmesh 3 locked key", &stretched))
     }
 }
 
@@ -107,7 +107,7 @@ pub fn encode(identity: &Identity, lock: Option<&(KeyPlace, Secret)>) -> Result<
         "the secret needs {SHORTEST_SECRET} characters or more: use several words"
     );
     let salt: [u8; 16] = random()?;
-    let locked_key = hex::encode(secret.cipher(&salt)?.seal_value(&identity.seed()));
+    let locked_key = hex::encode(secret.cipher(&salt)?.seal(&identity.seed()));
     Ok(toml::to_string(&Locked { salt: hex::encode(salt), locked_key, secret: place.clone() })?)
 }
 
@@ -131,7 +131,7 @@ pub fn decode(text: &str, path: &Path) -> Result<Identity> {
     }
     let (salt, sealed) =
         hex::decode(locked.salt).ok().zip(hex::decode(locked.locked_key).ok()).ok_or_else(malformed)?;
-    let seed = Secret::fetch(&locked.secret, path)?.cipher(&salt)?.open_value(&sealed);
+    let seed = Secret::fetch(&locked.secret, path)?.cipher(&salt)?.open(&sealed);
     let seed = seed.with_context(|| format!("that passphrase or secret does not unlock {}", path.display()))?;
     Ok(unlocked.insert((text.to_owned(), Identity::from_seed(seed))).1.clone())
 }

@@ -28,6 +28,8 @@ const CHUNK: usize = (128 << 10) - TAG_LEN;
 /// Commits wait while this much is zeroed.
 const ERASE_STEP: u64 = 1 << 20;
 const WRITE_AHEAD: usize = 256 << 10;
+/// An envelope is sealed under its body's key, as a chunk that no body reaches.
+const ENVELOPE_NUMBER: u64 = 1 << 32;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
 
 /// `len` bytes in chunks, each with its tag after it. The last chunk is short, or empty.
@@ -36,8 +38,7 @@ pub struct Extent {
     offset: u64,
     pub len: u32,
     /// Only the row knows it, so sound bytes of another message do not pass.
-    #[serde(with = "postcard::fixint::le")]
-    nonce: u64,
+    salt: [u8; 16],
 }
 
 impl Extent {
@@ -51,7 +52,7 @@ impl Extent {
 
     /// Reads as damaged.
     pub fn spoilt(self) -> Self {
-        Self { nonce: !self.nonce, ..self }
+        Self { salt: self.salt.map(|byte| !byte), ..self }
     }
 }
 
@@ -68,7 +69,7 @@ pub struct StoredContent {
 
 impl StoredContent {
     fn envelope(self) -> Extent {
-        Extent { offset: self.body.end(), len: self.envelope_len.into(), nonce: self.body.nonce.wrapping_add(1) }
+        Extent { offset: self.body.end(), len: self.envelope_len.into(), ..self.body }
     }
 
     pub fn bytes(self) -> Range<u64> {
@@ -100,24 +101,31 @@ impl BodyFile {
     }
 
     pub fn read(&self, extent: Extent, what: fmt::Arguments) -> Result<Vec<u8>> {
-        let len = extent.len as usize;
+        self.read_chunks(extent, 0, what)
+    }
+
+    fn read_chunks(&self, extent: Extent, first_number: u64, what: fmt::Arguments) -> Result<Vec<u8>> {
+        let (len, key) = (extent.len as usize, self.cipher.content_key(extent.salt));
         let mut bytes = vec![0; len + TAG_LEN];
         for (index, start) in (0..).zip((0..=len).step_by(CHUNK)) {
             // The next chunk overwrites this one's tag.
             let sealed = &mut bytes[start..len.min(start + CHUNK) + TAG_LEN];
-            read_at(&self.file, sealed, extent.offset + u64::from(index) * (CHUNK + TAG_LEN) as u64, what)?;
-            self.cipher
-                .content
-                .open((extent.nonce, index), sealed)
-                .ok_or_else(|| Error::checksum(&what.to_string()))?;
+            read_at(&self.file, sealed, extent.offset + index * (CHUNK + TAG_LEN) as u64, what)?;
+            if !key.open(first_number + index, sealed) {
+                return Err(Error::checksum(&what.to_string()));
+            }
         }
         bytes.truncate(len);
         Ok(bytes)
     }
 
     pub fn read_envelope(&self, id: MessageId, content: StoredContent) -> Result<Envelope> {
-        Envelope::decode(&self.read(content.envelope(), format_args!("the envelope of message {id}"))?)
-            .ok_or_else(|| Error::damaged(format!("the envelope of message {id} is malformed")))
+        Envelope::decode(&self.read_chunks(
+            content.envelope(),
+            ENVELOPE_NUMBER,
+            format_args!("the envelope of message {id}"),
+        )?)
+        .ok_or_else(|| Error::damaged(format!("the envelope of message {id} is malformed")))
     }
 
     pub fn read_content(&self, id: MessageId, content: StoredContent) -> Result<Content> {
@@ -154,8 +162,6 @@ pub struct Bodies {
     pins: Pins,
     /// Bytes written that the disk has not been asked to take.
     unstarted: usize,
-    /// Counts from a random number, since a stored count would repeat after a restore.
-    last_nonce: u64,
 }
 
 impl Bodies {
@@ -173,7 +179,6 @@ impl Bodies {
             freed_while_pinned: Vec::new(),
             pins: Pins::default(),
             unstarted: 0,
-            last_nonce: u64::from_le_bytes(random()?),
         })
     }
 
@@ -203,9 +208,8 @@ impl Bodies {
 
     fn write_with(&mut self, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<Extent> {
         let len = sealed_len(bytes.len()) + envelope.map_or(0, |envelope| sealed_len(envelope.len()));
-        let blocks = self.allocate((len as u64).next_multiple_of(BLOCK));
-        self.last_nonce = self.last_nonce.wrapping_add(2);
-        let extent = Extent { offset: blocks.start, len: bytes.len() as u32, nonce: self.last_nonce };
+        let (salt, blocks) = (random()?, self.allocate((len as u64).next_multiple_of(BLOCK)));
+        let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt };
         if let Err(error) = self.check_growth(blocks.end).and_then(|()| self.write_chunks(extent, bytes, envelope)) {
             self.reclaim(blocks);
             self.len = self.file.file.metadata()?.len();
@@ -217,19 +221,14 @@ impl Bodies {
 
     /// It writes whole blocks only, which spares the kernel a read and leaves nothing of the last owner.
     fn write_chunks(&mut self, extent: Extent, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<()> {
-        let BodyFile { file, cipher } = &self.file;
-        let append = |sealed: &mut Vec<u8>, nonce, plain: &[u8]| {
-            let from = sealed.len();
-            sealed.extend_from_slice(plain);
-            cipher.content.seal(nonce, sealed, from);
-        };
+        let (file, key) = (&self.file.file, self.file.cipher.content_key(extent.salt));
         let (mut sealed, mut offset) = (Vec::with_capacity(bytes.len().min(CHUNK) + 2 * BLOCK as usize), extent.offset);
         for (index, start) in (0..).zip((0..=bytes.len()).step_by(CHUNK)) {
             let chunk = &bytes[start..bytes.len().min(start + CHUNK)];
             sealed.clear();
-            append(&mut sealed, (extent.nonce, index), chunk);
+            key.append_sealed(index, chunk, &mut sealed);
             if let Some(envelope) = envelope.filter(|_| chunk.len() < CHUNK) {
-                append(&mut sealed, (extent.nonce.wrapping_add(1), 0), envelope);
+                key.append_sealed(ENVELOPE_NUMBER, envelope, &mut sealed);
             }
             sealed.resize(sealed.len().next_multiple_of(BLOCK as usize), 0);
             file.write_all_at(&sealed, offset)?;

@@ -1,10 +1,10 @@
 //! Encryption at rest.
 //!
-//! A store has a random key of its own, which it keeps under the office's [`DiskKey`]. The cipher is AES-256-GCM-SIV,
-//! in which a nonce that a cloned machine repeats shows only that two texts are equal.
+//! A store has a random key of its own, which it keeps under the office's [`DiskKey`]. Rows are sealed with AES-256-GCM-SIV,
+//! which needs no nonce. Content is sealed with the much faster AES-256-GCM, each piece under a key of its own.
 
 use super::{Error, Result};
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, AES_256_GCM_SIV, Aad, Algorithm, LessSafeKey, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::Identity;
@@ -30,8 +30,8 @@ impl DiskKey {
         shorten(blake3::derive_key("splitmesh 3 disk key id", &self.0))
     }
 
-    fn wrapping(&self) -> Aead {
-        Aead::derive("splitmesh 3 keyring", &self.0)
+    fn wrapping(&self) -> ValueKey {
+        ValueKey::derive("splitmesh 3 keyring", &self.0)
     }
 }
 
@@ -42,45 +42,59 @@ struct Keyring {
     wrapped: Vec<u8>,
 }
 
-pub struct Aead(LessSafeKey);
+fn cipher_key(algorithm: &'static Algorithm, key: [u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(algorithm, &key).expect("the key has the cipher's length"))
+}
 
-impl Aead {
+fn nonce(number: u64) -> Nonce {
+    Nonce::assume_unique_for_key(shorten(u128::from(number).to_le_bytes()))
+}
+
+/// Encrypts `bytes[from..]`, and appends the tag.
+fn seal_in_place(key: &LessSafeKey, number: u64, bytes: &mut Vec<u8>, from: usize) {
+    let tag = key.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut bytes[from..]);
+    bytes.extend_from_slice(tag.expect("nothing stored nears the cipher's limit on length").as_ref());
+}
+
+/// Equal values seal alike, which suits those that name themselves, as every row does.
+pub struct ValueKey(LessSafeKey);
+
+impl ValueKey {
     pub fn derive(purpose: &str, secret: &[u8]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM_SIV, &blake3::derive_key(purpose, secret));
-        Self(LessSafeKey::new(key.expect("the key has the cipher's length")))
+        Self(cipher_key(&AES_256_GCM_SIV, blake3::derive_key(purpose, secret)))
     }
 
-    /// Encrypts `bytes[from..]`, and appends the tag.
-    pub fn seal(&self, nonce: (u64, u32), bytes: &mut Vec<u8>, from: usize) {
-        let tag = self.0.seal_in_place_separate_tag(Self::nonce(nonce), Aad::empty(), &mut bytes[from..]);
-        bytes.extend_from_slice(tag.expect("nothing stored nears the cipher's limit on length").as_ref());
-    }
-
-    /// Decrypts in place. `None` if the tag, at the end, is wrong.
-    pub fn open<'a>(&self, nonce: (u64, u32), sealed: &'a mut [u8]) -> Option<&'a mut [u8]> {
-        self.0.open_in_place(Self::nonce(nonce), Aad::empty(), sealed).ok()
-    }
-
-    /// With no nonce to store, which suits a text that names itself, as every row does.
-    pub fn seal_value(&self, value: &impl Serialize) -> Vec<u8> {
+    pub fn seal(&self, value: &impl Serialize) -> Vec<u8> {
         let mut bytes = encode(value);
-        self.seal((0, 0), &mut bytes, 0);
+        seal_in_place(&self.0, 0, &mut bytes, 0);
         bytes
     }
 
-    pub fn open_value<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
-        postcard::from_bytes(self.open((0, 0), &mut sealed.to_vec())?).ok()
+    pub fn open<T: DeserializeOwned>(&self, sealed: &[u8]) -> Option<T> {
+        postcard::from_bytes(self.0.open_in_place(nonce(0), Aad::empty(), &mut sealed.to_vec()).ok()?).ok()
+    }
+}
+
+/// For one write of content. No two chunks under it may have one `number`.
+pub struct ContentKey(LessSafeKey);
+
+impl ContentKey {
+    pub fn append_sealed(&self, number: u64, chunk: &[u8], to: &mut Vec<u8>) {
+        let from = to.len();
+        to.extend_from_slice(chunk);
+        seal_in_place(&self.0, number, to, from);
     }
 
-    fn nonce((high, low): (u64, u32)) -> Nonce {
-        Nonce::assume_unique_for_key(shorten((u128::from(high) << 32 | u128::from(low)).to_le_bytes()))
+    /// Decrypts in place, and says whether the tag at the end is right.
+    pub fn open(&self, number: u64, sealed: &mut [u8]) -> bool {
+        self.0.open_in_place(nonce(number), Aad::empty(), sealed).is_ok()
     }
 }
 
 pub struct Cipher {
     store_key: [u8; 32],
-    rows: Aead,
-    pub content: Aead,
+    rows: ValueKey,
+    content: [u8; 32],
     columns: [u8; 32],
 }
 
@@ -92,8 +106,8 @@ impl Cipher {
     fn new(store_key: [u8; 32]) -> Self {
         Self {
             store_key,
-            rows: Aead::derive("splitmesh 3 rows", &store_key),
-            content: Aead::derive("splitmesh 3 content", &store_key),
+            rows: ValueKey::derive("splitmesh 3 rows", &store_key),
+            content: blake3::derive_key("splitmesh 3 content", &store_key),
             columns: blake3::derive_key("splitmesh 3 columns", &store_key),
         }
     }
@@ -103,19 +117,24 @@ impl Cipher {
         if keyring.disk_key_id != key.id() {
             return Err(Error::WrongKey);
         }
-        key.wrapping().open_value(&keyring.wrapped).map(Self::new).ok_or_else(|| Error::checksum("the keyring"))
+        key.wrapping().open(&keyring.wrapped).map(Self::new).ok_or_else(|| Error::checksum("the keyring"))
     }
 
     pub fn keyring(&self, key: &DiskKey) -> Vec<u8> {
-        checksummed(&Keyring { disk_key_id: key.id(), wrapped: key.wrapping().seal_value(&self.store_key) })
+        checksummed(&Keyring { disk_key_id: key.id(), wrapped: key.wrapping().seal(&self.store_key) })
     }
 
     pub fn seal(&self, row: &impl Serialize) -> Vec<u8> {
-        self.rows.seal_value(row)
+        self.rows.seal(row)
     }
 
     pub fn unseal<T: DeserializeOwned>(&self, sealed: &[u8], what: &str) -> Result<T> {
-        self.rows.open_value(sealed).ok_or_else(|| Error::checksum(what))
+        self.rows.open(sealed).ok_or_else(|| Error::checksum(what))
+    }
+
+    /// `salt` is drawn afresh for each write, since a counter would repeat in a cloned machine.
+    pub fn content_key(&self, salt: [u8; 16]) -> ContentKey {
+        ContentKey(cipher_key(&AES_256_GCM, blake3::keyed_hash(&self.content, &salt).into()))
     }
 
     /// A column that finds the rows with this value, and says nothing else about it. No two columns have a `name` in common.

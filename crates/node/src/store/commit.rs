@@ -164,7 +164,7 @@ impl Commit<'_> {
         match self.execute("COMMIT", []) {
             Ok(_) => Ok(()),
             // The kernel took none of the write, so the log lacks the commit's end.
-            Err(error) if error.is_disk_full() => Err(error),
+            Err(error) if error.is_lack_of_room() => Err(error),
             Err(error) => {
                 let (cause, written) = (error.to_string(), mem::take(&mut self.written));
                 self.store.doubt = Some(Doubt { cause: cause.clone(), written });

@@ -1,6 +1,7 @@
 //! Creating and opening the SQLite file.
 
 use super::cipher::{Cipher, DiskKey};
+use super::error::is_lack_of_room;
 use super::{Error, Result};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags, Params, Row};
@@ -228,7 +229,6 @@ pub fn connect(dir: &Path) -> Result<Connection> {
 /// The last incarnation may have left a commit whose sync never came or failed, and this one is about to act on it. After
 /// a failed sync Linux keeps the pages but takes them for written, so only writing them again gets them to the disk.
 pub fn make_log_durable(dir: &Path) -> io::Result<()> {
-    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     let log = open_private(&dir.join(LOG_FILE))?;
     let (len, mut chunk) = (log.metadata()?.len(), vec![0; 64 << 10]);
     for offset in (0..len).step_by(chunk.len()) {
@@ -236,7 +236,7 @@ pub fn make_log_durable(dir: &Path) -> io::Result<()> {
         log.read_exact_at(&mut chunk, offset)?;
         match log.write_all_at(&chunk, offset) {
             // An office must start on a full disk, or nobody could collect the mail that fills it.
-            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge) => break,
+            Err(error) if is_lack_of_room(&error) => break,
             written => written?,
         }
     }

@@ -1,4 +1,4 @@
-use rusqlite::ErrorCode;
+use rusqlite::{ErrorCode, ffi};
 use splitmesh_protocol::store::Inconsistent;
 use std::io;
 
@@ -37,9 +37,18 @@ impl Error {
         Self::Damaged(format!("{of} fails its checksum"))
     }
 
-    pub(super) fn is_disk_full(&self) -> bool {
-        matches!(self, Self::Database(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull))
+    /// Call at once. SQLite names only ENOSPC, so a quota or a limit on size shows in `errno` alone.
+    pub(super) fn is_lack_of_room(&self) -> bool {
+        let Self::Database(error) = self else { return false };
+        match error.sqlite_error().map(|error| error.extended_code) {
+            Some(ffi::SQLITE_IOERR_WRITE) => is_lack_of_room(&io::Error::last_os_error()),
+            code => code == Some(ffi::SQLITE_FULL),
+        }
     }
+}
+
+pub(super) fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge)
 }
 
 impl From<Inconsistent> for Error {

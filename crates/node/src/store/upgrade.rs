@@ -105,6 +105,7 @@ impl Copy<'_> {
             body_len: old.content.body.len,
             received_at_ms: None,
             stored_by: old.stored_by,
+            sender_key: 0,
             in_doubt: old.redelivered,
             damaged,
         };

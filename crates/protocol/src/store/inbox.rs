@@ -42,8 +42,18 @@ pub fn deliver<T: Tables>(
     header.inbox_bytes += u64::from(body_len);
     let received_at_ms = Some(header.network_time(context.now).unwrap_or(context.wall_clock).as_millis() as u64);
     let (order, stored_by) = (header.received, context.incarnation);
-    let message =
-        Incoming { id, order, stream, position, body_len, received_at_ms, stored_by, in_doubt, damaged: false };
+    let message = Incoming {
+        id,
+        order,
+        stream,
+        position,
+        body_len,
+        received_at_ms,
+        stored_by,
+        sender_key: era.key,
+        in_doubt,
+        damaged: false,
+    };
     tables.insert_incoming(&message, content)
 }
 

@@ -1,11 +1,13 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
+use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
+use splitmesh_roster::PublicKey;
 use splitmesh_sharing::{Envelope, Key, Shape};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -57,6 +59,12 @@ pub struct Era {
     pub key: u64,
     #[n(1)]
     pub epoch: u32,
+}
+
+impl Era {
+    pub fn key_hash(key: PublicKey) -> u64 {
+        short_hash(&key.0)
+    }
 }
 
 /// One incarnation that this store has been through.
@@ -234,6 +242,8 @@ pub struct Incoming {
     /// For people to read, in milliseconds since 1970. `None` for mail from before protocol 2.
     pub received_at_ms: Option<u64>,
     pub stored_by: Incarnation,
+    /// [`Era::key_hash`] of the key that sent it. Zero for mail from before protocol 2.
+    pub sender_key: u64,
     /// Its sender said that an earlier incarnation may have shown it.
     pub in_doubt: bool,
     /// Its content failed its checksum, and is being fetched again.

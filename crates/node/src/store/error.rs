@@ -40,7 +40,7 @@ impl Error {
     /// Call at once. SQLite names only ENOSPC, so a quota or a limit on size shows in `errno` alone.
     pub(super) fn is_lack_of_room(&self) -> bool {
         let Self::Database(error) = self else { return false };
-        match error.sqlite_error().map(|error| error.extended_code) {
+        match error.sqlite_error().map(|error| error.extended_code.get()) {
             Some(ffi::SQLITE_IOERR_WRITE) => is_lack_of_room(&io::Error::last_os_error()),
             code => code == Some(ffi::SQLITE_FULL),
         }

@@ -7,7 +7,10 @@ use crate::parallel::SYNCS_AT_ONCE;
 use anyhow::{Context, Result, ensure};
 use connector::{ProvenConnector, Unproven};
 use serde::de::DeserializeOwned;
-use splitmesh_node::api::{Code, ErrorBody, Ids, InboxEntry, Message, Messages, Receipt};
+use splitmesh_node::api::{
+    BulletinReceipt, BulletinReport, Code, ErrorBody, Ids, InboxEntry, Message, Messages, Piece, Priority, Receipt,
+    State,
+};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
 use std::io::Read;
@@ -47,8 +50,18 @@ pub struct Draft<'a> {
     pub body: &'a [u8],
     pub filename: Option<&'a str>,
     pub content_type: Option<&'a str>,
+    pub subject: Option<&'a str>,
+    pub channel: Option<&'a str>,
+    pub priority: Option<Priority>,
     pub key: Option<&'a str>,
     pub deadline: Option<Duration>,
+}
+
+/// Where a list of the inbox starts, and which channel it keeps to.
+#[derive(Clone, Copy, Default)]
+pub struct InboxPlace<'a> {
+    pub after: Option<&'a str>,
+    pub channel: Option<&'a str>,
 }
 
 pub struct Client {
@@ -90,13 +103,29 @@ impl Client {
 
     /// Hands a message over, and returns the answer once it is durable.
     pub fn send(&self, draft: &Draft) -> Result<Receipt> {
-        let mut request = self.authorised(self.agent.post(self.url_of("messages"))).query("to", draft.to);
-        request = request.query_pairs(draft.filename.map(|name| ("filename", name)));
-        request = request.query_pairs(draft.deadline.map(|deadline| ("deadline_s", deadline.as_secs().to_string())));
-        for (name, value) in [("Content-Type", draft.content_type), ("Idempotency-Key", draft.key)] {
-            if let Some(value) = value {
-                request = request.header(name, value);
-            }
+        self.hand_over("messages", ("to", Some(draft.to)), draft)
+    }
+
+    /// The same, to all offices or to those of a site, in place of `draft.to`.
+    pub fn send_bulletin(&self, draft: &Draft, site: Option<&str>) -> Result<BulletinReceipt> {
+        self.hand_over("bulletins", ("site", site), draft)
+    }
+
+    fn hand_over<T: DeserializeOwned>(&self, path: &str, recipient: (&str, Option<&str>), draft: &Draft) -> Result<T> {
+        let deadline = draft.deadline.map(|deadline| deadline.as_secs().to_string());
+        let priority = draft.priority.map(priority_name);
+        let query = [
+            recipient,
+            ("filename", draft.filename),
+            ("content_type", draft.content_type),
+            ("subject", draft.subject),
+            ("channel", draft.channel),
+            ("priority", priority.as_deref()),
+            ("deadline_s", deadline.as_deref()),
+        ];
+        let mut request = self.authorised(self.agent.post(self.url_of(path))).query_pairs(given(query));
+        if let Some(key) = draft.key {
+            request = request.header("Idempotency-Key", key);
         }
         self.parse(self.answer(request.send(draft.body))?)
     }
@@ -106,15 +135,48 @@ impl Client {
         self.get(&path_of("messages", id)?, &[("wait_s", &wait.as_secs().to_string())])
     }
 
-    pub fn cancel(&self, id: &str) -> Result<Message> {
-        self.parse(self.answer(self.authorised(self.agent.delete(self.url_of(&path_of("messages", id)?))).call())?)
+    /// Calls `visit` for each sent message that passes the filter, in order.
+    pub fn for_each_sent(&self, filter: &[(&str, &str)], mut visit: impl FnMut(Message) -> Result<()>) -> Result<()> {
+        let mut after: Option<String> = None;
+        loop {
+            let paging = given([("limit", Some("10000")), ("after", after.as_deref())]);
+            let page: Messages<Message> = self.get("messages", &[filter, &paging].concat())?;
+            let Some(last) = page.messages.last() else { return Ok(()) };
+            after = Some(last.cursor.clone());
+            page.messages.into_iter().try_for_each(&mut visit)?;
+        }
     }
 
-    pub fn inbox(&self, after: Option<&str>, limit: usize, wait: Duration) -> Result<Vec<InboxEntry>> {
+    /// The pieces in a state of the file that `message` is a piece of.
+    pub fn pieces(&self, message: &Message, state: State) -> Result<Vec<(Piece, Message)>> {
+        let mut pieces = Vec::new();
+        if let Some(Piece { file, .. }) = message.piece() {
+            let filter = [("to", &*message.to), ("channel", &message.channel), ("state", &state.to_string())];
+            self.for_each_sent(&filter, |other| {
+                pieces.extend(other.piece().filter(|piece| piece.file == file).map(|piece| (piece, other)));
+                Ok(())
+            })?;
+        }
+        Ok(pieces)
+    }
+
+    pub fn cancel(&self, id: &str) -> Result<Message> {
+        self.delete(&path_of("messages", id)?)
+    }
+
+    pub fn bulletin(&self, id: &str) -> Result<BulletinReport> {
+        self.get(&format!("bulletins/{id}"), &[])
+    }
+
+    pub fn cancel_bulletin(&self, id: &str) -> Result<BulletinReport> {
+        self.delete(&format!("bulletins/{id}"))
+    }
+
+    pub fn inbox(&self, from: InboxPlace, limit: usize, wait: Duration) -> Result<Vec<InboxEntry>> {
         let (limit, wait) = (limit.to_string(), wait.as_secs().to_string());
-        let mut query = vec![("limit", limit.as_str()), ("wait_s", &wait)];
-        query.extend(after.map(|cursor| ("after", cursor)));
-        Ok(self.get::<Messages<InboxEntry>>("inbox", &query)?.messages)
+        let query =
+            [("limit", Some(&*limit)), ("wait_s", Some(&wait)), ("after", from.after), ("channel", from.channel)];
+        Ok(self.get::<Messages<InboxEntry>>("inbox", &given(query))?.messages)
     }
 
     pub fn content(&self, id: &str) -> Result<Vec<u8>> {
@@ -137,6 +199,10 @@ impl Client {
 
     pub fn stream(&self, path: &str, query: &[(&str, &str)]) -> Result<impl Read + use<>> {
         self.answer(self.authorised(self.agent.get(self.url_of(path))).query_pairs(query.iter().copied()).call())
+    }
+
+    fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.parse(self.answer(self.authorised(self.agent.delete(self.url_of(path))).call())?)
     }
 
     fn url_of(&self, path: &str) -> String {
@@ -190,6 +256,18 @@ pub fn may_pass(error: &anyhow::Error) -> bool {
 
 pub fn code_of(error: &anyhow::Error) -> Option<Code> {
     if let Some(Error::Refused(refusal)) = error.downcast_ref() { Some(refusal.error) } else { None }
+}
+
+pub fn is_bulletin(id: &str) -> bool {
+    id.strip_prefix("b-").is_some_and(|rest| rest.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
+}
+
+pub fn priority_name(priority: Priority) -> String {
+    format!("{priority:?}").to_lowercase()
+}
+
+fn given<'a>(query: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Vec<(&'a str, &'a str)> {
+    query.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
 }
 
 fn path_of(collection: &str, id: &str) -> Result<String> {

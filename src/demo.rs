@@ -1,6 +1,6 @@
 //! `splitmesh demo`.
 
-use crate::client::{Client, Draft};
+use crate::client::{Client, Draft, InboxPlace};
 use crate::describe;
 use crate::local::{Interrupt, Layout, Network, Size};
 use crate::output::{self, say};
@@ -79,7 +79,7 @@ impl Demo {
         let ms = started.elapsed().as_millis();
         drop(progress);
 
-        let inbox = recipient.inbox(None, 2, Duration::ZERO)?;
+        let inbox = recipient.inbox(InboxPlace::default(), 2, Duration::ZERO)?;
         ensure!(inbox.len() == 1 && inbox[0].id == message.id, "{to} does not hold exactly the message sent");
         ensure!(recipient.content(&message.id)? == body, "{to} got other bytes than {from} sent");
         recipient.collect([&message.id])?;

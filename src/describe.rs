@@ -1,21 +1,48 @@
 //! A sent message's state and exposure, for a person to read.
 
 use crate::output::plain;
-use splitmesh_node::api::{ExposureView, Message};
+use splitmesh_node::api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, State};
 
 const BAR_WIDTH: usize = 40;
 
 /// Such as `waiting (no_safe_plan)`.
 pub fn state(message: &Message) -> String {
-    let doubt = if message.maybe_delivered { ", but it may have been delivered" } else { "" };
-    match &message.reason {
-        Some(reason) => format!("{} ({reason}){doubt}", message.state),
-        None => format!("{}{doubt}", message.state),
-    }
+    standing(message.state, &message.reason, message.maybe_delivered)
+}
+
+fn standing(state: State, reason: &Option<String>, maybe_delivered: bool) -> String {
+    let doubt = if maybe_delivered { ", but it may have been delivered" } else { "" };
+    reason.as_ref().map_or_else(|| format!("{state}{doubt}"), |reason| format!("{state} ({reason}){doubt}"))
 }
 
 pub fn message(message: &Message) -> String {
-    format!("{} to {}: {}", message.id, plain(&message.to), state(message))
+    let labels = labels(&message.channel, message.priority, message.subject.as_deref());
+    format!("{} to {}{labels}: {}", message.id, plain(&message.to), state(message))
+}
+
+/// Such as ` [security] [urgent] "Road closed"`. Defaults are left out.
+pub fn labels(channel: &str, priority: Priority, subject: Option<&str>) -> String {
+    let labels = [
+        (channel != DEFAULT_CHANNEL).then(|| format!(" [{}]", plain(channel))),
+        (priority != Priority::default()).then(|| format!(" [{}]", crate::client::priority_name(priority))),
+        subject.map(|subject| format!(" \"{}\"", plain(subject))),
+    ];
+    labels.into_iter().flatten().collect()
+}
+
+/// Such as `3 waiting, 2997 collected`.
+pub fn counts(report: &BulletinReport) -> String {
+    report.counts.iter().map(|(state, count)| format!("{count} {state}")).collect::<Vec<_>>().join(", ")
+}
+
+/// The counts, and a line for each office that does not have it.
+pub fn bulletin(report: &BulletinReport) -> String {
+    let has_it =
+        |state, reason: &Option<String>| matches!(state, State::Delivered | State::Collected) && reason.is_none();
+    let lacking = report.recipients.iter().filter(|each| !has_it(each.state, &each.reason));
+    let lines = lacking
+        .map(|each| format!("\n  {}: {}", plain(&each.to), standing(each.state, &each.reason, each.maybe_delivered)));
+    format!("{}: {}{}", report.id, counts(report), lines.collect::<String>())
 }
 
 /// A bar for each operator, drawn against the cap.

@@ -4,24 +4,26 @@ mod files;
 mod items;
 
 use crate::client::{self, Client, LONGEST_WAIT, OfficeDir};
-use crate::exit;
 use crate::output::{self, plain, say};
+use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
 use files::OutFolder;
 use indicatif::{HumanBytes, ProgressBar};
 use items::{Item, Scan};
-use splitmesh_node::api::{InboxEntry, Piece};
+use splitmesh_node::api::{Code, InboxEntry, Piece};
 use splitmesh_node::folder::Folder;
 use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const LISTED_AT_ONCE: usize = 10_000;
 const SAVED_AT_ONCE: usize = 256;
 const PAUSE: Duration = Duration::from_secs(1);
+/// For a damaged message to be fetched again, unless told to wait.
+const HEALING: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,6 +32,9 @@ pub struct Args {
     /// Write every message to a file of its own in this folder, and print the paths
     #[arg(long, value_name = "FOLDER", value_hint = clap::ValueHint::DirPath)]
     out: Option<PathBuf>,
+    /// Only messages on this channel [default: all]
+    #[arg(long, value_name = "NAME")]
+    channel: Option<String>,
     /// Keep running, and take each message as it arrives
     #[arg(long)]
     follow: bool,
@@ -57,6 +62,7 @@ struct Reader {
     client: Client,
     mode: Mode,
     json: bool,
+    channel: Option<String>,
     /// Locked while taking messages, so that two readers of one office never take the same one.
     turn: File,
     scan: Scan,
@@ -71,10 +77,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return discard(&client, id);
     }
     let mut reader = Reader::open(client, &args)?;
-    let mut was_reached = false;
+    let (mut was_reached, mut damage_met) = (false, None);
     loop {
         let patient = args.follow || (args.wait && reader.taken == 0);
+        let mut may_heal = || damage_met.get_or_insert_with(Instant::now).elapsed() < HEALING;
         match reader.round(patient) {
+            Ok(0) if reader.scan.damaged().count() > 0 && (patient || may_heal()) => std::thread::sleep(PAUSE),
+            // The office has waited for it, and will now list it as damaged.
+            Err(error) if client::code_of(&error) == Some(Code::Corrupt) && (patient || may_heal()) => {
+                std::thread::sleep(PAUSE);
+            }
             Ok(0) if !patient => break,
             Ok(1) if matches!(reader.mode, Mode::Pipe) && !args.follow => break,
             Ok(_) => was_reached = true,
@@ -86,27 +98,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     reader.progress.finish_and_clear();
-    let is_piped = matches!(reader.mode, Mode::Pipe);
-    if !is_piped || reader.taken == 0 {
-        reader.scan.partial().for_each(|item| eprintln!("Not whole yet: {}", describe(item)));
-    }
-    match reader.mode {
-        _ if reader.taken == 0 && reader.scan.partial().count() == 0 => eprintln!("The inbox is empty."),
-        Mode::List if !args.peek => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
-        _ => {}
-    }
-    // In a pipe, only the code can tell no message from an empty one.
-    Ok(if is_piped && reader.taken == 0 { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS })
+    Ok(reader.say_what_is_left(args.peek))
 }
 
 fn discard(client: &Client, id: &str) -> Result<ExitCode> {
-    let (mut scan, is_it) = (Scan::default(), |item: &&Item| item.ids.iter().any(|each| each == id));
+    let (mut scan, is_it) = (Scan::for_listing(None), |item: &&Item| item.ids.iter().any(|each| each == id));
     loop {
         let items = scan.next(client, LISTED_AT_ONCE)?;
         let is_end = items.is_empty();
         if let Some(item) = items.iter().chain(scan.partial().filter(|_| is_end)).find(is_it) {
             client.collect(&item.ids)?;
-            say!("Discarded {}", describe(item));
+            say!("Discarded {}", summary(item));
             return Ok(ExitCode::SUCCESS);
         }
         ensure!(!is_end, "{} is not in the inbox", plain(id));
@@ -124,7 +126,31 @@ impl Reader {
         let turn = File::open(Folder::at(&args.office.dir).token_path())?;
         // A spinner would garble what the other end of a pipe prints.
         let progress = if matches!(mode, Mode::Pipe) { ProgressBar::hidden() } else { output::spinner("") };
-        Ok(Self { client, mode, json: args.json, turn, scan: Scan::default(), progress, taken: 0, taken_bytes: 0 })
+        let (channel, scan) = (args.channel.clone(), Scan::for_listing(args.channel.clone()));
+        Ok(Self { client, mode, json: args.json, channel, turn, scan, progress, taken: 0, taken_bytes: 0 })
+    }
+
+    fn say_what_is_left(&self, is_peeking: bool) -> ExitCode {
+        let is_piped = matches!(self.mode, Mode::Pipe);
+        if is_piped && self.taken > 0 {
+            return ExitCode::SUCCESS;
+        }
+        self.scan.partial().for_each(|item| eprintln!("Not whole yet: {}", summary(item)));
+        for InboxEntry { id, from, .. } in self.scan.damaged() {
+            eprintln!(
+                "{id} is damaged on this disk, and is being fetched again from {}. Later mail of its channel waits \
+                for it: try again later, or give it up with --discard.",
+                plain(from)
+            );
+        }
+        let has_damage = self.scan.damaged().count() > 0;
+        match self.mode {
+            _ if self.taken == 0 && self.scan.partial().count() == 0 && !has_damage => eprintln!("The inbox is empty."),
+            Mode::List if !is_peeking => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
+            _ => {}
+        }
+        // In a pipe, only the code can tell no message from an empty one.
+        if is_piped || has_damage { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS }
     }
 
     /// Takes what is in the inbox, up to a limit, and returns how many that was.
@@ -133,7 +159,7 @@ impl Reader {
         self.taken += items.len() as u64;
         self.taken_bytes += items.iter().map(|item| u64::from(item.entry.bytes)).sum::<u64>();
         let so_far = format!("{}, {}", output::count(self.taken, "message"), HumanBytes(self.taken_bytes));
-        if !items.is_empty() || !patient {
+        if !items.is_empty() || !patient || self.scan.damaged().count() > 0 {
             self.progress.set_message(so_far);
             return Ok(items.len());
         }
@@ -144,7 +170,7 @@ impl Reader {
             output::show_as_bar(&self.progress, come.min(whole), whole);
         }
         self.progress.set_message(format!("{so_far}; waiting"));
-        let waited = self.client.inbox(self.scan.cursor.as_deref(), 1, LONGEST_WAIT);
+        let waited = self.client.inbox(self.scan.place(), 1, LONGEST_WAIT);
         output::show_as_spinner(&self.progress);
         match waited {
             Err(error) if !client::is_unreachable(&error) => Err(error),
@@ -167,7 +193,7 @@ impl Reader {
     fn take_in_turn(&mut self) -> Result<Vec<Item>> {
         let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
         // Another reader may have taken what the last scan saw.
-        self.scan = Scan::default();
+        self.scan = Scan::for_reading(self.channel.clone());
         let mut items = self.scan.next(&self.client, wanted)?;
         items.truncate(wanted);
         match &self.mode {
@@ -189,7 +215,16 @@ impl Reader {
         if out.metadata()?.is_file() {
             out.sync_all().context("cannot sync the message, so it is kept")?;
         }
+        self.warn_if_revoked(item);
         self.client.collect(&item.ids)
+    }
+
+    fn warn_if_revoked(&self, Item { entry, .. }: &Item) {
+        if entry.sender_revoked {
+            self.progress.suspend(|| {
+                eprintln!("{} is from {}, whose key has since been revoked.", entry.id, plain(&entry.from))
+            });
+        }
     }
 
     fn save(&self, folder: &OutFolder, mut items: Vec<Item>) -> Result<Vec<Item>> {
@@ -208,6 +243,7 @@ impl Reader {
         if !items.is_empty() {
             self.client.collect(items.iter().flat_map(|item| &item.ids))?;
             self.print(items.iter().zip(paths.iter().map(|path| Some(path.as_path()))))?;
+            items.iter().for_each(|item| self.warn_if_revoked(item));
         }
         outcome.map(|()| items)
     }
@@ -234,18 +270,22 @@ fn line(item: &Item, path: Option<&Path>, json: bool) -> Result<String> {
     Ok(match path {
         _ if json => serde_json::to_string(&Row { entry: &item.entry, path })?,
         Some(path) => path.display().to_string(),
-        None => describe(item),
+        None => summary(item),
     })
 }
 
-fn describe(item: &Item) -> String {
+fn summary(item: &Item) -> String {
     let entry = &item.entry;
     let (name, size) = (plain(entry.filename.as_deref().unwrap_or("-")), HumanBytes(entry.bytes.into()).to_string());
     let notes = [
         (!item.is_whole()).then(|| format!("{} of {} pieces", item.parts.len(), item.count)),
+        entry.damaged.then(|| "damaged, and being fetched again".into()),
         entry.sender_revoked.then(|| "its sender has been revoked".into()),
         entry.redelivered.then(|| "may have been shown before".into()),
     ];
     let notes: String = notes.iter().flatten().map(|note| format!("  ({note})")).collect();
-    format!("{}  from {}  {size:>10}  {name}{notes}", entry.id, plain(&entry.from))
+    let labels = describe::labels(&entry.channel, entry.priority, entry.subject.as_deref());
+    let sent =
+        entry.sent_at.as_ref().and_then(|time| time.get(..16)).map_or_else(String::new, |time| format!("  {time}Z"));
+    format!("{}{sent}  from {}  {size:>10}  {name}{labels}{notes}", entry.id, plain(&entry.from))
 }

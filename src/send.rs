@@ -1,16 +1,17 @@
 //! `splitmesh send` and `splitmesh cancel`.
 
+mod bulletin;
 mod input;
 mod pieces;
 
 use crate::client::{self, Client, Draft, OfficeDir};
 use crate::output::{self, say};
 use crate::{describe, exit};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::{HumanBytes, ProgressBar};
 use input::Input;
 use pieces::Transfer;
-use splitmesh_node::api::{Message, Piece, Receipt};
+use splitmesh_node::api::{Code, Message, Piece, Priority, Receipt, State, parse_name};
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -19,12 +20,19 @@ use std::time::{Duration, Instant};
 const POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("recipient").required(true))]
 pub struct Args {
     #[command(flatten)]
     office: OfficeDir,
     /// The recipient's name
-    #[arg(long, value_name = "NAME")]
-    to: String,
+    #[arg(long, value_name = "NAME", group = "recipient")]
+    to: Option<String>,
+    /// Send a bulletin, of 8 MiB at most, to all other offices
+    #[arg(long, group = "recipient")]
+    to_all: bool,
+    /// Send a bulletin to the other offices of a site
+    #[arg(long, value_name = "SITE", group = "recipient")]
+    to_site: Option<String>,
     /// The file to send, 2 GiB at most [default: standard input, also written as -]
     file: Option<PathBuf>,
     /// Wait until it is delivered (exit 0) or has failed (exit 4)
@@ -39,6 +47,15 @@ pub struct Args {
     /// Give the message up after this long, such as 90, 10m or 2d [default: 7d]
     #[arg(long, value_name = "D", value_parser = parse_duration)]
     deadline: Option<Duration>,
+    /// A line that the recipient sees in its inbox
+    #[arg(long, value_name = "TEXT")]
+    subject: Option<String>,
+    /// Messages keep their order within one channel and priority [default: default]
+    #[arg(long, value_name = "NAME")]
+    channel: Option<String>,
+    /// urgent, normal or bulk [default: normal, and bulk for a bulletin]
+    #[arg(long, value_name = "P", value_parser = parse_name::<Priority>)]
+    priority: Option<Priority>,
     /// The file name that the recipient sees [default: FILE's]
     #[arg(long, value_name = "NAME")]
     filename: Option<String>,
@@ -48,6 +65,17 @@ pub struct Args {
     /// Print one JSON object in place of the id: on acceptance, or with --wait at the end
     #[arg(long)]
     json: bool,
+}
+
+impl Args {
+    fn print_receipt(&self, id: &str, receipt: &impl serde::Serialize) -> Result<()> {
+        match (self.json, self.wait) {
+            (false, _) => say!("{id}"),
+            (true, false) => output::json(receipt)?,
+            (true, true) => {}
+        }
+        Ok(())
+    }
 }
 
 #[derive(clap::Args)]
@@ -68,9 +96,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let own_name = file.filter(|path| path.is_file()).and_then(Path::file_name).map(|name| name.to_string_lossy());
     let filename = args.filename.as_deref().or(own_name.as_deref());
     let content_type = args.content_type.as_deref().or_else(|| mime_guess::from_path(filename?).first_raw());
-    let key = args.key.as_deref();
-    let draft = Draft { to: &args.to, body: &[], filename, content_type, key, deadline: args.deadline };
+    let draft = Draft {
+        to: args.to.as_deref().unwrap_or_default(),
+        body: &[],
+        filename,
+        content_type,
+        subject: args.subject.as_deref(),
+        channel: args.channel.as_deref(),
+        priority: args.priority,
+        key: args.key.as_deref(),
+        deadline: args.deadline,
+    };
     match input {
+        Input::Message(body) if args.to.is_none() => bulletin::send(&client, &Draft { body: &body, ..draft }, &args),
+        Input::Large(_) if args.to.is_none() => bail!("a bulletin is at most 8 MiB"),
         Input::Message(body) => {
             let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
             let receipt = client.send(&Draft { body: &body, ..draft })?;
@@ -97,11 +136,7 @@ fn report(
     progress: impl FnOnce() -> ProgressBar,
 ) -> Result<ExitCode> {
     let last = receipts.last().expect("every send has a receipt");
-    match (args.json, args.wait) {
-        (false, _) => say!("{}", last.id),
-        (true, false) => output::json(last)?,
-        (true, true) => {}
-    }
+    args.print_receipt(&last.id, last)?;
     if !args.wait {
         return Ok(ExitCode::SUCCESS);
     }
@@ -145,7 +180,21 @@ fn wait(client: &Client, id: &str, is_late: impl Fn() -> bool, progress: &Progre
 }
 
 pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
-    let message = Client::open(&args.office.dir)?.cancel(&args.id)?;
+    let client = Client::open(&args.office.dir)?;
+    if client::is_bulletin(&args.id) {
+        return bulletin::cancel(&client, &args.id, args.json);
+    }
+    let before = client.message(&args.id, Duration::ZERO)?;
+    let message = client.cancel(&args.id)?;
+    // The rest of a file is of no use without this piece. The latest go first, since the earliest are moving.
+    for state in [State::Waiting, State::Sending] {
+        for (_, piece) in client.pieces(&before, state)?.iter().rev() {
+            match client.cancel(&piece.id) {
+                Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),
+                _ => {}
+            }
+        }
+    }
     if args.json {
         output::json(&message)?;
     } else {

@@ -1,11 +1,12 @@
 //! `splitmesh status`.
 
-use crate::client::{Client, OfficeDir};
+use crate::client::{self, Client, OfficeDir};
 use crate::describe;
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_node::api::{Message, Messages, Status};
+use splitmesh_node::api::{Message, State, Status};
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -15,11 +16,14 @@ const STATES: [&str; 6] = ["waiting", "sending", "overdue", "delivered", "collec
 pub struct Args {
     #[command(flatten)]
     office: OfficeDir,
-    /// A sent message's id, to show its state and exposure instead
+    /// A sent message's id, to show its state and exposure instead; or a bulletin's, to show who lacks it
     id: Option<String>,
     /// List the sent messages in this state instead
     #[arg(long, conflicts_with = "id", value_parser = STATES)]
     state: Option<String>,
+    /// With --state, only those on this channel
+    #[arg(long, value_name = "NAME", requires = "state")]
+    channel: Option<String>,
     /// Print JSON: one object, or with --state one a line
     #[arg(long)]
     json: bool,
@@ -42,17 +46,25 @@ pub fn has_tried_its_links(status: &Status) -> bool {
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = Client::open(&args.office.dir)?;
     match (&args.id, &args.state) {
+        (Some(id), _) if client::is_bulletin(id) && args.json => output::json(&client.bulletin(id)?)?,
+        (Some(id), _) if client::is_bulletin(id) => say!("{}", describe::bulletin(&client.bulletin(id)?)),
         (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
-        (Some(id), _) => show_message(&client.message(id, Duration::ZERO)?)?,
-        (None, Some(state)) => list(&client, state, args.json)?,
+        (Some(id), _) => show_message(&client, &client.message(id, Duration::ZERO)?)?,
+        (None, Some(state)) => list(&client, state, &args)?,
         (None, None) if args.json => output::json(&client.get::<Status>("status", &[])?)?,
         (None, None) => show_office(&client.get("status", &[])?)?,
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn show_message(message: &Message) -> Result<()> {
+fn show_message(client: &Client, message: &Message) -> Result<()> {
     say!("{}", describe::message(message));
+    if let Some(piece) = message.piece() {
+        let delivered: BTreeSet<_> =
+            client.pieces(message, State::Delivered)?.iter().map(|each| each.0.index).collect();
+        let (size, pieces, delivered) = (HumanBytes(piece.size), piece.count(), delivered.len());
+        say!("It is one of {pieces} pieces of a file of {size}. {delivered} of them are in the recipient's inbox.");
+    }
     match &message.exposure {
         Some(exposure) => say!("{}", describe::picture(exposure)),
         None => say!("This office has no record of any share of it leaving."),
@@ -60,22 +72,13 @@ fn show_message(message: &Message) -> Result<()> {
     Ok(())
 }
 
-fn list(client: &Client, state: &str, json: bool) -> Result<()> {
-    let mut after: Option<String> = None;
-    loop {
-        let mut query = vec![("state", state), ("limit", "10000")];
-        query.extend(after.as_deref().map(|cursor| ("after", cursor)));
-        let page: Messages<Message> = client.get("messages", &query)?;
-        for message in &page.messages {
-            if json {
-                output::json(message)?;
-            } else {
-                say!("{}", describe::message(message));
-            }
-        }
-        let Some(cursor) = page.messages.last().map(|message| &message.cursor) else { return Ok(()) };
-        after = Some(cursor.to_owned());
-    }
+fn list(client: &Client, state: &str, args: &Args) -> Result<()> {
+    let mut filter = vec![("state", state)];
+    filter.extend(args.channel.as_deref().map(|channel| ("channel", channel)));
+    client.for_each_sent(&filter, |message| {
+        say!("{}", if args.json { serde_json::to_string(&message)? } else { describe::message(&message) });
+        Ok(())
+    })
 }
 
 fn show_office(status: &Status) -> Result<()> {
@@ -96,6 +99,12 @@ fn show_office(status: &Status) -> Result<()> {
     for operator in &office.operators {
         let (name, relays, up, down) = (plain(&operator.name), operator.relays, operator.links_up, operator.links_down);
         say!("{name:width$}  {relays:>6}  {up:>6}  {down:>4}  {:>10}", operator.bad_shares);
+    }
+    if let Some(cause) = &status.roster_error {
+        say!("warning: changes to the roster are in force, but not saved: {}", plain(cause));
+    }
+    if let Some(cause) = &store.disk_refusal {
+        say!("warning: a message has just been refused for lack of disk: {}", plain(cause));
     }
     for warning in warnings {
         say!("warning: {} ({})", plain(&warning.message), count(warning.count, "time"));

@@ -81,6 +81,11 @@ fn pieces_that_failed_are_sent_again_and_a_key_sends_a_file_once() {
     let ids = [(); 2].map(|()| sender.send(recipient, &body, &["--key", "map"]));
     assert!(ids[0] == ids[1] && sent(sender).len() == 4 + 3);
     run(&mut sender.command(&["send", "--to", &recipient.name, "--key", "map"]), &body[1..]).fails_with("other bytes");
+
+    assert!(sender.run(&["status", &ids[0]]).ok().stdout().contains("one of 3 pieces of a file of 12.00 MiB. 0 of"));
+    sender.run(&["cancel", &ids[0]]).ok();
+    let failed = sent(sender).iter().map(|piece| piece["state"] == "failed").collect::<Vec<_>>();
+    assert_eq!(failed, [false, true, false, false, true, true, true], "all of that file, and no other");
 }
 
 #[test]

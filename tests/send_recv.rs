@@ -231,6 +231,74 @@ fn a_token_works_from_its_creation_until_it_is_revoked() {
 }
 
 #[test]
+fn channels_priorities_and_subjects_reach_the_reader() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    sender.send(recipient, b"plain", &["--wait"]);
+    let options = ["--wait", "--channel", "security", "--priority", "urgent", "--subject", "Road\x1b closed"];
+    let id = sender.send(recipient, b"alert", &options);
+    let labels = "[security] [urgent] \"Road\u{fffd} closed\"";
+    assert!(recipient.run(&["recv", "--peek"]).ok().stdout().ends_with(labels));
+    let listed = sender.run(&["status", "--state", "delivered", "--channel", "security"]).ok().stdout();
+    assert_eq!(listed, format!("{id} to {} {labels}: delivered", recipient.name));
+    assert_eq!(recipient.run(&["recv", "--channel", "security"]).ok().stdout(), "alert");
+    recipient.run(&["recv", "--channel", "security"]).code(5);
+    sender.run(&["send", "--to", &recipient.name, "--priority", "high"]).code(2);
+}
+
+#[test]
+fn a_bulletin_reports_who_lacks_it() {
+    let network = Network::up(3, 48);
+    let [sender, near, away] = &network.offices[..] else { unreachable!() };
+    away.kill();
+    let send = |options: &[&str]| run(sender.command(&["send", "--to-all", "--key", "k"]).args(options), b"curfew");
+    let id = send(&["--wait", "--timeout", "1"]).code(5).stdout();
+    assert_eq!(near.run(&["recv", "--wait"]).ok().stdout(), "curfew");
+    let status = || Some(sender.run(&["status", &id]).ok().stdout()).filter(|shown| shown.contains("1 collected"));
+    let shown = common::eventually("one has it", status);
+    assert!(shown.contains(&format!("{}: waiting", away.name)) && !shown.contains(&near.name), "{shown}");
+
+    let _back = away.start();
+    assert_eq!(send(&["--wait"]).ok().stdout(), id);
+    assert_eq!(away.run(&["recv"]).ok().stdout(), "curfew");
+    sender.run(&["send", "--to-site", "nowhere"]).fails_with("no other office is at the site");
+    sender.run(&["send", "--to-all", "--to", &near.name]).code(2);
+}
+
+#[test]
+fn a_damaged_message_holds_up_only_its_own_channel_and_is_read_once_it_has_healed() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let (large, out) = (seeded_bytes(1, 1 << 20), network.path("out"));
+    sender.send(recipient, &large, &["--wait"]);
+    sender.send(recipient, b"second", &["--wait"]);
+    sender.send(recipient, b"elsewhere", &["--wait", "--channel", "stock"]);
+    sender.kill();
+    // The large message takes up nearly all of what has been written to the file.
+    let bodies = fs::File::options().write(true).open(recipient.dir.join("data/bodies")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&bodies, b"rot", 1 << 19).unwrap();
+
+    let saved = |ran: common::Ran| ran.stdout().lines().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>();
+    let first_try = recipient.run(&["recv", "--out", &out]).code(5);
+    assert!(first_try.stderr().contains("being fetched again from office-1"), "{}", first_try.stderr());
+    assert_eq!(saved(first_try), [b"elsewhere"]);
+    let _sender = sender.start();
+    assert!(saved(recipient.run(&["recv", "--wait", "--out", &out]).ok()) == [&large[..], b"second"]);
+}
+
+#[test]
+fn an_office_that_the_relays_turn_away_as_revoked_refuses_mail_and_says_why() {
+    let network = Network::small();
+    let (other, revoked) = network.pair();
+    let mut revoke = splitmesh();
+    revoke.args(["delegate", "revoke", "--dir", &network.path("keys/delegate"), &revoked.name, "--office"]);
+    run(revoke.arg(&other.dir), b"").ok();
+    let status = || Some(()).filter(|()| revoked.run(&["status"]).ok().stdout().contains("has been revoked"));
+    common::eventually("its status says so", status);
+    revoked.run(&["send", "--to", &other.name]).fails_with("revoked");
+}
+
+#[test]
 fn recv_can_wait_for_a_message() {
     let network = Network::small();
     let (sender, recipient) = network.pair();

@@ -1,8 +1,8 @@
 //! The inbox as a reader wants it: the pieces of a large file are one item, which is ready once all have come.
 
-use crate::client::Client;
+use crate::client::{Client, InboxPlace};
 use anyhow::Result;
-use splitmesh_node::api::{InboxEntry, Piece};
+use splitmesh_node::api::{InboxEntry, Piece, Priority};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -27,19 +27,39 @@ impl Item {
 }
 
 /// One pass through the inbox, in order of delivery.
-#[derive(Default)]
 pub struct Scan {
-    pub cursor: Option<String>,
+    channel: Option<String>,
+    cursor: Option<String>,
     /// By sender, channel, file and size.
     partial: BTreeMap<(String, String, u128, u64), Item>,
+    /// By sender, channel and priority. It is `None` for a scan that only lists.
+    damaged: Option<BTreeMap<(String, String, Priority), InboxEntry>>,
 }
 
 impl Scan {
+    /// Passes over nothing.
+    pub fn for_listing(channel: Option<String>) -> Self {
+        Self { channel, cursor: None, partial: BTreeMap::new(), damaged: None }
+    }
+
+    /// Passes over each damaged message, and over what must be read after it.
+    pub fn for_reading(channel: Option<String>) -> Self {
+        Self { damaged: Some(BTreeMap::new()), ..Self::for_listing(channel) }
+    }
+
+    pub fn place(&self) -> InboxPlace<'_> {
+        InboxPlace { after: self.cursor.as_deref(), channel: self.channel.as_deref() }
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = &InboxEntry> {
+        self.damaged.iter().flat_map(BTreeMap::values)
+    }
+
     /// The next whole items: at least `wanted`, unless the inbox ends first.
     pub fn next(&mut self, client: &Client, wanted: usize) -> Result<Vec<Item>> {
         let (mut items, mut page) = (Vec::new(), wanted.max(FIRST_PAGE));
         loop {
-            let entries = client.inbox(self.cursor.as_deref(), page, Duration::ZERO)?;
+            let entries = client.inbox(self.place(), page, Duration::ZERO)?;
             let is_last = entries.len() < page;
             self.cursor = entries.last().map(|entry| entry.cursor.clone()).or(self.cursor.take());
             items.extend(entries.into_iter().filter_map(|entry| self.add(entry)));
@@ -56,6 +76,13 @@ impl Scan {
     }
 
     fn add(&mut self, entry: InboxEntry) -> Option<Item> {
+        if let Some(damaged) = self.damaged.as_mut().filter(|damaged| entry.damaged || !damaged.is_empty()) {
+            let stream = (entry.from.clone(), entry.channel.clone(), entry.priority);
+            if entry.damaged || damaged.contains_key(&stream) {
+                damaged.entry(stream).or_insert(entry);
+                return None;
+            }
+        }
         let id = entry.id.clone();
         let Some(piece) = Piece::of(entry.content_type.as_deref(), entry.bytes) else {
             return Some(Item { entry, parts: [(0, id.clone())].into(), ids: vec![id], count: 1 });
@@ -65,6 +92,8 @@ impl Scan {
         let (mut parts, mut ids) = Default::default();
         if let Some(earlier) = self.partial.remove(&key) {
             entry.redelivered |= earlier.entry.redelivered;
+            entry.damaged |= earlier.entry.damaged;
+            entry.sender_revoked |= earlier.entry.sender_revoked;
             (parts, ids) = (earlier.parts, earlier.ids);
         }
         let mut item = Item { entry, parts, ids, count };

@@ -1,5 +1,6 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
+use super::piece::Piece;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
@@ -65,6 +66,11 @@ pub struct Message {
 }
 
 impl Message {
+    /// `None` once it has settled, since its content type is then erased.
+    pub fn piece(&self) -> Option<Piece> {
+        Piece::of(self.content_type.as_deref(), self.bytes)
+    }
+
     pub fn has_arrived(&self) -> bool {
         matches!(self.state, State::Delivered | State::Collected)
     }

@@ -87,7 +87,7 @@ fn show_office(status: &Status) -> Result<()> {
     let waiting = match office.undelivered {
         0 => "none waits to be delivered".to_owned(),
         n => format!(
-            "{n} undelivered, the oldest for at least {}",
+            "{n} undelivered, the longest stall being {}",
             HumanDuration(Duration::from_secs(office.oldest_waiting_s as u64))
         ),
     };

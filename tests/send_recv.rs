@@ -293,7 +293,11 @@ fn an_office_that_the_relays_turn_away_as_revoked_refuses_mail_and_says_why() {
     let mut revoke = splitmesh();
     revoke.args(["delegate", "revoke", "--dir", &network.path("keys/delegate"), &revoked.name, "--office"]);
     run(revoke.arg(&other.dir), b"").ok();
-    let status = || Some(()).filter(|()| revoked.run(&["status"]).ok().stdout().contains("has been revoked"));
+    let status = || {
+        Some(()).filter(|()| {
+            revoked.run(&["status"]).ok().stdout().contains("cannot send now: this office's key has been revoked")
+        })
+    };
     common::eventually("its status says so", status);
     revoked.run(&["send", "--to", &other.name]).fails_with("revoked");
 }

@@ -27,7 +27,7 @@ impl Code {
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Self::Busy | Self::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Busy | Self::StandingDown | Self::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutboxFull | Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
         }
     }

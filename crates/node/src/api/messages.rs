@@ -42,7 +42,8 @@ type Standing = (State, Option<&'static str>);
 async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     let pending: Vec<_> = rows.iter().filter(|row| row.progress == Progress::Pending).map(|row| row.id).collect();
     let mut activities = Vec::new();
-    if !pending.is_empty() && !api.is_revoked() {
+    let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
+    if !pending.is_empty() && barred.is_none() {
         activities =
             api.office.ask(move |office, _, _| pending.iter().map(|&id| office.activity(id)).collect()).await?;
     }
@@ -51,7 +52,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
         Progress::Pending => match activities.next() {
             Some(Activity::Waiting(reason)) => (State::Waiting, Some(reason.code())),
             Some(Activity::Sending) => (State::Sending, None),
-            None => (State::Waiting, Some("sender_revoked")),
+            None => (State::Waiting, barred),
         },
         Progress::Overdue(reason) => (State::Overdue, Some(reason.code())),
         Progress::Delivered => (State::Delivered, None),

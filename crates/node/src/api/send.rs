@@ -184,6 +184,9 @@ pub fn check_can_send(api: &Api) -> Result<()> {
     if api.is_revoked() {
         return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
     }
+    if api.is_standing_down() {
+        return Err(Error::new(Code::StandingDown, "another copy of this office is running: stop one of the two"));
+    }
     Ok(())
 }
 

@@ -51,10 +51,8 @@ impl Server {
             .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
-        let key = office.roster().office(office.id).context("this office is not in its roster")?.key;
         let router = router(Arc::new(Api {
             office,
-            key,
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
             uploads: Budget::new(budget, folder.data_path()),

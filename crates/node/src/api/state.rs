@@ -4,13 +4,12 @@ use super::budget::Budget;
 use super::leases::Leases;
 use super::tokens::{Digest, TokenFiles};
 use crate::office::Handle;
-use splitmesh_roster::PublicKey;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Semaphore;
 
 pub struct Api {
     pub office: Handle,
-    pub key: PublicKey,
     /// Of the file `token`.
     pub own_token: Digest,
     pub scoped_tokens: TokenFiles,
@@ -24,8 +23,11 @@ pub struct Api {
 pub type App = axum::extract::State<Arc<Api>>;
 
 impl Api {
-    /// Also true of a key that a successor has replaced.
     pub fn is_revoked(&self) -> bool {
-        self.office.roster().member(&self.key).is_none()
+        self.office.news.is_revoked.load(Relaxed)
+    }
+
+    pub fn is_standing_down(&self) -> bool {
+        self.office.news.is_standing_down.load(Relaxed)
     }
 }

@@ -95,7 +95,11 @@ fn sending_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
     metrics
         .gauge("splitmesh_safe_plan", "1 if the live links allow a safe plan.", u32::from(office.can_send))
         .gauge("splitmesh_undelivered_messages", "Messages neither delivered nor failed.", office.undelivered)
-        .gauge("splitmesh_oldest_waiting_seconds", "The longest wait among them, in this run.", office.oldest_waiting_s)
+        .gauge(
+            "splitmesh_oldest_waiting_seconds",
+            "The longest that a recipient has taken none of them.",
+            office.oldest_waiting_s,
+        )
         .gauge("splitmesh_memory_bytes", "Memory held for messages in flight.", office.memory_bytes)
         .gauge("splitmesh_memory_budget_bytes", "The limit on that memory.", office.memory_budget_bytes)
         .counter("splitmesh_keyed_messages_total", "Messages given a key and a ledger.", counters.messages_keyed)

@@ -252,6 +252,7 @@ pub enum Code {
     Corrupt,
     Internal,
     Busy,
+    StandingDown,
     OutcomeUnknown,
     OutboxFull,
     DiskFull,

@@ -9,6 +9,7 @@ use crate::net::{Carrier, Notices};
 use anyhow::Result;
 use splitmesh_protocol::{Machine, Office, Task, Time};
 use splitmesh_sharing::OsEntropy;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 pub struct Driver {
@@ -27,7 +28,9 @@ impl Driver {
         workers: Option<Workers>,
         news: Arc<News>,
     ) -> Self {
-        Self { office, notices, committer, workers, news }
+        let driver = Self { office, notices, committer, workers, news };
+        driver.publish();
+        driver
     }
 
     /// Runs until the links are stopped.
@@ -40,7 +43,7 @@ impl Driver {
             let due = self.office.advance(now);
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
-            self.publish_roster();
+            self.publish();
             links.exchange(&mut self.office, if has_news { now } else { due })?;
         }
         self.hand_out_tasks(links.now());
@@ -59,7 +62,7 @@ impl Driver {
             Event::Done(done) => self.office.on_done(now, done),
             Event::Call(call) => {
                 self.notices.drain(&mut self.office);
-                self.publish_roster();
+                self.publish();
                 call(&mut self.office, &self.notices, now);
             }
         }
@@ -93,7 +96,9 @@ impl Driver {
         }
     }
 
-    fn publish_roster(&self) {
+    fn publish(&self) {
+        self.news.is_revoked.store(self.office.is_revoked(), Relaxed);
+        self.news.is_standing_down.store(self.office.is_standing_down(), Relaxed);
         let roster = self.office.roster();
         if self.news.roster.borrow().digest() != roster.digest() {
             self.news.roster.send_replace(roster.clone());

@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
 
@@ -12,6 +13,9 @@ const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
 pub struct News {
     pub roster: watch::Sender<Roster>,
+    /// While either holds, no mail is accepted.
+    pub is_revoked: AtomicBool,
+    pub is_standing_down: AtomicBool,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
     /// Why the office's commands are not getting onto the disk, while that lasts.
@@ -26,6 +30,8 @@ impl News {
     pub fn new(roster: Roster) -> Self {
         Self {
             roster: watch::Sender::new(roster),
+            is_revoked: AtomicBool::new(false),
+            is_standing_down: AtomicBool::new(false),
             inbox: watch::Sender::new(()),
             stall: watch::Sender::new(None),
             disk_refusal: Mutex::default(),

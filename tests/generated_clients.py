@@ -72,6 +72,11 @@ def try_openapi_generator(sender: Node, recipient: Node) -> None:
     there.collect(ids[0])
     there.collect_many(package.Ids(ids=ids[1:]))
     assert there.list_inbox().messages == []
+    bulletin = here.send_bulletin(body=SINGLE, subject="Curfew", priority=package.Priority.URGENT)
+    [entry] = there.list_inbox(wait_s=60).messages
+    assert (entry.subject, entry.priority, bytes(there.read(entry.id))) == ("Curfew", "urgent", SINGLE)
+    assert entry.sent_at.year > 2020 and here.show_bulletin(bulletin.id).recipients[0].id == entry.id
+    there.collect(entry.id)
     assert here.update_roster(bytes(here.export_roster())).new == 0
     assert here.status().can_send and ids[0] in [message.id for message in here.list_messages().messages]
 
@@ -100,6 +105,10 @@ def try_openapi_python_client(sender: Node, recipient: Node) -> None:
     call(recipient, "collect", id=ids[0])
     call(recipient, "collect_many", body=models.Ids(ids[1:]))
     assert call(recipient, "list_inbox").messages == []
+    bulletin = call(sender, "send_bulletin", body=file(SINGLE), subject="Curfew", priority=models.Priority.URGENT)
+    [entry] = call(recipient, "list_inbox", wait_s=60).messages
+    assert (entry.subject, entry.priority) == ("Curfew", "urgent") and entry.sent_at.year > 2020
+    assert call(sender, "show_bulletin", id=bulletin.id).recipients[0].id == entry.id
     assert call(sender, "update_roster", body=call(sender, "export_roster")).new == 0
     assert call(sender, "status").can_send
     assert ids[0] in [message.id for message in call(sender, "list_messages").messages]

@@ -12,6 +12,7 @@ use axum::body::Body;
 use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use splitmesh_protocol::store::Era;
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
@@ -66,7 +67,10 @@ pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
 
 fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
     let (office, message) = (&api.office, &row.message);
-    let sender_revoked = office.roster().office(message.id.from).is_some_and(|sender| sender.revoked);
+    // Mail that an earlier version stored has no record of its sender's key.
+    let is_replaced = |key| message.sender_key != 0 && message.sender_key != Era::key_hash(key);
+    let sender_revoked =
+        office.roster().office(message.id.from).is_some_and(|sender| sender.revoked || is_replaced(sender.key));
     InboxEntry {
         id: message.id.to_string(),
         from: office.office_name(message.id.from),

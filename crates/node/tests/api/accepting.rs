@@ -64,7 +64,7 @@ fn a_waiting_message_says_why_and_can_be_cancelled_or_expire() {
         let cancelled = office.delete(&format!("/v1/messages/{id}")).json(200);
         assert!(cancelled["state"] == "failed" && cancelled["reason"] == "cancelled", "{cancelled}");
     }
-    eventually("it is erased", || !office.has_on_disk(b"never to leave"));
+    eventually("it is erased", || !office.has_content_on_disk());
 
     let brief = text(&office.post("/v1/messages?to=office-1&deadline_s=0.2", &[], b"").json(202)["id"]);
     let expired = office.get(&format!("/v1/messages/{brief}?wait_s=90")).json(200);

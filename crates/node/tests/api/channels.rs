@@ -47,6 +47,9 @@ fn the_inbox_shows_and_filters_by_what_the_sender_said() {
     recipient.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&[revocation])).json(200);
     let marks = || recipient.list("/v1/inbox").iter().map(|each| each["sender_revoked"] == true).collect::<Vec<_>>();
     assert_eq!(marks(), [false, false, true]);
+    let (_, succession) = network.founded.succeed(splitmesh_roster::OfficeId(2)).unwrap();
+    recipient.post("/v1/roster", &[], &splitmesh_roster::file::encode_updates(&[succession])).json(200);
+    assert_eq!(marks(), [false, false, true], "a successor does not vouch for the old key's mail");
 }
 
 #[test]

@@ -31,14 +31,14 @@ fn a_message_arrives_as_inert_bytes_and_leaves_only_its_ledger() {
     assert_eq!(read.headers["content-security-policy"], "default-src 'none'; sandbox");
     assert_eq!(read.bytes(200), page);
 
-    assert!(sender.has_on_disk(page) && recipient.has_on_disk(page));
+    assert!(sender.has_content_on_disk() && recipient.has_content_on_disk());
     for _ in 0..2 {
         recipient.delete(&format!("/v1/inbox/{id}")).bytes(204);
     }
     recipient.get(&format!("/v1/inbox/{id}")).error(404, "unknown_message");
     sender.await_state(&id, "collected");
     for office in [&sender, &recipient] {
-        eventually("it is erased", || !office.has_on_disk(page) && !office.has_on_disk(b"secret-plan"));
+        eventually("it is erased", || !office.has_content_on_disk());
     }
 
     let entry: AuditEntry = serde_json::from_value(sender.get("/v1/audit").json(200)["ledgers"][0].clone()).unwrap();

@@ -6,11 +6,11 @@ use splitmesh_node::net::Tcp;
 use splitmesh_node::office;
 use std::fs;
 
-fn flip_a_bit(office: &Office, body: &[u8]) {
+/// Short messages take a block each, in the order that they were stored.
+fn flip_a_bit(office: &Office, place: usize) {
     let path = office.data().join("bodies");
     let mut bytes = fs::read(&path).unwrap();
-    let at = bytes.windows(body.len()).position(|window| window == body).unwrap();
-    bytes[at] ^= 1;
+    bytes[place * 4096 + 1000] ^= 1;
     fs::write(path, bytes).unwrap();
 }
 
@@ -20,16 +20,21 @@ fn a_bit_flipped_in_the_50th_of_100_fails_it_by_name_and_the_rest_arrive() {
     let mut sender = network.office(0);
     let mut sent: Vec<_> = (0..100).map(|n| sender.send("office-1", &noise(n, 2000))).collect();
     sender.stop();
-    flip_a_bit(&sender, &noise(49, 2000));
+    flip_a_bit(&sender, 49);
     sender.start().unwrap();
     let recipient = network.office(1);
 
     assert_eq!(sender.await_state(&sent.remove(49), "failed")["reason"], "corrupt");
     assert_eq!(ids(&recipient.await_inbox(99)), sent);
 
-    flip_a_bit(&recipient, &noise(0, 2000));
+    sender.stop();
+    flip_a_bit(&recipient, 0);
     assert!(recipient.get(&format!("/v1/inbox/{}", sent[0])).error(500, "corrupt").contains(&sent[0]));
     assert_eq!(recipient.get(&format!("/v1/inbox/{}", sent[49])).bytes(200), noise(50, 2000));
+    assert_eq!(recipient.list("/v1/inbox?limit=1")[0]["damaged"], true);
+    sender.start().unwrap();
+    eventually("it has healed", || recipient.list("/v1/inbox?limit=1")[0]["damaged"] == false);
+    assert_eq!(recipient.get(&format!("/v1/inbox/{}", sent[0])).bytes(200), noise(0, 2000));
 }
 
 #[test]
@@ -41,7 +46,7 @@ fn an_office_does_not_start_twice_or_on_a_cut_store() {
     fs::write(office.data().join("store.db-wal"), b"").unwrap();
     let refusal = format!("{:#}", office.start().unwrap_err());
     assert!(refusal.contains("cut short") && refusal.contains("restore a backup"), "{refusal}");
-    assert!(office.has_on_disk(b"queued"));
+    assert!(office.has_content_on_disk());
 }
 
 #[test]

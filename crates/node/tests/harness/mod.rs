@@ -122,9 +122,9 @@ impl Office {
         Folder::at(self.dir.path()).data_path()
     }
 
-    pub fn has_on_disk(&self, bytes: &[u8]) -> bool {
-        let holds = |file: Vec<u8>| file.windows(bytes.len()).any(|window| window == bytes);
-        std::fs::read_dir(self.data()).unwrap().any(|file| holds(std::fs::read(file.unwrap().path()).unwrap()))
+    /// Content is encrypted, so all that shows is whether any has yet to be overwritten with zeros.
+    pub fn has_content_on_disk(&self) -> bool {
+        std::fs::read(self.data().join("bodies")).unwrap().iter().any(|byte| *byte != 0)
     }
 
     /// A client with a new scoped token.

@@ -270,7 +270,7 @@ impl OfficeNode {
         let apply = |operation| match operation {
             Operation::Apply(issuer, command) if self.is_twin => {
                 if let Command::Key { .. } | Command::Deliver { .. } | Command::Skip(..) = *command {
-                    let what = format!("a twin of office {} did not stand down: {command:?}", store.office.0);
+                    let what = format!("a twin of office {} did not stand down", store.office.0);
                     context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
                 }
                 Outcome::Applied(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())

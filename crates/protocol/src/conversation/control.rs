@@ -7,9 +7,9 @@ use super::routes::Routes;
 use super::send::Path;
 use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
+use crate::Time;
 use crate::ids::short_hash;
-use crate::wire::{Control, Greeting, SealedControl, cost_on_link};
-use crate::{Incarnation, Time};
+use crate::wire::{Control, Greeting, Known, SealedControl, cost_on_link};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
@@ -29,7 +29,8 @@ impl Conversation {
         match self.session.hear(cx.incarnation(), &frame) {
             Heard::Repeat => return Intake::Spare,
             Heard::Unproven => {
-                let knew = greeting.knew.or(frame.echo.map(|echo| echo.incarnation));
+                let knew =
+                    frame.greeting.map_or([None, frame.echo.map(|echo| echo.incarnation)], |greeting| greeting.knew);
                 self.unproven.truncate(UNPROVEN_KEPT - 1);
                 self.unproven.insert(0, Unproven { serial: frame.serial, owed, knew });
                 return Intake::TakenWithNews;
@@ -137,10 +138,10 @@ impl Conversation {
         wanted.max(self.control_pacer.ready_at(cx.tuning.burst))
     }
 
-    fn greeting(&self, cx: &Context, they_knew: Option<Incarnation>) -> Greeting {
+    fn greeting(&self, cx: &Context, they_knew: Known) -> Greeting {
         Greeting {
-            knew: self.sender.last_offered_to(),
-            vouches_for: they_knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation)),
+            knew: [self.sender.last_offered_to(), self.session.adopted().map(|serial| serial.incarnation)],
+            vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),
             last_received: self.receiver.last_received(),
         }
     }

@@ -10,8 +10,8 @@ use super::session::Session;
 use crate::job::Output;
 use crate::pacer::Pacer;
 use crate::store::{Change, Contact, Content, Cursor, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
-use crate::wire::{Serial, ShareFrame};
-use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
+use crate::wire::{Known, Serial, ShareFrame};
+use crate::{Activity, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
 use splitmesh_flow::Lane;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -36,11 +36,11 @@ pub(super) struct Owed {
     pub lanes: u8,
 }
 
-/// A frame that may be a replay, and the incarnation of this office that it knew.
+/// A frame that may be a replay, and the incarnations of this office that it knew.
 pub(super) struct Unproven {
     pub serial: Serial,
     pub owed: Owed,
-    pub knew: Option<Incarnation>,
+    pub knew: Known,
 }
 
 /// A control frame that tells of something which is not durable until the given command is.
@@ -74,8 +74,8 @@ pub(crate) struct Conversation {
     pub(super) is_acquainted: bool,
     /// The peer's epoch when it was last looked at.
     their_epoch: Option<u32>,
-    /// The incarnation of this office that the peer's living one knew.
-    pub(super) they_knew: Option<Incarnation>,
+    /// The incarnations of this office that the peer's living one knew.
+    pub(super) they_knew: Known,
     /// The version of this office's link report that the peer is thought to hold.
     pub(super) report_sent: u32,
     pub(super) announcement: Announcement,
@@ -107,7 +107,7 @@ impl Conversation {
             heard_at: None,
             is_acquainted: false,
             their_epoch,
-            they_knew: None,
+            they_knew: Known::default(),
             report_sent: 0,
             announcement: Announcement::None,
             owed: None,

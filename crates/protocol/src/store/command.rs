@@ -73,10 +73,12 @@ pub enum Command {
 pub enum Verdict {
     Delivered,
     Collected,
-    /// The recipient will never deliver it. With `in_doubt`, it may have done so and forgotten.
+    /// The recipient will never deliver it. With `in_doubt`, it may have done so before a crash, if it was keyed.
     Skipped {
         in_doubt: bool,
     },
+    /// It will never deliver it, and no longer knows whether it has.
+    Forgotten,
     /// The recipient is revoked, so nobody is left to say.
     Unknowable,
 }

@@ -89,12 +89,16 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
 pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, verdict: Verdict) -> Result<(), T::Error> {
     for_each(tables, queue, positions, |tables, row| {
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
+        let may_have_arrived =
+            verdict == Verdict::Forgotten || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().keyed;
         let progress = match (verdict, row.borrow().progress) {
             (Verdict::Delivered, _) => Progress::Delivered,
             (Verdict::Collected, _) => Progress::Collected,
-            (Verdict::Skipped { .. }, Progress::Delivered) => Progress::DeliveredButLost,
-            (Verdict::Skipped { in_doubt }, Progress::Overdue(reason)) => failed(reason, in_doubt),
-            (Verdict::Skipped { in_doubt }, _) => failed(Reason::Superseded, in_doubt),
+            (Verdict::Skipped { .. } | Verdict::Forgotten, Progress::Delivered) => Progress::DeliveredButLost,
+            (Verdict::Skipped { .. } | Verdict::Forgotten, Progress::Overdue(reason)) => {
+                failed(reason, may_have_arrived)
+            }
+            (Verdict::Skipped { .. } | Verdict::Forgotten, _) => failed(Reason::Superseded, may_have_arrived),
             (Verdict::Unknowable, Progress::Overdue(_)) => failed(Reason::RecipientRevoked, true),
             (Verdict::Unknowable, unchanged) => unchanged,
         };

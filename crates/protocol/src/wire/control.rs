@@ -41,16 +41,19 @@ pub struct Control {
     pub ack: Option<Ack>,
 }
 
+pub type Known = [Option<Incarnation>; 2];
+
 /// What each side remembers of the other from before the session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
 pub struct Greeting {
-    /// The last of the hearer's incarnations that the speaker offered mail to.
+    /// The last of the hearer's incarnations that the speaker offered mail to, and the last that it adopted. It may
+    /// yet offer mail to that one, before the answer to this frame comes.
     #[n(0)]
-    pub knew: Option<Incarnation>,
-    /// Answers `knew`: that incarnation stopped cleanly, and the speaker's store holds all that it did.
+    pub knew: Known,
+    /// Answers `knew`: those that stopped cleanly, and whose every act the speaker's store holds.
     #[n(1)]
-    pub vouches_for: Option<Incarnation>,
+    pub vouches_for: Known,
     /// The last message that the speaker had from the hearer.
     #[n(2)]
     pub last_received: Option<Latest>,

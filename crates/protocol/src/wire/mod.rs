@@ -10,7 +10,7 @@ mod report;
 
 pub use bits::Bits;
 pub use body::{Body, SealedControl, ShareFrame, tag_key};
-pub use control::{Ack, Control, Demand, Greeting, Latest, Offer, QueueAck, QueueOffer, Serial, TransferAck};
+pub use control::{Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, TransferAck};
 pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Refusal, forward_header};
 pub use manifest::{Manifest, TransferId};

@@ -5,7 +5,7 @@ use crate::store::history::{Block, SPAN, Settled};
 use splitmesh_flow::{Lane, Ledger, OperatorId, Slot};
 
 const DAYS: usize = 20;
-const SKIPPED: Verdict = Verdict::Skipped { in_doubt: true };
+const SKIPPED: Verdict = Verdict::Forgotten;
 
 fn draw(label: &str, n: u64) -> u64 {
     u64::from_le_bytes(noise(&format!("{label} {n}"), 8).try_into().unwrap())

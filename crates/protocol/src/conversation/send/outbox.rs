@@ -3,7 +3,7 @@
 use super::queue::Queue;
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Message, Outgoing, Reason, StoredQueue};
-use crate::wire::{Ack, Control, QueueOffer};
+use crate::wire::{Ack, Control, Known, QueueOffer};
 use crate::{Incarnation, QueueId, Ranges};
 
 /// Streams with no mail stay in the offer, so that their next message needs no new one.
@@ -15,6 +15,7 @@ pub(super) struct Outbox {
     queues: Vec<Queue>,
     /// As it is stored.
     contact: Contact,
+    adopted: Option<Incarnation>,
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,
@@ -106,9 +107,12 @@ impl Outbox {
     }
 
     /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
-    pub fn on_new_recipient(&mut self, cx: &Context, theirs: Incarnation, vouched_for: Option<Incarnation>) {
+    pub fn on_new_recipient(&mut self, cx: &Context, theirs: Incarnation, vouched_for: Known) {
         let last = self.contact.incarnation;
-        let may_have_forgotten = last.is_some() && last != Some(theirs) && last != vouched_for;
+        // Whatever the one adopted before had forgotten is in doubt already.
+        let is_enough = |vouched: &Option<Incarnation>| vouched.is_some() && [last, self.adopted].contains(vouched);
+        let may_have_forgotten = last.is_some() && last != Some(theirs) && !vouched_for.iter().any(is_enough);
+        self.adopted = Some(theirs);
         for queue in &mut self.queues {
             let was_offered =
                 cx.lineage.start(queue.id.incarnation).is_none_or(|start| start.number <= self.contact.offered_by);

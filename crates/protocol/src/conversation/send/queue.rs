@@ -360,10 +360,15 @@ impl Queue {
         effect.needs_ask = !skipped.intersection(&self.rows.offered).is_empty()
             || first_untold.is_some_and(|position| position < ack.next);
 
-        let doubtful = skipped.within(0..self.doubt_below.max(ack.known_from.unwrap_or(0))).collect::<Ranges>();
-        let certain = skipped.difference(&doubtful);
-        effect.withdrawal = self.settle(cx, doubtful, Verdict::Skipped { in_doubt: true });
-        effect.withdrawal = effect.withdrawal.max(self.settle(cx, certain, Verdict::Skipped { in_doubt: false }));
+        let forgotten_below = ack.known_from.unwrap_or(0);
+        let doubt_below = self.doubt_below.max(forgotten_below);
+        for (positions, verdict) in [
+            (0..forgotten_below, Verdict::Forgotten),
+            (forgotten_below..doubt_below, Verdict::Skipped { in_doubt: true }),
+            (doubt_below..u64::MAX, Verdict::Skipped { in_doubt: false }),
+        ] {
+            effect.withdrawal = effect.withdrawal.max(self.settle(cx, skipped.within(positions).collect(), verdict));
+        }
         let arrived: Ranges = present.iter().chain(collected.within(0..present.end())).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
         effect.last_command = self.settle(cx, collected, Verdict::Collected);

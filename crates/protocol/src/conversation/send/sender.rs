@@ -10,7 +10,7 @@ use crate::conversation::routes::Routes;
 use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
-use crate::wire::{Control, Demand, Offer, TransferAck};
+use crate::wire::{Control, Demand, Known, Offer, TransferAck};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
 use splitmesh_flow::Slot;
 use splitmesh_sharing::{Priority, TagKey};
@@ -243,17 +243,15 @@ impl Sender {
             (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
         }
         self.drop_transfers(|_| true);
-        self.outbox.queues_mut().iter_mut().for_each(|queue| queue.unload(0));
+        for queue in self.outbox.queues_mut() {
+            queue.unload(0);
+            queue.reserved = 0;
+        }
         (self.planning, self.wanted, self.window.announced) = Default::default();
     }
 
     /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
-    pub fn on_new_recipient(
-        &mut self,
-        cx: &Context,
-        (theirs, count): (Incarnation, u64),
-        vouched_for: Option<Incarnation>,
-    ) {
+    pub fn on_new_recipient(&mut self, cx: &Context, (theirs, count): (Incarnation, u64), vouched_for: Known) {
         self.outbox.on_new_recipient(cx, theirs, vouched_for);
         // What left on the recipient's card was meant for this very incarnation.
         if std::mem::replace(&mut self.has_met, true) {

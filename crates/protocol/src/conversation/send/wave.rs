@@ -69,7 +69,10 @@ impl Wave {
 
     /// The recipient has `have`, or with `None` enough.
     pub fn on_ack(&mut self, have: Option<&Bits>) {
-        (self.is_complete, self.arrived) = (have.is_none(), have.map_or(self.tries.len(), Bits::count));
+        let arrived = have.map_or(self.tries.len(), Bits::count);
+        // What it has evicted is not on its way, and must not hold credit.
+        self.counted = self.counted.saturating_sub(self.arrived.saturating_sub(arrived));
+        (self.is_complete, self.arrived) = (have.is_none(), arrived);
         if self.is_complete {
             self.quota = 0;
         }

@@ -14,6 +14,8 @@ use std::time::SystemTime;
 
 /// Files that links may not take: the node's own, and the connections of one turn, which come before any is evicted.
 const SPARE_FILES: u64 = 96;
+/// The wall clock can be set at any time. A turn is a single frame, so reading it in each would show in the CPU.
+const CLOCK_READING_PAUSE: Time = Time::from_secs(1);
 
 /// A relay, or something that has one inside.
 pub trait Relaying {
@@ -70,10 +72,14 @@ pub fn run_with<T: Transport, R: Relaying>(
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;
     tracing::info!(listen = %settings.listen, slot = %node.relay().slot(), "relay started");
 
+    let mut next_clock_reading = Time::ZERO;
     while !links.is_stopped() {
         node.before_advance()?;
         let now = links.now();
-        SystemTime::UNIX_EPOCH.elapsed().into_iter().for_each(|clock| node.relay().set_wall_clock(now, clock));
+        if now >= next_clock_reading {
+            next_clock_reading = now + CLOCK_READING_PAUSE;
+            SystemTime::UNIX_EPOCH.elapsed().into_iter().for_each(|clock| node.relay().set_wall_clock(now, clock));
+        }
         let due = node.machine().advance(now);
         notices.drain(node.machine());
         if let Some(exporter) = &exporter {

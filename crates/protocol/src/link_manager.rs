@@ -12,9 +12,12 @@ mod lateness;
 mod liveness;
 mod losses;
 mod network_time;
+mod rates;
+mod report;
 mod revival;
 mod slot_link;
 mod spares;
+mod standing;
 mod twins;
 
 pub(crate) use facade::Delivery;
@@ -22,7 +25,6 @@ pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
 
 use crate::links::{Links, jitter};
-use crate::pacer::Pacer;
 use crate::wire::{Frame, LinkReport, Refusal};
 use crate::{LinkId, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
@@ -30,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use slot_link::{SlotLink, State};
 use splitmesh_flow::{End, OperatorId, Rules, Slot};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
+use standing::Standing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -88,7 +91,7 @@ pub(crate) struct LinkManager {
     tuning: Arc<Tuning>,
     links: Links,
     guards: guards::Guards,
-    uplink: Pacer,
+    rates: rates::Rates,
     /// What the queued shares were cleared under.
     rules: Rules,
     confirming: Option<confirmation::Confirming>,
@@ -98,32 +101,25 @@ pub(crate) struct LinkManager {
     operators: BTreeMap<OperatorId, OperatorLinks>,
     slots: FxHashMap<Slot, SlotLink>,
     slot_on: FxHashMap<LinkId, Slot>,
-    /// Links wanted for repairs, by the peer that they are for.
-    demanded: BTreeMap<OfficeId, (Vec<Slot>, Time)>,
-    /// The slots that each peer has asked for lately, and when that is forgotten.
-    requested: BTreeMap<OfficeId, (BTreeSet<Slot>, Time)>,
+    spares: spares::Spares,
     seed_link: Option<LinkId>,
     next_seed: Time,
     next_dialling: Time,
     dial_times: lateness::Lateness,
-    dial_patience: Time,
     link_gained_at: Time,
-    has_new_roster: bool,
-    /// Whether a slot that was live keeps its place for a while when it fails.
-    grants_grace: bool,
-    was_starved: bool,
     revival: revival::Revival,
     eager_until: Time,
-    online_since: Option<Time>,
-    settled: bool,
+    standing: Standing,
     watch: liveness::Watch,
     losses: losses::Losses,
     /// The live links, by slot.
     ends: Vec<End>,
     report: LinkReport,
+    /// `ends` and `report` need working out again.
     outdated: bool,
     changes: Changes,
-    refused: Option<Refusal>,
+    /// The last word of each relay that has not let this office in since.
+    refusals: BTreeMap<Slot, Refusal>,
     rng: fastrand::Rng,
 }
 
@@ -141,7 +137,7 @@ impl LinkManager {
             office,
             site: 0,
             identity: identity.clone(),
-            uplink: Pacer::new(config.uplink_kbit_s, tuning.links.pace_ahead),
+            rates: rates::Rates::new(&config, &tuning.links, roster.rules().policy.jammers.into(), seed),
             rules: roster.rules().clone(),
             confirming: None,
             next_card_check: now,
@@ -152,28 +148,22 @@ impl LinkManager {
             operators: BTreeMap::new(),
             slots: FxHashMap::default(),
             slot_on: FxHashMap::default(),
-            demanded: BTreeMap::new(),
-            requested: BTreeMap::new(),
+            spares: Default::default(),
             seed_link: None,
             next_seed: Time::ZERO,
             next_dialling: Time::ZERO,
             dial_times: Default::default(),
-            dial_patience: Time::ZERO,
             link_gained_at: Time::ZERO,
-            has_new_roster: false,
-            grants_grace: true,
-            was_starved: false,
             revival: Default::default(),
             eager_until: Time::ZERO,
-            online_since: None,
-            settled: false,
+            standing: Standing::Offline,
             watch: liveness::Watch::default(),
             losses: losses::Losses::default(),
             ends: Vec::new(),
             report: LinkReport { downlink_kbit_s: config.downlink_kbit_s, ..LinkReport::default() },
             outdated: false,
             changes: Changes::default(),
-            refused: None,
+            refusals: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
             config,
             tuning,
@@ -198,8 +188,10 @@ impl LinkManager {
         if self.rules != *self.roster().rules() {
             self.rules = self.roster().rules().clone();
             self.links.drop_queued();
+            self.rates.set_jammers(self.jammers());
         }
-        (self.outdated, self.has_new_roster) = (true, true);
+        self.forget_former_holders();
+        self.outdated = true;
         self.dial_soon(now);
     }
 
@@ -232,14 +224,11 @@ impl LinkManager {
         self.site
     }
 
-    /// Until then, plans and reports would be narrower than they need be.
-    pub fn is_settled(&self) -> bool {
-        self.settled && self.serves()
-    }
-
-    /// A jammer can say so at any time, so it counts only while no relay has the office in.
+    /// Why relays turn this office away, if more say the same than there are jammers, and no more than that let it in.
     pub fn refused(&self) -> Option<Refusal> {
-        self.refused.filter(|_| self.ends.is_empty())
+        let is_believed =
+            |refusal: &Refusal| self.refusals.values().filter(|said| *said == refusal).count() > self.jammers();
+        self.refusals.values().copied().find(is_believed).filter(|_| self.ends.len() <= self.jammers())
     }
 
     fn jammers(&self) -> usize {
@@ -251,19 +240,7 @@ impl LinkManager {
     }
 
     fn live_link(&self, slot: Slot) -> Option<LinkId> {
-        match self.slots.get(&slot)?.state {
-            State::Live(link) => Some(link),
-            _ => None,
-        }
-    }
-
-    /// The same, for `bytes` that are about to be sent on it.
-    fn load_link(&mut self, now: Time, slot: Slot, bytes: usize) -> Option<LinkId> {
-        let entry = self.slots.get_mut(&slot).filter(|entry| entry.is_live())?;
-        if self.uplink.kbit_s().is_none() {
-            entry.load(now, bytes);
-        }
-        entry.link()
+        self.slots.get(&slot)?.live_link()
     }
 
     pub fn is_known_dead(&self, slot: Slot) -> bool {
@@ -271,28 +248,21 @@ impl LinkManager {
     }
 
     pub fn has_operator(&self, operator: OperatorId) -> bool {
-        self.operators.get(&operator).is_some_and(|of_operator| of_operator.live > 0)
+        self.operators.get(&operator).is_some_and(|links| links.live > 0)
     }
 
     /// The operators with no live link, and since when.
     pub fn lost_operators(&self) -> impl Iterator<Item = (OperatorId, Time)> {
-        self.operators
-            .iter()
-            .filter(|(_, of_operator)| of_operator.live == 0)
-            .map(|(id, of_operator)| (*id, of_operator.lost_at))
+        self.operators.iter().filter(|(_, links)| links.live == 0).map(|(id, links)| (*id, links.lost_at))
     }
 
     pub fn operator_status(&self) -> Vec<OperatorStatus> {
-        let status = |(&operator, of_operator): (&OperatorId, &OperatorLinks)| OperatorStatus {
+        let status = |(&operator, links): (&OperatorId, &OperatorLinks)| OperatorStatus {
             name: self.roster().operator_name(operator).unwrap_or_default().to_owned(),
-            relays: of_operator.ranked.len(),
-            links_up: of_operator.live,
-            links_down: of_operator
-                .ranked
-                .iter()
-                .filter(|&&index| self.is_known_dead(Slot { operator, index }))
-                .count(),
-            bad_shares: of_operator.bad_frames,
+            relays: links.ranked.len(),
+            links_up: links.live,
+            links_down: links.ranked.iter().filter(|&&index| self.is_known_dead(Slot { operator, index })).count(),
+            bad_shares: links.bad_frames,
         };
         self.operators.iter().map(status).collect()
     }
@@ -300,6 +270,9 @@ impl LinkManager {
     fn on_up(&mut self, now: Time, link: LinkId, member: Member) {
         match self.slot_on.get(&link).copied() {
             Some(slot) if member == Member::Relay(slot) => {
+                if let Some(entry) = self.slots.get(&slot).filter(|_| !self.standing.has_settled()) {
+                    self.rates.on_handshake(now, entry.since);
+                }
                 self.guard_link(now, link, slot);
                 self.ping(now, slot);
             }
@@ -321,19 +294,18 @@ impl LinkManager {
         let Some(slot) = self.slot_on.remove(&link) else { return };
         let Some(entry) = self.slots.get_mut(&slot) else { return };
         let (was_live, pinged_at) = (entry.is_live(), entry.ping.map(|ping| ping.sent_at));
-        entry.enter(now, State::Down);
+        entry.on_down(now, &self.tuning.links.dialling);
         if was_live { self.on_lost(now, slot, pinged_at) } else { self.dial_soon(now) }
     }
 
     fn on_live(&mut self, now: Time, slot: Slot, link: LinkId) {
         let Some(entry) = self.slots.get_mut(&slot) else { return };
-        if entry.state == State::Dialling(link) {
-            // One that waited for a cut to heal says nothing of how long the next will take.
-            if entry.lost_at.is_none_or(|_| !entry.was_live) {
-                self.dial_times.note(now, slot, now - entry.since);
-            }
+        let (tuning, has_settled) = (&self.tuning.links, self.standing.has_settled());
+        // One that waited for a cut to heal says nothing of how long the next will take.
+        if entry.state == State::Dialling(link) && (entry.lost_at.is_none() || !entry.was_live) {
+            self.dial_times.note(now, slot, now - entry.since, tuning.liveness.lateness_memory);
         }
-        if entry.replaces_silent && entry.state == State::Dialling(link) || self.ends.is_empty() {
+        if entry.state == State::Redialling(link) || self.ends.is_empty() {
             self.revival.reopened_at = now;
         }
         let is_return = entry.lost_at.is_some();
@@ -341,10 +313,11 @@ impl LinkManager {
             self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
         }
         self.losses.relist(now, slot, entry.was_live);
-        entry.enter(now, State::Live(link));
-        (self.outdated, self.refused, self.link_gained_at) = (true, None, now);
-        let is_awaited = is_return || !self.settled || self.is_eager(now);
-        let pause = if is_awaited { Time::from_millis(5) } else { dialling::CALM_PAUSE };
+        entry.on_live(now, link);
+        self.refusals.remove(&slot);
+        (self.outdated, self.link_gained_at) = (true, now);
+        let is_awaited = is_return || !has_settled || self.is_eager(now);
+        let pause = if is_awaited { tuning.dialling.shortest_pause / 4 } else { tuning.dialling.calm_pause };
         self.next_dialling = self.next_dialling.min(now + pause);
     }
 
@@ -354,7 +327,7 @@ impl LinkManager {
             entry.roster_digest = Some(*roster_digest);
         }
         if let Frame::Refused(refusal) = frame {
-            self.refused = Some(*refusal);
+            self.refusals.insert(slot, *refusal);
         } else {
             self.hear(now, link, slot, matches!(frame, Frame::Pong { .. }));
         }
@@ -362,20 +335,19 @@ impl LinkManager {
 
     fn dial_soon(&mut self, now: Time) {
         // Spread out, or every office of a site would turn to the same relay at once.
-        let pause = if self.settled && !self.is_eager(now) { self.rng.u64(..2000) } else { 0 };
-        self.next_dialling = self.next_dialling.min(now + Time::from_millis(pause));
+        let is_calm = self.standing.has_settled() && !self.is_eager(now);
+        let spread = if is_calm { self.tuning.links.dialling.spread / 1000 * self.rng.u32(..1000) } else { Time::ZERO };
+        self.next_dialling = self.next_dialling.min(now + spread);
     }
 
-    fn maintain(&mut self, now: Time) {
+    /// Returns when to be called again.
+    fn maintain(&mut self, now: Time) -> Time {
         if now >= self.watch.next {
             self.keep_watch(now);
         }
         self.look_for_more_losses(now);
-        if std::mem::take(&mut self.has_new_roster) {
-            self.forget_former_holders();
-        }
         // While links are coming up by the hundred, once for each round of dialling is enough.
-        if self.outdated && (self.settled || now >= self.next_dialling) {
+        if self.outdated && (self.standing.has_settled() || now >= self.next_dialling) {
             self.refresh(now);
         }
         self.announce_losses(now);
@@ -383,72 +355,15 @@ impl LinkManager {
             let pause = self.dial(now);
             self.next_dialling = now + jitter(&mut self.rng, pause);
         }
+        self.survey(now)
     }
 
     fn due(&self) -> Time {
-        if self.outdated && self.settled { Time::ZERO } else { self.watch.next.min(self.next_dialling) }
+        if self.outdated && self.standing.has_settled() { Time::ZERO } else { self.watch.next.min(self.next_dialling) }
     }
 
     pub fn take_changes(&mut self) -> Changes {
         self.changes.back_online &= self.serves();
         std::mem::take(&mut self.changes)
     }
-
-    fn refresh(&mut self, now: Time) {
-        self.outdated = false;
-        let timed: Vec<(End, Time)> = (self.slots.iter())
-            .filter(|(_, entry)| entry.is_live() && !entry.retired)
-            .filter_map(|(slot, entry)| Some((self.fleet.end(*slot)?, entry.round_trip?)))
-            .collect();
-        let delays = site_delays(&timed);
-        self.ends = timed.iter().map(|(end, _)| End { delay_ms: delays[&end.site], ..*end }).collect();
-        self.ends.sort_unstable_by_key(|end| end.slot);
-
-        let slots = LinkReport::listing(self.ends.iter().map(|end| end.slot));
-        let has_moved = |(site, delay): (&u16, &u16)| {
-            self.report.delay_to(*site).is_none_or(|reported| reported.abs_diff(*delay) > 5 + reported / 8)
-        };
-        if slots != self.report.slots || delays.iter().take(LinkReport::MAX_SITES).any(has_moved) {
-            self.report.version += 1;
-            self.report.slots = slots;
-            self.report.site_delays = delays.into_iter().take(LinkReport::MAX_SITES).collect();
-            self.changes.links = true;
-        }
-        self.count_live(now);
-    }
-
-    fn count_live(&mut self, now: Time) {
-        let was_offline = self.online_since.is_none();
-        let live: BTreeMap<OperatorId, usize> =
-            self.report.slots.iter().map(|(id, bits)| (*id, bits.count())).collect();
-        let mut regained = BTreeSet::new();
-        for (id, operator) in &mut self.operators {
-            let was = std::mem::replace(&mut operator.live, live.get(id).copied().unwrap_or(0));
-            if was > 0 && operator.live == 0 {
-                (operator.lost_at, self.changes.lost_links) = (now, true);
-            } else if was == 0 && operator.live > 0 || was_offline && !live.is_empty() {
-                regained.insert(*id);
-                operator.lost_at = now;
-            }
-            operator.was_live |= operator.live > 0;
-        }
-        // What failed while all else did has had no fair try.
-        if !regained.is_empty() {
-            self.slots.retain(|slot, entry| entry.state != State::Down || !regained.contains(&slot.operator));
-        }
-        self.online_since = (!live.is_empty()).then(|| self.online_since.unwrap_or(now));
-        if live.is_empty() {
-            (self.settled, self.was_starved, self.eager_until) = (false, false, now);
-        }
-    }
-}
-
-/// Half the shortest round trip to each site, since queues only ever add to it.
-fn site_delays(timed: &[(End, Time)]) -> BTreeMap<u16, u16> {
-    let mut delays = BTreeMap::new();
-    for (end, round_trip) in timed {
-        let delay = (round_trip.as_millis() / 2).min(10_000) as u16;
-        delays.entry(end.site).and_modify(|least: &mut u16| *least = delay.min(*least)).or_insert(delay);
-    }
-    delays
 }

@@ -7,12 +7,13 @@ pub(crate) struct Pacer {
     kbit_s: Option<u32>,
     ahead: Time,
     free_at: Time,
+    paused_until: Time,
 }
 
 impl Pacer {
     /// It is full once it holds `ahead` of sending time. Without a rate it never is.
     pub fn new(kbit_s: Option<u32>, ahead: Time) -> Self {
-        Self { kbit_s, ahead, free_at: Time::ZERO }
+        Self { kbit_s, ahead, free_at: Time::ZERO, paused_until: Time::ZERO }
     }
 
     pub fn kbit_s(&self) -> Option<u32> {
@@ -27,13 +28,23 @@ impl Pacer {
         self.free_at = self.free_at.max(now) + self.kbit_s.map_or(Time::ZERO, |rate| time_to_send(bytes, rate));
     }
 
+    /// Something else fills the link until then.
+    pub fn hold_until(&mut self, time: Time) {
+        self.free_at = self.free_at.max(time);
+    }
+
+    /// Unlike a hold, a pause can be cut short by another call.
+    pub fn pause_until(&mut self, time: Time) {
+        self.paused_until = time;
+    }
+
     pub fn is_full(&self, now: Time) -> bool {
-        self.free_at >= now + self.ahead
+        self.free_at >= now + self.ahead || now < self.paused_until
     }
 
     /// When a full pacer should be fed again.
     pub fn refill_at(&self) -> Time {
-        self.free_at.saturating_sub(self.ahead / 4)
+        self.free_at.saturating_sub(self.ahead / 4).max(self.paused_until)
     }
 
     /// When it is no more than `burst` behind.

@@ -4,7 +4,7 @@ mod links;
 mod office;
 mod relay;
 
-pub use links::LinkTuning;
+pub use links::{DialTuning, LinkTuning, LivenessTuning, RateTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
 pub(crate) use relay::{Rate, SpacingTuning};

@@ -2,7 +2,6 @@
 
 use super::LinkManager;
 use crate::Time;
-use crate::links::backoff;
 use crate::wire::Frame;
 use splitmesh_flow::Slot;
 use splitmesh_roster::Update;
@@ -10,8 +9,8 @@ use splitmesh_roster::Update;
 /// The office is pinging relays until enough of them show its roster.
 #[derive(Clone, Copy)]
 pub(super) struct Confirming {
-    pub next: Time,
-    pub tries: u32,
+    since: Time,
+    next: Time,
 }
 
 impl LinkManager {
@@ -22,7 +21,7 @@ impl LinkManager {
 
     /// Pings relays until the roster is confirmed. A start and [`Self::submit_update`] do so unasked.
     pub fn confirm_roster(&mut self, now: Time) {
-        self.confirming.get_or_insert(Confirming { next: now, tries: 0 });
+        self.confirming.get_or_insert(Confirming { since: now, next: now });
     }
 
     fn has_shown_own_roster(&self, slot: Slot) -> bool {
@@ -45,12 +44,12 @@ impl LinkManager {
                 self.ping(now, slot);
             }
         }
-        self.confirming = Some(Confirming { next: now + self.tuning.links.confirm_pause, tries: 0 });
+        self.confirming = Some(Confirming { since: now, next: now + self.tuning.links.confirmation.shortest });
     }
 
     /// Returns when to be called again.
     pub(super) fn seek_confirmation(&mut self, now: Time) -> Time {
-        let Some(Confirming { next, tries }) = self.confirming.filter(|_| self.is_settled()) else { return Time::MAX };
+        let Some(Confirming { since, next }) = self.confirming.filter(|_| self.is_usable()) else { return Time::MAX };
         if self.roster_is_confirmed() {
             (self.confirming, self.changes.roster_confirmed) = (None, true);
             return Time::MAX;
@@ -59,8 +58,8 @@ impl LinkManager {
             return next;
         }
         self.doubters().into_iter().for_each(|slot| _ = self.ping(now, slot));
-        let next = now + backoff(self.tuning.links.confirm_pause, tries, self.tuning.links.longest_confirm_pause);
-        self.confirming = Some(Confirming { next, tries: tries + 1 });
+        let next = now + self.tuning.links.confirmation.pause_after(now - since);
+        self.confirming = Some(Confirming { since, next });
         next
     }
 }

@@ -1,29 +1,32 @@
 //! Opens the links that an office wants, walking past dead slots.
 
 use super::fleet::quota;
-use super::slot_link::{LONGEST_SILENCE, SlotLink, State, retry_pause};
+use super::slot_link::{SlotLink, State};
+use super::standing::Shortfall;
 use super::{LinkManager, OperatorLinks};
 use crate::Time;
-use crate::links::backoff;
+use crate::pacer::time_to_send;
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeMap;
 
-/// A dial that takes longer has failed for now, unless those that succeed have been as slow.
-const PROMPT_DIAL: Time = Time::from_secs(3);
-/// With this many slots lost and none live, an operator is tried one slot at a time.
-const FAILURES_OF_A_LOST_OPERATOR: usize = 4;
-/// With fewer live links, plans are poor or impossible.
-const FEW_LINKS: usize = 60;
-/// What a dial puts on the uplink before any answer to it.
-const DIAL_KBIT: u32 = 12;
-const MOST_FIRST_DIALS: u32 = 8;
-/// An office with most of its links waits this long for one more.
-const LULL: Time = Time::from_millis(500);
-const SEED_INTERVAL: Time = Time::from_secs(10);
-/// Each round walks every link, so an office that has enough of them lets the work add up.
-pub(super) const CALM_PAUSE: Time = Time::from_secs(1);
-const SHORTEST_PAUSE: Time = Time::from_millis(20);
-pub(super) const IDLE_PAUSE: Time = Time::from_secs(20);
+/// One pass over all the links that the office wants.
+pub(super) struct Round {
+    pub now: Time,
+    pub is_eager: bool,
+    /// How long a dial may take, and a relay that was live may be gone, before another slot stands in.
+    pub patience: Time,
+    grace: Time,
+    /// Dials that wait for room on the uplink. The lowest numbers go first.
+    pub queue: Vec<(usize, Slot)>,
+    /// Until the next round.
+    pause: Time,
+}
+
+impl Round {
+    pub fn come_back_within(&mut self, pause: Time) {
+        self.pause = self.pause.min(pause);
+    }
+}
 
 /// Wanted slots, sorted by what they need.
 #[derive(Default)]
@@ -45,194 +48,199 @@ impl LinkManager {
         if !self.is_eager(now) {
             self.next_dialling = now;
         }
-        self.eager_until = now + Time::from_secs(30);
+        self.eager_until = now + self.tuning.links.dialling.eager_for;
     }
 
     pub(super) fn is_eager(&self, now: Time) -> bool {
-        let has_few = self.settled && self.ends.len() < FEW_LINKS.min(self.fleet.ends().len());
-        (has_few || now < self.eager_until) && !self.ends.is_empty()
+        let few = self.tuning.links.dialling.few_links.min(self.fleet.ends().len());
+        (self.standing.has_settled() && self.ends.len() < few || now < self.eager_until) && !self.ends.is_empty()
     }
 
     /// Returns how long until it should be called again.
     pub(super) fn dial(&mut self, now: Time) -> Time {
-        self.dial_patience = PROMPT_DIAL.max(self.dial_times.shared(now, self.jammers()) * 2);
-        let is_recovering = self.losses.are_ending(now, self.jammers());
-        self.grants_grace = !self.is_eager(now) || is_recovering;
-        // Jammers can keep an office from being quite cut off. It too waits for its links, before it keys on a few.
-        if self.was_starved && is_recovering && self.settled {
-            (self.settled, self.online_since) = (false, Some(now));
-        }
-        let operators: Vec<OperatorId> = self.operators.keys().copied().collect();
-        let quota = quota(self.config.links, &self.usable_counts(now));
-        let (mut pause, mut dialling, mut missed, mut silent) = (IDLE_PAUSE, 0, 0, Vec::new());
-        for operator in operators {
-            let mut walk = self.walk(now, operator, quota);
-            dialling += if self.has_operator(operator) { walk.prompt_dials + walk.untried.len() } else { 0 };
-            missed += if self.operators[&operator].was_live { walk.lost } else { 0 };
+        let (jammers, is_eager) = (self.jammers(), self.is_eager(now));
+        let (liveness, tuning) = (self.tuning.links.liveness, self.tuning.links.dialling);
+        let is_recovering = self.losses.are_ending(now, jammers, &liveness);
+        let patience = tuning.prompt.max(self.dial_times.shared(now, jammers, liveness.lateness_memory) * 2);
+        let grace = if is_eager && !is_recovering { Time::ZERO } else { tuning.grace };
+        let mut round = Round { now, is_eager, patience, grace, queue: Vec::new(), pause: tuning.idle_pause };
+
+        let quota = quota(self.config.links, &self.usable_counts(&round));
+        let (mut shortfall, mut silent, mut under_way) = (Shortfall::default(), Vec::new(), 0);
+        for operator in self.operators.keys().copied().collect::<Vec<_>>() {
+            let mut walk = self.walk(&round, operator, quota);
+            if self.has_operator(operator) {
+                under_way += walk.prompt_dials;
+                shortfall.dialling += walk.prompt_dials + walk.untried.len();
+            }
+            shortfall.missed += if self.operators[&operator].was_live { walk.lost } else { 0 };
             silent.append(&mut walk.silent);
-            pause = pause.min(self.dial_operator(now, operator, walk));
+            self.dial_operator(&mut round, operator, walk);
         }
-        pause = pause.min(self.review_standing(now, dialling, silent.len(), missed, is_recovering));
-        pause = pause.min(self.revive_silent(now, silent, missed));
-        pause = pause.min(self.dial_demanded(now)).min(self.dial_seed(now));
-        let is_calm = self.settled && !self.is_eager(now) && missed * 2 <= self.ends.len();
-        pause.min(self.shed_spares(now)).max(if is_calm { CALM_PAUSE } else { SHORTEST_PAUSE })
+        shortfall.silent = silent.len();
+        round.come_back_within(self.review_standing(now, &shortfall, is_recovering));
+        self.revive_silent(&mut round, silent, shortfall.missed);
+        self.dial_demanded(&mut round);
+        self.dial_queued(&mut round, under_way);
+        self.dial_seed(&mut round);
+        self.shed_spares(&mut round);
+        let is_calm = self.standing.has_settled() && !self.is_eager(now) && shortfall.missed * 2 <= self.ends.len();
+        round.pause.max(if is_calm { tuning.calm_pause } else { tuning.shortest_pause })
     }
 
-    /// Decides when the office is back: `dialling` and `silent` links may yet come up, and `missed` ones have failed.
-    fn review_standing(
-        &mut self,
-        now: Time,
-        dialling: usize,
-        silent: usize,
-        missed: usize,
-        is_recovering: bool,
-    ) -> Time {
-        let live = self.ends.len();
-        if self.settled {
-            self.was_starved = missed > live * 2 && !is_recovering;
-            return IDLE_PAUSE;
-        }
-        let Some(waited) = self.online_since.map(|since| now - since) else { return IDLE_PAUSE };
-        let has_operators = self.lost_operators().next().is_none() || waited >= Time::from_secs(2);
-        let has_most = dialling * 4 + silent * 3 <= live && (dialling == 0 || now >= self.link_gained_at + LULL);
-        self.settled = has_operators && (dialling + silent == 0 || has_most)
-            || dialling == 0 && waited >= Time::from_secs(4)
-            || self.was_starved && (live >= 2 * FEW_LINKS || waited >= Time::from_secs(2))
-            || waited >= Time::from_secs(30);
-        (self.changes.back_online, self.was_starved) = (self.settled, self.was_starved && !self.settled);
-        LULL / 2
-    }
-
-    fn usable_counts(&self, now: Time) -> Vec<usize> {
+    fn usable_counts(&self, round: &Round) -> Vec<usize> {
         let mut failing = BTreeMap::new();
-        for (slot, _) in self.slots.iter().filter(|(_, entry)| entry.is_failing(now, self.grants_grace)) {
+        for (slot, _) in self.slots.iter().filter(|(_, entry)| entry.is_failing(round.now, round.grace)) {
             *failing.entry(slot.operator).or_default() += 1;
         }
-        let count = |(id, of_operator): (_, &OperatorLinks)| match failing.get(id).copied().unwrap_or(0) {
-            FAILURES_OF_A_LOST_OPERATOR.. if of_operator.live == 0 => 0,
-            failing => of_operator.ranked.len().saturating_sub(failing),
+        let count = |(id, operator): (_, &OperatorLinks)| match failing.get(id).copied().unwrap_or(0) {
+            failing if operator.live == 0 && failing >= self.tuning.links.dialling.failures_of_lost_operator => 0,
+            failing => operator.ranked.len().saturating_sub(failing),
         };
         self.operators.iter().map(count).collect()
     }
 
-    fn walk(&mut self, now: Time, operator: OperatorId, quota: usize) -> Walk {
+    fn walk(&mut self, round: &Round, operator: OperatorId, quota: usize) -> Walk {
         let (mut walk, mut counted) = (Walk::default(), 0);
         for position in 0..self.operators[&operator].ranked.len() {
             if counted >= quota {
                 break;
             }
             let slot = Slot { operator, index: self.operators[&operator].ranked[position] };
-            counted += usize::from(self.want(now, slot, &mut walk));
+            counted += usize::from(self.want(round, slot, &mut walk));
         }
         walk
     }
 
     /// Marks the slot as wanted, and says whether it can be counted on.
-    pub(super) fn want(&mut self, now: Time, slot: Slot, walk: &mut Walk) -> bool {
-        let eager = self.is_eager(now);
+    pub(super) fn want(&mut self, round: &Round, slot: Slot, walk: &mut Walk) -> bool {
+        let (now, tuning) = (round.now, &self.tuning.links);
         let Some(entry) = self.slots.get_mut(&slot) else {
             walk.untried.push(slot);
             return true;
         };
         entry.wanted_at = now;
-        self.outdated |= std::mem::take(&mut entry.retired);
         match entry.state {
-            State::Down => walk.failed.push((entry.retry_at(eager), slot)),
-            State::Dialling(_) if now < entry.since + self.dial_patience => walk.prompt_dials += 1,
-            // The handshake was done, but the first pong never came.
-            State::Dialling(_) if now >= entry.since + LONGEST_SILENCE => walk.silent.push(slot),
-            State::Dialling(_) => {
-                walk.slow_dials += 1;
-                entry.lost_at.get_or_insert(now);
+            State::Down => {
+                let longest = if round.is_eager { tuning.dialling.eager_retry } else { Time::MAX };
+                walk.failed.push((entry.retry_at(longest, &tuning.dialling), slot));
             }
+            State::Dialling(_) | State::Redialling(_) => match now - entry.since {
+                waited if waited < round.patience => walk.prompt_dials += 1,
+                // The handshake was done, but the first pong never came.
+                waited if waited >= tuning.liveness.longest_silence => walk.silent.push(slot),
+                _ => {
+                    walk.slow_dials += 1;
+                    entry.lost_at.get_or_insert(now);
+                }
+            },
             State::Silent(_) => walk.silent.push(slot),
+            State::Retired(link) => (entry.state, self.outdated) = (State::Live(link), true),
             State::Live(_) => {}
         }
         if let Some(lost_at) = entry.lost_at {
             (walk.lost, walk.last_loss) = (walk.lost + 1, walk.last_loss.max(lost_at));
         }
-        !entry.is_failing(now, self.grants_grace)
+        !entry.is_failing(now, round.grace)
     }
 
     /// An operator's doubtful slots are tried one at a time, by a scout. When one comes back, all are tried at once.
-    fn dial_operator(&mut self, now: Time, operator: OperatorId, mut walk: Walk) -> Time {
-        let of_operator = &self.operators[&operator];
-        let is_lost = of_operator.live == 0 && walk.lost >= FAILURES_OF_A_LOST_OPERATOR;
-        let tries_new_slots = !is_lost || !of_operator.was_live && self.is_eager(now);
-        // All operators' first dials together take a second of the uplink.
-        let affordable = self.uplink.kbit_s().unwrap_or(0) / DIAL_KBIT / self.operators.len() as u32;
-        let window = affordable.clamp(2, MOST_FIRST_DIALS) as usize + 2 * of_operator.live;
-        let mut room = window.saturating_sub(walk.prompt_dials + walk.slow_dials);
-        let (reopened_at, mut scout_at) =
-            (of_operator.reopened_at, of_operator.scouted_at + self.scouting_pause(now, of_operator, &walk));
-        let mut pause = if walk.prompt_dials > 0 { PROMPT_DIAL } else { IDLE_PAUSE };
+    fn dial_operator(&mut self, round: &mut Round, id: OperatorId, mut walk: Walk) {
+        let (now, tuning, operator) = (round.now, self.tuning.links.dialling, &self.operators[&id]);
+        let is_lost = operator.live == 0 && walk.lost >= tuning.failures_of_lost_operator;
+        let tries_new_slots = !is_lost || !operator.was_live && round.is_eager;
+        let mut room = (self.first_dials() + 2 * operator.live).saturating_sub(walk.prompt_dials + walk.slow_dials);
+        let (live, reopened_at) = (operator.live, operator.reopened_at);
+        let mut scout_at = operator.scouted_at + self.scouting_pause(round, operator, &walk);
         walk.failed.sort_unstable();
         for (retry_at, slot) in walk.untried.into_iter().map(|slot| (now, slot)).chain(walk.failed) {
             let is_promising = self.slots.get(&slot).map_or(tries_new_slots, |entry| entry.is_promising(reopened_at));
             let is_scout = !is_promising || room == 0;
             let at = if is_scout { retry_at.max(scout_at) } else { retry_at };
-            if at > now || is_promising && room == 0 && walk.prompt_dials > 0 {
-                pause = pause.min(if at > now { at - now } else { PROMPT_DIAL });
-                continue;
-            }
-            self.dial_slot(now, slot);
-            (room, pause) = (room.saturating_sub(1), pause.min(PROMPT_DIAL));
-            walk.prompt_dials += 1;
-            if is_scout {
-                scout_at = now + retry_pause(Time::ZERO, IDLE_PAUSE);
-                self.operators.entry(operator).and_modify(|of_operator| of_operator.scouted_at = now);
+            if at > now {
+                round.come_back_within(at - now);
+            } else if !is_promising || room > 0 || walk.prompt_dials == 0 {
+                if is_scout {
+                    scout_at = now + tuning.scouting.shortest;
+                    self.operators.entry(id).and_modify(|operator| operator.scouted_at = now);
+                }
+                round.queue.push((if is_scout { 0 } else { live + walk.prompt_dials }, slot));
+                (room, walk.prompt_dials) = (room.saturating_sub(1), walk.prompt_dials + 1);
             }
         }
-        pause
+        if walk.prompt_dials > 0 {
+            round.come_back_within(tuning.prompt);
+        }
     }
 
-    fn scouting_pause(&self, now: Time, of_operator: &OperatorLinks, walk: &Walk) -> Time {
-        let longest = Time::from_secs(match of_operator.live {
-            _ if self.is_eager(now) => 2,
-            _ if self.ends.is_empty() => 8,
-            0 => 20,
-            _ => 60,
-        });
-        if of_operator.live > 0 {
-            retry_pause(of_operator.scouted_at.saturating_sub(walk.last_loss), longest)
-        } else if of_operator.was_live || self.ends.is_empty() {
-            retry_pause(of_operator.scouted_at.saturating_sub(of_operator.lost_at), longest)
-        } else {
-            // It is probably blocked here.
-            backoff(Time::from_millis(100), walk.lost as u32, longest)
+    /// For one operator. All operators' first dials together take a second of a declared uplink.
+    fn first_dials(&self) -> usize {
+        let ([fewest, most], bytes) = (self.tuning.links.dialling.first_dials, self.tuning.links.rates.handshake_bytes);
+        (self.config.uplink_kbit_s.unwrap_or(0) as usize * 125 / bytes / self.operators.len().max(1))
+            .clamp(fewest, most)
+    }
+
+    fn scouting_pause(&self, round: &Round, operator: &OperatorLinks, walk: &Walk) -> Time {
+        let tuning = &self.tuning.links.dialling;
+        let (backoff, since) = match operator.live {
+            0 if self.ends.is_empty() => (tuning.scouting.at_most(tuning.longest_scouting_offline), operator.lost_at),
+            0 if operator.was_live => (tuning.scouting.at_most(tuning.longest_scouting_lost), operator.lost_at),
+            0 => (tuning.scouting_blocked, operator.lost_at),
+            _ => (tuning.scouting, walk.last_loss),
+        };
+        let backoff = if round.is_eager { backoff.at_most(tuning.eager_scouting) } else { backoff };
+        backoff.pause_after(operator.scouted_at.saturating_sub(since))
+    }
+
+    /// Keeps the handshakes under way to what the uplink can carry soon, so that mail need not wait behind them.
+    fn dial_queued(&mut self, round: &mut Round, under_way: usize) {
+        let (tuning, bytes) = (&self.tuning.links.dialling, self.tuning.links.rates.handshake_bytes);
+        let first = self.first_dials() * self.operators.len();
+        // A dial takes three round trips.
+        let path = Time::from_millis(self.ends.iter().map(|end| u64::from(end.delay_ms) * 6).min().unwrap_or(0));
+        let carried = |kbit_s| (tuning.ahead + path).div_duration_f32(time_to_send(bytes, kbit_s)) as usize;
+        let window = self.uplink().kbit_s().map_or(first * 3 / 2, carried).max(first);
+        let is_busy = self.uplink().free_at() > round.now;
+        let room = (if is_busy { window.div_ceil(tuning.busy_parts) } else { window }).saturating_sub(under_way);
+        round.queue.sort_by_key(|(place, _)| *place);
+        let unrationed = round.queue.partition_point(|(place, _)| *place == 0);
+        if round.queue.len() > room.max(unrationed) {
+            round.come_back_within(tuning.ahead);
+        }
+        for (_, slot) in round.queue.drain(..).take(room.max(unrationed)) {
+            if self.slots.get(&slot).is_none_or(|entry| entry.since < round.now || entry.state == State::Down) {
+                self.dial_slot(round.now, slot);
+                self.rates.on_sent(round.now, if is_busy { bytes } else { 0 });
+            }
         }
     }
 
     /// Dials the slot, in place of any link that it has.
-    pub(super) fn dial_slot(&mut self, now: Time, slot: Slot) {
-        let Some((holder, address)) = self.links.roster().relay(slot).map(|relay| (relay.key, relay.address.clone()))
-        else {
-            return;
-        };
-        let entry = self.slots.entry(slot).or_insert_with(|| SlotLink::new(now, holder));
-        entry.replaces_silent = entry.link().is_some();
+    fn dial_slot(&mut self, now: Time, slot: Slot) {
+        let Some(relay) = self.links.roster().relay(slot) else { return };
+        let (entry, address) =
+            (self.slots.entry(slot).or_insert_with(|| SlotLink::new(now, relay.key)), relay.address.clone());
         if let Some(silent) = entry.link() {
             self.slot_on.remove(&silent);
             self.links.close(silent);
         }
         let link = self.links.dial(now, &address);
-        entry.enter(now, State::Dialling(link));
+        entry.on_dial(now, link);
         self.slot_on.insert(link, slot);
     }
 
     /// An office whose roster is so old that few relays in it answer fetches a new one from an operator's lasting address.
-    fn dial_seed(&mut self, now: Time) -> Time {
-        if now >= self.next_seed {
-            self.next_seed = now + SEED_INTERVAL * if self.ends.is_empty() { 1 } else { 6 };
-            self.seed_link.take().into_iter().for_each(|link| self.links.close(link));
-            let has_tried = self.slots.values().any(|entry| entry.lost_at.is_some());
-            let seeds =
-                self.links.roster().seeds().filter(|_| (self.ends.is_empty() || self.is_eager(now)) && has_tried);
-            if let Some(seed) = self.rng.choice(seeds.map(str::to_owned).collect::<Vec<_>>()) {
-                self.seed_link = Some(self.links.dial(now, &seed));
-            }
+    fn dial_seed(&mut self, round: &mut Round) {
+        let (now, tuning, is_offline) = (round.now, &self.tuning.links.dialling, self.ends.is_empty());
+        if is_offline {
+            round.come_back_within(tuning.seed_pause_offline);
         }
-        if self.ends.is_empty() { SEED_INTERVAL } else { IDLE_PAUSE }
+        if now >= self.next_seed {
+            self.next_seed = now + if is_offline { tuning.seed_pause_offline } else { tuning.seed_pause };
+            self.seed_link.take().into_iter().for_each(|link| self.links.close(link));
+            let is_needed = (is_offline || round.is_eager) && self.slots.values().any(|entry| entry.lost_at.is_some());
+            let seeds: Vec<String> = self.roster().seeds().filter(|_| is_needed).map(str::to_owned).collect();
+            self.seed_link = self.rng.choice(seeds).map(|seed| self.links.dial(now, &seed));
+        }
     }
 }

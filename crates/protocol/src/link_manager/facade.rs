@@ -24,12 +24,14 @@ impl LinkManager {
 
     /// The frame may have changed the roster, so look at [`Self::take_changes`] before trusting a later delivery.
     pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, frame: &'a [u8]) -> Option<Delivery<'a>> {
+        self.rates.on_received(now, cost_on_link(frame.len()));
         let mut delivery = None;
         if let Some((Member::Relay(slot), frame)) = self.links.on_frame(now, link, frame) {
             self.on_relay_frame(now, link, slot, &frame);
             if let Frame::Deliver { from, via, body } = frame
                 && self.serves()
             {
+                self.measure(now, slot, |manager| manager.rates.probe_downlink(now));
                 delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
             }
         }
@@ -48,12 +50,12 @@ impl LinkManager {
 
     /// Call before stepping conversations, and again after they have sent. Returns when to be called next.
     pub fn advance(&mut self, now: Time) -> Time {
-        self.maintain(now);
+        let survey_due = self.maintain(now);
         let guards_due = self.advance_guards(now);
         self.keep_card_true(now);
         let confirmation_due = self.seek_confirmation(now);
         self.links.space_while_busy(now, || self.report.farthest() / 2);
-        let due = self.links.advance(now).min(confirmation_due).min(guards_due);
+        let due = self.links.advance(now).min(confirmation_due).min(guards_due).min(survey_due);
         let is_unfinished = !self.links.events.is_empty() || self.changes != Default::default();
         self.handle_events(now);
         if is_unfinished { now } else { due.min(self.due()).max(now) }
@@ -70,14 +72,15 @@ impl LinkManager {
     /// Sends an encoded [`Frame::Forward`] for `peer`. Returns its cost on the uplink, or 0 if `first` has no live link.
     pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
         let cost = cost_on_link(frame.len());
-        let Some(link) = self.load_link(now, first, cost).filter(|_| self.serves()) else { return 0 };
-        self.uplink.charge(now, cost);
+        let Some(link) = self.live_link(first).filter(|_| self.serves()) else { return 0 };
+        self.rates.on_sent(now, cost);
         self.links.send(link, (link, peer), frame);
+        self.measure(now, first, |manager| manager.rates.probe_uplink());
         cost
     }
 
     pub fn uplink(&self) -> &Pacer {
-        &self.uplink
+        self.rates.uplink()
     }
 
     pub fn downlink_kbit_s(&self) -> Option<u32> {

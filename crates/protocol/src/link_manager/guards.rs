@@ -122,7 +122,7 @@ impl LinkManager {
     pub(super) fn advance_guards(&mut self, now: Time) -> Time {
         let served = self.serves();
         let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng);
-        if !served && self.is_settled() {
+        if !served && self.is_usable() {
             (self.changes.links, self.changes.back_online) = (true, true);
         }
         due

@@ -1,66 +1,91 @@
 //! Finds silent relays: by a slow round of pings when idle, and at once when a message stalls.
+//!
+//! A late pong may only mean a full access link. It counts against its relay once later pings have been answered, by
+//! more relays than there are jammers, since those can answer a ping that is still in the queue.
 
 use super::LinkManager;
+use super::fleet::find_end;
 use super::lateness::Lateness;
-use super::slot_link::{Ping, State};
+use super::rates::Probe;
+use super::slot_link::{Doubt, Ping};
+use super::standing::Standing;
 use crate::links::jitter;
 use crate::wire::Frame;
 use crate::{LinkId, Time};
 use splitmesh_flow::Slot;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// One ping, to the next operator in turn. It also compares rosters.
-const PING_INTERVAL: Time = Time::from_secs(3);
-/// More grace for a link that has delivered something since it was pinged: its pong is probably in a queue.
-const BUSY_GRACE: Time = Time::from_secs(1);
-/// Pongs that a cut has held up say nothing of the next ones, so lateness is believed only up to this.
-const MOST_LATENESS: Time = Time::from_secs(2);
-const RECHECK: Time = Time::from_millis(100);
-const WITNESS_INTERVAL: Time = Time::from_millis(400);
-/// With no word from anyone for this long, it is the office that is cut off.
-const CUT_OFF: Time = Time::from_secs(5);
-/// A link heard from this recently needs no probe.
-const RECENT: Time = Time::from_millis(200);
-const SWEEP_INTERVAL: Time = Time::from_secs(2);
-const SURVEYS_END: Time = Time::from_secs(120);
-const MOST_SURVEYED: usize = 16;
+/// A link's round trip must fall by this much before the sites' delays are worked out again.
+const NOTABLY_QUICKER: Time = Time::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Watch {
     pub next: Time,
     next_round: Time,
+    /// Which operator was pinged last.
     turn: usize,
-    pings: u64,
-    /// The pings of live links, by number.
-    awaited: BTreeMap<u64, Slot>,
-    /// The number of the newest ping that has been answered.
-    answered: u64,
+    /// The newest rank, when it was first given, and to how many pings.
+    batch: (u64, Time, usize),
+    /// The pings that are in doubt, by rank.
+    doubted: BTreeSet<(u64, Slot)>,
+    /// The highest ranks that have been answered, one for each relay, with how long each was held up.
+    answers: Vec<(u64, Slot, Time)>,
     /// By how much pongs have trailed those of later pings.
     lateness: Lateness,
     heard_at: Time,
-    next_witness: Time,
+    /// When the first probe that nothing has followed left.
+    unanswered_since: Option<Time>,
+    next_comparison: Time,
     next_sweep: Time,
-    next_survey: Time,
+    surveyed_at: Time,
 }
 
 impl LinkManager {
-    /// Returns whether a ping was sent.
+    /// Puts the slot in doubt until it answers. Returns false if it is already, or has no link.
     pub(super) fn ping(&mut self, now: Time, slot: Slot) -> bool {
-        let Some(entry) = self.slots.get_mut(&slot).filter(|entry| entry.ping.is_none()) else { return false };
-        let Some(link) = entry.link() else { return false };
-        self.watch.pings += 1;
-        entry.ping = Some(Ping { sent_at: now, number: self.watch.pings, witness_lag: None });
-        self.links.send_upkeep(link, &Frame::Ping);
-        if entry.is_live() {
-            self.watch.awaited.insert(self.watch.pings, slot);
-            self.watch.next = self.watch.next.min(now + entry.patience());
-        }
+        let Some(entry) = self.slots.get(&slot) else { return false };
+        let sent = entry.ping.is_none() && self.send_ping(now, slot, None);
+        let rank = self.next_rank(now);
+        let Some(entry) = self.slots.get_mut(&slot).filter(|entry| entry.is_live()) else { return sent };
+        let Some(ping) = entry.ping.as_mut().filter(|ping| ping.doubt == Doubt::None) else { return false };
+        (ping.doubt, ping.rank) = (Doubt::Raised(now), rank);
+        self.watch.doubted.insert((rank, slot));
+        self.watch.next = self.watch.next.min(now + entry.patience(&self.tuning.links.liveness));
         true
+    }
+
+    /// Sends a ping that only measures, if `take_probe` has one due.
+    pub(super) fn measure(&mut self, now: Time, slot: Slot, take_probe: impl FnOnce(&mut Self) -> Option<Probe>) {
+        let is_free = self.slots.get(&slot).is_some_and(|entry| entry.is_live() && entry.ping.is_none());
+        if is_free && let Some(probe) = take_probe(self) {
+            self.send_ping(now, slot, Some(probe));
+            let since = *self.watch.unanswered_since.get_or_insert(probe.leaves_at());
+            self.watch.next = self.watch.next.min(since + self.tuning.links.liveness.busy_grace);
+        }
+    }
+
+    fn send_ping(&mut self, now: Time, slot: Slot, probe: Option<Probe>) -> bool {
+        let rank = self.next_rank(now);
+        let Some((link, entry)) = self.slots.get_mut(&slot).and_then(|entry| Some((entry.link()?, entry))) else {
+            return false;
+        };
+        entry.ping = Some(Ping { sent_at: now, rank, sent: self.rates.sent(), probe, doubt: Doubt::None });
+        self.watch.batch.2 += 1;
+        self.links.send_upkeep(link, &Frame::Ping);
+        true
+    }
+
+    fn next_rank(&mut self, now: Time) -> u64 {
+        let (rank, at, count) = self.watch.batch;
+        if at != now || count >= self.tuning.links.liveness.batch {
+            self.watch.batch = (rank + 1, now, 0);
+        }
+        self.watch.batch.0
     }
 
     pub(super) fn hear(&mut self, now: Time, link: LinkId, slot: Slot, is_pong: bool) {
         let Some(entry) = self.slots.get_mut(&slot).filter(|entry| entry.link() == Some(link)) else { return };
-        (entry.heard_at, self.watch.heard_at) = (now, now);
+        (entry.heard_at, self.watch.heard_at, self.watch.unanswered_since) = (now, now, None);
         let answered = entry.ping.take_if(|_| is_pong);
         if !entry.is_live() && (answered.is_some() || entry.round_trip.is_some()) {
             self.on_live(now, slot, link);
@@ -69,49 +94,77 @@ impl LinkManager {
     }
 
     fn time_pong(&mut self, now: Time, slot: Slot, ping: Ping) {
-        let Some(entry) = self.slots.get_mut(&slot) else { return };
-        let sample = now - ping.sent_at;
-        let usual = entry.round_trip.unwrap_or(sample);
-        // Queues only ever add, so believe a shorter trip at once and a longer one slowly.
-        entry.round_trip = Some(if sample < usual { sample } else { usual + (sample.min(usual * 2) - usual) / 8 });
-        self.outdated |= sample + Time::from_millis(10) < usual;
-
+        let (tuning, sample) = (&self.tuning.links.liveness, now - ping.sent_at);
+        let Some(usual) = self.slots.get_mut(&slot).map(|entry| entry.note_round_trip(sample)) else { return };
+        self.outdated |= sample + NOTABLY_QUICKER < usual;
         let lag = sample.saturating_sub(usual);
-        if let Some(witness_lag) = ping.witness_lag {
-            self.watch.lateness.note(now, slot, lag.saturating_sub(witness_lag).min(MOST_LATENESS));
+        if let Doubt::Overtaken { lag: others_lag, .. } = ping.doubt {
+            self.watch.lateness.note(
+                now,
+                slot,
+                lag.saturating_sub(others_lag).min(tuning.most_lateness),
+                tuning.lateness_memory,
+            );
         }
-        self.watch.awaited.remove(&ping.number);
-        if ping.number > self.watch.answered {
-            for (number, slot) in self.watch.awaited.range(self.watch.answered..ping.number) {
-                let earlier = self.slots.get_mut(slot).and_then(|entry| entry.ping.as_mut());
-                earlier.into_iter().filter(|ping| ping.number == *number).for_each(|ping| ping.witness_lag = Some(lag));
+        self.watch.doubted.remove(&(ping.rank, slot));
+        self.rates.on_through(now, ping.sent);
+        if let Some(probe) = ping.probe {
+            // A link's own figure may still be that of its first ping, which queued behind handshakes.
+            let to_site =
+                find_end(&self.ends, slot).map_or(usual, |end| Time::from_millis(u64::from(end.delay_ms) * 2));
+            self.rates.on_pong(now, slot, probe, usual.min(to_site));
+            self.report_downlink();
+        }
+        // A probe that was put in doubt later has a rank from then, and says nothing of the pings in between.
+        if ping.probe.is_none() || ping.doubt == Doubt::None {
+            self.overtake_earlier_pings((ping.rank, slot, lag));
+        }
+    }
+
+    fn overtake_earlier_pings(&mut self, answer: (u64, Slot, Time)) {
+        let (quorum, answers) = (self.jammers() + 1, &mut self.watch.answers);
+        answers.retain(|(_, slot, _)| *slot != answer.1);
+        answers.push(answer);
+        answers.sort_unstable_by(|a, b| b.cmp(a));
+        answers.truncate(quorum);
+        let Some(&(passed, ..)) = answers.get(quorum - 1) else { return };
+        let lag = answers.iter().map(|(.., lag)| *lag).max().unwrap_or_default();
+        for (_, slot) in self.watch.doubted.iter().take_while(|(rank, _)| *rank <= passed) {
+            if let Some(ping) = self.slots.get_mut(slot).and_then(|entry| entry.ping.as_mut())
+                && let Doubt::Raised(raised_at) = ping.doubt
+                && ping.rank <= passed
+            {
+                ping.doubt = Doubt::Overtaken { raised_at, lag };
             }
-            self.watch.answered = ping.number;
         }
     }
 
     /// Pings those of `slots` that have been quiet.
     pub fn probe(&mut self, now: Time, slots: impl IntoIterator<Item = Slot>) {
-        self.probe_unheard(now, slots, now.saturating_sub(RECENT));
+        self.probe_unheard(now, slots, now.saturating_sub(self.tuning.links.liveness.recent));
     }
 
-    /// Pings those of `slots` that have said nothing after `since`, and then one more link as their witness.
+    /// Pings those of `slots` that have said nothing after `since`, and others to compare them with.
     pub(super) fn probe_unheard(&mut self, now: Time, slots: impl IntoIterator<Item = Slot>, since: Time) {
-        let mut pinged = 0;
+        let mut pinged = Vec::new();
         for slot in slots {
-            if self.slots.get(&slot).is_some_and(|entry| entry.is_live() && entry.heard_at <= since) {
-                pinged += usize::from(self.ping(now, slot));
+            if self.slots.get(&slot).is_some_and(|entry| entry.is_live() && entry.heard_at <= since)
+                && self.ping(now, slot)
+            {
+                pinged.push(slot.operator);
             }
         }
-        if pinged > 0 {
-            self.call_witness(now);
+        // Those of one operator may well have died together.
+        pinged.dedup();
+        if !pinged.is_empty() {
+            self.ping_for_comparison(now, pinged.len() - 1);
         }
     }
 
     /// Probes each operator that has been quiet.
     pub fn sweep(&mut self, now: Time) {
         if now >= self.watch.next_sweep {
-            self.watch.next_sweep = now + SWEEP_INTERVAL;
+            self.watch.next_sweep = now + self.tuning.links.liveness.sweep_pause;
             let operators = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator);
             let heard_at = |slot: &Slot| self.slots.get(slot).map(|entry| entry.heard_at);
             let latest: Vec<Slot> =
@@ -121,50 +174,67 @@ impl LinkManager {
     }
 
     pub(super) fn keep_watch(&mut self, now: Time) {
+        let tuning = self.tuning.links.liveness;
         // An office that is late for this may be as late in reading its pongs.
         let own_lateness = now - std::mem::replace(&mut self.watch.next, Time::MAX);
-        if now >= self.watch.next_round {
-            self.watch.next_round = now + jitter(&mut self.rng, PING_INTERVAL);
-            self.ping_next_operator(now);
-            self.survey(now);
-        }
-        let allowance = self.watch.lateness.shared(now, self.jammers()).max(own_lateness) * 2;
-        for (number, slot) in std::mem::take(&mut self.watch.awaited) {
-            self.judge_ping(now, (number, slot), allowance);
-        }
-        self.watch.next = self.watch.next.min(self.watch.next_round);
-    }
-
-    /// A link's first ping queues behind other handshakes. So each site is timed again, ever more rarely.
-    fn survey(&mut self, now: Time) {
-        let Some(online_for) = self.online_since.map(|since| now - since).filter(|time| *time < SURVEYS_END) else {
-            return;
-        };
-        if self.settled && now >= self.watch.next_survey {
-            self.watch.next_survey = now + online_for / 2;
-            let mut ends = self.ends.clone();
-            self.rng.shuffle(&mut ends);
-            let one_a_site: BTreeMap<u16, Slot> = ends.iter().map(|end| (end.site, end.slot)).collect();
-            one_a_site.into_values().take(MOST_SURVEYED).for_each(|slot| _ = self.ping(now, slot));
-        }
-    }
-
-    fn call_witness(&mut self, now: Time) {
-        if now >= self.watch.next_witness {
-            self.watch.next_witness = now + WITNESS_INTERVAL;
+        if now >= self.watch.next_round
+            || self.watch.unanswered_since.take_if(|since| now >= *since + tuning.busy_grace).is_some()
+        {
+            self.watch.next_round = now + jitter(&mut self.rng, tuning.ping_interval);
             self.ping_next_operator(now);
         }
+        let allowance = self.watch.lateness.shared(now, self.jammers(), tuning.lateness_memory).max(own_lateness) * 2;
+        let mut unmatched = None;
+        for doubted in std::mem::take(&mut self.watch.doubted) {
+            if self.judge_ping(now, doubted, allowance) {
+                unmatched = Some(doubted.0);
+            }
+        }
+        if let Some(rank) = unmatched {
+            let later = self.watch.doubted.iter().filter(|(other, _)| *other > rank).count();
+            self.ping_for_comparison(now, later);
+        }
+        let silence_ends = self.watch.unanswered_since.map_or(Time::MAX, |since| since + tuning.busy_grace);
+        self.watch.next = self.watch.next.min(self.watch.next_round).min(silence_ends);
     }
 
-    /// Takes the link that has been quiet longest, which also keeps them all open through address translators.
+    /// Times each site again, on as many of its quickest links as its delay rests on. Returns when to be called again.
+    pub(super) fn survey(&mut self, now: Time) -> Time {
+        let Standing::Settled { at } = self.standing else { return Time::MAX };
+        let times = self.tuning.links.liveness.surveys.map(|after| at + after);
+        let due = times.into_iter().find(|time| *time > self.watch.surveyed_at).unwrap_or(Time::MAX);
+        if now < due {
+            return due;
+        }
+        self.watch.surveyed_at = now;
+        let mut sites = BTreeMap::<u16, Vec<Slot>>::new();
+        self.ends.iter().for_each(|end| sites.entry(end.site).or_default().push(end.slot));
+        let quorum = self.jammers() + 1;
+        for mut slots in sites.into_values().filter(|slots| slots.len() >= quorum) {
+            slots.sort_by_key(|slot| self.slots.get(slot).and_then(|entry| entry.round_trip));
+            slots.into_iter().take(quorum).for_each(|slot| _ = self.ping(now, slot));
+        }
+        now
+    }
+
+    /// Brings the pings that may overtake a doubted one to a quorum and one to spare, or else adds one, since
+    /// those `under_way` may be dead too.
+    fn ping_for_comparison(&mut self, now: Time, under_way: usize) {
+        if now >= self.watch.next_comparison {
+            self.watch.next_comparison = now + self.tuning.links.liveness.comparison_pause;
+            (0..(self.jammers() + 2).saturating_sub(under_way).max(1)).for_each(|_| self.ping_next_operator(now));
+        }
+    }
+
+    /// Takes the link that has been quiet longest.
     fn ping_next_operator(&mut self, now: Time) {
         let operators: Vec<_> = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator).collect();
         let quietest = |turn: usize| {
-            let idle = operators[turn % operators.len()].iter().filter_map(|end| {
-                let entry = self.slots.get(&end.slot).filter(|entry| entry.ping.is_none())?;
-                Some((entry.heard_at, end.slot))
+            let undoubted = operators[turn % operators.len()].iter().filter_map(|end| {
+                let entry = self.slots.get(&end.slot)?;
+                entry.ping.is_none_or(|ping| ping.doubt == Doubt::None).then_some((entry.heard_at, end.slot))
             });
-            Some((turn, idle.min()?.1))
+            Some((turn, undoubted.min()?.1))
         };
         if let Some((turn, slot)) = (self.watch.turn + 1..).take(operators.len()).find_map(quietest) {
             self.watch.turn = turn;
@@ -172,36 +242,41 @@ impl LinkManager {
         }
     }
 
-    /// Gives up every link without a ping, which would only start TCP backing off.
-    fn on_cut_off(&mut self, now: Time) {
-        for entry in self.slots.values_mut() {
-            if let State::Live(link) = entry.state {
-                entry.enter(now, State::Silent(link));
-            }
-        }
+    /// Gives up every link that has been quiet `since`, without a ping, which would only start TCP backing off.
+    fn on_cut_off(&mut self, now: Time, since: Time) {
+        self.slots.values_mut().filter(|entry| entry.heard_at <= since).for_each(|entry| entry.on_silence(now));
         (self.outdated, self.next_dialling) = (true, now);
     }
 
-    /// A late pong may only mean a full access link. It counts against a relay once a later ping has been answered.
-    fn judge_ping(&mut self, now: Time, (number, slot): (u64, Slot), allowance: Time) {
-        let Some(entry) = self.slots.get_mut(&slot) else { return };
-        let ping = entry.ping.filter(|ping| ping.number == number);
-        let (State::Live(link), Some(ping)) = (entry.state, ping) else { return };
-        let held_until = ping.sent_at + ping.witness_lag.unwrap_or_default();
-        let quiet_since =
-            if entry.heard_at > ping.sent_at { held_until.max(entry.heard_at + BUSY_GRACE) } else { held_until };
-        let overdue_at = quiet_since + entry.patience();
-        if now >= self.watch.heard_at.max(ping.sent_at) + CUT_OFF + allowance {
-            return self.on_cut_off(now);
+    /// Returns whether it is overdue, and wants later pings to be compared with.
+    fn judge_ping(&mut self, now: Time, (rank, slot): (u64, Slot), allowance: Time) -> bool {
+        let tuning = self.tuning.links.liveness;
+        let Some(entry) = self.slots.get(&slot).filter(|entry| entry.is_live()) else { return false };
+        let (raised_at, lag) = match entry.ping.filter(|ping| ping.rank == rank).map(|ping| ping.doubt) {
+            Some(Doubt::Raised(at)) => (at, None),
+            Some(Doubt::Overtaken { raised_at, lag }) => (raised_at, Some(lag)),
+            Some(Doubt::None) | None => return false,
+        };
+        let busy_until = if entry.heard_at > raised_at { entry.heard_at + tuning.busy_grace } else { raised_at };
+        let overdue_at = busy_until.max(raised_at + lag.unwrap_or_default()) + entry.patience(&tuning);
+        if now >= self.watch.heard_at.max(raised_at) + tuning.cut_off.max(entry.patience(&tuning) * 2) + allowance {
+            self.on_cut_off(now, self.watch.heard_at);
+            return false;
         }
-        if now >= overdue_at + allowance && ping.witness_lag.is_some() {
-            entry.enter(now, State::Silent(link));
-            return self.on_lost(now, slot, Some(ping.sent_at));
+        // Jammers alone can keep an office from hearing nothing.
+        if now >= raised_at + tuning.isolated + allowance {
+            let since = now - tuning.isolated;
+            if self.slots.values().filter(|other| other.heard_at > since).nth(self.jammers()).is_none() {
+                self.on_cut_off(now, since);
+            }
         }
-        self.watch.awaited.insert(number, slot);
-        self.watch.next = self.watch.next.min(overdue_at.max(now + RECHECK));
-        if now >= overdue_at && ping.witness_lag.is_none() {
-            self.call_witness(now);
+        if now >= overdue_at + allowance && lag.is_some() {
+            self.slots.entry(slot).and_modify(|entry| entry.on_silence(now));
+            self.on_lost(now, slot, Some(raised_at));
+            return false;
         }
+        self.watch.doubted.insert((rank, slot));
+        self.watch.next = self.watch.next.min(overdue_at.max(now + tuning.recheck));
+        now >= overdue_at && lag.is_none()
     }
 }

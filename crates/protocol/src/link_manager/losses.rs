@@ -2,23 +2,11 @@
 
 use super::LinkManager;
 use crate::Time;
-use crate::links::backoff;
+use crate::tuning::LivenessTuning;
 use crate::wire::LinkReport;
 use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
-
-/// Losses this close together are taken to have one cause.
-const ONE_CAUSE: Time = Time::from_secs(10);
-/// So many get every link probed. Jammers could fake as many, so that happens only once in `CENSUS_PAUSE`.
-const SUSPICIOUS_LOSSES: usize = 3;
-const CENSUS_PAUSE: Time = Time::from_secs(600);
-/// A peer's report has a link pinged if that has been quiet for the first, and at most once in the second.
-const QUIET: Time = Time::from_millis(500);
-const DOUBT_PAUSE: Time = Time::from_secs(15);
-/// Every recent peer is told, so the pause between announcements doubles until things are calm.
-const FIRST_ANNOUNCEMENT_PAUSE: Time = Time::from_millis(500);
-const CALM: Time = Time::from_secs(30);
 
 struct Loss {
     at: Time,
@@ -35,7 +23,7 @@ pub(super) struct Losses {
     returned: BTreeMap<Slot, Time>,
     /// Slots that peers may still take for linked.
     unannounced: BTreeSet<Slot>,
-    announcements: u32,
+    announcing_since: Time,
     next_announcement: Time,
 }
 
@@ -50,8 +38,8 @@ impl Losses {
     }
 
     /// Whether lost links are coming back, and more of them than jammers could fake.
-    pub fn are_ending(&mut self, now: Time, jammers: usize) -> bool {
-        self.returned.retain(|_, at| now < *at + ONE_CAUSE / 2);
+    pub fn are_ending(&mut self, now: Time, jammers: usize, tuning: &LivenessTuning) -> bool {
+        self.returned.retain(|_, at| now < *at + tuning.one_cause / 2);
         self.returned.len() > jammers
     }
 }
@@ -70,7 +58,7 @@ impl LinkManager {
         if fresh.is_empty() {
             return;
         }
-        self.losses.recent.retain(|_, loss| now < loss.at + ONE_CAUSE);
+        self.losses.recent.retain(|_, loss| now < loss.at + self.tuning.links.liveness.one_cause);
         let found = fresh.iter().filter_map(|slot| Some((slot.operator, self.losses.recent.get(slot)?.pinged_at?)));
         let found: BTreeMap<_, _> = found.collect();
         let Some(&since) = found.values().min() else {
@@ -96,26 +84,27 @@ impl LinkManager {
                 .iter()
                 .any(|(slot, entry)| slot.operator == operator && entry.is_live() && entry.heard_at > since)
         };
-        if recent.len() < SUSPICIOUS_LOSSES || recent.keys().all(|slot| slot.operator == operator) && !has_survivor() {
+        if recent.len() < self.tuning.links.liveness.suspicious_losses
+            || recent.keys().all(|slot| slot.operator == operator) && !has_survivor()
+        {
             return false;
         }
         let may_be_faked = recent.len() <= self.jammers();
         if may_be_faked && now < self.losses.next_census {
             return false;
         }
-        self.losses.next_census = now + if may_be_faked { CENSUS_PAUSE } else { Time::ZERO };
+        self.losses.next_census = now + if may_be_faked { self.tuning.links.liveness.census_pause } else { Time::ZERO };
         true
     }
 
     /// Tells the office to send its report round, once more links have left it than a first wave can spare.
     pub(super) fn announce_losses(&mut self, now: Time) {
-        let (jammers, losses) = (self.jammers(), &mut self.losses);
-        if losses.unannounced.len() > jammers && now >= losses.next_announcement && self.settled {
-            if now >= losses.next_announcement + CALM {
-                losses.announcements = 0;
+        let (jammers, backoff, losses) = (self.jammers(), self.tuning.links.liveness.announcing, &mut self.losses);
+        if losses.unannounced.len() > jammers && now >= losses.next_announcement && self.standing.has_settled() {
+            if now >= losses.next_announcement + backoff.longest {
+                losses.announcing_since = now;
             }
-            losses.next_announcement = now + backoff(FIRST_ANNOUNCEMENT_PAUSE, losses.announcements, CALM);
-            losses.announcements += 1;
+            losses.next_announcement = now + backoff.pause_after(now - losses.announcing_since);
             losses.unannounced.clear();
             self.changes.lost_links = true;
         }
@@ -131,10 +120,12 @@ impl LinkManager {
             let has_operator = theirs.slots.iter().any(|(operator, _)| *operator == ends[0].slot.operator);
             let missing = ends.iter().map(|end| end.slot).filter(|slot| standing.has(*slot) && !theirs.has(*slot));
             for slot in missing.take(if has_operator { usize::MAX } else { 1 }) {
-                if let Some(entry) =
-                    self.slots.get_mut(&slot).filter(|entry| now >= entry.next_doubt.max(entry.heard_at + QUIET))
+                if let Some(entry) = self
+                    .slots
+                    .get_mut(&slot)
+                    .filter(|entry| now >= entry.next_doubt.max(entry.heard_at + self.tuning.links.liveness.quiet))
                 {
-                    entry.next_doubt = now + DOUBT_PAUSE;
+                    entry.next_doubt = now + self.tuning.links.liveness.doubt_pause;
                     doubted.push(slot);
                 }
             }

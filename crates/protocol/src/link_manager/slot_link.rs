@@ -1,38 +1,46 @@
 //! What an office knows of one slot.
 
-use crate::links::backoff;
+use super::rates::Probe;
+use crate::tuning::{DialTuning, LivenessTuning};
 use crate::{LinkId, Time};
 use splitmesh_roster::PublicKey;
-
-/// A relay that was live keeps its place for this long. Most come back, and a stand-in costs a handshake.
-const GRACE: Time = Time::from_secs(40);
-/// A link that ends sooner has wasted its handshake.
-const USEFUL_LIFE: Time = Time::from_secs(10);
-/// One link's part of a very thin uplink.
-const SLOWEST_BYTE: Time = Time::from_millis(4);
-/// The bounds on how long a silent link is kept.
-pub(super) const SHORTEST_SILENCE: Time = Time::from_secs(2);
-pub(super) const LONGEST_SILENCE: Time = Time::from_secs(40);
-const PING_GRACE: Time = Time::from_millis(200);
-const SHORTEST_RETRY: Time = Time::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
     /// Until the relay's first pong shows that it has let us in.
     Dialling(LinkId),
+    /// The same, in place of a link that fell silent.
+    Redialling(LinkId),
     Live(LinkId),
+    /// It is no longer wanted or reported, and stays open only for what is on its way.
+    Retired(LinkId),
     /// A ping has gone unanswered. Any frame revives it.
     Silent(LinkId),
     Down,
 }
 
+/// A link has one at a time.
 #[derive(Clone, Copy)]
 pub(super) struct Ping {
     pub sent_at: Time,
-    /// Its place among all the office's pings.
-    pub number: u64,
-    /// Once a later ping has been answered: how long that one was held up.
-    pub witness_lag: Option<Time>,
+    /// Its place in the order of the office's pings.
+    pub rank: u64,
+    /// The bytes that the uplink had been given.
+    pub sent: u64,
+    /// If it measures the access link.
+    pub probe: Option<Probe>,
+    pub doubt: Doubt,
+}
+
+/// What it means that a pong has not come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doubt {
+    /// Nothing: it only measures, and may be behind a share that TCP is sending again.
+    None,
+    /// Since then, it may mean a dead relay or a full access link.
+    Raised(Time),
+    /// Later pings have been answered, by more relays than there are jammers, and the slowest was held up by `lag`.
+    Overtaken { raised_at: Time, lag: Time },
 }
 
 pub(super) struct SlotLink {
@@ -41,23 +49,19 @@ pub(super) struct SlotLink {
     pub since: Time,
     /// When it was last one of the links that the office wants.
     pub wanted_at: Time,
-    /// It is no longer wanted or reported, and stays open only for what is on its way.
-    pub retired: bool,
     pub heard_at: Time,
-    /// Until when what it was given may still be queued in an uplink that is not paced.
-    loaded_until: Time,
     pub ping: Option<Ping>,
+    /// With no queue on the way.
     pub round_trip: Option<Time>,
     /// From its last pong.
     pub roster_digest: Option<u64>,
     /// When it first failed, unless it has been live since.
     pub lost_at: Option<Time>,
     pub was_live: bool,
-    /// The dial under way takes the place of a silent link.
-    pub replaces_silent: bool,
     /// When its present link was first live.
     linked_at: Option<Time>,
-    wasted_handshakes: u32,
+    /// Grows while its links end too soon to be worth their handshakes.
+    waste_pause: Time,
     /// A peer's report gets it pinged only so often.
     pub next_doubt: Time,
 }
@@ -69,69 +73,85 @@ impl SlotLink {
             state: State::Down,
             since: now,
             wanted_at: now,
-            retired: false,
             heard_at: now,
-            loaded_until: now,
             ping: None,
             round_trip: None,
             roster_digest: None,
             lost_at: None,
             was_live: false,
-            replaces_silent: false,
             linked_at: None,
-            wasted_handshakes: 0,
+            waste_pause: Time::ZERO,
             next_doubt: now,
         }
     }
 
     pub fn link(&self) -> Option<LinkId> {
         match self.state {
-            State::Dialling(link) | State::Live(link) | State::Silent(link) => Some(link),
-            State::Down => None,
+            State::Dialling(link) | State::Redialling(link) | State::Silent(link) => Some(link),
+            _ => self.live_link(),
+        }
+    }
+
+    pub fn live_link(&self) -> Option<LinkId> {
+        match self.state {
+            State::Live(link) | State::Retired(link) => Some(link),
+            _ => None,
         }
     }
 
     pub fn is_live(&self) -> bool {
-        matches!(self.state, State::Live(_))
+        self.live_link().is_some()
     }
 
-    pub fn enter(&mut self, now: Time, state: State) {
-        (self.state, self.since) = (state, now);
-        match state {
-            State::Live(_) => {
-                (self.lost_at, self.was_live, self.linked_at) = (None, true, self.linked_at.or(Some(now)))
-            }
-            State::Silent(_) => _ = self.lost_at.get_or_insert(now),
-            State::Dialling(_) => (self.ping, self.round_trip, self.linked_at) = (None, None, None),
-            State::Down => {
-                (self.ping, self.round_trip) = (None, None);
-                self.lost_at.get_or_insert(now);
-                if let Some(linked_at) = self.linked_at.take() {
-                    let is_wasted = now < linked_at + USEFUL_LIFE;
-                    self.wasted_handshakes = if is_wasted { self.wasted_handshakes + 1 } else { 0 };
-                }
-            }
+    pub fn on_dial(&mut self, now: Time, link: LinkId) {
+        self.state = if self.state == State::Down { State::Dialling(link) } else { State::Redialling(link) };
+        (self.since, self.ping, self.round_trip, self.linked_at) = (now, None, None, None);
+    }
+
+    pub fn on_live(&mut self, now: Time, link: LinkId) {
+        (self.state, self.since, self.lost_at, self.was_live) = (State::Live(link), now, None, true);
+        self.linked_at.get_or_insert(now);
+    }
+
+    pub fn on_silence(&mut self, now: Time) {
+        if let Some(link) = self.live_link() {
+            (self.state, self.since) = (State::Silent(link), now);
+            self.lost_at.get_or_insert(now);
         }
     }
 
-    /// How long its pong may take.
-    pub fn patience(&self) -> Time {
-        self.round_trip.unwrap_or_default() * 3 / 2 + PING_GRACE
+    pub fn on_down(&mut self, now: Time, tuning: &DialTuning) {
+        (self.state, self.since, self.ping, self.round_trip) = (State::Down, now, None, None);
+        self.lost_at.get_or_insert(now);
+        if let Some(linked_at) = self.linked_at.take() {
+            let is_wasted = now < linked_at + tuning.useful_life;
+            self.waste_pause =
+                if is_wasted { tuning.after_waste.pause_after(self.waste_pause * 2) } else { Time::ZERO };
+        }
     }
 
-    pub fn load(&mut self, now: Time, bytes: usize) {
-        self.loaded_until = (self.loaded_until.max(now) + SLOWEST_BYTE * bytes as u32).min(now + LONGEST_SILENCE);
+    /// Queues only ever add, so a shorter trip is believed at once and a longer one slowly. Returns the usual trip
+    /// before this one.
+    pub fn note_round_trip(&mut self, sample: Time) -> Time {
+        let usual = self.round_trip.unwrap_or(sample);
+        self.round_trip = Some(if sample < usual { sample } else { usual + (sample.min(usual * 2) - usual) / 8 });
+        usual
+    }
+
+    /// How long its pong may take.
+    pub fn patience(&self, tuning: &LivenessTuning) -> Time {
+        self.round_trip.unwrap_or_default() * 3 / 2 + tuning.ping_grace
     }
 
     /// Whether a silent link may be given up, with all that is queued on it.
-    pub fn is_expendable(&self, now: Time) -> bool {
-        let has_had_its_time = |ping: Ping| now >= ping.sent_at + self.patience() * 2;
-        self.ping.is_some_and(has_had_its_time) && now >= self.loaded_until.max(self.since + SHORTEST_SILENCE)
+    pub fn is_expendable(&self, now: Time, tuning: &LivenessTuning) -> bool {
+        let has_had_its_time = |ping: Ping| now >= ping.sent_at + self.patience(tuning) * 2;
+        self.ping.is_some_and(has_had_its_time) && now >= self.since + tuning.shortest_silence
     }
 
     /// Whether another slot should stand in for it.
-    pub fn is_failing(&self, now: Time, with_grace: bool) -> bool {
-        self.lost_at.is_some_and(|at| !(with_grace && self.was_live) || now >= at + GRACE)
+    pub fn is_failing(&self, now: Time, grace: Time) -> bool {
+        self.lost_at.is_some_and(|at| !self.was_live || now >= at + grace)
     }
 
     /// Whether a slot that is down may well answer: its link has only just ended, or a sibling has since come back.
@@ -139,16 +159,9 @@ impl SlotLink {
         self.was_live && self.lost_at == Some(self.since) || sibling_back_at > self.since
     }
 
-    /// When it may be dialled again. A dial that is turned away costs little, but a handshake is dear.
-    pub fn retry_at(&self, eager: bool) -> Time {
-        let [longest, longest_after_waste] = if eager { [4, 4] } else { [60, 600] }.map(Time::from_secs);
+    /// When a slot that is down may be dialled again.
+    pub fn retry_at(&self, longest: Time, tuning: &DialTuning) -> Time {
         let lost_for = self.since.saturating_sub(self.lost_at.unwrap_or(self.since));
-        let after_waste = backoff(SHORTEST_RETRY / 2, self.wasted_handshakes, longest_after_waste);
-        self.since + retry_pause(lost_for / 2, longest).max(after_waste)
+        self.since + tuning.retry.pause_after(lost_for).max(self.waste_pause).min(longest)
     }
-}
-
-/// A fault is thus noticed to be over within a quarter of its length.
-pub(super) fn retry_pause(lost_for: Time, longest: Time) -> Time {
-    (lost_for / 4).clamp(SHORTEST_RETRY, longest)
 }

@@ -1,91 +1,87 @@
 //! Links beyond the standing ones: opened for a repair, and closed when nothing wants them.
 
 use super::LinkManager;
-use super::dialling::{IDLE_PAUSE, Walk};
+use super::dialling::{Round, Walk};
 use super::slot_link::State;
 use crate::Time;
 use splitmesh_flow::Slot;
 use splitmesh_roster::OfficeId;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-const DEMAND_LIFE: Time = Time::from_secs(120);
-const MAX_DEMANDED: usize = 64;
-/// The slots that one peer may ask for in that time.
-const MAX_REQUESTED: usize = 128;
-/// Longer than a sender waits between repairs.
-const NEED_LIFE: Time = Time::from_secs(12);
-const DEMAND_RETRY: Time = Time::from_secs(3);
-/// An unwanted link leaves the report after the first. It is closed after the second, when peers have stopped using it.
-const RETIRE_AFTER: Time = Time::from_secs(15);
-const CLOSE_AFTER: Time = Time::from_secs(45);
-/// A slot that is not wanted is not tried again, so its failure is believed only for this long, or until a
-/// lost sibling comes back.
-const FORGET_AFTER: Time = Time::from_secs(600);
+/// Each with when it is forgotten.
+#[derive(Default)]
+pub(super) struct Spares {
+    /// Links wanted for repairs, by the peer that they are for.
+    demanded: BTreeMap<OfficeId, (Vec<Slot>, Time)>,
+    /// The slots that each peer has asked for lately.
+    requested: BTreeMap<OfficeId, (BTreeSet<Slot>, Time)>,
+}
 
 impl LinkManager {
     /// Asks for links beyond the standing ones, in place of those last asked for on behalf of `peer`.
     pub fn demand(&mut self, now: Time, peer: OfficeId, mut slots: Vec<Slot>) {
-        slots.truncate(MAX_DEMANDED);
+        let tuning = &self.tuning.links;
+        slots.truncate(tuning.spares.most_demanded);
         if !slots.is_empty() {
-            self.revival.needed_until = now + NEED_LIFE;
-            self.demanded.insert(peer, (slots, now + DEMAND_LIFE));
-            self.next_dialling = self.next_dialling.min(now + Time::from_millis(10));
+            self.revival.needed_until = now + tuning.spares.need_life;
+            self.spares.demanded.insert(peer, (slots, now + tuning.spares.demand_life));
+            self.next_dialling = self.next_dialling.min(now + tuning.dialling.shortest_pause);
         }
     }
 
     /// The same, on the peer's own word.
     pub fn request(&mut self, now: Time, peer: OfficeId, mut slots: Vec<Slot>) {
+        let tuning = &self.tuning.links.spares;
         slots.retain(|slot| {
-            let (known, _) = self.requested.entry(peer).or_insert((Default::default(), now + DEMAND_LIFE));
-            known.contains(slot) || known.len() < MAX_REQUESTED && known.insert(*slot)
+            let (known, _) = self.spares.requested.entry(peer).or_insert((BTreeSet::new(), now + tuning.demand_life));
+            known.contains(slot) || known.len() < tuning.most_requested && known.insert(*slot)
         });
         self.demand(now, peer, slots);
     }
 
-    pub(super) fn dial_demanded(&mut self, now: Time) -> Time {
-        self.demanded.retain(|_, (_, until)| now < *until);
-        self.requested.retain(|_, (_, until)| now < *until);
-        let slots: BTreeSet<Slot> = self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
+    pub(super) fn dial_demanded(&mut self, round: &mut Round) {
+        self.spares.demanded.retain(|_, (_, until)| round.now < *until);
+        self.spares.requested.retain(|_, (_, until)| round.now < *until);
+        let slots: BTreeSet<Slot> = self.spares.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
         let mut walk = Walk::default();
         for slot in slots {
-            self.want(now, slot, &mut walk);
+            self.want(round, slot, &mut walk);
         }
-        let due = walk.failed.iter().filter(|(at, _)| *at <= now).map(|(_, slot)| *slot);
-        for slot in walk.untried.iter().copied().chain(due) {
-            self.dial_slot(now, slot);
+        if !walk.failed.is_empty() {
+            round.come_back_within(self.tuning.links.spares.demand_retry);
         }
-        if walk.failed.is_empty() { IDLE_PAUSE } else { DEMAND_RETRY }
+        let due = walk.failed.into_iter().filter(|(at, _)| *at <= round.now).map(|(_, slot)| slot);
+        round.queue.extend(walk.untried.into_iter().chain(due).map(|slot| (0, slot)));
     }
 
-    /// Returns how long until it should be called again.
-    pub(super) fn shed_spares(&mut self, now: Time) -> Time {
-        let (mut pause, mut spent) = (IDLE_PAUSE, Vec::new());
-        for (slot, entry) in &mut self.slots {
+    pub(super) fn shed_spares(&mut self, round: &mut Round) {
+        let (now, tuning, mut spent) = (round.now, &self.tuning.links.spares, Vec::new());
+        for (slot, entry) in self.slots.iter_mut().filter(|(_, entry)| entry.wanted_at < now) {
             let unwanted_for = now - entry.wanted_at;
             let is_spent = match entry.state {
-                State::Dialling(_) => unwanted_for > Time::ZERO && now >= entry.since + self.dial_patience,
-                State::Live(_) => unwanted_for >= CLOSE_AFTER && entry.retired,
-                State::Silent(_) => unwanted_for >= CLOSE_AFTER,
+                State::Dialling(_) | State::Redialling(_) => now >= entry.since + round.patience,
+                State::Live(link) if unwanted_for >= tuning.retire_after => {
+                    (entry.state, entry.wanted_at, self.outdated) =
+                        (State::Retired(link), now - tuning.retire_after, true);
+                    self.losses.unlist(*slot);
+                    false
+                }
+                State::Live(_) => false,
+                State::Retired(_) | State::Silent(_) => unwanted_for >= tuning.close_after,
                 State::Down => {
-                    let sibling_is_back = self
-                        .operators
-                        .get(&slot.operator)
-                        .is_some_and(|of_operator| of_operator.reopened_at > entry.since);
-                    unwanted_for >= FORGET_AFTER || unwanted_for > Time::ZERO && sibling_is_back
+                    let operator = self.operators.get(&slot.operator);
+                    unwanted_for >= tuning.forget_after
+                        || operator.is_some_and(|operator| operator.reopened_at > entry.since)
                 }
             };
             if is_spent {
                 spent.push(*slot);
-            } else if unwanted_for >= RETIRE_AFTER && entry.is_live() && !entry.retired {
-                (entry.retired, entry.wanted_at, self.outdated) = (true, now - RETIRE_AFTER, true);
-                self.losses.unlist(*slot);
-            } else if unwanted_for > Time::ZERO && entry.link().is_some() {
-                pause = RETIRE_AFTER / 3;
+            } else if entry.link().is_some() {
+                round.come_back_within(tuning.retire_after / 3);
             }
         }
         spent.sort_unstable();
         spent.into_iter().for_each(|slot| self.forget(slot));
-        pause
     }
 
     /// Closes its link, without taking that for a dead relay.

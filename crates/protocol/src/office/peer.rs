@@ -255,7 +255,7 @@ impl Peer {
     /// Does all that is due, and returns when to be called again.
     pub fn step(&mut self, now: Time, shared: &mut Shared) -> Time {
         let inbound_due = self.inbound.step(now, shared);
-        if self.keys.is_none() || !shared.links.is_settled() {
+        if self.keys.is_none() || !shared.links.is_usable() {
             self.outbound.ground(shared);
             return inbound_due;
         }

@@ -1,13 +1,25 @@
 use crate::Time;
 
+const fn ms(count: u64) -> Time {
+    Time::from_millis(count)
+}
+
+const fn seconds(count: u64) -> Time {
+    Time::from_secs(count)
+}
+
 /// An office's link manager.
 #[derive(Clone, Debug)]
 pub struct LinkTuning {
     /// How much a pacer hands over ahead of its link. More means fewer wake-ups, and a longer wait for urgent frames.
     pub pace_ahead: Time,
-    /// Between rounds of pings while the roster is unconfirmed. It doubles up to the second.
-    pub confirm_pause: Time,
-    pub longest_confirm_pause: Time,
+    pub rates: RateTuning,
+    pub dialling: DialTuning,
+    pub start: StartTuning,
+    pub liveness: LivenessTuning,
+    pub spares: SpareTuning,
+    /// Between rounds of pings while the relays show another roster.
+    pub confirmation: Backoff,
     /// How often the office checks that its card is true.
     pub card_check: Time,
     /// The card lists an operator as blocked once it has been unreachable for this long.
@@ -19,12 +31,308 @@ pub struct LinkTuning {
 impl Default for LinkTuning {
     fn default() -> Self {
         Self {
-            pace_ahead: Time::from_millis(16),
-            confirm_pause: Time::from_millis(250),
-            longest_confirm_pause: Time::from_secs(60),
-            card_check: Time::from_secs(15),
-            blocked_after: Time::from_secs(15),
-            card_pause: Time::from_secs(600),
+            pace_ahead: ms(16),
+            rates: RateTuning::default(),
+            dialling: DialTuning::default(),
+            start: StartTuning::default(),
+            liveness: LivenessTuning::default(),
+            spares: SpareTuning::default(),
+            confirmation: Backoff { shortest: ms(250), percent: 100, longest: seconds(60) },
+            card_check: seconds(15),
+            blocked_after: seconds(15),
+            card_pause: seconds(600),
+        }
+    }
+}
+
+/// A pause that is a share of how long the trouble has lasted. It needs no count of tries, and the end of the trouble
+/// is noticed within that share of its length. At 100 percent it doubles with each try.
+#[derive(Clone, Copy, Debug)]
+pub struct Backoff {
+    pub shortest: Time,
+    pub percent: u32,
+    pub longest: Time,
+}
+
+impl Backoff {
+    pub(crate) fn pause_after(self, lasted: Time) -> Time {
+        (lasted.saturating_mul(self.percent) / 100).max(self.shortest).min(self.longest)
+    }
+
+    pub(crate) fn at_most(self, longest: Time) -> Self {
+        Self { longest: self.longest.min(longest), ..self }
+    }
+}
+
+/// Measuring the access link.
+#[derive(Clone, Copy, Debug)]
+pub struct RateTuning {
+    /// What a handshake puts on the access link, each way.
+    pub handshake_bytes: usize,
+    /// The rate at a start comes from the quickest run of this many handshakes.
+    pub handshake_run: usize,
+    /// A run shows the link's limit only if most of its dials lasted as long as this many handshakes take.
+    pub handshakes_in_flight: u32,
+    /// Handshakes that finish slower than this are taken to fill the link. Above it they give only a lower bound.
+    pub thin_kbit_s: u32,
+    /// No measurement sets a rate below this.
+    pub least_kbit_s: u32,
+    /// A ping follows this much sending time: until the uplink's limit has been found, afterwards, and when a declared
+    /// rate has not been contradicted. The downlink uses the last until it has had a queue.
+    pub searching_interval: Time,
+    pub tracking_interval: Time,
+    pub declared_interval: Time,
+    /// The fewest bytes between such pings, which holds their cost to about 2%.
+    pub least_probe_bytes: u64,
+    /// Delay that has grown by this much, or by two intervals if that is more, is a queue.
+    pub queue_delay: Time,
+    /// Sending pauses while a whole round of pings is later than this, which bounds the queue after a sudden fall.
+    pub longest_delay: Time,
+    /// Sending counts as continuous across gaps that add up to no more than this.
+    pub idle_slack: Time,
+    /// The first rise of a rate after a queue. Each rise that brings none doubles it, up to 100.
+    pub first_rise_percent: u32,
+    /// Peers are told this share of a downlink that has a queue, so that it drains.
+    pub drain_percent: u32,
+    /// What the downlink carries is measured over at least this much, so that frames which end together do not inflate it.
+    pub peak_bytes: u64,
+    pub peak_time: Time,
+    /// For this long the downlink's estimate stays at what it has been seen to carry.
+    pub peak_life: Time,
+}
+
+impl Default for RateTuning {
+    fn default() -> Self {
+        Self {
+            handshake_bytes: 1800,
+            handshake_run: 20,
+            handshakes_in_flight: 4,
+            thin_kbit_s: 1500,
+            least_kbit_s: 16,
+            searching_interval: ms(4),
+            tracking_interval: ms(30),
+            declared_interval: ms(100),
+            least_probe_bytes: 4096,
+            queue_delay: ms(60),
+            longest_delay: seconds(1),
+            idle_slack: ms(10),
+            first_rise_percent: 3,
+            drain_percent: 90,
+            peak_bytes: 128 << 10,
+            peak_time: ms(300),
+            peak_life: seconds(60),
+        }
+    }
+}
+
+/// Opening the standing links.
+#[derive(Clone, Copy, Debug)]
+pub struct DialTuning {
+    /// A dial that takes longer has failed for now, unless those that succeed have been as slow.
+    pub prompt: Time,
+    /// An operator has this many dials under way, and two more for each live link. The first is for an unknown or
+    /// thin uplink, and the second the most for a declared fast one.
+    pub first_dials: [usize; 2],
+    /// Dials run this far ahead of the uplink, which is how long the first message may wait behind them.
+    pub ahead: Time,
+    /// While shares wait, dials get one part in this many of the uplink.
+    pub busy_parts: usize,
+    /// With this many slots lost and none live, an operator is tried one slot at a time.
+    pub failures_of_lost_operator: usize,
+    /// A relay that was live keeps its place for this long. Most come back, and a stand-in costs a handshake.
+    pub grace: Time,
+    /// Between dials of one slot that is down.
+    pub retry: Backoff,
+    /// A link that ends sooner than this has wasted its handshake, which is dear, and waits by `after_waste`.
+    pub useful_life: Time,
+    pub after_waste: Backoff,
+    /// Between scouts: the dials of an operator's doubtful slots, one at a time.
+    pub scouting: Backoff,
+    /// The most for an operator with no live link, and for an office with none.
+    pub longest_scouting_lost: Time,
+    pub longest_scouting_offline: Time,
+    /// Between scouts of an operator that has never answered, and is probably blocked here.
+    pub scouting_blocked: Backoff,
+    /// The office is eager while it has fewer links than this, and for this long after a message found no plan.
+    pub few_links: usize,
+    pub eager_for: Time,
+    /// The longest pauses of an eager office: for a slot, and between scouts.
+    pub eager_retry: Time,
+    pub eager_scouting: Time,
+    /// Between rounds of dialling. Each walks every link, so an office that has enough lets the work add up.
+    pub shortest_pause: Time,
+    pub calm_pause: Time,
+    pub idle_pause: Time,
+    /// A settled office redials at random within this, or a whole site would turn to the same relay at once.
+    pub spread: Time,
+    /// Between dials of an operator's lasting address for a newer roster: with no link, and with too few.
+    pub seed_pause_offline: Time,
+    pub seed_pause: Time,
+}
+
+impl Default for DialTuning {
+    fn default() -> Self {
+        Self {
+            prompt: seconds(3),
+            first_dials: [2, 8],
+            ahead: ms(500),
+            busy_parts: 4,
+            failures_of_lost_operator: 4,
+            grace: seconds(40),
+            retry: Backoff { shortest: ms(250), percent: 12, longest: seconds(60) },
+            useful_life: seconds(10),
+            after_waste: Backoff { shortest: ms(250), percent: 100, longest: seconds(600) },
+            scouting: Backoff { shortest: ms(250), percent: 25, longest: seconds(60) },
+            longest_scouting_lost: seconds(20),
+            longest_scouting_offline: seconds(8),
+            scouting_blocked: Backoff { shortest: ms(400), percent: 100, longest: seconds(20) },
+            few_links: 60,
+            eager_for: seconds(30),
+            eager_retry: seconds(4),
+            eager_scouting: seconds(2),
+            shortest_pause: ms(20),
+            calm_pause: seconds(1),
+            idle_pause: seconds(20),
+            spread: seconds(2),
+            seed_pause_offline: seconds(10),
+            seed_pause: seconds(60),
+        }
+    }
+}
+
+/// When an office that is linking begins to send.
+#[derive(Clone, Copy, Debug)]
+pub struct StartTuning {
+    /// Small mail goes on the first links once linking has taken this long, and there are this many percent of the
+    /// fewest that a safe plan needs.
+    pub usable_after: Time,
+    pub usable_percent: usize,
+    /// Larger payloads wait for the rest, since a narrow plan doubles their cost.
+    pub small_payload: usize,
+    /// An office with most of its links waits this long for one more.
+    pub lull: Time,
+    /// The longest waits: for a missing operator, for silent links, and for anything.
+    pub operator_wait: Time,
+    pub silent_wait: Time,
+    pub longest_wait: Time,
+}
+
+impl Default for StartTuning {
+    fn default() -> Self {
+        Self {
+            usable_after: ms(1500),
+            usable_percent: 175,
+            small_payload: 64 << 10,
+            lull: ms(500),
+            operator_wait: seconds(2),
+            silent_wait: seconds(4),
+            longest_wait: seconds(30),
+        }
+    }
+}
+
+/// Finding silent relays, and getting their links back.
+#[derive(Clone, Copy, Debug)]
+pub struct LivenessTuning {
+    /// One ping, to the next operator in turn. It also compares rosters.
+    pub ping_interval: Time,
+    /// A pong may take one and a half round trips, and this much more.
+    pub ping_grace: Time,
+    /// More for a link that has delivered something since it was pinged: its pong is probably in a queue.
+    pub busy_grace: Time,
+    /// How long the lateness of honest relays is remembered, and the most that is believed of a pong's: those that
+    /// a cut has held up say nothing of the next ones.
+    pub lateness_memory: Time,
+    pub most_lateness: Time,
+    /// How often overdue pings are judged again, and more pings are sent to compare them with.
+    pub recheck: Time,
+    pub comparison_pause: Time,
+    /// Up to this many pings of one instant count as sent together, and so are compared with each other.
+    pub batch: usize,
+    /// With no word from anyone for this long after a ping, it is the office that is cut off.
+    pub cut_off: Time,
+    /// With word from no more relays than there are jammers for this long, the rest are given up.
+    pub isolated: Time,
+    /// A link heard from this recently needs no probe.
+    pub recent: Time,
+    pub sweep_pause: Time,
+    /// A link's first ping queues behind handshakes, so each site is timed again this long after the office settles.
+    pub surveys: [Time; 3],
+    /// Losses this close together are taken to have one cause.
+    pub one_cause: Time,
+    /// So many get every link probed. Jammers could fake as many, so that happens only once in `census_pause`.
+    pub suspicious_losses: usize,
+    pub census_pause: Time,
+    /// A peer's report has a link pinged if that has been quiet for the first, and at most once in the second.
+    pub quiet: Time,
+    pub doubt_pause: Time,
+    /// Between reports of losses, which go to every recent peer.
+    pub announcing: Backoff,
+    /// The bounds on how long a silent link is kept before it is dialled afresh.
+    pub shortest_silence: Time,
+    pub longest_silence: Time,
+    /// Between such dials, until one works.
+    pub revival_pause: Time,
+}
+
+impl Default for LivenessTuning {
+    fn default() -> Self {
+        Self {
+            ping_interval: seconds(3),
+            ping_grace: ms(200),
+            busy_grace: seconds(1),
+            lateness_memory: seconds(10),
+            most_lateness: seconds(2),
+            recheck: ms(100),
+            comparison_pause: ms(400),
+            batch: 16,
+            cut_off: seconds(3),
+            isolated: seconds(10),
+            recent: ms(200),
+            sweep_pause: seconds(2),
+            surveys: [ms(500), seconds(8), seconds(100)],
+            one_cause: seconds(10),
+            suspicious_losses: 3,
+            census_pause: seconds(600),
+            quiet: ms(500),
+            doubt_pause: seconds(15),
+            announcing: Backoff { shortest: ms(500), percent: 100, longest: seconds(30) },
+            shortest_silence: seconds(1),
+            longest_silence: seconds(40),
+            revival_pause: ms(700),
+        }
+    }
+}
+
+/// Links beyond the standing ones, which are opened for repairs.
+#[derive(Clone, Copy, Debug)]
+pub struct SpareTuning {
+    /// How long a demand for links lasts, and how often its failed dials are repeated.
+    pub demand_life: Time,
+    pub demand_retry: Time,
+    /// The most slots in one demand, and that one peer may ask for in a demand's life.
+    pub most_demanded: usize,
+    pub most_requested: usize,
+    /// After a demand, silent links are worth a handshake for this long. It is longer than a pause between repairs.
+    pub need_life: Time,
+    /// An unwanted link leaves the report after the first. It is closed after the second, when peers have stopped using it.
+    pub retire_after: Time,
+    pub close_after: Time,
+    /// An unwanted slot is not tried again, so its failure is believed only for this long.
+    pub forget_after: Time,
+}
+
+impl Default for SpareTuning {
+    fn default() -> Self {
+        Self {
+            demand_life: seconds(120),
+            demand_retry: seconds(3),
+            most_demanded: 64,
+            most_requested: 128,
+            need_life: seconds(12),
+            retire_after: seconds(15),
+            close_after: seconds(45),
+            forget_after: seconds(600),
         }
     }
 }

@@ -53,6 +53,7 @@ impl Outbound {
             if !may_launch
                 || no_plan
                 || view.basis == Basis::Guess
+                || !shared.links.is_ready_for(message.payload_len as usize)
                 || self.flights.len() >= MAX_FLIGHTS
                 || is_far_ahead(unsent)
             {

@@ -1,0 +1,166 @@
+//! Measures the access link, which all of an office's links share.
+//!
+//! Now and then a ping follows a share on its link, and its pong tells when that share got through. Pongs are judged
+//! in rounds, by their median, so jammers can neither fake a queue nor hide one. A rate falls only while a queue grows,
+//! and then to what is getting through.
+
+mod downlink;
+mod handshakes;
+mod round;
+#[cfg(test)]
+mod tests;
+mod uplink;
+
+pub(super) use round::Probe;
+
+use super::LinkConfig;
+use crate::Time;
+use crate::pacer::Pacer;
+use crate::tuning::{LinkTuning, RateTuning};
+use downlink::Downlink;
+use handshakes::Handshakes;
+use round::Round;
+use splitmesh_flow::Slot;
+use uplink::Uplink;
+
+pub(super) struct Rates {
+    tuning: RateTuning,
+    /// The pongs in a round: more than twice the jammers.
+    round_size: usize,
+    handshakes: Handshakes,
+    uplink: Uplink,
+    downlink: Downlink,
+    round: Round,
+    last_round: Totals,
+    rng: fastrand::Rng,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    at: Time,
+    sent: u64,
+    received: u64,
+}
+
+impl Rates {
+    pub fn new(config: &LinkConfig, tuning: &LinkTuning, jammers: usize, seed: u64) -> Self {
+        Self {
+            tuning: tuning.rates,
+            round_size: 2 * jammers + 1,
+            handshakes: Handshakes::default(),
+            uplink: Uplink::new(config.uplink_kbit_s, tuning.pace_ahead),
+            downlink: Downlink::new(config.downlink_kbit_s),
+            round: Round::default(),
+            last_round: Totals::default(),
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn uplink(&self) -> &Pacer {
+        &self.uplink.pacer
+    }
+
+    pub fn downlink_kbit_s(&self) -> Option<u32> {
+        self.downlink.kbit_s()
+    }
+
+    /// Only for the burst of handshakes at a start.
+    pub fn on_handshake(&mut self, now: Time, dialled_at: Time) {
+        if let Some(bound) = self.handshakes.note(now, dialled_at, &self.tuning) {
+            self.uplink.on_handshakes(bound, &self.tuning);
+            self.downlink.on_handshakes(now, bound.kbit_s);
+        }
+    }
+
+    pub fn on_sent(&mut self, now: Time, bytes: usize) {
+        self.uplink.charge(now, bytes);
+        self.uplink.pause_if_overdue(now, self.round_size, &self.tuning);
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.uplink.sent
+    }
+
+    /// A ping that followed `sent` bytes has been answered.
+    pub fn on_through(&mut self, now: Time, sent: u64) {
+        self.uplink.on_through(sent);
+        self.uplink.pause_if_overdue(now, self.round_size, &self.tuning);
+    }
+
+    pub fn set_jammers(&mut self, jammers: usize) {
+        self.round_size = 2 * jammers + 1;
+    }
+
+    pub fn on_received(&mut self, now: Time, bytes: usize) {
+        self.downlink.on_received(now, bytes, &self.tuning);
+    }
+
+    /// If one is due, the probe for a ping that follows a frame just sent.
+    pub fn probe_uplink(&mut self) -> Option<Probe> {
+        self.uplink.take_probe_turn(&self.tuning, &mut self.rng).then(|| self.probe())
+    }
+
+    /// If one is due, the probe for a ping that answers a frame just received.
+    pub fn probe_downlink(&mut self, now: Time) -> Option<Probe> {
+        self.downlink.take_probe_turn(&self.tuning, &mut self.rng).then(|| {
+            self.uplink.charge(now, 0);
+            self.probe()
+        })
+    }
+
+    fn probe(&self) -> Probe {
+        Probe { sent: self.uplink.sent, idle: self.uplink.idle, leaves_at: self.uplink.pacer.free_at() }
+    }
+
+    /// `round_trip` is what the pong would have taken with no queue.
+    pub fn on_pong(&mut self, now: Time, slot: Slot, probe: Probe, round_trip: Time) {
+        if probe.sent < self.uplink.changed_at {
+            return;
+        }
+        self.round.add(slot, now, probe, round_trip);
+        let Some(summary) = self.round.close(self.round_size) else { return };
+        // A round trip crosses both directions, so a queue is laid at the door of the one that is busy.
+        let totals = Totals { at: now, sent: self.uplink.sent, received: self.downlink.received };
+        let last = std::mem::replace(&mut self.last_round, totals);
+        let (sent, received) = (totals.sent - last.sent, totals.received - last.received);
+        let receiving_kbit_s = kbit_s(received, now - last.at);
+        let is_uplinks = received < sent / 4 || receiving_kbit_s < self.downlink.peak_kbit_s() / 2;
+        let is_downlinks = sent < received / 4;
+        self.downlink.on_round(now, summary.delay, receiving_kbit_s, is_downlinks, &self.tuning);
+        self.uplink.on_round(summary, is_uplinks, &self.tuning);
+    }
+}
+
+/// How much a rate rises next. It grows for as long as rises bring no queue.
+#[derive(Clone, Copy)]
+struct Rise {
+    percent: u32,
+}
+
+impl Rise {
+    const DOUBLE: Self = Self { percent: 100 };
+
+    fn cautious(tuning: &RateTuning) -> Self {
+        Self { percent: tuning.first_rise_percent }
+    }
+
+    fn apply(&mut self, kbit_s: u32) -> u32 {
+        let risen = kbit_s.saturating_add(percent_of(kbit_s, self.percent).max(1));
+        self.percent = (self.percent * 2).min(Self::DOUBLE.percent);
+        risen
+    }
+}
+
+fn percent_of(kbit_s: u32, percent: u32) -> u32 {
+    u32::try_from(u64::from(kbit_s) * u64::from(percent) / 100).unwrap_or(u32::MAX)
+}
+
+fn kbit_s(bytes: u64, time: Time) -> u32 {
+    u32::try_from(u128::from(bytes) * 8_000_000 / time.as_nanos().max(1)).unwrap_or(u32::MAX)
+}
+
+/// The bytes until the next probe. A fixed step could keep landing on the same few relays.
+fn probe_spacing(kbit_s: u32, interval: Time, tuning: &RateTuning, rng: &mut fastrand::Rng) -> u64 {
+    let mean = (u64::from(kbit_s) * interval.as_millis() as u64 / 8).max(tuning.least_probe_bytes);
+    rng.u64(mean / 2..=mean * 3 / 2)
+}

@@ -1,0 +1,87 @@
+//! The rate that peers are asked to keep to. Until the downlink has had a queue there is none, since what has arrived
+//! so far is only a lower bound.
+
+use super::{Rise, kbit_s, percent_of, probe_spacing};
+use crate::Time;
+use crate::tuning::RateTuning;
+
+pub(super) struct Downlink {
+    declared_kbit_s: Option<u32>,
+    measured: Option<(u32, Rise)>,
+    /// The most that it has been seen to carry, and when.
+    peak: (u32, Time),
+    was_queued: bool,
+    pub received: u64,
+    next_probe: u64,
+    /// When the present measure of the peak began, and the bytes by then.
+    window: (Time, u64),
+}
+
+impl Downlink {
+    pub fn new(declared_kbit_s: Option<u32>) -> Self {
+        Self {
+            declared_kbit_s,
+            measured: None,
+            peak: (0, Time::ZERO),
+            was_queued: false,
+            received: 0,
+            next_probe: 0,
+            window: (Time::ZERO, 0),
+        }
+    }
+
+    pub fn kbit_s(&self) -> Option<u32> {
+        self.measured.map(|(kbit_s, _)| kbit_s).or(self.declared_kbit_s)
+    }
+
+    pub fn on_handshakes(&mut self, now: Time, kbit_s: u32) {
+        self.peak = (kbit_s.max(self.peak.0), now);
+    }
+
+    pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
+        self.received += bytes as u64;
+        let (since, before) = self.window;
+        if self.received - before >= tuning.peak_bytes && now >= since + tuning.peak_time {
+            self.window = (now, self.received);
+            self.peak = self.peak.max((kbit_s(self.received - before, now - since), now));
+        }
+    }
+
+    fn interval(&self, tuning: &RateTuning) -> Time {
+        if self.measured.is_some() { tuning.tracking_interval } else { tuning.declared_interval }
+    }
+
+    pub fn take_probe_turn(&mut self, tuning: &RateTuning, rng: &mut fastrand::Rng) -> bool {
+        let is_due = self.received >= self.next_probe;
+        if is_due {
+            self.next_probe = self.received + probe_spacing(self.peak.0, self.interval(tuning), tuning, rng);
+        }
+        is_due
+    }
+
+    pub fn peak_kbit_s(&self) -> u32 {
+        self.peak.0
+    }
+
+    pub fn on_round(&mut self, now: Time, delay: Time, seen_kbit_s: u32, is_to_blame: bool, tuning: &RateTuning) {
+        let has_delay = delay > tuning.queue_delay.max(self.interval(tuning) * 2);
+        // A first such round may only show that this office or its host stood still for a moment.
+        let is_expected = std::mem::replace(&mut self.was_queued, has_delay && is_to_blame) || self.measured.is_some();
+        let is_queued = self.was_queued && is_expected;
+        if is_queued && now >= self.peak.1 + tuning.peak_life {
+            self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
+        }
+        let declared_kbit_s = self.declared_kbit_s.unwrap_or(u32::MAX);
+        if is_queued {
+            // Several senders can queue a link whose declared rate is right.
+            let is_news = self.peak.0 < percent_of(declared_kbit_s, tuning.drain_percent);
+            let kbit_s = percent_of(self.peak.0, tuning.drain_percent).max(tuning.least_kbit_s);
+            self.measured = is_news.then_some((kbit_s, Rise::cautious(tuning)));
+        } else if let Some((kbit_s, mut rise)) = self.measured
+            && delay <= tuning.queue_delay / 2
+            && seen_kbit_s >= percent_of(kbit_s, tuning.drain_percent)
+        {
+            self.measured = Some((rise.apply(kbit_s), rise)).filter(|(risen, _)| *risen < declared_kbit_s);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! A start's handshakes are the first load on the access link, and show what it carries before any mail is at stake.
+
+use super::kbit_s;
+use crate::Time;
+use crate::tuning::RateTuning;
+
+const MOST_NOTED: usize = 256;
+
+/// The link carries at least this much, both ways.
+#[derive(Clone, Copy)]
+pub(super) struct Bound {
+    pub kbit_s: u32,
+    /// It probably carries no more.
+    pub is_tight: bool,
+}
+
+/// When each ended, and how long it took.
+#[derive(Default)]
+pub(super) struct Handshakes(Vec<(Time, Time)>);
+
+impl Handshakes {
+    /// Takes the quickest run, which slow or absent jammers cannot lower.
+    pub fn note(&mut self, now: Time, dialled_at: Time, tuning: &RateTuning) -> Option<Bound> {
+        if self.0.len() >= MOST_NOTED {
+            return None;
+        }
+        self.0.push((now, now - dialled_at));
+        let quickest = self.quickest(tuning.handshake_run, tuning)?;
+        if quickest >= tuning.thin_kbit_s {
+            return Some(Bound { kbit_s: quickest, is_tight: false });
+        }
+        // Paths of different lengths bunch a short run, so a longer one is more exact.
+        let kbit_s = self.quickest(tuning.handshake_run.max(self.0.len() / 2), tuning).unwrap_or(quickest);
+        Some(Bound { kbit_s, is_tight: true })
+    }
+
+    /// Leaves out runs with few dials under way, which waited for relays or for names and not for the link.
+    fn quickest(&self, run: usize, tuning: &RateTuning) -> Option<u32> {
+        let rate = |handshakes: &[(Time, Time)]| {
+            let span = handshakes[run].0 - handshakes[0].0;
+            let least_duration = span / run as u32 * tuning.handshakes_in_flight;
+            let was_busy = handshakes.iter().filter(|(_, took)| *took >= least_duration).count() > run / 2;
+            // What one turn of the driver reads has one time.
+            was_busy.then(|| kbit_s((run * tuning.handshake_bytes) as u64, span.max(Time::from_millis(1))))
+        };
+        self.0.windows(run + 1).filter_map(rate).max()
+    }
+}

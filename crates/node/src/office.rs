@@ -18,7 +18,7 @@ pub(crate) use handle::{Handle, Stopping};
 
 use crate::api;
 use crate::folder::Folder;
-use crate::net::{LinkThreads, Links, Notices, Tcp, Transport};
+use crate::net::{LinkThreads, Links, Notices, Proxy, Tcp, Transport};
 use crate::settings::OfficeSettings;
 use crate::store::{Error, Limits, Store};
 use anyhow::{Result, anyhow, bail};
@@ -50,6 +50,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let _lock = folder.lock_patiently()?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;
+    let proxy = Proxy::choose(settings.proxy.as_deref())?;
     let id = office_id(identity.public(), &roster)?;
     let run = RunId(getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?);
     // A limit on file size is then one more way for a disk to be full, and not fatal.
@@ -77,10 +78,11 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let driven = if settings.threads < FEWEST_LINK_THREADS {
         Links::new(&identity, transport, clock).and_then(|mut links| {
             links.gather_bursts(BURST_PERIOD);
+            links.use_proxy(proxy);
             driver.run(&mut links, &events)
         })
     } else {
-        LinkThreads::start(&identity, transport, clock, settings.threads, BURST_PERIOD)
+        LinkThreads::start(&identity, transport, clock, settings.threads, BURST_PERIOD, &proxy)
             .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
     };
     // A committer that has gone already reports why.

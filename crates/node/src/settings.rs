@@ -1,5 +1,6 @@
 //! What a node's `settings.toml` may say. Unknown keys and impossible values are refused.
 
+use crate::net::Proxy;
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,8 +49,11 @@ pub struct OfficeSettings {
     /// How many relays to stay linked to. `None`, written `"all"`, is for hubs.
     #[serde(with = "count_or_all")]
     pub links: Option<u16>,
+    /// The most to use. Rates are measured, with these or without.
     pub uplink_kbit_s: Option<u32>,
     pub downlink_kbit_s: Option<u32>,
+    /// The URL of an HTTP or SOCKS5 proxy, or "none". Without it, the environment decides.
+    pub proxy: Option<String>,
     /// The budget for messages in flight.
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
@@ -72,6 +76,7 @@ impl Default for OfficeSettings {
             links: Some(240),
             uplink_kbit_s: None,
             downlink_kbit_s: None,
+            proxy: None,
             memory_mb: 40,
             threads: 0,
             outbox_mb: 40_960,
@@ -89,6 +94,7 @@ impl Settings for OfficeSettings {
         ensure!(self.links != Some(0), "`links` must be at least 1, or \"all\"");
         ensure!(self.uplink_kbit_s != Some(0), "`uplink_kbit_s` must be at least 1; leave it out if it is unknown");
         ensure!(self.downlink_kbit_s != Some(0), "`downlink_kbit_s` must be at least 1; leave it out if it is unknown");
+        self.proxy.as_deref().map(Proxy::from_setting).transpose()?;
         ensure!(self.memory_mb >= 1, "`memory_mb` must be at least 1");
         ensure!(self.threads <= 256, "`threads` must be at most 256");
         ensure!(self.outbox_mb >= 1, "`outbox_mb` must be at least 1");
@@ -138,8 +144,15 @@ mod tests {
 
     #[test]
     fn a_mistake_is_refused_by_name() {
-        for text in ["linsk = 3", "links = 0", "links = 70000", "links = \"many\"", "api = \"here\"", "memory_mb = -1"]
-        {
+        for text in [
+            "linsk = 3",
+            "links = 0",
+            "links = 70000",
+            "links = \"many\"",
+            "api = \"here\"",
+            "memory_mb = -1",
+            "proxy = \"ftp://gate\"",
+        ] {
             let error = OfficeSettings::parse(text).unwrap_err().to_string();
             assert!(error.contains(text.split(' ').next().unwrap()), "{text}: {error}");
         }

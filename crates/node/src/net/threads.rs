@@ -3,6 +3,7 @@
 use super::clock::Clock;
 use super::handover::{Deputy, Handover, Inputs};
 use super::links::{Carrier, Links};
+use super::proxy::Proxy;
 use super::transport::{Transport, Waker};
 use anyhow::{Context, Result, anyhow};
 use splitmesh_protocol::{LinkAction, Machine, Time};
@@ -32,12 +33,20 @@ pub struct LinkThreads<T> {
 
 impl<T: Transport> LinkThreads<T> {
     /// See [`Links::gather_bursts`] for `burst_period`.
-    pub fn start(identity: &Identity, transport: T, clock: Clock, count: u16, burst_period: Duration) -> Result<Self> {
+    pub fn start(
+        identity: &Identity,
+        transport: T,
+        clock: Clock,
+        count: u16,
+        burst_period: Duration,
+        proxy: &Proxy,
+    ) -> Result<Self> {
         let waker = transport.waker();
         let mut this = Self { transport, waker, clock, threads: Vec::new(), inputs: Inputs::default() };
         for _ in 0..count {
             let mut links = Links::new(identity, this.transport.sibling()?, clock)?;
             links.gather_bursts(burst_period);
+            links.use_proxy(proxy.clone());
             let handover = Arc::new(Handover::new(this.waker.clone(), links.waker()));
             let (shared, node) = (handover.clone(), this.waker.clone());
             let carry = move || carry(links, &shared).inspect_err(|_| node.stop());

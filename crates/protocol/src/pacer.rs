@@ -5,7 +5,8 @@ use crate::Time;
 #[derive(Clone, Debug)]
 pub(crate) struct Pacer {
     kbit_s: Option<u32>,
-    ahead: Time,
+    /// Small, since each conversation has pacers.
+    ahead_us: u32,
     free_at: Time,
     paused_until: Time,
 }
@@ -13,7 +14,16 @@ pub(crate) struct Pacer {
 impl Pacer {
     /// It is full once it holds `ahead` of sending time. Without a rate it never is.
     pub fn new(kbit_s: Option<u32>, ahead: Time) -> Self {
-        Self { kbit_s, ahead, free_at: Time::ZERO, paused_until: Time::ZERO }
+        Self {
+            kbit_s,
+            ahead_us: u32::try_from(ahead.as_micros()).unwrap_or(u32::MAX),
+            free_at: Time::ZERO,
+            paused_until: Time::ZERO,
+        }
+    }
+
+    fn ahead(&self) -> Time {
+        Time::from_micros(self.ahead_us.into())
     }
 
     pub fn kbit_s(&self) -> Option<u32> {
@@ -39,12 +49,12 @@ impl Pacer {
     }
 
     pub fn is_full(&self, now: Time) -> bool {
-        self.free_at >= now + self.ahead || now < self.paused_until
+        self.free_at >= now + self.ahead() || now < self.paused_until
     }
 
     /// When a full pacer should be fed again.
     pub fn refill_at(&self) -> Time {
-        self.free_at.saturating_sub(self.ahead / 4).max(self.paused_until)
+        self.free_at.saturating_sub(self.ahead() / 4).max(self.paused_until)
     }
 
     /// When it is no more than `burst` behind.

@@ -56,10 +56,11 @@ pub(crate) enum Event {
     Warn(Warning),
     /// For a warning that the peer can provoke at will.
     WarnSparingly(Warning),
-    /// So many bytes went to a peer that has yet to answer.
-    Unanswered(usize),
-    /// It has answered them.
-    Answered(usize),
+    /// So many bytes of asks, or of shares, go to a peer that may be absent.
+    Probed(usize),
+    Speculated(usize),
+    /// It is there.
+    Answered,
     /// The peer has had mail from an incarnation that this store does not know.
     StoreIsBehind(Latest),
     /// A transfer that came without credit did not fit.

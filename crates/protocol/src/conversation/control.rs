@@ -44,9 +44,16 @@ impl Conversation {
                     greeting.vouches_for,
                 );
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
-                cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
+                let disowned = unknown.map(|last| last.incarnation);
+                if std::mem::replace(&mut self.disowned, disowned) != disowned {
+                    cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
+                }
             }
             Heard::Fresh => {}
+        }
+        if greeting.disowns.is_some() && greeting.disowns == self.receiver.last_received().map(|last| last.incarnation)
+        {
+            self.note_replaced_store(cx);
         }
         self.on_fresh(cx, frame, owed, key);
         Intake::TakenWithNews
@@ -55,9 +62,7 @@ impl Conversation {
     fn on_fresh(&mut self, cx: &mut Context, frame: Control, owed: Owed, key: u64) {
         self.asking.on_heard(cx.now, frame.echo.map_or(0, |echo| echo.count), cx.tuning);
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
-        if self.unanswered > 0 {
-            cx.emit(Event::Answered(std::mem::take(&mut self.unanswered)));
-        }
+        cx.emit(Event::Answered);
         if frame.ask > 0 {
             self.owed = Some(owed);
             self.wide_until = if frame.ask > cx.tuning.few_lanes { cx.now + cx.tuning.stay_wide } else { Time::ZERO };
@@ -143,6 +148,7 @@ impl Conversation {
             knew: [self.sender.last_offered_to(), self.session.adopted().map(|serial| serial.incarnation)],
             vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),
             last_received: self.receiver.last_received(),
+            disowns: self.disowned,
         }
     }
 
@@ -203,8 +209,7 @@ impl Conversation {
             self.note_ask(cx, frame.serial.count, &lanes);
         }
         if asks && is_probe {
-            self.unanswered += cost;
-            cx.emit(Event::Unanswered(cost));
+            cx.emit(Event::Probed(cost));
         }
         if command > cx.durable {
             self.withheld = Some(Withheld { command, lanes, body });

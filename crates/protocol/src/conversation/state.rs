@@ -11,7 +11,7 @@ use crate::job::Output;
 use crate::pacer::Pacer;
 use crate::store::{Change, Contact, Content, Cursor, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
 use crate::wire::{Known, Serial, ShareFrame};
-use crate::{Activity, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
+use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
 use splitmesh_flow::Lane;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -78,6 +78,10 @@ pub(crate) struct Conversation {
     pub(super) they_knew: Known,
     /// The version of this office's link report that the peer is thought to hold.
     pub(super) report_sent: u32,
+    /// An incarnation of this office that the peer had mail from, and that this store does not know.
+    pub(super) disowned: Option<Incarnation>,
+    /// The same of the peer, once that has been reported.
+    reported_lost: Option<Incarnation>,
     pub(super) announcement: Announcement,
     pub(super) owed: Option<Owed>,
     /// The peer has lately asked for answers on many lanes, so receipts take as many until then.
@@ -89,8 +93,7 @@ pub(crate) struct Conversation {
     /// Control frames go ahead of shares, so each kind is held to a part of the uplink.
     pub(super) control_pacer: Pacer,
     pub(super) challenge_pacer: Pacer,
-    /// What has been charged to the office's allowance for peers that have yet to answer.
-    pub(super) unanswered: usize,
+
     pub(super) rng: fastrand::Rng,
 }
 
@@ -109,6 +112,8 @@ impl Conversation {
             their_epoch,
             they_knew: Known::default(),
             report_sent: 0,
+            disowned: None,
+            reported_lost: None,
             announcement: Announcement::None,
             owed: None,
             wide_until: Time::ZERO,
@@ -117,7 +122,7 @@ impl Conversation {
             usual_lanes: None,
             control_pacer: Pacer::new(None, tuning.office.burst),
             challenge_pacer: Pacer::new(None, tuning.office.burst),
-            unanswered: 0,
+
             rng,
         }
     }
@@ -161,10 +166,19 @@ impl Conversation {
         }
         let epoch = roster.epoch(cx.peer).map(|epoch| epoch.number);
         let has_new_store = std::mem::replace(&mut self.their_epoch, epoch) < epoch;
-        if let Some(last) = self.receiver.last_received().filter(|_| has_new_store) {
+        let living = self.session.adopted().map(|serial| serial.incarnation);
+        if has_new_store && self.receiver.last_received().is_some_and(|last| Some(last.incarnation) != living) {
+            self.note_replaced_store(cx);
+            self.announcement = Announcement::Greeting;
+        }
+    }
+
+    /// The peer has lost the store that its last message came from. Says so once.
+    pub(super) fn note_replaced_store(&mut self, cx: &mut Context) {
+        let Some(last) = self.receiver.last_received() else { return };
+        if self.reported_lost.replace(last.incarnation) != Some(last.incarnation) {
             let last = MessageId { from: cx.peer, to: cx.lineage.office, run: last.incarnation, seq: last.seq };
             cx.emit(Event::Warn(Warning::SenderReplaced { from: cx.peer_name(), last }));
-            self.announcement = Announcement::Greeting;
         }
     }
 
@@ -278,19 +292,17 @@ impl Conversation {
     pub fn step(&mut self, cx: &mut Context) -> Needs {
         let mut wake_at = self.receiver.step(cx);
         let mut needs = Needs { inbox_room: self.receiver.is_full(), ..Needs::default() };
-        if self.keys.is_some() && cx.links.is_settled() {
+        if self.keys.is_some() && cx.links.is_usable() {
             self.update_their_links(cx);
             let is_stranger = self.is_stranger(cx.now, cx.tuning);
             let path =
                 Path { links: &self.their_links, lag: self.asking.lag(), count: self.session.count(), is_stranger };
-            let first_event = cx.events.queue.len();
             wake_at = wake_at.min(self.sender.step(cx, &path));
-            let speculated = cx.events.queue[first_event..]
-                .iter()
-                .map(|event| if let Event::Unanswered(bytes) = event { *bytes } else { 0 });
-            self.unanswered += speculated.sum::<usize>();
             wake_at = wake_at.min(self.send_control(cx, &mut needs));
-            self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
+            // Shares that left on the peer's card stop while it does not answer.
+            if self.their_links.basis != Basis::Guess {
+                self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
+            }
         } else {
             self.sender.suspend(self.session.count());
         }

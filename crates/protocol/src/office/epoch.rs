@@ -55,7 +55,7 @@ impl Claims {
             Standing::New | Standing::Old | Standing::Claiming(_) => false,
         };
         lineage.highest_epoch = lineage.highest_epoch.map(|known| known.max(highest));
-        if is_current && lineage.highest_epoch.is_some() || !links.is_settled() || !links.is_member() {
+        if is_current && lineage.highest_epoch.is_some() || !links.is_usable() || !links.is_member() {
             return;
         }
         if !links.roster_is_confirmed() {

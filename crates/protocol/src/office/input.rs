@@ -5,7 +5,7 @@ use super::status::OfficeStatus;
 use crate::conversation::Intake;
 use crate::link_manager::Delivery;
 use crate::store::{Admission, Change, Load, Loaded, Reason};
-use crate::wire::Body;
+use crate::wire::{Body, Refusal};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
 use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, PublicKey, Update};
@@ -94,8 +94,9 @@ impl Office {
         self.links.is_standing_down()
     }
 
+    /// By its own roster, or on the word of more relays than there are jammers.
     pub fn is_revoked(&self) -> bool {
-        !self.links.is_member()
+        !self.links.is_member() || self.links.refused() == Some(Refusal::Revoked)
     }
 
     /// Why this office could not send even to one with the same links.
@@ -107,8 +108,10 @@ impl Office {
 
     pub fn status(&self, now: Time) -> OfficeStatus {
         let links = &self.links;
-        let why_not = if !links.is_member() {
+        let why_not = if self.is_revoked() {
             Some("this office's key has been revoked".to_owned())
+        } else if let Some(refusal) = links.refused() {
+            Some(format!("relays turn this office away: {refusal}"))
         } else if links.is_standing_down() {
             Some(crate::Warning::StandingDown.to_string())
         } else if !links.is_settled() && !links.ends().is_empty() {
@@ -127,7 +130,7 @@ impl Office {
             links_settled: links.is_settled(),
             links_up: links.ends().len(),
             refused: links.refused(),
-            revoked: !links.is_member(),
+            revoked: self.is_revoked(),
             standing_down: links.is_standing_down(),
             operators: links.operator_status(),
             undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),

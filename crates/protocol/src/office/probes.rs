@@ -5,11 +5,20 @@
 use super::line::Line;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::{OfficeTuning, Time};
+use rustc_hash::FxHashMap;
 use splitmesh_roster::OfficeId;
+
+/// Bytes that have gone unanswered. Shares are dear, so their debt is paid last, and holds up no ask.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Debt {
+    pub asks: usize,
+    pub shares: usize,
+}
 
 #[derive(Default)]
 pub(super) struct Probes {
-    owed: usize,
+    by_peer: FxHashMap<OfficeId, Debt>,
+    owed: Debt,
     owed_at: Time,
     /// By how often each has been tried, and then by its own key.
     line: Line<(u32, Time)>,
@@ -25,26 +34,37 @@ pub(super) struct Allowance {
 impl Allowance {
     pub fn of(uplink_kbit_s: Option<u32>, tuning: &OfficeTuning) -> Self {
         let uplink = uplink_kbit_s.unwrap_or(tuning.nominal_kbit_s);
-        Self { kbit_s: (uplink / tuning.uplink_parts_for_probes).max(1), burst: bytes_in(tuning.burst, uplink) }
+        Self { kbit_s: (uplink / tuning.uplink_parts_for_probes).max(1), burst: bytes_in(tuning.probe_burst, uplink) }
     }
 }
 
 impl Probes {
-    fn owed(&self, now: Time, allowance: Allowance) -> usize {
-        self.owed.saturating_sub(bytes_in(now.saturating_sub(self.owed_at), allowance.kbit_s))
+    fn owed(&self, now: Time, allowance: Allowance) -> Debt {
+        let (Debt { asks, shares }, paid) = (self.owed, bytes_in(now.saturating_sub(self.owed_at), allowance.kbit_s));
+        Debt { asks: asks.saturating_sub(paid), shares: shares.saturating_sub(paid.saturating_sub(asks)) }
     }
 
-    pub fn charge(&mut self, now: Time, bytes: isize, allowance: Allowance) {
-        (self.owed, self.owed_at) = (self.owed(now, allowance).saturating_add_signed(bytes), now);
+    pub fn charge(&mut self, now: Time, peer: OfficeId, more: Debt, allowance: Allowance) {
+        (self.owed, self.owed_at) = (self.owed(now, allowance), now);
+        for debt in [&mut self.owed, self.by_peer.entry(peer).or_default()] {
+            *debt = Debt { asks: debt.asks + more.asks, shares: debt.shares + more.shares };
+        }
     }
 
-    /// Shares are dear, so they may use only the first half.
+    pub fn refund(&mut self, peer: OfficeId) {
+        if let Some(Debt { asks, shares }) = self.by_peer.remove(&peer) {
+            self.owed =
+                Debt { asks: self.owed.asks.saturating_sub(asks), shares: self.owed.shares.saturating_sub(shares) };
+        }
+    }
+
     pub fn may_speculate(&self, now: Time, allowance: Allowance) -> bool {
-        self.owed(now, allowance) <= allowance.burst / 2
+        let owed = self.owed(now, allowance);
+        owed.asks + owed.shares <= allowance.burst && self.line.is_empty()
     }
 
     pub fn may_probe(&self, now: Time, peer: OfficeId, allowance: Allowance) -> bool {
-        self.owed(now, allowance) <= allowance.burst && self.line.first().is_none_or(|(_, first)| first == peer)
+        self.owed(now, allowance).asks <= allowance.burst && self.line.first().is_none_or(|(_, first)| first == peer)
     }
 
     pub fn set(&mut self, peer: OfficeId, place: Option<(u32, Time)>) {
@@ -53,7 +73,7 @@ impl Probes {
 
     /// The first in line, and when it may go.
     pub fn next(&self, now: Time, allowance: Allowance) -> Option<(OfficeId, Time)> {
-        let over = self.owed(now, allowance).saturating_sub(allowance.burst);
+        let over = self.owed(now, allowance).asks.saturating_sub(allowance.burst);
         let wait = if over == 0 { Time::ZERO } else { time_to_send(over + 1, allowance.kbit_s) };
         Some((self.line.first()?.1, now + wait))
     }

@@ -4,7 +4,7 @@ use super::credit::Credits;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
 use super::line::Line;
-use super::probes::{Allowance, Probes};
+use super::probes::{Allowance, Debt, Probes};
 use super::send_memory::SendMemory;
 use super::status::OfficeCounters;
 use super::uplink::Turns;
@@ -233,8 +233,11 @@ impl Office {
             }
             Event::Warn(warning) => self.links.warn(warning),
             Event::WarnSparingly(warning) => self.links.warn_sparingly(now, warning),
-            Event::Unanswered(bytes) => self.probes.charge(now, bytes as isize, self.probe_allowance()),
-            Event::Answered(bytes) => self.probes.charge(now, -(bytes as isize), self.probe_allowance()),
+            Event::Probed(asks) => self.probes.charge(now, peer, Debt { asks, shares: 0 }, self.probe_allowance()),
+            Event::Speculated(shares) => {
+                self.probes.charge(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
+            }
+            Event::Answered => self.probes.refund(peer),
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, run: latest.incarnation, seq: latest.seq };
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });

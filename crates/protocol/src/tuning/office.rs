@@ -40,10 +40,11 @@ pub struct OfficeTuning {
     /// A peer can provoke control frames, and a jammer challenges, so each gets one part in so many of the uplink.
     pub uplink_parts_for_control: u32,
     pub uplink_parts_for_challenges: u32,
-    /// All that goes to peers who have yet to answer gets one part in so many.
-    pub uplink_parts_for_probes: u32,
     /// Each of those parts may be saved up for this long.
     pub burst: Time,
+    /// All that goes to peers who have yet to answer gets one part in so many, after this much of the whole uplink.
+    pub uplink_parts_for_probes: u32,
+    pub probe_burst: Time,
     /// An absent peer is probed after one part in so many of the time that it has been away.
     pub absence_parts_for_probe: u32,
     /// A peer that knows this office greets it on its return, so it can be probed more rarely than one that does not.
@@ -134,7 +135,8 @@ impl Default for OfficeTuning {
             report_life: seconds(600),
             uplink_parts_for_control: 4,
             uplink_parts_for_challenges: 16,
-            uplink_parts_for_probes: 20,
+            uplink_parts_for_probes: 32,
+            probe_burst: ms(250),
             burst: seconds(2),
             absence_parts_for_probe: 20,
             longest_probe_of_acquaintance: seconds(600),

@@ -57,6 +57,9 @@ pub struct Greeting {
     /// The last message that the speaker had from the hearer.
     #[n(2)]
     pub last_received: Option<Latest>,
+    /// Answers `last_received`: the speaker's store has no record of that incarnation.
+    #[n(3)]
+    pub disowns: Option<Incarnation>,
 }
 
 /// The last delivery from a sender, in one stream or in all.

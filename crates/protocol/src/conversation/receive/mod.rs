@@ -147,7 +147,10 @@ impl Receiver {
         let id = frame.transfer();
         let new = match self.transfers.get(id) {
             Some(partial) if !partial.wants(frame) => return Intake::Spare,
-            Some(partial) if !self.has_room(cx, frame.data.len()) && !self.is_last_resort(partial, frame) => {
+            Some(partial)
+                if !self.has_room(cx, self.holdings.stored + frame.data.len())
+                    && !self.is_last_resort(partial, frame) =>
+            {
                 return Intake::NoRoom;
             }
             Some(_) => None,
@@ -176,13 +179,12 @@ impl Receiver {
         if has_news { Intake::TakenWithNews } else { Intake::Taken }
     }
 
-    /// Bytes beyond the sender's credit are bounded too, with slack for credit that has lapsed while they were on their way.
+    /// Whether the sender may hold `bytes` in all. There is slack for credit that lapsed while shares were on their way.
     fn has_room(&self, cx: &Context, bytes: usize) -> bool {
         let slack = (2 * cx.tuning.first_window)
             .max(cx.room.for_one_sender / 8)
             .min(cx.room.for_first_windows.max(cx.tuning.first_window));
-        let is_covered = self.credit.is_promised()
-            || self.credit.unleased(self.holdings.stored) + bytes <= slack + cx.tuning.urgent_window;
+        let is_covered = self.credit.is_promised() || self.credit.unleased(bytes) <= slack + cx.tuning.urgent_window;
         is_covered && self.holdings.stored < self.holdings.limit.max(cx.room.for_one_sender)
     }
 
@@ -209,12 +211,14 @@ impl Receiver {
     }
 
     fn admit(&mut self, cx: &mut Context, id: TransferId, manifest: Manifest, frame: &ShareFrame) -> bool {
-        let partial = Partial::new(cx.now, manifest, cx.tuning.first_window);
+        // A transfer that comes on credit has its room already.
+        let partial =
+            Partial::new(cx.now, manifest, if self.credit.is_promised() { 0 } else { cx.tuning.first_window });
         if !partial.wants(frame) {
             return false;
         }
         let fits_office = self.credit.is_promised() || partial.held() <= cx.room.for_first_windows;
-        if !(fits_office && self.has_room(cx, frame.data.len())) {
+        if !(fits_office && self.has_room(cx, self.holdings.held + partial.held())) {
             let bytes = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
             self.credit.on_demand(Some(Demand {
                 next: bytes(partial.peak()),

@@ -168,7 +168,7 @@ impl Sender {
             transfer.note_sent(cx.now, cx.tuning.receipt_grace, path.count);
         }
         if path.is_stranger {
-            cx.emit(Event::Unanswered(bytes.min(self.window.left.max(0) as usize)));
+            cx.emit(Event::Speculated(bytes.min(self.window.left.max(0) as usize)));
         }
         self.last_launched = Some(queue.id);
         self.transfers.push(transfer);

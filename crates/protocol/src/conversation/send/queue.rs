@@ -334,8 +334,12 @@ impl Queue {
         };
         let known = Ranges::from(0..first_untold.unwrap_or(u64::MAX).min(ack.next));
         let among_unsettled = |facts: &Ranges| facts.intersection(&known).intersection(&self.rows.unsettled);
-        let skipped = among_unsettled(&ack.skipped);
-        let collected = among_unsettled(&ack.collected).difference(&skipped);
+        // A store that delivered a message, and no longer has it or knows what it skipped, has had it collected.
+        let mut skipped = among_unsettled(&ack.skipped);
+        let forgotten = skipped.within(self.doubt_below..ack.known_from.unwrap_or(0)).collect::<Ranges>();
+        let mut collected = forgotten.intersection(&self.rows.delivered).difference(&self.damaged);
+        skipped.remove_all(&collected);
+        collected.insert_all(&among_unsettled(&ack.collected).difference(&skipped));
         let present = among_unsettled(&ack.uncollected)
             .difference(&skipped)
             .difference(&collected)

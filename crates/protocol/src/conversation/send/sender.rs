@@ -175,9 +175,10 @@ impl Sender {
         tuning: &OfficeTuning,
     ) -> Reason {
         match self.paused {
+            _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
             _ if self.full_from.is_some() => Reason::RecipientFull,
-            _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
+
             Some((until, reason)) if now < until => reason,
             _ => Reason::Queued,
         }

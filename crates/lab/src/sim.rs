@@ -9,12 +9,15 @@ mod explore;
 mod faults;
 mod figures;
 mod host;
+mod keys;
 mod network;
 mod office;
 mod pipe;
 mod play;
 mod relay;
+mod request;
 mod sockets;
+mod thief;
 mod users;
 mod world;
 
@@ -24,6 +27,8 @@ pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};
 pub use pipe::Pipe;
 pub use play::{SimArgs, simulate};
+pub use thief::Thief;
+pub use users::Mail;
 pub use world::{Options, Sim};
 
 use crate::workload::{Office, Operator, Relay, Workload};

@@ -1,16 +1,23 @@
 //! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`.
 
+mod key_file;
+
+pub use key_file::{KeyPlace, Secret, encode_recovery_key, read_recovery_key};
+
 use crate::settings::{OfficeSettings, RelaySettings, Settings};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use crate::store::{self, DiskKey};
+use anyhow::{Context, Result, bail, ensure};
+use splitmesh_durable::Access;
 use splitmesh_roster::{Identity, OwnFile, Roster};
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Keys, tokens and settings are a few lines each.
 const MAX_TEXT: u64 = 64 << 10;
+const ROOT: u32 = 0;
 const SHORTEST_TOKEN: usize = 16;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
 const LOCK_TRIES: u32 = 40;
@@ -57,30 +64,59 @@ impl Folder {
     }
 
     pub fn create_relay(&self, identity: &Identity, roster: &Roster, settings: &RelaySettings) -> Result<()> {
-        self.create_node(identity, roster, settings)
+        self.create_node(identity, settings)?;
+        Ok(self.roster_file()?.save(roster)?)
     }
 
     /// Returns the new API token.
     pub fn create_office(&self, identity: &Identity, roster: &Roster, settings: &OfficeSettings) -> Result<String> {
-        self.create_node(identity, roster, settings)?;
+        self.create_node(identity, settings)?;
+        self.prepare_first_store()?;
+        self.roster_file()?.save(roster)?;
         self.create_token()
     }
 
-    fn create_node(&self, identity: &Identity, roster: &Roster, settings: &impl Settings) -> Result<()> {
+    /// For an office whose key is new. Any other store that it makes is taken to replace one that was lost.
+    pub fn prepare_first_store(&self) -> Result<()> {
+        create_private(&self.data_path().join(store::FIRST_STORE_MARK), "")?;
+        self.give_data_to_owner()
+    }
+
+    /// Otherwise the office could not use what root has made for it.
+    pub fn give_data_to_owner(&self) -> Result<()> {
+        let (owner, data) = (self.path.metadata()?, self.data_path());
+        for path in fs::read_dir(&data)?.map(|file| Ok(file?.path())).chain([io::Result::Ok(data.clone())]) {
+            let path = path?;
+            if path.symlink_metadata()?.uid() == ROOT && owner.uid() != ROOT {
+                lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn create_node(&self, identity: &Identity, settings: &impl Settings) -> Result<()> {
         settings.validate()?;
         self.create_identity(identity)?;
-        self.create_settings(settings)?;
-        Ok(self.roster_file()?.save(roster)?)
+        self.create_settings(settings)
     }
 
     pub fn create_identity(&self, identity: &Identity) -> Result<()> {
-        create_key(&self.identity_path(), identity)
+        self.create_locked_identity(identity, None)
+    }
+
+    pub fn create_locked_identity(&self, identity: &Identity, lock: Option<&(KeyPlace, Secret)>) -> Result<()> {
+        create_private(&self.identity_path(), &key_file::encode(identity, lock)?)
+    }
+
+    /// Writes the key afresh, under another lock or none.
+    pub fn replace_identity(&self, identity: &Identity, lock: Option<&(KeyPlace, Secret)>) -> Result<()> {
+        let (path, text) = (self.identity_path(), key_file::encode(identity, lock)?);
+        splitmesh_durable::replace_and_erase(&path, Access::Private, text.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn create_token(&self) -> Result<String> {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-        let token = hex::encode(secret);
+        let token = hex::encode(store::random::<32>()?);
         create_private(&self.token_path(), &format!("{token}\n"))?;
         Ok(token)
     }
@@ -90,8 +126,14 @@ impl Folder {
         create_private(&self.settings_path(), &toml::to_string(settings)?)
     }
 
+    /// It may ask for a passphrase.
     pub fn identity(&self) -> Result<Identity> {
-        read_key(&self.identity_path())
+        key_file::decode(&read_text(&self.identity_path())?, &self.identity_path())
+    }
+
+    /// `None` if the key lies in the clear.
+    pub fn key_place(&self) -> Result<Option<KeyPlace>> {
+        Ok(key_file::place(&read_text(&self.identity_path())?))
     }
 
     pub fn token(&self) -> Result<String> {
@@ -106,8 +148,11 @@ impl Folder {
         Ok(self.roster_file()?.load()?)
     }
 
+    /// An office's is encrypted. Relays and signers hand theirs to others.
     pub fn roster_file(&self) -> Result<OwnFile> {
-        Ok(OwnFile::new(self.roster_path(), None))
+        let is_office = self.token_path().exists() || self.data_path().exists();
+        let key = is_office.then(|| self.identity()).transpose()?.map(|identity| DiskKey::of(&identity).for_roster());
+        Ok(OwnFile::new(self.roster_path(), key))
     }
 
     pub fn settings<S: Settings>(&self) -> Result<S> {
@@ -136,29 +181,12 @@ impl Folder {
     }
 }
 
-/// A key file holds the seed as 64 hex digits.
-pub fn create_key(path: &Path, identity: &Identity) -> Result<()> {
-    create_private(path, &format!("{}\n", hex::encode(identity.seed())))
-}
-
-pub fn read_key(path: &Path) -> Result<Identity> {
-    let mut seed = [0; 32];
-    // The decoder's own error would quote a part of the secret.
-    let decoded = hex::decode_to_slice(read_text(path)?.trim(), &mut seed).is_ok();
-    ensure!(decoded, "{} is not a private key (64 hex digits); restore it from a backup", path.display());
-    Ok(Identity::from_seed(seed))
-}
-
 /// The file appears whole and durable, with mode 0600, or not at all.
 fn create_private(path: &Path, text: &str) -> Result<()> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let create = || -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
-        draft.write_all(text.as_bytes())?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(path)?;
-        File::open(dir)?.sync_all()
+        splitmesh_durable::create(path, Access::Private, |file| file.write_all(text.as_bytes()))
     };
     match create() {
         Err(error) if error.kind() == ErrorKind::AlreadyExists && path.symlink_metadata().is_ok() => {
@@ -180,7 +208,6 @@ fn read_text(path: &Path) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     #[test]

@@ -1,13 +1,17 @@
 //! The production protocol under the simulator. Every time in these tests is virtual, so none depends on the machine.
 
+mod channels;
 mod command;
 mod crashes;
 mod crowds;
+mod deadlines;
+mod epochs;
 mod explored;
 mod hostile;
+mod isolation;
 mod limits;
-mod lineage;
 mod links;
+mod marks;
 mod planted;
 mod recovery;
 mod regressions;
@@ -16,3 +20,4 @@ mod rollbacks;
 mod spacing;
 mod streams;
 mod support;
+mod twins;

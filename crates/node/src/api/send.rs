@@ -4,17 +4,19 @@ use super::access::Access;
 use super::error::{Error, Result};
 use super::messages;
 use super::params::{self, Query, Seconds};
-use super::types::{Code, Messages, Receipt, State};
+use super::piece::Piece;
+use super::types::{Code, Messages, Priority, Receipt, State, parse_name};
 use super::upload::Upload;
 use super::{Api, App};
-use crate::store::{Admission, Draft, RetryKey};
+use crate::store::{among, retry_key};
 use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{TryStreamExt, future};
 use serde::Deserialize;
-use splitmesh_protocol::Content;
+use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -33,21 +35,31 @@ const IDEMPOTENCY_KEY: &str = "idempotency-key";
 #[serde(deny_unknown_fields)]
 pub struct Options {
     pub to: Option<String>,
+    /// For a bulletin, in place of `to`.
+    pub site: Option<String>,
     pub deadline_s: Option<Seconds>,
     pub filename: Option<String>,
     /// In place of the header, for clients that cannot choose theirs.
     pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: Option<String>,
+    pub priority: Option<Priority>,
+}
+
+impl Options {
+    pub fn with_type_from(self, headers: &HeaderMap) -> Result<Self> {
+        Ok(Self { content_type: self.content_type.or(text(headers, header::CONTENT_TYPE.as_str())?), ..self })
+    }
 }
 
 pub async fn one(
     api: App,
     access: Access,
-    Query(mut options): Query<Options>,
+    Query(options): Query<Options>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    options.content_type = options.content_type.or(text(&headers, header::CONTENT_TYPE.as_str())?);
-    let blank = blank_draft(&api, &access, options)?;
+    let blank = blank_draft(&api, &access, options.with_type_from(&headers)?)?;
     let key = idempotency_key(&access, &headers)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
     access.confirm(&api)?;
@@ -97,18 +109,23 @@ pub async fn batch(
     let mut drafts: Vec<_> =
         blanks.into_iter().zip(bodies).map(|((blank, key), body)| fill(blank, key.as_deref(), body)).collect();
     for draft in drafts.iter_mut().filter(|_| batch_key.is_some()) {
-        draft.retry = draft.retry.map(|key| key.among(count));
+        draft.retry = draft.retry.map(|key| among(key, count));
     }
     Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
 }
 
 fn part_options(part: &multer::Field<'_>, defaults: Options) -> Result<Options> {
     let header = |name| text(part.headers(), name);
+    let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
     Ok(Options {
         to: header("to")?.or(defaults.to).or(part.name().map(str::to_owned)),
+        site: defaults.site,
         deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
         filename: part.file_name().map(str::to_owned).or(defaults.filename),
         content_type: defaults.content_type.or(header("content-type")?),
+        subject: header("subject")?.or(defaults.subject),
+        channel: header("channel")?.or(defaults.channel),
+        priority: header("priority")?.map(priority).transpose()?.or(defaults.priority),
     })
 }
 
@@ -123,36 +140,61 @@ fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, inde
 
 /// All that can be checked before the body is read.
 pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft> {
-    let name = options.to.ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
-    access.require_channel(None)?;
-    let to = params::office(api, &name)?;
+    let name = options.to.as_ref().ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
+    blank_draft_for(params::office(api, name)?, access, options)
+}
+
+pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {
+    if options.site.is_some() {
+        return Err(Error::bad_request("only a bulletin goes to a `site`: see /v1/bulletins"));
+    }
+    let channel = options.channel.map(params::channel).transpose()?.flatten();
+    access.require_channel(channel.as_deref())?;
     let deadline = options.deadline_s.map_or(DEFAULT_DEADLINE, |seconds| seconds.0);
     if deadline.is_zero() || deadline > LONGEST_DEADLINE {
         return Err(Error::bad_request("`deadline_s` must be over 0, and at most 10 years"));
     }
-    let envelope =
-        Envelope { filename: options.filename.filter(|name| !name.is_empty()), content_type: options.content_type };
+    let envelope = Envelope {
+        filename: options.filename.filter(|name| !name.is_empty()),
+        content_type: options.content_type,
+        subject: options.subject.filter(|subject| !subject.is_empty()),
+        channel,
+        priority: options.priority.unwrap_or_default(),
+        ..Envelope::default()
+    };
     envelope.validate().map_err(|error| Error::bad_request(error.to_string()))?;
     Ok(Draft { to, content: Content { envelope, body: Default::default() }, deadline, retry: None })
 }
 
 /// `key` comes from [`Access::own_key`].
 pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
-    draft.retry = key.map(|key| RetryKey::new(key, &body));
+    let Envelope { channel, content_type, .. } = &draft.content.envelope;
+    // The same bytes on another channel, or as a piece of another file, are another message.
+    let piece = content_type.as_ref().filter(|text| text.parse::<Piece>().is_ok());
+    let bind = |retry: RetryKey, detail: &String| RetryKey {
+        fingerprint: retry_key(&retry.fingerprint, detail.as_bytes()).fingerprint,
+        ..retry
+    };
+    draft.retry = key.map(|key| channel.iter().chain(piece).fold(retry_key(key, &body), bind));
     draft.content.body = body.into();
     draft
 }
 
-pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+pub fn check_can_send(api: &Api) -> Result<()> {
     if api.is_revoked() {
         return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
     }
+    Ok(())
+}
+
+pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+    check_can_send(api)?;
     let admissions =
         api.office.accept(drafts, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
     let mut receipts = Vec::with_capacity(admissions.len());
     for admission in admissions {
         let (id, state) = match admission {
-            Admission::New(outgoing) => (outgoing.id, State::Waiting),
+            Admission::New(outgoing, _) => (outgoing.id, State::Waiting),
             Admission::Repeat(id) => (id, messages::view(api, id).await?.state),
         };
         receipts.push(Receipt { id: id.to_string(), state });

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
+pub use splitmesh_sharing::Priority;
 use splitmesh_sharing::Shape;
+use std::collections::BTreeMap;
 
 /// The channel of a message that names none.
 pub const DEFAULT_CHANNEL: &str = "default";
@@ -22,7 +24,7 @@ pub struct Messages<T> {
     pub messages: Vec<T>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Waiting,
@@ -51,7 +53,12 @@ pub struct Message {
     pub maybe_delivered: bool,
     pub exposure: Option<ExposureView>,
     pub bytes: u32,
+    /// These three are erased with the body.
     pub filename: Option<String>,
+    pub content_type: Option<String>,
+    pub subject: Option<String>,
+    pub channel: String,
+    pub priority: Priority,
     /// Unix seconds.
     pub accepted_at: u64,
     pub cursor: String,
@@ -81,6 +88,33 @@ pub struct OperatorShares {
     pub shares: u16,
 }
 
+/// The answer to `POST /v1/bulletins`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinReceipt {
+    pub id: String,
+    pub recipients: usize,
+    /// The offices that it is not sent to, because the outbox holds all that it may for them.
+    pub left_out: Vec<String>,
+}
+
+/// Who has a bulletin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinReport {
+    pub id: String,
+    pub bytes: u32,
+    pub counts: BTreeMap<State, usize>,
+    pub recipients: Vec<BulletinRecipient>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BulletinRecipient {
+    pub to: String,
+    pub id: String,
+    pub state: State,
+    pub reason: Option<String>,
+    pub maybe_delivered: bool,
+}
+
 /// A message that has been delivered here, and not collected.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InboxEntry {
@@ -89,8 +123,15 @@ pub struct InboxEntry {
     pub bytes: u32,
     pub filename: Option<String>,
     pub content_type: Option<String>,
+    pub subject: Option<String>,
     pub channel: String,
+    pub priority: Priority,
+    /// RFC 3339. Both are `None` for mail that an earlier version stored.
+    pub sent_at: Option<String>,
+    pub received_at: Option<String>,
     pub sender_revoked: bool,
+    /// It is being fetched again, and until then may lack its file name, content type and subject.
+    pub damaged: bool,
     pub cursor: String,
     pub redelivered: bool,
 }

@@ -4,6 +4,8 @@
 mod harness;
 
 mod accepting;
+mod bulletins;
+mod channels;
 mod crowding;
 mod delivering;
 mod keeping;

@@ -1,76 +1,87 @@
-//! What the driver tells an office: about its links, its store and its clients.
+//! What the driver tells an office about its links, its store and its jobs, and what clients ask of it.
 
-use super::Office;
-use super::driver::{Activity, Content, Corrupt, Keying, Outgoing, Reason, Task};
-use super::job::{Done, Output};
+use super::state::Office;
+use super::status::OfficeStatus;
+use crate::conversation::Intake;
 use crate::link_manager::Delivery;
+use crate::store::{Admission, Change, Load, Loaded, Reason};
 use crate::wire::Body;
-use crate::{LinkAction, LinkId, Machine, MessageId, Notice, Time};
-use splitmesh_flow::Lane;
-use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
+use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
+use splitmesh_flow::{Planner, Request};
+use splitmesh_roster::{Applied, PublicKey, Update};
 
 impl Office {
-    /// The message is durable. `content` saves reading it back if it can go at once.
-    pub fn on_accepted(&mut self, now: Time, outgoing: Outgoing, content: Option<Content>) {
-        let (peer, shared) = self.stir(outgoing.id.to);
-        peer.outbound.add(now, shared, outgoing, content);
-    }
-
-    /// The message is durably out of the inbox.
-    pub fn on_collected(&mut self, now: Time, id: MessageId, bytes: u32) {
-        self.stir(id.from).0.inbound.on_collected(now, id, bytes);
-    }
-
-    /// The outcome is in the store once [`Self::writes_issued`] writes are durable.
-    pub fn cancel(&mut self, _now: Time, id: MessageId) {
-        if id.from == self.id() && self.peers.contains_key(&id.to) {
-            let (peer, shared) = self.stir(id.to);
-            peer.outbound.withdraw(shared, id, Reason::Cancelled);
-        }
-    }
-
     pub fn poll_task(&mut self) -> Option<Task> {
-        self.shared.tasks.pop_front()
+        self.tasks.pop_front()
     }
 
-    pub fn writes_issued(&self) -> u64 {
-        self.shared.writes_issued
-    }
-
-    pub fn on_durable(&mut self, _now: Time, writes: u64) {
-        self.shared.writes_durable = writes;
-        self.shared.buffers.on_durable(writes);
-        self.stirred.append(&mut self.awaiting_disk);
-    }
-
-    pub fn on_loaded(&mut self, _now: Time, id: MessageId, loaded: Result<(Content, Option<Keying>), Corrupt>) {
-        let (peer, shared) = self.stir(id.to);
-        peer.outbound.on_loaded(shared, id, loaded);
-    }
-
-    pub fn on_done(&mut self, now: Time, Done { ticket, output }: Done) {
-        match output {
-            Output::Split(split) => {
-                let (peer, shared) = self.stir(ticket.id.to);
-                peer.outbound.on_split(now, shared, ticket, split);
+    /// Takes every change of every command, a client's too, once it is durable. They must come in order, and before an
+    /// [`Self::on_durable`] that covers that command or a later one.
+    pub fn on_change(&mut self, now: Time, change: Change) {
+        self.now = now;
+        let peer = match change {
+            Change::Accepted(admissions) => {
+                for admission in admissions {
+                    let Admission::New(row, content) = admission else { continue };
+                    self.deadlines.note(row.deadline);
+                    self.waiting.woken.insert(row.id.to);
+                    self.call(row.id.to, |it, cx| it.on_accepted(cx, &row, content));
+                }
+                return;
             }
-            Output::Join(content) => {
-                let (peer, shared) = self.stir(ticket.id.from);
-                peer.inbound.on_joined(now, shared, ticket, content.ok());
+            Change::Deadlines(earliest) => {
+                let was_catching_up = self.deadlines.is_catching_up();
+                self.deadlines.on_expired(now, earliest);
+                if was_catching_up && !self.deadlines.is_catching_up() {
+                    self.waiting.woken.extend(self.conversations.keys());
+                }
+                return;
             }
-        }
+            Change::Refused(_) => return,
+            Change::Withdrawn(row) => row.id.to,
+            Change::Collected(row) | Change::Damaged(row) => row.id.from,
+        };
+        self.waiting.woken.insert(peer);
+        self.call(peer, |it, cx| it.on_change(cx, &change));
     }
 
-    pub fn is_standing_down(&self) -> bool {
-        self.shared.links.is_standing_down()
+    /// So many of the office's own commands are durable.
+    pub fn on_durable(&mut self, now: Time, commands: u64) {
+        (self.now, self.durable) = (now, commands);
+        self.credits.on_durable(commands);
+        self.waiting.woken.append(&mut self.waiting.for_disk);
+    }
+
+    /// `None` if the read failed. The office asks again later.
+    pub fn on_loaded(&mut self, now: Time, request: &Load, loaded: Option<Loaded>) {
+        self.now = now;
+        self.wake(request.queue.peer, |it, cx| it.on_loaded(cx, request, loaded));
+    }
+
+    pub fn on_done(&mut self, now: Time, Done { peer, ticket, output }: Done) {
+        self.now = now;
+        self.wake(peer, |it, cx| it.on_done(cx, ticket, output));
+    }
+
+    /// The free disk that the inbox may still take, after what is kept for the office's own mail.
+    pub fn set_inbox_room(&mut self, now: Time, bytes: u64) {
+        (self.now, self.inbox_room) = (now, bytes);
+        self.waiting.woken.append(&mut self.waiting.for_inbox_room);
+    }
+
+    /// Applies a roster update, and hands it to relays.
+    pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
+        self.now = now;
+        let applied = self.links.submit_update(now, update);
+        self.apply_link_changes();
+        applied
     }
 
     /// The live view of a pending message.
     pub fn activity(&self, id: MessageId) -> Activity {
-        let activity =
-            self.peers.get(&id.to).map_or(Activity::Waiting(Reason::Queued), |peer| peer.activity(self.now, id));
+        let activity = self.conversations.get(&id.to).map(|it| it.activity(self.now, id, &self.tuning.office));
         let can_plan = || *self.can_plan.get_or_init(|| self.why_no_plan().is_none());
-        match activity {
+        match activity.unwrap_or(Activity::Waiting(Reason::Queued)) {
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !can_plan() => {
                 Activity::Waiting(Reason::NoSafePlan)
             }
@@ -78,42 +89,75 @@ impl Office {
         }
     }
 
-    /// Applies a roster update, and hands it to relays.
-    pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
-        let applied = self.shared.links.submit_update(now, update);
-        self.apply_link_changes(now);
-        applied
+    /// Another copy of this office is running, so this one takes no mail.
+    pub fn is_standing_down(&self) -> bool {
+        self.links.is_standing_down()
     }
 
-    fn on_body(&mut self, now: Time, from: OfficeId, back: Lane, bytes: &[u8]) {
-        self.shared.counters.received_frames += 1;
-        let is_enrolled = self.peers.contains_key(&from) || self.roster().office(from).is_some();
-        let body = Body::parse(bytes).ok().filter(|_| is_enrolled);
-        let Some(body) = body else { return self.count_bad_frame(now, from, back, bytes.len()) };
-        let (peer, shared) = self.peer(from);
-        if matches!(&body, Body::Share(header, _) if !peer.inbound.wants(header)) {
-            return;
-        }
-        if !peer.keys.as_ref().is_some_and(|keys| Body::is_tagged_by(bytes, keys.receiving())) {
-            return self.count_bad_frame(now, from, back, bytes.len());
-        }
-        shared.links.note_good_tag(now, from);
-        let stirs = match body {
-            Body::Share(header, data) => peer.inbound.on_share(now, shared, &header, data),
-            Body::Talk(talk) => {
-                peer.on_talk(now, shared, *talk, back);
-                true
-            }
+    pub fn is_revoked(&self) -> bool {
+        !self.links.is_member()
+    }
+
+    /// Why this office could not send even to one with the same links.
+    fn why_no_plan(&self) -> Option<String> {
+        let (ends, rules) = (self.links.ends(), self.roster().rules());
+        let request = Request { rules, sender: ends, recipient: ends, payload_len: 4096, kbit_s: None, seed: 0 };
+        Planner::default().plan(&request).err().map(|no_plan| no_plan.to_string())
+    }
+
+    pub fn status(&self, now: Time) -> OfficeStatus {
+        let links = &self.links;
+        let why_not = if !links.is_member() {
+            Some("this office's key has been revoked".to_owned())
+        } else if links.is_standing_down() {
+            Some(crate::Warning::StandingDown.to_string())
+        } else if !links.is_settled() && !links.ends().is_empty() {
+            Some("still linking to relays".to_owned())
+        } else {
+            self.why_no_plan()
         };
-        self.stirred.extend(stirs.then_some(from));
-        if self.shared.buffers.ungranted > self.shared.room_for_ungranted() {
-            self.evict(now);
+        let mut counters = self.counters.clone();
+        counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
+        counters.sent_frames = links.counters().sent_frames;
+        counters.dropped_frames += links.counters().malformed + links.counters().overflowed;
+        let oldest = self.conversations.values().filter_map(|it| it.waiting_since()).min();
+        OfficeStatus {
+            can_send: why_not.is_none(),
+            why_not,
+            links_settled: links.is_settled(),
+            links_up: links.ends().len(),
+            refused: links.refused(),
+            revoked: !links.is_member(),
+            standing_down: links.is_standing_down(),
+            operators: links.operator_status(),
+            undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),
+            oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
+            memory_bytes: self.send_memory.used() + self.credits.used(),
+            memory_budget_bytes: self.memory_bytes,
+            counters,
         }
     }
 
-    fn count_bad_frame(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
-        self.shared.counters.dropped_frames += 1;
-        self.shared.links.note_bad_tag(now, from, back, len);
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery) {
+        self.counters.received_frames += 1;
+        let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
+        let intake = match Body::parse(body) {
+            _ if !is_enrolled => Intake::Useless,
+            Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame)),
+            Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
+            Ok(Body::Unknown) => Intake::Useless,
+            Err(_) => Intake::BadTag,
+        };
+        match intake {
+            Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
+            Intake::Spare | Intake::NoRoom => {}
+            Intake::Useless => self.links.note_useless(self.now, from, back, body.len()),
+            Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
+        }
+        self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));
+        if matches!(intake, Intake::TakenWithNews | Intake::NoRoom) {
+            self.wake(from, |_, _| {});
+        }
     }
 }
 
@@ -123,45 +167,39 @@ impl Machine for Office {
     }
 
     fn on_connected(&mut self, now: Time, link: LinkId, key: PublicKey) {
-        self.shared.links.on_connected(now, link, key);
-    }
-
-    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
-        self.shared.links.on_old_protocol(now, key);
+        self.links.on_connected(now, link, key);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        if let Some(Delivery { from, back, body }) = self.shared.links.on_frame(now, link, frame) {
-            self.on_body(now, from, back, body);
+        self.now = now;
+        if let Some(delivery) = self.links.on_frame(now, link, frame) {
+            self.on_delivery(delivery);
         }
-        self.apply_link_changes(now);
+        self.apply_link_changes();
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
-        self.shared.links.on_closed(now, link);
+        self.links.on_closed(now, link);
+    }
+
+    fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+        self.links.on_old_protocol(now, key);
     }
 
     fn on_pressure(&mut self, now: Time, link: LinkId, blocked: bool) {
-        self.shared.links.on_pressure(now, link, blocked);
+        self.links.on_pressure(now, link, blocked);
     }
 
     fn advance(&mut self, now: Time) -> Time {
         self.now = now;
-        self.shared.links.advance(now);
-        self.apply_link_changes(now);
-        let deadline = self.expire_deadlines(now);
-        self.slim_peers(now);
-        self.step_peers(now);
-        let uplink_due = self.fill_uplink(now);
-        let timer = self.timers.first().map_or(Time::MAX, |(at, _)| *at);
-        self.shared.links.advance(now).min(deadline).min(uplink_due).min(timer).max(now)
+        self.take_turn()
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
-        self.shared.links.poll_link()
+        self.links.poll_link()
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {
-        self.shared.links.poll_notice()
+        self.links.poll_notice()
     }
 }

@@ -1,4 +1,4 @@
-//! What happens on the links between real offices and relays: copies of an office, and crowds of strangers.
+//! What happens on the links between real offices and relays: copies of an office, strangers, and the bytes.
 
 mod common;
 
@@ -80,4 +80,42 @@ fn idle_connections_give_way_to_offices_at_a_relay_that_is_short_of_files() {
     let is_open = |stranger: &&TcpStream| stranger.set_nonblocking(true).is_ok() && stranger.peek(&mut [0]).is_err();
     let kept = strangers.iter().filter(is_open).count();
     assert!((16..=104).contains(&kept), "{kept} strangers are still connected");
+}
+
+/// The sum of an office's series whose names start so.
+fn metric(office: &Office, name: &str) -> u64 {
+    let text = String::from_utf8(office.http("GET", "/metrics", &[], b"").body).unwrap();
+    let series = text.lines().filter(|line| line.starts_with(name));
+    series.map(|line| line.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap()).sum()
+}
+
+/// The kernel's own count of a field, over the office's connections to relays.
+fn on_sockets(office: &Office, field: &str) -> u64 {
+    let not_api = format!("sport != :{}", office.api.rsplit_once(':').unwrap().1);
+    let listing = Command::new("ss").args(["-tipnOH", "state", "established", &not_api]).output().unwrap().stdout;
+    let listing = String::from_utf8(listing).unwrap();
+    let own = listing.lines().filter(|line| line.contains(&format!("pid={},", office.pid)));
+    own.flat_map(str::split_whitespace).filter_map(|word| word.strip_prefix(field)?.parse::<u64>().ok()).sum()
+}
+
+#[test]
+fn bytes_both_ways_agree_with_the_sockets_and_the_month_outlasts_a_restart() {
+    let network = Network::small();
+    let (office, friend) = network.pair();
+    for len in [0, 100_000] {
+        office.send(friend, &vec![0; len], &["--wait"]);
+        friend.send(office, &vec![0; len], &["--wait"]);
+        for (name, field) in [("sent", "bytes_acked:"), ("received", "bytes_received:")] {
+            let (counted, carried) =
+                (metric(office, &format!("splitmesh_{name}_bytes_total")), on_sockets(office, field));
+            assert!(counted.abs_diff(carried) * 20 < carried, "{name}: {counted} against {carried}");
+        }
+    }
+
+    let before = metric(office, "splitmesh_month_bytes");
+    common::signal(office.pid, Signal::TERM);
+    eventually("the office has stopped", || (!common::is_alive(office.pid)).then_some(()));
+    let _process = office.start();
+    let since_start = metric(office, "splitmesh_sent_bytes_total") + metric(office, "splitmesh_received_bytes_total");
+    assert!(metric(office, "splitmesh_month_bytes") >= before + since_start && before > 1_000_000);
 }

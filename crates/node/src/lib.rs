@@ -10,3 +10,4 @@ mod page;
 pub mod relay;
 pub mod settings;
 pub mod store;
+pub mod traffic;

@@ -23,6 +23,7 @@ use crate::folder::Folder;
 use crate::net::{LinkThreads, Links, Notices, Tcp, Transport};
 use crate::settings::OfficeSettings;
 use crate::store::{self, DiskKey, Error, Limits, Store};
+use crate::traffic::{Saver, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
 use committer::{Committer, Request};
 use driver::Driver;
@@ -65,6 +66,8 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (outbox, inbox, clock) = (stored.header.outbox_messages, stored.header.inbox_messages, store.clock());
     let office = Office::new(&identity, roster.clone(), config(&settings), incarnation, stored, clock.now())?;
 
+    let traffic = Arc::new(Traffic::open(&data));
+    let (transport, _saver) = (traffic.meter.around(transport), Saver::start(traffic.clone())?);
     let notices = Notices::new(folder.roster_file()?, roster.clone())?;
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();
@@ -75,7 +78,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let mut driver = Driver::new(office, notices, to_committer.clone(), workers, news.clone());
     // The office's first command must come before any client's.
     driver.hand_out_tasks(clock.now());
-    let server = api::Server::start(handle, &folder, &settings)?;
+    let server = api::Server::start(handle, traffic, &folder, &settings)?;
     let committer = Committer::start(store, requests, to_driver, news)?;
     tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
 

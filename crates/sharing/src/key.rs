@@ -1,7 +1,7 @@
 //! The random key pieces, on which all secrecy rests.
 
-use splitmesh_planted::{Bug, is_planted};
 use crate::{Crew, Error, Shape};
+use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
 
 /// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.

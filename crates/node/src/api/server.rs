@@ -8,6 +8,7 @@ use super::tokens::{Digest, TokenFiles};
 use crate::folder::Folder;
 use crate::office::Handle;
 use crate::settings::OfficeSettings;
+use crate::traffic::Traffic;
 use anyhow::{Context, Result};
 use axum::Router;
 use futures_util::future::select;
@@ -44,7 +45,7 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(office: Handle, folder: &Folder, settings: &OfficeSettings) -> Result<Self> {
+    pub fn start(office: Handle, traffic: Arc<Traffic>, folder: &Folder, settings: &OfficeSettings) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime
             .block_on(async { listen(settings.api) })
@@ -55,6 +56,7 @@ impl Server {
         let router = router(Arc::new(Api {
             office,
             key,
+            traffic,
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
             uploads: Budget::new(budget, folder.data_path()),

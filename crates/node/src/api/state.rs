@@ -4,6 +4,7 @@ use super::budget::Budget;
 use super::leases::Leases;
 use super::tokens::{Digest, TokenFiles};
 use crate::office::Handle;
+use crate::traffic::Traffic;
 use splitmesh_roster::PublicKey;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -11,6 +12,7 @@ use tokio::sync::Semaphore;
 pub struct Api {
     pub office: Handle,
     pub key: PublicKey,
+    pub traffic: Arc<Traffic>,
     /// Of the file `token`.
     pub own_token: Digest,
     pub scoped_tokens: TokenFiles,

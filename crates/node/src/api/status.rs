@@ -5,6 +5,7 @@ use super::error::Result;
 use super::types::{Right, Status, StoreStatus, TokenInfo, WarningCount};
 use super::{Api, App};
 use crate::metrics::{CONTENT_TYPE, Metrics};
+use crate::traffic::TrafficStatus;
 use axum::Json;
 use axum::http::header;
 use axum::response::IntoResponse;
@@ -37,7 +38,7 @@ pub async fn of_token(api: App, access: Access) -> Result<Json<TokenInfo>> {
 }
 
 async fn gather(api: &Api) -> Result<Status> {
-    let (office, roster_error, warnings) = (api.office)
+    let (mut office, roster_error, warnings) = (api.office)
         .ask(|office, notices, now| {
             let warnings = notices.counts().iter().zip(notices.latest().values());
             let warnings = warnings.map(|((&kind, &count), latest)| WarningCount {
@@ -49,11 +50,14 @@ async fn gather(api: &Api) -> Result<Status> {
         })
         .await?;
     let name = api.office.office_name(api.office.id);
+    let sent = &mut office.counters.sent_bytes;
+    sent.upkeep = api.traffic.upkeep_bytes(sent.first_wave + sent.repair + sent.control);
     Ok(Status {
         name,
         version: env!("CARGO_PKG_VERSION").into(),
         office,
         store: store_status(api)?,
+        traffic: api.traffic.status(),
         roster_error,
         warnings,
     })
@@ -84,6 +88,7 @@ pub async fn metrics(api: App) -> Result<impl IntoResponse> {
     let mut metrics = Metrics::default();
     sending_metrics(&mut metrics, &status.office);
     link_metrics(&mut metrics, &status.office);
+    traffic_metrics(&mut metrics, &status.traffic);
     store_metrics(&mut metrics, &status.store);
     let warnings = status.warnings.iter().map(|warning| (&warning.kind, warning.count));
     metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);
@@ -116,14 +121,25 @@ fn link_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
         .gauges("splitmesh_links_down", "Dead links.", "operator", by_operator(|operator| operator.links_down as u64))
         .counters(
             "splitmesh_bad_shares_total",
-            "Frames that were malformed or failed their tag.",
+            "Frames that failed their tag on a lane of this operator alone.",
             "operator",
             bad_shares,
         )
-        .counters("splitmesh_sent_bytes_total", "Bytes sent, with TLS and TCP/IP headers.", "purpose", by_purpose)
+        .counters("splitmesh_sent_bytes_total", "Bytes written to the sockets of links.", "purpose", by_purpose)
         .counter("splitmesh_sent_frames_total", "Frames sent.", counters.sent_frames)
         .counter("splitmesh_received_frames_total", "Frames received.", counters.received_frames)
         .counter("splitmesh_dropped_frames_total", "Frames dropped.", counters.dropped_frames);
+}
+
+fn traffic_metrics(metrics: &mut Metrics, traffic: &TrafficStatus) {
+    let month = [("sent", traffic.this_month.sent_bytes), ("received", traffic.this_month.received_bytes)];
+    metrics
+        .counter(
+            "splitmesh_received_bytes_total",
+            "Bytes read from the sockets of links.",
+            traffic.since_start.received_bytes,
+        )
+        .gauges("splitmesh_month_bytes", "Bytes on the links in this calendar month, in UTC.", "direction", month);
 }
 
 fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {

@@ -165,6 +165,7 @@ pub struct Status {
     #[serde(flatten)]
     pub office: OfficeStatus,
     pub store: StoreStatus,
+    pub traffic: crate::traffic::TrafficStatus,
     /// Why changes to the roster are in force but not on disk.
     pub roster_error: Option<String>,
     pub warnings: Vec<WarningCount>,

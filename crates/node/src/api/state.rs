@@ -5,13 +5,12 @@ use super::leases::Leases;
 use super::tokens::{Digest, TokenFiles};
 use crate::office::Handle;
 use crate::traffic::Traffic;
-use splitmesh_roster::PublicKey;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Semaphore;
 
 pub struct Api {
     pub office: Handle,
-    pub key: PublicKey,
     pub traffic: Arc<Traffic>,
     /// Of the file `token`.
     pub own_token: Digest,
@@ -26,8 +25,11 @@ pub struct Api {
 pub type App = axum::extract::State<Arc<Api>>;
 
 impl Api {
-    /// Also true of a key that a successor has replaced.
     pub fn is_revoked(&self) -> bool {
-        self.office.roster().member(&self.key).is_none()
+        self.office.news.is_revoked.load(Relaxed)
+    }
+
+    pub fn is_standing_down(&self) -> bool {
+        self.office.news.is_standing_down.load(Relaxed)
     }
 }

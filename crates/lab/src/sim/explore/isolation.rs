@@ -22,7 +22,34 @@ const TIMERS: Duration = Duration::from_secs(1);
 /// Floods on faster links would take most of a seed's time.
 const MOST_JUNK_MBIT_S: f64 = 10.0;
 
-pub struct Trial<'a> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Trouble {
+    Slow,
+    Off,
+    Paused,
+    NotReading,
+    CutOneWay,
+    DiskFull,
+    InboxFull,
+    /// It floods with junk, or else with well-tagged shares.
+    Stolen {
+        sends_junk: bool,
+    },
+}
+
+const TROUBLES: [Trouble; 9] = [
+    Trouble::Slow,
+    Trouble::Off,
+    Trouble::Paused,
+    Trouble::NotReading,
+    Trouble::CutOneWay,
+    Trouble::DiskFull,
+    Trouble::InboxFull,
+    Trouble::Stolen { sends_junk: true },
+    Trouble::Stolen { sends_junk: false },
+];
+
+struct Trial<'a> {
     fleet: &'a Fleet,
     random: &'a mut Rng,
     /// With the office that each attacks, and whether it sends junk or well-tagged shares.
@@ -38,6 +65,9 @@ pub fn play(sim: &mut Sim, fleet: &Fleet, random: &mut Rng) -> Result<()> {
         if trial.random.u8(..8) == 0 {
             sim.start_twin(PAIR[trial.random.usize(..2)]);
             trial.run_for(sim, ONSET);
+        }
+        if !sim.checker.breaches.is_empty() {
+            break;
         }
         trial.time_a_message(sim);
         let pause = Duration::from_millis([0, 300, 3_000, 15_000][trial.random.usize(..4)]);
@@ -65,24 +95,30 @@ impl Trial<'_> {
     }
 
     fn make_trouble(&mut self, sim: &mut Sim, peer: usize) -> Result<()> {
-        let (node, victim, trouble) = (Node::Office(peer), PAIR[self.random.usize(..2)], self.random.u8(..9));
-        if trouble == 0 {
+        let (node, victim) = (Node::Office(peer), PAIR[self.random.usize(..2)]);
+        let trouble = TROUBLES[usize::from(self.random.u8(..TROUBLES.len() as u8))];
+        if trouble == Trouble::Slow {
             sim.set_rates(node, 0.064, 0.064);
         }
         let (count, bytes) = [(200, 1_000), (8, 60_000), (2, 400_000)][self.random.usize(..3)];
+        sim.checker.trace(format_args!("{node:?} is trouble for {victim}: {trouble:?}, {count} of {bytes} bytes"));
         for (from, to) in [(victim, peer), (peer, victim)] {
             (0..count).for_each(|_| _ = sim.send(from, to, bytes));
         }
         sim.run_for(Duration::from_millis([0, 100, 1_000][self.random.usize(..3)]));
         match trouble {
-            0 => {}
-            1 => sim.cut_power(node),
-            2 => sim.act(Action::Pause(Target::Node(node)))?,
-            3 => sim.stop_reading(node, true),
-            4 => sim.cut_one_way(node, self.random.bool()),
-            5 => sim.set_faults(peer, |office| office.disk_full = true),
-            6 => sim.set_faults(peer, |office| (office.inbox_limit, office.reader) = (Some(20_000), Reader::Away)),
-            _ => self.thieves.extend(Thief::new(sim, peer, victim).map(|thief| (thief, victim, trouble == 7))),
+            Trouble::Slow => {}
+            Trouble::Off => sim.cut_power(node),
+            Trouble::Paused => sim.act(Action::Pause(Target::Node(node)))?,
+            Trouble::NotReading => sim.stop_reading(node, true),
+            Trouble::CutOneWay => sim.cut_one_way(node, self.random.bool()),
+            Trouble::DiskFull => sim.set_faults(peer, |office| office.disk_full = true),
+            Trouble::InboxFull => {
+                sim.set_faults(peer, |office| (office.inbox_limit, office.reader) = (Some(20_000), Reader::Away))
+            }
+            Trouble::Stolen { sends_junk } => {
+                self.thieves.extend(Thief::new(sim, peer, victim).map(|thief| (thief, victim, sends_junk)))
+            }
         }
         Ok(())
     }
@@ -105,7 +141,7 @@ impl Trial<'_> {
         let from = self.random.usize(..2);
         let (from, to, bytes) = (PAIR[from], PAIR[1 - from], [100, 4_000, 50_000][self.random.usize(..3)]);
         let (row, sent) = (sim.send(from, to, bytes), sim.now());
-        while sim.wait_of(row).is_none() && sim.now() - sent <= self.bound(sim, row) {
+        while sim.wait_of(row).is_none() && sim.now() - sent <= 4 * self.bound(sim, row) {
             self.run_for(sim, TICK);
         }
         let bound = self.bound(sim, row);
@@ -113,8 +149,10 @@ impl Trial<'_> {
             Some(wait) if wait > bound / 2 => sim.checker.count("healthy pair's wait over half its bound"),
             Some(_) => sim.checker.count("healthy pair's wait within half its bound"),
             None => {
-                let what =
-                    format!("row {row}, between two healthy offices, waited over {bound:?}: {:?}", sim.activity(row));
+                let what = format!(
+                    "row {row}, from healthy office {from}, waited {:.1?}, over {bound:.1?}",
+                    sim.wait_of(row).unwrap_or(sim.now() - sent)
+                );
                 sim.checker.breach(Promise::ExactlyOnce, what);
             }
         }

@@ -20,6 +20,8 @@ use tamper::Forwarded;
 
 /// Past this, what should be held is dropped.
 const MAX_HELD_BYTES: usize = 64 << 20;
+const PONG_GAP: Duration = Duration::from_millis(4);
+const LONGEST_STREAM: Duration = Duration::from_secs(10);
 
 /// The behaviours add up. The default is honest.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -73,6 +75,9 @@ pub struct Jammer {
     /// With the time at which each was taken.
     held: VecDeque<(Time, Parcel)>,
     held_bytes: usize,
+    /// The links on which it streams answers, and until when.
+    awaiting_ping: BTreeMap<LinkId, Time>,
+    next_pong: Time,
     stall: Stall,
     memory: Memory,
     actions: VecDeque<LinkAction>,
@@ -91,6 +96,8 @@ impl Jammer {
             pressured: BTreeSet::new(),
             held: VecDeque::new(),
             held_bytes: 0,
+            awaiting_ping: BTreeMap::new(),
+            next_pong: Time::ZERO,
             stall: Stall::default(),
             memory: Memory::default(),
             actions: VecDeque::new(),
@@ -151,9 +158,9 @@ impl Jammer {
             return;
         }
         let Some(parcel) = self.tampered(parcel, altered, misroute) else { return };
-        if stalled {
-            self.stall.hold(self.now, [forwarded.from, forwarded.to], parcel);
-        } else if !hold.is_zero() {
+        let passed = if self.jamming.stall { self.stall.take(self.now, forwarded, parcel) } else { Some(parcel) };
+        let Some(parcel) = passed else { return };
+        if !hold.is_zero() {
             self.hold(parcel);
         } else if misroute {
             self.send(parcel);
@@ -196,12 +203,24 @@ impl Jammer {
         }
     }
 
-    /// An office that times a ping by the next answer on its link takes this one for it.
-    fn answer_unasked(&mut self, now: Time, link: LinkId) {
-        if self.jamming.early_pong && matches!(self.members.get(&link), Some(Member::Office(_))) {
-            self.jammed += 1;
-            self.relay.on_frame(now, link, &Frame::Ping.encode());
+    /// An office times a ping by the next answer on its link, so a stream of answers makes the relay look near. A
+    /// ping starts one, and the ping that it was meant for ends it.
+    fn note_ping(&mut self, now: Time, link: LinkId) {
+        let is_picked = |office| self.jamming.pick.is_none_or(|pair| pair.contains(office));
+        let is_victim = matches!(self.members.get(&link), Some(Member::Office(office)) if is_picked(office));
+        if self.awaiting_ping.remove(&link).is_none() && is_victim {
+            self.awaiting_ping.insert(link, now + LONGEST_STREAM);
         }
+    }
+
+    fn answer_unasked(&mut self, now: Time) -> Time {
+        self.awaiting_ping.retain(|_, until| self.jamming.early_pong && now < *until);
+        if now >= self.next_pong {
+            self.next_pong = now + PONG_GAP;
+            self.jammed += self.awaiting_ping.len() as u64;
+            self.awaiting_ping.keys().for_each(|&link| self.relay.on_frame(now, link, &Frame::Ping.encode()));
+        }
+        if self.awaiting_ping.is_empty() { Time::MAX } else { self.next_pong }
     }
 
     /// These frames have bypassed the relay's queues, so they are dropped rather than piled on a full link.
@@ -213,6 +232,7 @@ impl Jammer {
 
     fn forget(&mut self, link: LinkId) {
         self.pressured.remove(&link);
+        self.awaiting_ping.remove(&link);
         if let Some(member) = self.members.remove(&link).filter(|member| self.links.get(member) == Some(&link)) {
             self.links.remove(&member);
         }
@@ -243,12 +263,13 @@ impl Machine for Jammer {
             self.links.insert(member, link);
         }
         self.relay.on_connected(now, link, key);
-        self.answer_unasked(now, link);
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
         self.relay.on_frame(now, link, frame);
-        self.answer_unasked(now, link);
+        if self.jamming.early_pong && matches!(Frame::parse(frame), Ok(Frame::Ping)) {
+            self.note_ping(now, link);
+        }
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
@@ -267,7 +288,7 @@ impl Machine for Jammer {
 
     fn advance(&mut self, now: Time) -> Time {
         self.now = now;
-        let due = self.relay.advance(now);
+        let due = self.answer_unasked(now).min(self.relay.advance(now));
         if self.jamming.stall || !self.jamming.hold.is_zero() {
             // Taken now, so that the time returned covers them.
             while self.take_from_relay().is_some() {}

@@ -166,7 +166,7 @@ pub enum Jam {
     DropControl {
         fraction: f64,
     },
-    /// Holds control frames for as long as it can without their being sent again.
+    /// Drops receipts, and holds answers for as long as it can without the ask being sent again.
     Stall,
     /// Confines what it does to frames to those between these two offices.
     Pick {

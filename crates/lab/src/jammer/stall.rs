@@ -1,44 +1,64 @@
-//! Holds each pair's control frames for as long as it can without their being sent again.
+//! Slows a conversation by its control frames alone, without being silent for long enough to be routed around.
 //!
-//! A frame that comes while an earlier one is held looks like a retry, and its gap like the sender's timeout. The
-//! hold then drops to just short of that. Each frame that gets away with its hold makes the next one longer, which
-//! drags along a timeout that follows the round trips that it measures.
+//! It drops receipts, so that the sender must ask, and holds each answer a little longer than the last, which drags
+//! along a timeout that follows the round trips that it measures. The hold grows with time and not with frames, so
+//! that jammers on different lanes keep in step. A second ask while an answer is held gives the timeout away, and
+//! the hold then drops to just short of it.
 
 use super::Parcel;
+use super::tamper::Forwarded;
 use splitmesh_protocol::Time;
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const FIRST_HOLD: Duration = Duration::from_millis(100);
+const FIRST_HOLD: Duration = Duration::from_millis(50);
 const LONGEST_HOLD: Duration = Duration::from_secs(120);
-const GROWTH: f64 = 1.25;
+/// The hold grows by this fraction in each round: as long as the hold itself, or the least round if that is longer.
+const GROWTH: f64 = 0.12;
+const LEAST_ROUND: Duration = Duration::from_secs(2);
 const JUST_SHORT: f64 = 0.9;
 /// Past this, what should be held is dropped.
 const MOST_HELD: usize = 1 << 14;
 
-struct Guess {
+struct Conversation {
+    /// Whoever last sent shares. A relay cannot read control frames, and takes this office's for asks.
+    sender: OfficeId,
     hold: Duration,
-    last_taken: Time,
+    grown_at: Time,
+    /// When the last ask came, unless shares have since.
+    asked_at: Option<Time>,
+    is_answer_due: bool,
 }
 
 #[derive(Default)]
 pub struct Stall {
-    /// By sender and recipient.
-    guesses: BTreeMap<[OfficeId; 2], Guess>,
+    /// By the two offices, the lower first.
+    conversations: BTreeMap<[OfficeId; 2], Conversation>,
     /// By when each goes out, and then in the order taken.
     held: BTreeMap<(Time, u64), Parcel>,
     taken: u64,
 }
 
 impl Stall {
-    pub fn hold(&mut self, now: Time, pair: [OfficeId; 2], parcel: Parcel) {
-        let hold = self.guesses.get(&pair).map_or(FIRST_HOLD, |guess| guess.next(now));
-        self.guesses.insert(pair, Guess { hold, last_taken: now });
-        if self.held.len() < MOST_HELD {
-            self.held.insert((now + hold, self.taken), parcel);
+    /// Gives back what it lets pass.
+    pub fn take(&mut self, now: Time, Forwarded { from, to, is_control }: Forwarded, parcel: Parcel) -> Option<Parcel> {
+        let new = Conversation { sender: from, hold: FIRST_HOLD, grown_at: now, asked_at: None, is_answer_due: false };
+        let conversation = self.conversations.entry([from.min(to), from.max(to)]).or_insert(new);
+        conversation.grow(now);
+        if !is_control {
+            (conversation.sender, conversation.asked_at) = (from, None);
+            return Some(parcel);
+        }
+        if from == conversation.sender {
+            conversation.note_ask(now);
+            return Some(parcel);
+        }
+        if std::mem::take(&mut conversation.is_answer_due) && self.held.len() < MOST_HELD {
+            self.held.insert((now + conversation.hold, self.taken), parcel);
             self.taken += 1;
         }
+        None
     }
 
     pub fn next_release(&self) -> Time {
@@ -50,16 +70,18 @@ impl Stall {
     }
 }
 
-impl Guess {
-    fn next(&self, now: Time) -> Duration {
-        let gap = now.saturating_sub(self.last_taken);
-        // Frames that come close together are news of a burst, and no retry.
-        if gap < self.hold / 2 {
-            self.hold
-        } else if gap < self.hold {
-            gap.mul_f64(JUST_SHORT).max(FIRST_HOLD)
-        } else {
-            self.hold.mul_f64(GROWTH).min(LONGEST_HOLD)
+impl Conversation {
+    fn grow(&mut self, now: Time) {
+        let rounds = (now - self.grown_at).div_duration_f64(self.hold.max(LEAST_ROUND));
+        (self.hold, self.grown_at) = (self.hold.mul_f64(1.0 + GROWTH * rounds).min(LONGEST_HOLD), now);
+    }
+
+    fn note_ask(&mut self, now: Time) {
+        self.is_answer_due = true;
+        let gap = self.asked_at.replace(now).map(|asked_at| now - asked_at);
+        // Asks that come close together bring news, and are no retry.
+        if let Some(timeout) = gap.filter(|gap| (self.hold / 2..self.hold).contains(gap)) {
+            self.hold = timeout.mul_f64(JUST_SHORT).max(FIRST_HOLD);
         }
     }
 }
@@ -69,24 +91,31 @@ mod tests {
     use super::*;
     use splitmesh_roster::Member;
 
-    /// The holds that a sender meets, which tries again after `timeout` of its last round trip.
+    fn passes(stall: &mut Stall, now: Time, from: u32) -> bool {
+        let (from, to) = (OfficeId(from), OfficeId(1 - from));
+        let parcel = Parcel { to: Member::Office(to), frame: Vec::new() };
+        stall.take(now, Forwarded { from, to, is_control: true }, parcel).is_some()
+    }
+
+    /// The holds that a sender meets, which asks again once it has an answer or after `timeout` of its last wait.
     fn holds(timeout: impl Fn(Duration) -> Duration) -> Vec<Duration> {
         let (mut stall, mut now, mut last) = (Stall::default(), Time::ZERO, FIRST_HOLD);
         let exchange = |_| {
-            stall.hold(now, [OfficeId(0), OfficeId(1)], Parcel { to: Member::Office(OfficeId(1)), frame: Vec::new() });
+            assert_eq!([0, 1, 1].map(|from| passes(&mut stall, now, from)), [true, false, false]);
             let (hold, patience) = (stall.next_release() - now, timeout(last));
             assert!(stall.release(now).is_none() && stall.release(now + hold).is_some());
+            assert!(stall.release(Time::MAX).is_none(), "a receipt is dropped");
             (now, last) = (now + hold.min(patience), hold);
             hold
         };
-        (0..40).map(exchange).collect()
+        (0..600).map(exchange).collect()
     }
 
     #[test]
     fn it_stays_near_a_fixed_timeout_and_drags_a_measured_one_along() {
         let timeout = Duration::from_secs(2);
-        let settled = &holds(|_| timeout)[20..];
-        assert!(settled.iter().all(|hold| (timeout.mul_f64(JUST_SHORT)..timeout.mul_f64(GROWTH)).contains(hold)));
-        assert_eq!(holds(|round_trip| round_trip * 2).last(), Some(&LONGEST_HOLD));
+        let near = timeout.mul_f64(JUST_SHORT)..timeout.mul_f64(1.01 + GROWTH);
+        assert!(holds(|_| timeout)[500..].iter().all(|hold| near.contains(hold)));
+        assert_eq!(holds(|round_trip| round_trip * 5 / 4).last(), Some(&LONGEST_HOLD));
     }
 }

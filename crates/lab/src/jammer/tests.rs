@@ -218,22 +218,31 @@ fn one_that_picks_a_conversation_leaves_the_others_alone() {
 
 #[test]
 fn control_frames_can_be_dropped_or_stalled_while_shares_pass() {
-    for jam in [Jam::DropControl { fraction: 1.0 }, Jam::Stall] {
+    for (jam, expected) in [(Jam::DropControl { fraction: 1.0 }, [0, 0]), (Jam::Stall, [1, 1])] {
         let mut bench = Bench::new(Jamming::default().with(jam));
         assert_eq!(bench.forward_all(false).len(), usize::from(SHARES));
-        bench.hand_over(b"\x01sealed", None);
-        assert_eq!(bench.output(), []);
-        bench.now = bench.first.advance(Time::ZERO).min(Duration::from_secs(1));
-        assert_eq!(bench.output().len(), usize::from(jam == Jam::Stall));
+        for (link, to) in [(bench.links[0], RECIPIENT), (bench.links[1], SENDER)] {
+            bench.first.on_frame(Time::ZERO, link, &Frame::Forward { to, via: None, body: b"\x01sealed" }.encode());
+        }
+        let at_once = bench.output().len();
+        bench.now = Duration::from_secs(1);
+        assert_eq!([at_once, bench.output().len()], expected);
     }
 }
 
 #[test]
-fn an_early_answer_goes_out_before_any_ping_has_come() {
+fn early_answers_stream_from_one_ping_until_the_next() {
     let mut bench = Bench::new(Jamming::default().with(Jam::EarlyPong));
-    let answers =
-        bench.forward_all(false).into_iter().filter(|(_, frame)| matches!(Frame::parse(frame), Ok(Frame::Pong { .. })));
-    assert_eq!(answers.map(|(link, _)| link).collect::<BTreeSet<_>>(), BTreeSet::from([bench.links[0]]));
+    let mut answers_after_a_ping = || {
+        bench.first.on_frame(bench.now, bench.links[0], &Frame::Ping.encode());
+        let is_pong = |(_, frame): &(LinkId, Vec<u8>)| matches!(Frame::parse(frame), Ok(Frame::Pong { .. }));
+        let step = |_| {
+            bench.now += PONG_GAP;
+            bench.output()
+        };
+        (0..10).flat_map(step).filter(is_pong).count()
+    };
+    assert_eq!([answers_after_a_ping(), answers_after_a_ping()], [11, 1]);
 }
 
 #[test]

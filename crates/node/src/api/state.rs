@@ -4,12 +4,14 @@ use super::budget::Budget;
 use super::leases::Leases;
 use super::tokens::{Digest, TokenFiles};
 use crate::office::Handle;
+use crate::traffic::Traffic;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Semaphore;
 
 pub struct Api {
     pub office: Handle,
+    pub traffic: Arc<Traffic>,
     /// Of the file `token`.
     pub own_token: Digest,
     pub scoped_tokens: TokenFiles,

@@ -29,6 +29,7 @@ struct Conversation {
     /// When the last ask came, unless shares have since.
     asked_at: Option<Time>,
     is_answer_due: bool,
+    answer_held_until: Time,
 }
 
 #[derive(Default)]
@@ -43,7 +44,14 @@ pub struct Stall {
 impl Stall {
     /// Gives back what it lets pass.
     pub fn take(&mut self, now: Time, Forwarded { from, to, is_control }: Forwarded, parcel: Parcel) -> Option<Parcel> {
-        let new = Conversation { sender: from, hold: FIRST_HOLD, grown_at: now, asked_at: None, is_answer_due: false };
+        let new = Conversation {
+            sender: from,
+            hold: FIRST_HOLD,
+            grown_at: now,
+            asked_at: None,
+            is_answer_due: false,
+            answer_held_until: now,
+        };
         let conversation = self.conversations.entry([from.min(to), from.max(to)]).or_insert(new);
         conversation.grow(now);
         if !is_control {
@@ -55,7 +63,8 @@ impl Stall {
             return Some(parcel);
         }
         if std::mem::take(&mut conversation.is_answer_due) && self.held.len() < MOST_HELD {
-            self.held.insert((now + conversation.hold, self.taken), parcel);
+            conversation.answer_held_until = now + conversation.hold;
+            self.held.insert((conversation.answer_held_until, self.taken), parcel);
             self.taken += 1;
         }
         None
@@ -80,7 +89,7 @@ impl Conversation {
         self.is_answer_due = true;
         let gap = self.asked_at.replace(now).map(|asked_at| now - asked_at);
         // Asks that come close together bring news, and are no retry.
-        if let Some(timeout) = gap.filter(|gap| (self.hold / 2..self.hold).contains(gap)) {
+        if let Some(timeout) = gap.filter(|gap| now < self.answer_held_until && *gap >= self.hold / 2) {
             self.hold = timeout.mul_f64(JUST_SHORT).max(FIRST_HOLD);
         }
     }

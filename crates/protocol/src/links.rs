@@ -33,6 +33,7 @@ struct Link {
     dialled: bool,
     opened_at: Time,
     handshake_time: Time,
+    heard_at: Time,
     /// A stranger's ping and hello count once it is admitted.
     owed_pong: bool,
     early_hello: Option<Vec<u8>>,
@@ -120,9 +121,9 @@ impl Links {
         self.roster.rules().policy.jammers.into()
     }
 
-    /// For an accepted link, one round trip and the far end's work.
-    pub fn handshake_time(&self, link: LinkId) -> Time {
-        self.table.get(&link).map_or(Time::ZERO, |state| state.handshake_time)
+    /// How long its handshake took, which for an accepted link is about one round trip, and when it last spoke.
+    pub fn timing(&self, link: LinkId) -> (Time, Time) {
+        self.table.get(&link).map(|state| (state.handshake_time, state.heard_at)).unwrap_or_default()
     }
 
     pub fn take_early_hello(&mut self, link: LinkId) -> Option<Vec<u8>> {
@@ -364,6 +365,7 @@ impl Links {
     /// Deals with upkeep, and returns a member's frame if the owner has anything to do with it.
     pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, bytes: &'a [u8]) -> Option<(Member, Frame<'a>)> {
         let state = self.table.get_mut(&link)?;
+        state.heard_at = now;
         self.counters.received_frames += 1;
         let frame = Frame::parse(bytes);
         self.counters.malformed += u64::from(matches!(frame, Err(FrameError::Malformed)));

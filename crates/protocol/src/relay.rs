@@ -134,7 +134,7 @@ impl Relay {
                 self.deliver(now, link, (from, Some(first)), to, body);
             }
             (Member::Office(office), Frame::Hello { incarnation, serves, nonce }) => {
-                self.offices.on_hello(&mut self.links, (office, link), incarnation, serves, nonce);
+                self.offices.on_hello(now, &mut self.links, (office, link), incarnation, serves, nonce);
             }
             (Member::Office(office), frame @ Frame::Twin { .. }) => {
                 self.offices.pass_to_twins(&mut self.links, office, link, &frame);

@@ -49,3 +49,19 @@ fn the_dead_links_that_a_power_cut_leaves_make_no_twin() {
     assert_read_within(&mut sim, row, seconds(5));
     assert_eq!(count_of(&sim, "standing_down"), 0);
 }
+
+#[test]
+fn a_copy_never_serves_while_the_office_is_only_slow() {
+    for (copied, relays) in [(SENDER, 72), (RECIPIENT, 72), (SENDER, 240), (RECIPIENT, 240)] {
+        let mut sim = up(&splitmesh_lab::sim::uniform_workload(12, relays, 2));
+        introduce(&mut sim);
+        sim.run_for(minutes(2));
+        // The office is not told, so it fills the link with many seconds of queue.
+        sim.set_rates(Node::Office(copied), 0.4, 0.4);
+        send_many(&mut sim, 4, 1_000_000);
+        sim.run_for(seconds(3));
+        sim.start_twin(copied);
+        assert_all_delivered(&mut sim, minutes(30));
+        assert!(count_of(&sim, "standing_down") == 1 && count_of(&sim, "taking_over") == 0, "{:?}", sim.counts());
+    }
+}

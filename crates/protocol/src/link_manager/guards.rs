@@ -121,7 +121,7 @@ impl LinkManager {
     /// Returns when to be called again.
     pub(super) fn advance_guards(&mut self, now: Time) -> Time {
         let served = self.serves();
-        let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng);
+        let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng, self.standing.is_usable());
         if !served && self.is_usable() {
             (self.changes.links, self.changes.back_online) = (true, true);
         }

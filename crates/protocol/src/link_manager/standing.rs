@@ -47,6 +47,10 @@ impl Standing {
         matches!(self, Self::Settled { .. } | Self::Starved)
     }
 
+    pub fn is_usable(self) -> bool {
+        self.has_settled() || matches!(self, Self::Linking(Progress { stage: Stage::Usable, .. }))
+    }
+
     pub fn with_links(self, now: Time, has_links: bool) -> Self {
         match self {
             _ if !has_links => Self::Offline,
@@ -64,8 +68,7 @@ impl LinkManager {
 
     /// Whether control frames may go. On a thin link that is well before the office has settled.
     pub fn is_usable(&self) -> bool {
-        self.is_settled()
-            || matches!(self.standing, Standing::Linking(Progress { stage: Stage::Usable, .. })) && self.serves()
+        self.standing.is_usable() && self.serves()
     }
 
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.

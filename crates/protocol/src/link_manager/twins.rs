@@ -3,20 +3,19 @@
 //! A copy stands down only on its twin's signature over a fresh nonce. A relay's word can shorten the wait for one,
 //! and never stands in for it. If two copies come to serve, the one that has served longer goes on.
 
+mod inquiry;
+
 use crate::links::{Links, RateLimit};
 use crate::wire::Frame;
 use crate::{LinkId, Time, Warning};
+use inquiry::Inquiry;
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Identity, Presence, SignedPresence};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 enum Role {
-    /// It has asked the relays in `vacant_at` for a twin, and holds when each will have shown none.
-    Asking {
-        vacant_at: BTreeMap<Slot, Time>,
-        give_up_at: Time,
-    },
+    Asking(Inquiry),
     /// `since_ms` is `from` in network time. It is fixed once known, so that both copies compare the same numbers.
     Serving {
         from: Time,
@@ -26,12 +25,6 @@ enum Role {
         until: Time,
         ask_at: Time,
     },
-}
-
-impl Role {
-    fn asking() -> Self {
-        Self::Asking { vacant_at: BTreeMap::new(), give_up_at: Time::MAX }
-    }
 }
 
 pub(super) struct Twins {
@@ -55,7 +48,7 @@ impl Twins {
         Self {
             identity: identity.clone(),
             incarnation: secret_number(identity, seed, Time::MAX),
-            role: Role::asking(),
+            role: Role::Asking(Inquiry::default()),
             has_yielded: false,
             was_displaced: false,
             relays: BTreeMap::new(),
@@ -79,22 +72,16 @@ impl Twins {
 
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
         self.relays.insert(link, (slot, RateLimit::default()));
-        let asks = self.serves() || self.enlist(now, links, slot);
+        let asks = match &mut self.role {
+            Role::Asking(inquiry) => inquiry.ask(now, links, slot),
+            Role::Serving { .. } => true,
+            Role::StandingDown { .. } => false,
+        };
         self.greet(now, links, link, asks);
     }
 
     pub fn on_down(&mut self, link: LinkId) {
         self.relays.remove(&link);
-    }
-
-    /// Only the first relays to link are asked. They are the best ranked, which a twin has chosen too.
-    fn enlist(&mut self, now: Time, links: &Links, slot: Slot) -> bool {
-        let Role::Asking { vacant_at, give_up_at } = &mut self.role else { return false };
-        if vacant_at.len() < quorum(links).asked && !vacant_at.contains_key(&slot) {
-            vacant_at.insert(slot, Time::MAX);
-            *give_up_at = now + links.tuning().twins.longest_wait;
-        }
-        vacant_at.contains_key(&slot)
     }
 
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
@@ -136,8 +123,8 @@ impl Twins {
     }
 
     pub fn on_vacancy(&mut self, now: Time, slot: Slot, after: Time) {
-        if let Role::Asking { vacant_at, .. } = &mut self.role {
-            vacant_at.entry(slot).and_modify(|at| *at = (now + after).min(*at));
+        if let Role::Asking(inquiry) = &mut self.role {
+            inquiry.on_vacancy(now, slot, after);
         }
     }
 
@@ -207,26 +194,24 @@ impl Twins {
         }
     }
 
-    /// Returns when to be called again.
-    pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng) -> Time {
+    /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
+    pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
         match &mut self.role {
             Role::Serving { .. } => return Time::MAX,
-            Role::Asking { vacant_at, give_up_at } => {
-                let mut times: Vec<Time> = vacant_at.values().copied().collect();
-                times.sort_unstable();
-                let answered_at = times.get(quorum(links).needed - 1).map_or(*give_up_at, |at| *at.min(give_up_at));
-                if now < answered_at {
-                    return answered_at;
+            Role::Asking(inquiry) => {
+                let (ends_at, repeat_at) = (inquiry.ends_at(links, has_linked), inquiry.repeat_at);
+                if now >= ends_at {
+                    self.serve(now, links);
+                } else if now >= repeat_at {
+                    inquiry.repeat_at = now + links.tuning().twins.ask_pause;
+                    self.ask_all(now, links);
+                } else {
+                    return ends_at.min(repeat_at);
                 }
-                self.serve(now, links);
             }
             Role::StandingDown { until, .. } if now >= *until => {
-                self.role = Role::asking();
-                for (link, (slot, _)) in self.relays.clone() {
-                    if self.enlist(now, links, slot) {
-                        self.greet(now, links, link, true);
-                    }
-                }
+                self.role = Role::Asking(Inquiry::default());
+                self.ask_all(now, links);
             }
             Role::StandingDown { until, ask_at } if now < *ask_at => return *ask_at.min(until),
             Role::StandingDown { ask_at, .. } => {
@@ -237,6 +222,14 @@ impl Twins {
             }
         }
         now
+    }
+
+    fn ask_all(&mut self, now: Time, links: &mut Links) {
+        for (link, (slot, _)) in self.relays.clone() {
+            let Role::Asking(inquiry) = &mut self.role else { return };
+            let asks = inquiry.ask(now, links, slot);
+            self.greet(now, links, link, asks);
+        }
     }
 
     fn serve(&mut self, now: Time, links: &mut Links) {
@@ -253,16 +246,4 @@ fn secret_number(identity: &Identity, seed: u64, now: Time) -> u64 {
     let material = [&identity.seed()[..], &seed.to_le_bytes(), &now.as_nanos().to_le_bytes()].concat();
     let key = blake3::derive_key("splitmesh 2 twin nonce", &material);
     u64::from_le_bytes(std::array::from_fn(|at| key[at]))
-}
-
-/// How many relays are asked for a twin, and how many of those must show none.
-struct Quorum {
-    asked: usize,
-    needed: usize,
-}
-
-/// Jammers can neither delay a start by saying nothing, nor hide a twin that is linked to half of those asked.
-fn quorum(links: &Links) -> Quorum {
-    let asked = links.roster().relays().take(4 * links.jammers() + 1).count().max(1);
-    Quorum { asked, needed: asked - (asked - 1) / 4 }
 }

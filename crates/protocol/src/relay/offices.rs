@@ -99,6 +99,7 @@ impl Offices {
 
     pub fn on_hello(
         &mut self,
+        now: Time,
         links: &mut Links,
         (id, link): (OfficeId, LinkId),
         incarnation: u64,
@@ -114,14 +115,16 @@ impl Offices {
             if other.incarnation == incarnation {
                 // An office dials again only when it has given a link up.
                 links.close(other.id.min(link));
-            } else if nonce.is_some() {
+                continue;
+            }
+            if nonce.is_some() {
                 links.send_upkeep(other.id, &Frame::Twin { nonce, proof: None });
-                if other.claim == Claim::Serves {
-                    wait = wait.max(links.handshake_time(other.id) * 2 + links.tuning().twins.answer_margin);
-                }
+            }
+            if other.claim == Claim::Serves {
+                wait = wait.max(time_to_answer(now, links, other.id));
             }
         }
-        if nonce.is_some() && !serves {
+        if !serves {
             links.send_upkeep(link, &Frame::Vacancy { after_ms: wait.as_millis().try_into().unwrap_or(u16::MAX) });
         }
     }
@@ -143,4 +146,11 @@ impl Offices {
         }
         true
     }
+}
+
+/// How long a link must yet stay silent to count as dead. One that has spoken lately may have a long queue before it.
+fn time_to_answer(now: Time, links: &Links, link: LinkId) -> Time {
+    let (tuning, (handshake_time, heard_at)) = (&links.tuning().twins, links.timing(link));
+    let when_idle = (handshake_time * 2 + tuning.answer_margin).min(tuning.longest_wait);
+    when_idle.max((heard_at + tuning.proof_life).saturating_sub(now))
 }

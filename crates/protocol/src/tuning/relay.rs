@@ -173,11 +173,12 @@ impl Default for ClockTuning {
 pub struct TwinTuning {
     /// A link of an earlier start gets two of its round trips and this margin to answer.
     pub answer_margin: Time,
-    /// The longest that a start waits for any relay's answer.
+    /// The most that this comes to, and how long a start waits for a relay that says nothing. It is under `ask_pause`.
     pub longest_wait: Time,
-    /// Between a standing-down copy's questions, each on one more link than there are jammers.
+    /// Between the questions of a copy that does not serve.
     pub ask_pause: Time,
-    /// A proof keeps a copy down for this long from when its nonce was drawn.
+    /// A proof keeps a copy down for this long from when its nonce was drawn. A link that has spoken within this time
+    /// is not taken for dead. A machine needs longer to come back from a power cut.
     pub proof_life: Time,
     /// An office that has heard from no relay for this long yields to a copy that took over meanwhile.
     pub seniority_lapse: Time,

@@ -94,7 +94,7 @@ pub enum Frame<'a> {
         #[n(2)]
         nonce: Option<u64>,
     },
-    /// The answer to a question from an office that does not serve: no twin serves here, unless it answers in this time.
+    /// The answer to a `Hello` that does not serve: no twin serves here, unless it answers in this time.
     #[n(11)]
     Vacancy {
         #[n(0)]

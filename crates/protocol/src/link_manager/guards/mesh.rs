@@ -38,6 +38,8 @@ pub struct Process {
     key: PublicKey,
     /// While it is set, nothing passes either way, and no link closes.
     pub is_cut_off: bool,
+    /// It has gone, and its machine answers each frame with a reset.
+    pub resets: bool,
     /// One way, to any relay.
     pub delay: Time,
     /// Each body's sender, first byte and length.
@@ -72,7 +74,7 @@ impl Mesh {
         let (number, config) = (self.processes.len(), LinkConfig::default());
         let links = LinkManager::new(self.now, office, identity, roster, config, Arc::default(), number as u64);
         let (key, delay, got, warnings) = (identity.public(), TICK * 3, Vec::new(), Vec::new());
-        self.processes.push(Process { links, key, is_cut_off: false, delay, got, warnings });
+        self.processes.push(Process { links, key, is_cut_off: false, resets: false, delay, got, warnings });
         number
     }
 
@@ -215,6 +217,11 @@ impl Mesh {
         if let (Node::Process(_), Node::Relay(relay), Packet::Frame(frame)) = (near.0, far.0, &packet) {
             self.overheard.push((relay, frame.clone()));
         }
-        self.in_transit.push((self.now + self.delay(near.0).max(self.delay(far.0)), near.0, far, packet));
+        let delay = self.delay(near.0).max(self.delay(far.0));
+        if matches!(far.0, Node::Process(process) if self.processes[process].resets) {
+            self.in_transit.push((self.now + delay * 2, near.0, near, Packet::Closed));
+        } else {
+            self.in_transit.push((self.now + delay, near.0, far, packet));
+        }
     }
 }

@@ -85,18 +85,25 @@ fn a_copy_takes_over_when_its_twin_falls_silent_though_jammers_replay_its_proofs
     assert_eq!(frames_reaching(&mut mesh, friend, [copy]), [RELAYS]);
 }
 
+/// A machine that is back at its address resets the old links. One that is not leaves them silent.
 #[test]
 fn a_restart_after_a_power_cut_waits_only_a_few_round_trips() {
-    let mut mesh = Mesh::new();
-    let (friend, first) = (mesh.start_and_settle(FRIEND), mesh.start(OFFICE));
-    let (clean_start, mut last) = (mesh.time_until(is_settled(first)), first);
-    for _ in 0..6 {
-        mesh.run_for(SECOND);
-        mesh.processes[last].is_cut_off = true;
-        last = mesh.start(OFFICE);
-        let restart = mesh.time_until(is_settled(last));
-        assert!(restart <= clean_start + Time::from_millis(350), "{restart:?} against {clean_start:?}");
-        assert_eq!(frames_reaching(&mut mesh, friend, [last]), [RELAYS]);
+    let few_round_trips = Time::from_millis(350);
+    let cases = [(0, true, few_round_trips), (15, false, few_round_trips), (0, false, SECOND * 15)];
+    for (seconds_off, resets, most_added) in cases {
+        let mut mesh = Mesh::new();
+        let (friend, first) = (mesh.start_and_settle(FRIEND), mesh.start(OFFICE));
+        let (clean_start, mut last) = (mesh.time_until(is_settled(first)), first);
+        for _ in 0..6 {
+            mesh.run_for(SECOND);
+            mesh.processes[last].is_cut_off = true;
+            mesh.run_for(SECOND * seconds_off);
+            mesh.processes[last].resets = resets;
+            last = mesh.start(OFFICE);
+            let restart = mesh.time_until(is_settled(last));
+            assert!(restart <= clean_start + most_added, "{restart:?} against {clean_start:?}");
+            assert_eq!(frames_reaching(&mut mesh, friend, [last]), [RELAYS]);
+        }
     }
 }
 
@@ -165,7 +172,8 @@ fn junk_in(mesh: &mut Mesh, office: usize, seconds: u32, mut flood: impl FnMut(&
 /// It sends 10 Mbit/s, which is 50 MB in all.
 #[test]
 fn a_stolen_office_gets_little_of_its_flood_through_by_any_lanes() {
-    let lanes: [fn(usize) -> (usize, Option<usize>); 4] =
+    type RelaysOfFrame = fn(usize) -> (usize, Option<usize>);
+    let lanes: [RelaysOfFrame; 4] =
         [|_| (9, None), |_| (9, Some(10)), |n| (n, None), |n| (n, Some(n + 1 + n / RELAYS % (RELAYS - 1)))];
     for (kind, lane) in [FORGED, REPLAYED].into_iter().flat_map(|kind| lanes.map(|lane| (kind, lane))) {
         let (mut mesh, office, friend) = two_offices();

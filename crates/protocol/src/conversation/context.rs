@@ -65,6 +65,8 @@ pub(crate) enum Event {
     StoreIsBehind(Latest),
     /// A transfer that came without credit did not fit.
     Crowded,
+    /// So many bytes that came by this lane, reversed, were pushed out by their own sender's later ones.
+    Wasted(Lane, usize),
     Repaired,
     Evicted,
     Links(LinkHint),

@@ -226,8 +226,8 @@ impl Conversation {
         }
     }
 
-    pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame) -> Intake {
-        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, frame, keys.receiving()))
+    pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane) -> Intake {
+        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, (frame, back), keys.receiving()))
     }
 
     pub fn grant(&mut self, now: Time, bytes: usize) {

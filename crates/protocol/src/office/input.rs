@@ -146,7 +146,7 @@ impl Office {
         let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
             _ if !is_enrolled => Intake::Useless,
-            Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame)),
+            Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame, back)),
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Unknown) => Intake::Useless,
             Err(_) => Intake::BadTag,

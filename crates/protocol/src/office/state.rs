@@ -244,6 +244,7 @@ impl Office {
                 self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
             }
             Event::Crowded => self.credits.note_crowding(now, &self.tuning.office),
+            Event::Wasted(back, bytes) => self.links.note_useless(now, peer, back, bytes),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),

@@ -86,7 +86,8 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
                 (config.uplink_kbit_s, config.downlink_kbit_s) = (None, None);
             }
             if random.u8(..4) == 0 {
-                config.memory_bytes = 1 << 20;
+                // A wait has a bound only if there is room for several of the pair's messages.
+                config.memory_bytes = if tests_isolation { 8 << 20 } else { 1 << 20 };
             }
         });
         let (config, setup) = (&sim.office_node(office).config, &workload.offices[office]);

@@ -15,6 +15,7 @@ use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
 use partial::Partial;
+use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 use transfers::{Place, Transfers};
@@ -133,8 +134,8 @@ impl Receiver {
         (self.offer, self.ask_at) = (Some(StandingOffer { offer, serial, era }), None);
     }
 
-    pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
-        match self.take_share(cx, frame, key) {
+    pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
+        match self.take_share(cx, (frame, back), key) {
             Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => {
                 Intake::Useless
             }
@@ -143,7 +144,7 @@ impl Receiver {
     }
 
     /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
-    fn take_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
+    fn take_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
         let id = frame.transfer();
         let new = match self.transfers.get(id) {
             Some(partial) if !partial.wants(frame) => return Intake::Spare,
@@ -166,7 +167,7 @@ impl Receiver {
             return Intake::BadTag;
         }
         let is_first = new.is_some();
-        if new.is_some_and(|manifest| !self.admit(cx, id, manifest, frame)) {
+        if new.is_some_and(|manifest| !self.admit(cx, manifest, (frame, back))) {
             return Intake::NoRoom;
         }
         let was_update_due = self.credit.is_update_due();
@@ -210,10 +211,10 @@ impl Receiver {
         Some(incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation)))
     }
 
-    fn admit(&mut self, cx: &mut Context, id: TransferId, manifest: Manifest, frame: &ShareFrame) -> bool {
+    fn admit(&mut self, cx: &mut Context, manifest: Manifest, (frame, back): (&ShareFrame, Lane)) -> bool {
         // A transfer that comes on credit has its room already.
-        let partial =
-            Partial::new(cx.now, manifest, if self.credit.is_promised() { 0 } else { cx.tuning.first_window });
+        let reserve = if self.credit.is_promised() { 0 } else { cx.tuning.first_window };
+        let (id, partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
         if !partial.wants(frame) {
             return false;
         }
@@ -233,7 +234,7 @@ impl Receiver {
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
             self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
         }
-        self.transfers.begin(id, partial);
+        self.transfers.begin(cx, id, partial);
         true
     }
 

@@ -4,6 +4,7 @@ use crate::Time;
 use crate::conversation::context::Context;
 use crate::job::{Gathered, Stripe, Work};
 use crate::wire::{Manifest, ShareFrame, TransferAck, TransferId};
+use splitmesh_flow::Lane;
 use splitmesh_sharing::Shape;
 
 enum StripeState {
@@ -24,6 +25,8 @@ enum Stage {
 
 pub(super) struct Partial {
     pub manifest: Manifest,
+    /// The lane that its first share came by, reversed.
+    pub first_lane: Lane,
     stage: Stage,
     /// The bytes that it holds, and those that were set aside so that it can finish without credit.
     stored: usize,
@@ -34,7 +37,7 @@ pub(super) struct Partial {
 }
 
 impl Partial {
-    pub fn new(now: Time, manifest: Manifest, first_window: usize) -> Self {
+    pub fn new(now: Time, manifest: Manifest, first_lane: Lane, first_window: usize) -> Self {
         let train = &manifest.train;
         let stripes = std::iter::repeat_with(|| StripeState::Empty).take(train.stripes()).collect();
         let stored = size_of::<Self>()
@@ -42,7 +45,7 @@ impl Partial {
             + manifest.seqs.len() * 2 * size_of::<Shape>();
         let reserved = stored + (train.shape().needed() * train.width()).min(first_window);
         let to_come = usize::from(train.shape().n) * train.width();
-        Self { manifest, stage: Stage::Arriving(stripes), stored, reserved, to_come, progress_at: now }
+        Self { manifest, first_lane, stage: Stage::Arriving(stripes), stored, reserved, to_come, progress_at: now }
     }
 
     pub fn stored(&self) -> usize {

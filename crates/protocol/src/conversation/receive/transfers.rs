@@ -61,10 +61,12 @@ impl Transfers {
     }
 
     /// An ack lists every transfer, so the stalest gives way if there are too many. An honest sender has fewer.
-    pub fn begin(&mut self, id: TransferId, partial: Partial) {
-        if self.partials.len() >= Control::MAX_TRANSFERS {
-            let stalest = self.partials.iter().min_by_key(|(_, partial)| partial.progress_at).map(|(id, _)| *id);
-            self.drop_if(|id, _| Some(id) == stalest);
+    pub fn begin(&mut self, cx: &mut Context, id: TransferId, partial: Partial) {
+        if self.partials.len() >= Control::MAX_TRANSFERS
+            && let Some((&stalest, wasted)) = self.partials.iter().min_by_key(|(_, partial)| partial.progress_at)
+        {
+            cx.emit(Event::Wasted(wasted.first_lane, wasted.stored()));
+            self.drop_if(|id, _| id == stalest);
         }
         self.partials.insert(id, Box::new(partial));
     }

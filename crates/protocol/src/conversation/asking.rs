@@ -27,9 +27,10 @@ enum State {
 #[derive(Default)]
 pub(super) struct Asking {
     state: State,
-    /// When the lanes' delays alone would have brought the answer to the first ask, and to the first wide one.
+    /// When the lanes' delays alone would have brought the answer to the first ask that is out.
     expected_at: Time,
-    wide_expected_at: Option<Time>,
+    /// The same for a wide ask, with its count. It outlives the asking, since queued shares can hold it for minutes.
+    timed: Option<(u64, Time)>,
     wide_until: Time,
     /// How much later than that answers come.
     lag: Time,
@@ -89,7 +90,7 @@ impl Asking {
         rng: &mut fastrand::Rng,
     ) {
         if self.lanes(now, tuning) == Control::MAX_LANES {
-            self.wide_expected_at.get_or_insert(now + round_trip);
+            self.timed.get_or_insert((count, now + round_trip));
         }
         let timeout = round_trip * 5 / 4 + tuning.answer_grace + self.lag * 3 / 2;
         self.state = match self.state {
@@ -111,18 +112,21 @@ impl Asking {
 
     /// A fresh frame has echoed the one numbered `echoed`.
     pub fn on_heard(&mut self, now: Time, echoed: u64, tuning: &OfficeTuning) {
+        let timed = self.timed.take_if(|(count, _)| echoed >= *count).filter(|(count, _)| echoed == *count);
+        // One late answer may only mean a pause or a cut, so the estimate at most doubles.
+        let most = (self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag);
+        let proven = timed.map_or(Time::ZERO, |(_, expected_at)| now.saturating_sub(expected_at).min(most));
         match self.state {
-            State::Asking { first_count, .. } if echoed < first_count => return,
-            State::Asking { .. } => {
-                let most = now.saturating_sub(self.expected_at);
-                let proven = self.wide_expected_at.map_or(Time::ZERO, |at| now.saturating_sub(at));
-                // One late answer may only mean a pause or a cut, so the estimate at most doubles.
-                let risen = proven.min(self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag);
-                self.lag = risen.max((self.lag + self.lag.min(most)) / 2);
+            State::Asking { first_count, .. } if echoed < first_count => {
+                self.lag = self.lag.max(proven);
+                return;
             }
-            State::Idle | State::Unreachable { .. } => {}
+            State::Asking { .. } => {
+                self.lag = proven.max((self.lag + self.lag.min(now.saturating_sub(self.expected_at))) / 2)
+            }
+            State::Idle | State::Unreachable { .. } => self.lag = self.lag.max(proven),
         }
-        (self.state, self.wide_expected_at) = (State::Idle, None);
+        self.state = State::Idle;
     }
 
     /// The peer is still receiving shares, so the ask is behind them in a queue, and the peer is not gone.
@@ -134,7 +138,7 @@ impl Asking {
 
     /// This office has been offline, so what it was asking is worth asking afresh.
     pub fn reset(&mut self) {
-        (self.state, self.wide_expected_at) = (State::Idle, None);
+        (self.state, self.timed) = (State::Idle, None);
     }
 }
 
@@ -159,7 +163,8 @@ mod tests {
         now = asking.retry_at().unwrap();
         assert_eq!(asking.lanes(now, &tuning), Control::MAX_LANES);
         asking.on_asked(now, 51, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
-        asking.on_heard(now + ROUND_TRIP * 3, 50, &tuning);
+        asking.on_heard(now + ROUND_TRIP, 50, &tuning);
+        asking.on_heard(now + ROUND_TRIP * 3, 51, &tuning);
         assert_eq!(asking.lag(), ROUND_TRIP * 2);
     }
 }

@@ -76,7 +76,7 @@ impl Conversation {
             self.receiver.on_offer(cx, offer, frame.serial, key);
         }
         if let Some(ack) = frame.ack {
-            if ack.is_receiving && ack.queues.is_empty() {
+            if ack.is_receiving {
                 self.asking.on_queue_seen(cx.now, cx.tuning);
             }
             let path = Path {

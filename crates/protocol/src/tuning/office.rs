@@ -112,6 +112,14 @@ pub struct OfficeTuning {
     pub unsynced_skips: usize,
 }
 
+impl OfficeTuning {
+    /// On a thin downlink it is less, so that a few senders who start together do not bury it.
+    pub(crate) fn first_window_at(&self, downlink_kbit_s: Option<u32>) -> usize {
+        let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
+        carried.clamp(self.urgent_window / 2, self.first_window)
+    }
+}
+
 impl Default for OfficeTuning {
     fn default() -> Self {
         let (ms, seconds) = (Time::from_millis, Time::from_secs);

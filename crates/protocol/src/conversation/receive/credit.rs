@@ -29,6 +29,8 @@ pub(super) struct Holdings {
     pub to_finish: Option<usize>,
     /// The most that the sender may have stored.
     pub limit: usize,
+    /// What it may send without credit, or `None` while first windows are closed.
+    pub first_window: Option<usize>,
 }
 
 #[derive(Default)]
@@ -161,10 +163,13 @@ impl Credit {
     }
 
     /// The credit for an ack. A sender whose need is met may start on more, unless first windows are closed.
-    pub fn advertise(&mut self, holdings: Holdings, is_crowded: bool, tuning: &OfficeTuning) -> u32 {
-        let is_rationed = is_crowded || self.leased > 0 && self.need(holdings) > self.promised;
-        let first_window =
-            if is_rationed { 0 } else { tuning.first_window.saturating_sub(self.unleased(holdings.stored)) };
+    pub fn advertise(&mut self, holdings: Holdings) -> u32 {
+        let is_rationed = self.leased > 0 && self.need(holdings) > self.promised;
+        let first_window = if is_rationed {
+            0
+        } else {
+            holdings.first_window.unwrap_or(0).saturating_sub(self.unleased(holdings.stored))
+        };
         (self.allowed, self.unacked) = (Some(self.promised + first_window), 0);
         u32::try_from(self.promised + first_window).unwrap_or(u32::MAX)
     }

@@ -270,7 +270,8 @@ impl Receiver {
     }
 
     fn count_holdings(&mut self, cx: &Context) {
-        let mut holdings = Holdings { limit: cx.room.for_one_sender, ..Holdings::default() };
+        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(cx.links.downlink_kbit_s()));
+        let mut holdings = Holdings { limit: cx.room.for_one_sender, first_window, ..Holdings::default() };
         for partial in self.transfers.iter() {
             holdings.held += partial.held();
             holdings.stored += partial.stored();
@@ -396,7 +397,7 @@ impl Receiver {
         Ack {
             answers: self.offer.as_ref().filter(|_| is_answer).map(|standing| standing.serial.count),
             queues,
-            credit: self.credit.advertise(self.holdings, cx.room.is_crowded, tuning),
+            credit: self.credit.advertise(self.holdings),
             transfers,
             is_receiving: self.credit.is_receiving(now, tuning),
             full_from: self.full.map(|(from, _)| from as u8),

@@ -17,6 +17,7 @@ impl Sender {
             return;
         }
         self.newest_ack = count;
+        self.discount_waiting(cx);
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
         if self.outbox.on_ack(cx, &ack) {
             self.note_progress(cx.now);
@@ -76,9 +77,7 @@ impl Sender {
                 // It queues afresh, or a recipient that denied everything would stay ahead of all others for ever.
                 repair_bytes += transfer.unsent_bytes();
                 transfer.turn = transfer.turn.max(cx.now + time_to_send(repair_bytes, rate) * cx.tuning.patience);
-                // Waiting for credit is not the ledger's fault.
-                let could_move = ack.credit > 0 || transfer.is_finishing();
-                transfer.stalled_since = could_move.then(|| transfer.stalled_since.unwrap_or(cx.now));
+                transfer.stalled_since.get_or_insert(cx.now);
                 self.window.announced = 0;
                 cx.emit(Event::Repaired);
             }
@@ -118,6 +117,14 @@ impl Sender {
             }
         }
         self.land();
+    }
+
+    /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
+    fn discount_waiting(&mut self, cx: &Context) {
+        let waited = cx.now - self.window.heard_at;
+        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.has_unsent()) {
+            transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(cx.now));
+        }
     }
 
     fn restart_stalls(&mut self, from: Time) {

@@ -192,7 +192,7 @@ impl Sender {
             let is_closed = self.window.was_closed && cx.now < self.window.heard_at + cx.tuning.crowding;
             let is_recent = cx.now < self.window.heard_at + cx.tuning.stall;
             if !is_closed && !is_recent {
-                self.window.left = cx.tuning.first_window as isize;
+                self.window.left = self.first_window(cx);
             }
             self.window.announced = 0;
         }
@@ -258,7 +258,7 @@ impl Sender {
         if std::mem::replace(&mut self.has_met, true) {
             self.suspend(count);
             self.outbox.queues_mut().iter_mut().for_each(Queue::on_new_recipient);
-            self.window.left = cx.tuning.first_window as isize;
+            self.window.left = self.first_window(cx);
         }
         (self.awaits_answer_to, self.newest_ack, self.full_from) = (Some(count + 1), 0, None);
         (self.planning, self.resumable, self.window.announced) = Default::default();
@@ -267,9 +267,15 @@ impl Sender {
 
     /// The recipient's report has changed. Waiting for its ack to say the same would cost a round trip.
     pub(in crate::conversation) fn on_report(&mut self, cx: &Context, links: &PeerLinks) {
+        let assumed = self.first_window(cx);
         self.downlink.set_rate(links.report.downlink_kbit_s.map(|rate| rate.max(8)));
+        self.window.left -= (assumed - self.first_window(cx)).max(0);
         let routes = Routes::new(cx, &links.report);
         self.transfers.iter_mut().for_each(|transfer| transfer.top_up(&routes));
+    }
+
+    fn first_window(&self, cx: &Context) -> isize {
+        cx.tuning.first_window_at(self.downlink.kbit_s()) as isize
     }
 
     /// The slower of this office's uplink and the recipient's downlink, if known.

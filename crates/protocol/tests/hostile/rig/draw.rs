@@ -88,7 +88,7 @@ impl<'a> Draw<'a> {
 
     pub fn greeting(&mut self) -> Greeting {
         let [knew, vouches_for] = [(); 2].map(|()| [self.maybe(Self::incarnation), self.maybe(Self::incarnation)]);
-        Greeting { knew, vouches_for, last_received: self.maybe(Self::latest) }
+        Greeting { knew, vouches_for, last_received: self.maybe(Self::latest), disowns: self.maybe(Self::incarnation) }
     }
 
     fn latest(&mut self) -> Latest {

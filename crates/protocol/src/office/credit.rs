@@ -120,9 +120,9 @@ impl Credits {
         Some(grant)
     }
 
-    /// Someone waits for credit, or first windows are running out.
+    /// Someone waits for memory, and not just for the downlink, or first windows are running out.
     pub fn is_short(&self) -> bool {
-        !self.line.is_empty() || self.unleased > self.limit / 4
+        !self.line.is_empty() && self.for_leases() < self.limit / 2 || self.unleased > self.limit / 4
     }
 
     /// While memory is short: those that hold any, in order.

@@ -92,6 +92,11 @@ impl Credit {
         (self.leased, self.granted_at) = (stored + self.promised, now);
     }
 
+    /// It has asked, and has yet to be given any.
+    pub fn is_awaited(&self) -> bool {
+        self.demand.all > 0 && self.promised == 0
+    }
+
     pub fn is_promised(&self) -> bool {
         self.promised > 0
     }

@@ -288,6 +288,12 @@ impl Receiver {
 
     /// Others wait for memory. Drops what has stopped arriving, which its sender can send again.
     pub fn evict_idle(&mut self, cx: &mut Context) {
+        if !self.credit.is_awaited() {
+            self.evict_if_idle(cx);
+        }
+    }
+
+    fn evict_if_idle(&mut self, cx: &mut Context) {
         if self.credit.idle_for(cx.now) >= cx.tuning.idle_credit {
             self.evict(cx, |_| true);
         }
@@ -314,14 +320,16 @@ impl Receiver {
             }
             self.offer = Some(standing);
         }
-        self.evict(cx, |partial| now >= partial.progress_at + tuning.idle_transfer);
+        // One that waits for credit is not abandoned.
+        let patience = if self.credit.is_awaited() { tuning.longest_poll } else { tuning.idle_transfer };
+        self.evict(cx, |partial| now >= partial.progress_at + patience);
         self.count_holdings(cx);
         // A sender whose room is full of what cannot be delivered yet must send again, and in order.
         let is_stuck = self.holdings.stored + tuning.least_credit > self.holdings.limit && !cx.room.disk_is_behind;
         if is_stuck && !self.credit.is_receiving(now, tuning) && self.transfers.iter().any(Partial::is_whole) {
             self.evict(cx, Partial::is_whole);
         } else if is_stuck {
-            self.evict_idle(cx);
+            self.evict_if_idle(cx);
         }
         self.count_holdings(cx);
         if self.cursors.has_news() && self.offer.is_some() {
@@ -329,7 +337,7 @@ impl Receiver {
             let is_streaming = !self.transfers.is_empty() && self.credit.is_update_due();
             self.ack_by(if is_streaming { now } else { now + tuning.receipt_delay });
         }
-        let expiry = self.transfers.iter().map(|partial| partial.progress_at + tuning.idle_transfer).min();
+        let expiry = self.transfers.iter().map(|partial| partial.progress_at + patience).min();
         self.credit.lapse(now, self.holdings, tuning).min(expiry.unwrap_or(Time::MAX))
     }
 

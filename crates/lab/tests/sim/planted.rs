@@ -9,7 +9,9 @@ fn assert_caught(bug: Bug, promise: Promise) {
     plant(Some(bug));
     let breaks_it =
         |&seed: &u64| explore_seed(seed, false).unwrap().breaches.iter().any(|(_, breach)| breach.promise == promise);
-    let seed = (0..150).find(breaks_it).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
+    // The seeds that test isolation draw no crashes.
+    let seed =
+        (0..150).filter(|seed| seed % 6 != 2).find(breaks_it).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
     plant(None);
     assert!(explore_seed(seed, false).unwrap().breaches.is_empty());
 }

@@ -25,9 +25,9 @@ fn far_offices(relays_hear: bool) -> (Sim, Arc<AtomicU8>) {
     (sim, asked)
 }
 
-fn send_a_thousand_a_second(sim: &mut Sim, senders: impl Iterator<Item = usize>) {
-    for sender in senders {
-        sim.send(sender, RECIPIENT, 4_000);
+fn send_a_thousand_a_second(sim: &mut Sim, pairs: impl Iterator<Item = (usize, usize)>) {
+    for (from, to) in pairs {
+        sim.send(from, to, 4_000);
         sim.run_for(ms(1));
     }
 }
@@ -36,7 +36,7 @@ fn send_a_thousand_a_second(sim: &mut Sim, senders: impl Iterator<Item = usize>)
 fn a_busy_office_gets_fewer_packets_until_it_is_calm_again() {
     let [spaced, unspaced] = [true, false].map(|relays_hear| {
         let (mut sim, asked) = far_offices(relays_hear);
-        send_a_thousand_a_second(&mut sim, (RECIPIENT + 1..OFFICES).cycle().take(1_200));
+        send_a_thousand_a_second(&mut sim, (RECIPIENT + 1..OFFICES).cycle().take(1_200).map(|from| (from, RECIPIENT)));
         assert_eq!(asked.load(Relaxed), 10);
         assert_all_delivered(&mut sim, seconds(10));
         sim.run_for(seconds(10));
@@ -49,7 +49,7 @@ fn a_busy_office_gets_fewer_packets_until_it_is_calm_again() {
 #[test]
 fn no_share_that_was_held_leaves_after_a_merger() {
     let (mut sim, asked) = far_offices(true);
-    send_a_thousand_a_second(&mut sim, std::iter::repeat_n(SENDER, 700));
+    send_a_thousand_a_second(&mut sim, (RECIPIENT..OFFICES).cycle().take(700).map(|to| (SENDER, to)));
     assert_eq!(asked.load(Relaxed), 10);
     let merger = sim.merge_owners(0, 1).unwrap();
     assert!(sim.hand_over(Node::Office(SENDER), &merger));

@@ -6,6 +6,7 @@ use crate::conversation::context::Event;
 use crate::store::{Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Warning};
+use splitmesh_planted::{Bug, is_planted};
 use std::collections::VecDeque;
 
 /// Ranges of positions in one load.
@@ -158,7 +159,11 @@ impl Queue {
 
     /// An incarnation of the recipient may have shown all that is keyed, and its successor not know.
     pub fn doubt_keyed(&mut self) {
-        self.doubt_below = self.doubt_below.max(self.rows.keyed_below);
+        self.doubt_below = match () {
+            _ if is_planted(Bug::FalseMarks) => u64::MAX,
+            _ if is_planted(Bug::MissingMarks) => 0,
+            _ => self.doubt_below.max(self.rows.keyed_below),
+        };
     }
 
     /// Returns whether it follows on from the last, so that a standing offer covers it.

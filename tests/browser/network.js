@@ -61,6 +61,26 @@ export async function list(office, path) {
   return (await (await call(office, path)).json()).messages;
 }
 
+/**
+ * Sends as a program would, and waits for the delivery.
+ * @param {Office} from
+ * @param {Office} to
+ * @param {Record<string, string>} options
+ * @returns {Promise<string>} The id.
+ */
+export async function deliver(from, to, options, body = "words") {
+  const query = new URLSearchParams({ to: to.name, ...options });
+  const { id } = await (await call(from, `messages?${query}`, { method: "POST", body })).json();
+  assert.equal((await (await call(from, `messages/${id}?wait_s=60`)).json()).state, "delivered");
+  return id;
+}
+
+/** @param {Office} office */
+export async function emptyInbox(office) {
+  const ids = (await list(office, "inbox")).map(({ id }) => id);
+  await call(office, "collect", { method: "POST", body: JSON.stringify({ ids }) });
+}
+
 export class Network {
   dir = mkdtempSync(join(tmpdir(), "splitmesh-page-"));
   /** @type {Nodes} */
@@ -68,17 +88,21 @@ export class Network {
   /** @type {{ process: import("node:child_process").ChildProcess, ended: Promise<unknown> }[]} */
   children = [];
 
-  /** @param {string[]} args */
-  spawn(args) {
-    const process = spawn(binary, args, { stdio: "ignore" });
-    this.children.push({ process, ended: once(process, "exit") });
-    return process;
+  /**
+   * @param {string[]} args
+   * @param {Record<string, string>} env
+   */
+  spawn(args, env = {}) {
+    const child = spawn(binary, args, { stdio: "ignore", env: { ...process.env, ...env } });
+    this.children.push({ process: child, ended: once(child, "exit") });
+    return child;
   }
 
-  async start() {
-    const up = this.spawn(["up", "--dir", this.dir, "--relays", "48"]);
+  async start(offices = 3) {
+    const up = this.spawn(["up", "--dir", this.dir, "--offices", `${offices}`, "--relays", "48"]);
     const listing = join(this.dir, "nodes.json");
     await until(() => existsSync(listing) || up.exitCode !== null, 120_000);
+    assert.equal(up.exitCode, null, "splitmesh up has ended");
     this.nodes = JSON.parse(readFileSync(listing, "utf8"));
   }
 
@@ -91,12 +115,13 @@ export class Network {
    * Stops an office, does something to its folder, and starts it again.
    * @param {Office} office
    * @param {() => unknown} meanwhile
+   * @param {Record<string, string>} env
    */
-  async restart(office, meanwhile) {
+  async restart(office, meanwhile, env = {}) {
     process.kill(office.pid);
     await until(() => !existsSync(`/proc/${office.pid}/fd/0`));
     await meanwhile();
-    office.pid = this.spawn(["office", "--dir", office.dir]).pid ?? assert.fail("the office did not start");
+    office.pid = this.spawn(["office", "--dir", office.dir], env).pid ?? assert.fail("the office did not start");
     await until(() => fetch(`${office.api}/healthz`).catch(() => null));
   }
 

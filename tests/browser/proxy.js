@@ -5,12 +5,14 @@
 /** @typedef {(request: string) => Fate | Promise<Fate>} Rule A request reads like "GET /v1/inbox?limit=1". */
 import { once } from "node:events";
 import { createServer, request as forward } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
 import { buffer } from "node:stream/consumers";
 
 export class Proxy {
   /** @type {Rule} */
   rule = () => "pass";
   url = "";
+  tokensSeen = 0;
   server = createServer((request, response) => this.serve(request, response).catch(() => response.destroy()));
 
   /** @param {string} target */
@@ -47,6 +49,22 @@ export class Proxy {
     return { caught, release };
   }
 
+  /**
+   * Delays every request, and spoils two in every five of the API's, each in one of four ways.
+   * @param {number} delayMs
+   */
+  degrade(delayMs) {
+    /** @type {Fate[]} */
+    const spoilt = ["drop request", "drop answer", "cut answer", "bad gateway"];
+    let state = 1;
+    this.rule = async (request) => {
+      state = (state * 48271) % 0x7fffffff;
+      const draw = state % 10;
+      await sleep(delayMs);
+      return (request.includes("/v1/") && spoilt[draw]) || "pass";
+    };
+  }
+
   heal() {
     this.rule = () => "pass";
   }
@@ -59,6 +77,7 @@ export class Proxy {
     const { method, url, headers } = request;
     const sent = await buffer(request);
     const fate = await this.rule(`${method} ${url}`);
+    this.tokensSeen += Number("authorization" in headers);
     if (fate === "drop request") return response.destroy();
     if (fate === "bad gateway") return response.writeHead(502).end("<html><h1>502 Bad Gateway</h1></html>");
     const upstream = forward(`${this.target}${url}`, { method, headers, agent: false }).end(sent);

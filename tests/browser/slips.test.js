@@ -1,157 +1,186 @@
-// No slip of the hand or of the network loses mail or typed words, sends twice, or shows what is not so.
+// No slip of the hand or of the network loses mail or typed words, or sends twice or to the wrong office.
 
-/** @import { Office } from "./network.js" */
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { chromium } from "playwright-core";
-import { call, list, Network, PATIENCE_MS, splitmesh, until } from "./network.js";
-import { Proxy } from "./proxy.js";
+import { randomBytes } from "node:crypto";
+import { beforeEach, test } from "node:test";
+import { network, open, setUp } from "./browser.js";
+import { call, deliver, emptyInbox, list, until } from "./network.js";
 
-const network = new Network();
-/** @type {import("playwright-core").Browser} */
-let browser;
-/** @type {Proxy} */
-let proxy;
+setUp();
 
-before(async () => {
-  await network.start();
-  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-});
-afterEach(async () => {
-  await Promise.all(browser.contexts().map((context) => context.close()));
-  proxy.stop();
-});
-after(async () => {
-  await browser?.close();
-  await network.stop();
-});
+const sender = () => network.office(1);
+const recipient = () => network.office(2);
+const countSent = async () => (await list(sender(), "messages")).length;
 
-/** @param {Office} office */
-async function open(office) {
-  proxy = await new Proxy(office.api).start();
-  const page = await browser.newPage();
-  page.setDefaultTimeout(PATIENCE_MS);
-  page.on("dialog", (dialog) => dialog.accept());
-  await page.goto(splitmesh(office, ["page"]).replace(office.api, proxy.url));
-  return page;
+beforeEach(() => emptyInbox(recipient()));
+
+/**
+ * @param {string} subject
+ * @param {string} text
+ */
+async function write(subject, text) {
+  const [tab, before] = [await open(sender()), await countSent()];
+  await tab.write({ to: ["office-2"], subject, text });
+  return { tab, sent: async () => (await countSent()) - before };
 }
 
-/** @param {string} words */
-async function write(words) {
-  const page = await open(network.office(1));
-  await page.getByRole("button", { name: "Write" }).click();
-  const to = page.getByLabel("To", { exact: true });
-  const text = page.getByLabel("Message", { exact: true });
-  await page.getByRole("button", { name: /^office-3/ }).click();
-  await text.fill(words);
-  const before = (await list(network.office(1), "messages")).length;
-  const sent = async () => (await list(network.office(1), "messages")).length - before;
-  return { page, to, text, sent, send: page.getByRole("button", { name: "Send", exact: true }) };
-}
-
-/** @param {string} filename */
-function deliver(filename) {
-  return splitmesh(network.office(1), ["send", "--to", "office-2", "--wait", "--filename", filename], "words");
-}
-
-test("rows do not move under the pointer when another tab removes one", async () => {
-  const [first = ""] = ["a.txt", "b.txt", "c.txt"].map(deliver);
-  const page = await open(network.office(2));
-  await page.getByRole("button", { name: "Remove" }).nth(1).hover();
-  await call(network.office(2), `inbox/${first}`, { method: "DELETE" });
-  await page.locator("#inbox-count", { hasText: "2" }).waitFor();
-  await page.mouse.down();
-  await page.mouse.up();
-  await until(async () => (await list(network.office(2), "inbox")).length === 1);
-  assert.equal((await list(network.office(2), "inbox"))[0]?.filename, "c.txt");
+test("Remove under a resting pointer takes the open message, whatever another tab removes, and can be undone", async () => {
+  const ids = [];
+  for (const subject of ["a", "b", "c"]) ids.push(await deliver(sender(), recipient(), { subject: `Note ${subject}` }));
+  const tab = await open(recipient());
+  await tab.read("Note b");
+  await tab.reader.getByRole("button", { name: "Remove" }).hover();
+  await call(recipient(), `inbox/${ids[2]}`, { method: "DELETE" });
+  await tab.lists(["Note b", "Note a"]);
+  for (const clickCount of [1, 2]) {
+    await tab.page.mouse.down({ clickCount });
+    await tab.page.mouse.up({ clickCount });
+  }
+  await tab.lists(["Note a"]);
+  await tab.press("Undo");
+  await tab.lists(["Note b", "Note a"]);
+  assert.equal((await list(recipient(), "inbox")).length, 2);
 });
 
-test("a file cannot be removed while it is being saved, and a failed save says so", async () => {
-  deliver("map.pdf");
-  const row = (await open(network.office(2))).getByRole("listitem").filter({ hasText: "map.pdf" });
-  const download = proxy.hold(/^GET \/v1\/inbox\//);
-  await row.getByRole("button", { name: "Save" }).click();
+test("Remove during a slow Save that is cut loses nothing", async () => {
+  await deliver(sender(), recipient(), { filename: "map.pdf", content_type: "application/pdf" }, "the whole map");
+  const tab = await open(recipient());
+  await tab.read("map.pdf");
+  const download = tab.proxy.hold(/^GET \/v1\/inbox\//);
+  await tab.press("Save map.pdf");
   await download.caught;
-  assert.equal(await row.getByRole("button", { name: "Remove" }).isDisabled(), true);
-  download.release("cut answer");
-  await row.getByText("is not answering").waitFor();
+  await tab.press("Remove");
+  await tab.folder("removed");
+  await tab.read("map.pdf");
+  await tab.press("Erase now");
+  await tab.sees("still being saved");
+  tab.proxy.heal();
+  assert.equal(`${await tab.saved(async () => download.release("cut answer"), 13)}`, "the whole map");
+  assert.equal((await list(recipient(), "inbox")).length, 1);
 });
 
-test("a lost answer, a touched form and a second Send make one copy", async () => {
-  const { page, text, send, sent } = await write("once");
-  proxy.treat(/^POST/, "drop answer");
-  await send.click();
-  await page.getByText("is not answering").waitFor();
-  proxy.heal();
-  await text.press("x");
-  await text.press("Backspace");
-  await send.click();
-  await page.getByText("Delivered", { exact: true }).first().waitFor();
+test("a Save that the office refuses says so", async () => {
+  const id = await deliver(sender(), recipient(), { filename: "gone.pdf", content_type: "application/pdf" });
+  const tab = await open(recipient());
+  await tab.read("gone.pdf");
+  const download = tab.proxy.hold(/^GET \/v1\/inbox\//);
+  await tab.press("Save gone.pdf");
+  await call(recipient(), `inbox/${id}`, { method: "DELETE" });
+  download.release("pass");
+  await tab.sees("gone.pdf was not saved. This message is no longer here.");
+});
+
+test("a lost answer to Send makes one copy, also across a reload", async () => {
+  const { tab, sent } = await write("Once", "only once");
+  await Promise.all([tab.proxy.treat(/\/send$/, "drop answer"), tab.press("Send")]);
+  await until(async () => (await sent()) === 1);
+  await tab.proxy.treat(/\/send$/, "drop answer");
+  await tab.page.reload();
+  await tab.sees("Sending to office-2");
+  tab.proxy.heal();
+  await tab.sees("Your message is stored");
   assert.equal(await sent(), 1);
 });
 
 test("words typed during a slow send are kept", async () => {
-  const { text, send, sent } = await write("first");
-  const sending = proxy.hold(/^POST/);
-  await send.click();
+  const { tab, sent } = await write("Slow", "first");
+  const sending = tab.proxy.hold(/\/send$/);
+  await tab.press("Send");
   await sending.caught;
-  await text.press("End");
-  await text.pressSequentially(" second");
+  await tab.write({ text: "second" });
   sending.release("pass");
-  await until(async () => (await sent()) === 1 && (await text.inputValue()) !== "first second");
-  assert.equal(await text.inputValue(), " second");
+  await tab.sees("Your message is stored");
+  assert.deepEqual([await tab.text.inputValue(), await sent()], ["second", 1]);
 });
 
-test("a draft survives a reload", async () => {
-  const { page, to, text } = await write("half a thought");
-  await page.reload();
-  await page.getByRole("button", { name: "Write" }).click();
-  assert.deepEqual([await to.inputValue(), await text.inputValue()], ["office-3", "half a thought"]);
+test("a draft survives a reload with its file and its last word, and stays out of the browser", async () => {
+  const { tab } = await write("Half", "half a");
+  await tab.attach({ name: "plan.pdf", mimeType: "application/pdf", buffer: Buffer.from("plan") });
+  await tab.sees("Draft saved");
+  await tab.page.getByRole("progressbar").waitFor({ state: "detached" });
+  tab.proxy.treat(/^PUT/, "drop request");
+  await tab.text.pressSequentially(" thought");
+  await tab.page.reload();
+  await until(async () => (await tab.text.inputValue()) === "half a thought");
+  tab.proxy.heal();
+  await tab.sees("Draft saved");
+  assert.doesNotMatch(await tab.page.evaluate(() => JSON.stringify([sessionStorage, localStorage])), /half/i);
+
+  const other = await open(sender());
+  await other.folder("drafts");
+  await other.rows.filter({ hasText: "half a thought" }).getByRole("link").click();
+  await other.sees("plan.pdf");
+  await other.sees("office-2", other.page.locator("#chosen"));
 });
 
-test("Enter chooses no office until one is left", async () => {
-  const { to } = await write("");
-  for (const [typed, chosen] of Object.entries({ "": "", office: "office", "e-2": "office-2" })) {
-    await to.fill(typed);
-    await to.press("Enter");
-    assert.equal(await to.inputValue(), chosen);
+test("two tabs on one draft keep both versions, and send it once", async () => {
+  const { tab, sent } = await write("Shared", "start");
+  await tab.sees("Draft saved");
+  const [second, third] = [await open(sender()), await open(sender())];
+  for (const other of [second, third]) {
+    await other.folder("drafts");
+    await other.rows.filter({ hasText: "Shared" }).getByRole("link").click();
+    await other.sees("Draft saved");
   }
+  for (const each of [tab, second]) {
+    await each.press("Send");
+    await each.sees("Your message is stored");
+  }
+  await third.text.fill("start, and more");
+  await third.sees("kept as a new draft");
+  await tab.folder("drafts");
+  await tab.sees("start, and more");
+  assert.equal(await sent(), 1);
 });
 
-test("a paused office is not called ready", async (context) => {
-  const office = network.office(3);
-  const page = await open(office);
-  await page.getByText("Ready to send").waitFor();
-  process.kill(office.pid, "SIGSTOP");
-  context.after(() => process.kill(office.pid, "SIGCONT"));
-  await page.getByText("Ready to send").waitFor({ state: "hidden" });
-  await page.getByText("is not answering").waitFor();
+test("Enter chooses no office until one is left, and never sends", async () => {
+  const [tab, before] = [await open(sender()), await countSent()];
+  await tab.write({ text: "to nobody" });
+  await tab.to.click();
+  await tab.page.getByRole("option", { name: "office-3" }).waitFor();
+  const chosen = () => tab.page.locator("#chosen bdi").allTextContents();
+  for (const typed of ["", "office", "nowhere"]) {
+    await tab.to.fill(typed);
+    await tab.to.press("Enter");
+    assert.deepEqual(await chosen(), []);
+  }
+  await tab.sees("No office has such a name");
+  await tab.to.fill("ÓFFICE 2");
+  await tab.to.press("Enter");
+  await tab.subject.press("Enter");
+  assert.deepEqual(await chosen(), ["office-2"]);
+  await tab.to.fill("off");
+  await tab.press("Send");
+  await tab.sees("Choose each office");
+  assert.equal(await countSent(), before);
 });
 
 test("text does not go without its file", async () => {
-  const { page, send, sent } = await write("see the file");
-  const name = `${"n".repeat(300)}.pdf`;
-  await page.getByLabel("File").setInputFiles({ name, mimeType: "application/pdf", buffer: Buffer.from("x") });
-  await send.click();
-  await page.getByText("The office refused").waitFor();
+  const { tab, sent } = await write("With a file", "see the file");
+  await tab.attach({ name: `${"n".repeat(300)}.pdf`, mimeType: "application/pdf", buffer: Buffer.from("x") });
+  await tab.sees("name is too long");
+  await tab.attach({ name: "odd.bin", mimeType: `a/${"b".repeat(300)}`, buffer: Buffer.from("x") });
+  await tab.press("Send");
+  await tab.sees("Your message to office-2 has not been sent");
+  await tab.press("Open");
+  await until(async () => (await tab.text.inputValue()) === "see the file");
   assert.equal(await sent(), 0);
 });
 
-test("a message that its recipient lost is not shown as delivered", async () => {
-  deliver("lost.txt");
-  const page = await open(network.office(1));
-  proxy.treat(/^GET \/v1\/messages/, (json) => json.replace(`"reason":null`, `"reason":"lost_by_recipient"`));
-  await page.getByRole("button", { name: "Sent" }).click();
-  assert.match(await page.getByRole("listitem").first().innerText(), /Lost by the other office/);
-});
+test("a letter with a file in pieces crosses slow proxies that drop, once and whole", async () => {
+  const buffer = randomBytes(9 * 2 ** 20 + 5);
+  const { tab, sent } = await write("Survey", "the survey");
+  tab.proxy.degrade(50);
+  await tab.attach({ name: "survey.mp4", mimeType: "video/mp4", buffer });
+  await tab.page.getByRole("progressbar").waitFor();
+  await tab.press("Send");
+  await tab.sees("Your message is stored");
+  assert.equal(await sent(), 1 + 3);
 
-test("a token with + and & in it opens the page", async () => {
-  const office = network.office(3);
-  office.token = "a+b&c=d%41#e/0123456789abcdefghijklmnopqrstuvwxyz";
-  await network.restart(office, () => writeFileSync(join(office.dir, "token"), office.token));
-  await (await open(office)).getByRole("heading", { name: "office-3" }).waitFor();
+  await until(async () => (await list(recipient(), "inbox")).length === 4);
+  const reader = await open(recipient());
+  await reader.lists(["Survey"]);
+  await reader.read("Survey");
+  reader.proxy.degrade(50);
+  assert.ok(buffer.equals(await reader.saved(() => reader.press("Save survey.mp4"), buffer.length)));
 });

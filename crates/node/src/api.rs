@@ -12,6 +12,7 @@ mod error;
 mod inbox;
 mod leases;
 mod listing;
+mod mail;
 mod messages;
 mod params;
 mod piece;

@@ -86,7 +86,6 @@ pub fn blank_drafts(api: &Api, access: &Access, mut options: Options) -> Result<
     Ok(drafts)
 }
 
-/// Leaves out a recipient whose share of the outbox is full, so that one office that is away cannot stop a bulletin.
 pub async fn accept(
     api: &Api,
     blanks: Vec<Draft>,
@@ -94,26 +93,38 @@ pub async fn accept(
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
-    send::check_can_send(api)?;
-    let (digest, body, memory) = (blake3::hash(&body), Bytes::from(body), Arc::new(memory));
+    let (digest, body) = (blake3::hash(&body), Bytes::from(body));
     let fill = |blank: Draft| {
         let key = key.map(|key| [key, b"\0bulletin", &blank.to.0.to_be_bytes()].concat());
         // The digest stands in for the body, which would otherwise be hashed for each recipient.
         let draft = send::fill(blank, key.as_deref(), digest.as_bytes().to_vec());
         Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
     };
-    let (mut drafts, mut left_out): (Vec<_>, Vec<OfficeId>) = (blanks.into_iter().map(fill).collect(), Vec::new());
+    let (admissions, left_out) = accept_where_room(api, blanks.into_iter().map(fill).collect(), memory).await?;
+    let left_out = left_out.into_iter().map(|office| api.office.office_name(office)).collect();
+    Ok(BulletinReceipt { id: id_of(api, &admissions)?.to_string(), recipients: admissions.len(), left_out })
+}
+
+/// Leaves out a recipient whose share of the outbox is full, so that one office that is away cannot stop a bulletin.
+pub async fn accept_where_room(
+    api: &Api,
+    mut drafts: Vec<Draft>,
+    memory: OwnedSemaphorePermit,
+) -> Result<(Vec<Admission>, Vec<OfficeId>)> {
+    send::check_can_send(api)?;
+    let (memory, mut left_out) = (Arc::new(memory), Vec::new());
     let admissions = loop {
         match api.office.accept(drafts.clone(), memory.clone()).await? {
-            Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to))) if drafts.len() > 1 => {
+            Err(Failure::Refused(Refusal::RecipientFull(to) | Refusal::TooManyChannels(to)))
+                if drafts.iter().any(|draft| draft.to != to) =>
+            {
                 drafts.retain(|draft| draft.to != to);
                 left_out.push(to);
             }
             outcome => break outcome.map_err(|failure| Error::refused(failure, &api.office))?,
         }
     };
-    let left_out = left_out.into_iter().map(|office| api.office.office_name(office)).collect();
-    Ok(BulletinReceipt { id: id_of(api, &admissions)?.to_string(), recipients: admissions.len(), left_out })
+    Ok((admissions, left_out))
 }
 
 /// A repeat keeps the id of the first try, also if it reaches offices that have been enrolled since.

@@ -23,7 +23,9 @@ impl Code {
             Self::NotFound | Self::UnknownRecipient | Self::UnknownMessage => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Timeout => StatusCode::REQUEST_TIMEOUT,
-            Self::AmbiguousRecipient | Self::IdempotencyConflict | Self::TooLate => StatusCode::CONFLICT,
+            Self::AmbiguousRecipient | Self::IdempotencyConflict | Self::DraftConflict | Self::TooLate => {
+                StatusCode::CONFLICT
+            }
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,

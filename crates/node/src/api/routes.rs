@@ -3,7 +3,7 @@
 use super::access::{self, Access};
 use super::error::{Error, Result};
 use super::types::{Code, Right};
-use super::{Api, audit, backup, bulletins, claim, inbox, messages, roster, send, status};
+use super::{Api, audit, backup, bulletins, claim, inbox, mail, messages, roster, send, status};
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header;
@@ -42,6 +42,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(needing(&[Right::Send, Right::Read, Right::Admin], directory))
         .merge(needing(&[Right::Metrics], Router::new().route("/metrics", get(status::metrics))))
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", get(status::json))))
+        .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone())))
         .route("/v1/token", get(status::of_token))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .method_not_allowed_fallback(wrong_method)

@@ -52,6 +52,7 @@ impl Server {
             .with_context(|| format!("cannot listen on {}; check `api` in the settings", settings.api))?;
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
+        let _tasks_go_here = runtime.enter();
         let router = router(Arc::new(Api {
             office,
             traffic,

@@ -247,6 +247,7 @@ pub enum Code {
     Timeout,
     AmbiguousRecipient,
     IdempotencyConflict,
+    DraftConflict,
     TooLate,
     TooLarge,
     RosterRefused,

@@ -1,113 +1,124 @@
-// The office's HTTP API, and the token that opens it.
+// The calls that the page makes, and their types.
+
+import { Outage, request } from "./connection.js";
 
 /**
  * @typedef {{
- *   name: string, can_send: boolean, why_not: string | null, revoked: boolean, store: { disk_full: boolean }
- * }} Status
+ *   office: string, can: string[], channels: string[] | null, can_send: boolean, why_not: string | null
+ * }} Access
  * @typedef {{ name: string, site: string, revoked: boolean }} Office
  * @typedef {{ operator: string, shares: number }} OperatorShares
  * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
  * @typedef {{
- *   id: string, from: string, bytes: number, filename: string | null, content_type: string | null, redelivered: boolean
- * }} Received
+ *   to: string[], state: string, reason: string | null, maybe_delivered: boolean, bytes_arrived: number
+ * }} Delivery
+ * @typedef {{ id: string, name: string | null, type: string | null, bytes: number }} FileEntry
+ * @typedef {FileEntry & { whole: boolean, bytes_here: number, pieces: string[] }} Attachment
+ * @typedef {{ editor: string, count: number }} Version
+ * @typedef {"inbox" | "drafts" | "sent" | "removed"} Folder
  * @typedef {{
- *   id: string, to: string, bytes: number, accepted_at: number, state: string, reason: string | null,
- *   filename: string | null, maybe_delivered?: boolean, exposure: Exposure | null
- * }} Sent
+ *   id: string, kind: "received" | "draft" | "sent" | "sent_by_program", offices: string[], subject: string,
+ *   text: string, files: Attachment[], bytes: number, channel: string | null, urgent: boolean, at_ms: number | null,
+ *   sent_at_ms: number | null, erased_at_ms: number | null, unread: boolean, failed: boolean, removed: boolean,
+ *   incomplete: boolean, damaged: boolean, maybe_repeated: boolean, sender_revoked: boolean, deliveries: Delivery[],
+ *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
+ *   exposure: Exposure | null
+ * }} Item In a list, `text` and `offices` are cut short.
+ * @typedef {{
+ *   items: Item[], older: string | null, unread: number, drafts: number, failed: number, indexing: boolean,
+ *   disk_full: boolean, revoked: boolean
+ * }} Listing
+ * @typedef {{
+ *   to: string[], subject: string, text: string, channel: string | null, urgent: boolean, files: FileEntry[],
+ *   bulletin: boolean, replaces: string | null
+ * }} Letter
  */
 
-export const MAX_BYTES = 8 * 1024 * 1024;
-
-const ANSWER_MS = 10_000;
-
-export class Locked extends Error {}
-export class KeyUsed extends Error {}
-
-/**
- * @param {unknown} cause
- * @returns {never}
- */
-function notAnswering(cause) {
-  throw new Error("The splitmesh program of this office is not answering. Is it running?", { cause });
-}
-
-/** Moves the token from the link to this tab's storage, so that it is not left in the address bar. */
-export function takeTokenFromLink() {
-  const token = /^#token=(.+)/.exec(location.hash)?.[1];
-  if (!token) return;
-  sessionStorage.setItem("token", decodeURIComponent(token));
-  history.replaceState(null, "", location.pathname);
-}
-
-/**
- * @param {string} path
- * @param {RequestInit} options
- */
-async function call(path, options = {}) {
-  const token = sessionStorage.getItem("token");
-  if (!token || /[^!-~]/.test(token)) throw new Locked("This page needs its link.");
-  const headers = { ...options.headers, Authorization: `Bearer ${token}` };
-  const response = await fetch(`v1/${path}`, { ...options, headers, cache: "no-store" }).catch(notAnswering);
-  if (response.status === 409 && options.method === "POST") throw new KeyUsed();
-  if (response.status === 401) throw new Locked("This link is not the right one for this office.");
-  if (!response.ok) throw new Error(`The office refused: ${(await response.json()).message}`);
-  return response;
-}
+export const MAX_FILE_BYTES = 2 ** 31;
+export const MAX_TEXT_BYTES = 256 * 1024;
+/** Of a subject, a file's name or its type. */
+export const MAX_FIELD_BYTES = 255;
+export const CHUNK_BYTES = 2 ** 20;
 
 /** @param {string} path */
-async function getJson(path) {
-  return (await call(path, { signal: AbortSignal.timeout(ANSWER_MS) })).json().catch(notAnswering);
+async function get(path) {
+  return new Response(await request(path)).json().catch((cause) => {
+    throw new Outage("not JSON", { cause });
+  });
 }
 
-/** @returns {Promise<Status>} */
-export function status() {
-  return getJson("status");
+/** @param {unknown} value */
+function json(value) {
+  return new Blob([JSON.stringify(value)], { type: "application/json" });
+}
+
+/** @returns {Promise<Access>} */
+export function access() {
+  return get("token");
 }
 
 /** @returns {Promise<Office[]>} */
 export async function offices() {
-  return (await getJson("offices")).offices;
+  return (await get("offices")).offices;
 }
 
 /**
- * @param {number} limit
- * @returns {Promise<Received[]>}
+ * @param {{ folder: Folder, search: string, only: string, before: string }} query
+ * @returns {Promise<Listing>}
  */
-export async function inbox(limit) {
-  return (await getJson(`inbox?limit=${limit}`)).messages;
-}
-
-/** @param {string} id */
-export async function content(id) {
-  return (await call(`inbox/${encodeURIComponent(id)}`)).arrayBuffer().catch(notAnswering);
-}
-
-/** @param {string} id */
-export async function collect(id) {
-  await call(`inbox/${encodeURIComponent(id)}`, { method: "DELETE" });
+export function list(query) {
+  return get(`mail?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`);
 }
 
 /**
- * @param {number} limit
- * @param {boolean} onlyFailed
- * @returns {Promise<Sent[]>}
+ * @param {string} id
+ * @returns {Promise<Item>}
  */
-export async function newestSent(limit, onlyFailed) {
-  return (await getJson(`messages?order=newest&limit=${limit}${onlyFailed ? "&state=failed" : ""}`)).messages;
+export function item(id) {
+  return get(`mail/${id}`);
 }
 
 /**
- * @param {string} to
- * @param {Blob[]} parts They are accepted all or none.
- * @param {string} key The same key again sends nothing twice.
+ * @param {string[]} ids
+ * @param {{ read?: boolean, removed?: boolean }} marks
  */
-export async function send(to, parts, key) {
-  const body = new FormData();
-  for (const part of parts) body.append("message", part, part instanceof File ? part.name : "");
-  await call(`batch?${new URLSearchParams({ to })}`, { method: "POST", body, headers: { "Idempotency-Key": key } });
+export function mark(ids, marks) {
+  return request("mail", { method: "PATCH", body: json({ ids, ...marks }) });
 }
 
 /** @param {string} id */
-export async function cancel(id) {
-  await call(`messages/${encodeURIComponent(id)}`, { method: "DELETE" });
+export function erase(id) {
+  return request(`mail/${id}`, { method: "DELETE" });
+}
+
+/**
+ * @param {string} id
+ * @param {{ letter: Letter, version: Version, based_on: Version | null }} draft
+ */
+export function saveDraft(id, draft, keepalive = false) {
+  return request(`mail/${id}`, { method: "PUT", body: json(draft), keepalive });
+}
+
+/**
+ * @param {string} id
+ * @param {string} file
+ * @param {number} index
+ * @param {Blob} body
+ */
+export function putChunk(id, file, index, body) {
+  return request(`mail/${id}/files/${file}/${index}`, { method: "PUT", body });
+}
+
+/**
+ * However often it is called, the letter goes once.
+ * @param {string} id
+ * @param {Version} version
+ */
+export function send(id, version) {
+  return request(`mail/${id}/send`, { method: "POST", body: json(version) });
+}
+
+/** @param {string} id */
+export function cancel(id) {
+  return request(`mail/${id}/cancel`, { method: "POST" });
 }

@@ -1,16 +1,23 @@
 // The only way that the page makes elements. Strings become text nodes, never markup.
 
+/** @typedef {Node | string | false | null | undefined} Child */
+
+/** @param {Child[]} children */
+function present(children) {
+  return /** @type {(Node | string)[]} */ (children.filter(Boolean));
+}
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string} className
- * @param {(Node | string)[]} children
+ * @param {Child[]} children
  * @returns {HTMLElementTagNameMap[Tag]}
  */
 export function el(tag, className = "", ...children) {
   const element = document.createElement(tag);
   if (className) element.className = className;
-  element.append(...children);
+  element.append(...present(children));
   return element;
 }
 
@@ -38,67 +45,57 @@ export function say(element, text) {
 }
 
 /**
- * Runs `action` with its button disabled, and shows in `problem` what went wrong.
- * @param {HTMLButtonElement} control
- * @param {HTMLElement} problem
- * @param {() => Promise<void>} action
+ * @param {string} key Tells `redraw` which new button stands for an old one.
+ * @param {string} label
+ * @param {() => unknown} action
  */
-export async function attempt(control, problem, action) {
-  control.disabled = true;
-  say(problem, "");
-  try {
-    await action();
-  } catch (error) {
-    say(problem, error instanceof Error ? error.message : String(error));
-  } finally {
-    control.disabled = false;
-  }
+export function button(key, label, action, className = "") {
+  const element = el("button", className, label);
+  element.type = "button";
+  element.dataset.key = key;
+  element.addEventListener("click", action);
+  return element;
+}
+
+/**
+ * @param {string} key
+ * @param {string} label
+ * @param {Node} content Shown when the panel is opened.
+ */
+export function panel(key, label, content) {
+  const summary = el("summary", "", label);
+  summary.dataset.key = key;
+  return Object.assign(el("details", "", summary, content), { id: key.replaceAll(" ", "-") });
+}
+
+/** @type {WeakMap<HTMLElement, string>} */
+const drawn = new WeakMap();
+
+/**
+ * Fills `container` anew if `state` or the language has changed. The focus and open panels are kept.
+ * @param {HTMLElement} container
+ * @param {unknown} state
+ * @param {() => Child[]} draw
+ */
+export function redraw(container, state, draw) {
+  const signature = JSON.stringify([document.documentElement.lang, state]);
+  if (drawn.get(container) === signature) return;
+  drawn.set(container, signature);
+  const focused = container.contains(document.activeElement) ? document.activeElement : null;
+  const opened = [...container.querySelectorAll("details[open]")].map((details) => details.id);
+  container.replaceChildren(...present(draw()));
+  for (const details of container.querySelectorAll("details")) details.open = opened.includes(details.id);
+  if (!(focused instanceof HTMLElement) || focused === container) return;
+  const successor = container.querySelector(`[data-key="${CSS.escape(focused.dataset.key ?? "")}"]`);
+  const heir = successor ?? container.closest("[tabindex]");
+  if (heir instanceof HTMLElement) heir.focus({ preventScroll: true });
 }
 
 /**
  * @param {string} label
- * @param {HTMLElement} problem
- * @param {() => Promise<void>} action
+ * @param {number} done
+ * @param {number} total
  */
-export function actionButton(label, problem, action) {
-  const button = el("button", "", label);
-  button.addEventListener("click", () => attempt(button, problem, action));
-  return button;
-}
-
-/**
- * @template Item
- * @typedef {{ element: HTMLElement, update?: (item: Item) => void }} Row
- */
-
-/**
- * Returns a function that makes `list` show the given items. A row that stays is not rebuilt,
- * so a refresh keeps the reader's focus, selection and open panels.
- * @template {{ id: string }} Item
- * @param {HTMLElement} list
- * @param {(item: Item) => Row<Item>} makeRow
- * @returns {(items: Item[]) => void}
- */
-export function keyedList(list, makeRow) {
-  /** @type {Map<string, Row<Item>>} */
-  const rows = new Map();
-  return (items) => {
-    const wanted = new Set(items.map((item) => item.id));
-    for (const [id, row] of rows) {
-      row.element.inert = !wanted.has(id);
-    }
-    // A row that moved under a resting pointer would take the click that was meant for another.
-    if (list.matches(":hover") && [...rows.keys()].some((id) => !wanted.has(id))) return;
-    for (const [id, row] of rows) {
-      if (wanted.has(id)) continue;
-      row.element.remove();
-      rows.delete(id);
-    }
-    items.forEach((item, place) => {
-      const row = rows.get(item.id) ?? makeRow(item);
-      rows.set(item.id, row);
-      row.update?.(item);
-      if (list.children[place] !== row.element) list.insertBefore(row.element, list.children[place] ?? null);
-    });
-  };
+export function progressBar(label, done, total) {
+  return Object.assign(el("progress"), { max: total || 1, value: done, ariaLabel: label });
 }

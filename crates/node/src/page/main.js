@@ -1,76 +1,197 @@
-// Switches between the views, and keeps them up to date.
+// Shows the view that the route names, and keeps it up to date.
 
+/** @import { Access, Listing } from "./api.js" */
+import { markRead } from "./actions.js";
 import * as api from "./api.js";
+import { closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
+import { Locked, Refusal, takeTokenFromLink, tryOfferedToken } from "./connection.js";
 import { byId, say } from "./dom.js";
-import { refreshInbox, setUpInbox } from "./inbox.js";
-import { refreshSent, setUpSent } from "./sent.js";
-import { readinessInWords } from "./words.js";
-import { loadRecipients, setUpWrite } from "./write.js";
+import { applyLanguage, count, words } from "./language.js";
+import * as list from "./list.js";
+import { dismiss, dismissAll, DONE, explain, notify } from "./notices.js";
+import { showItem } from "./reader.js";
+import { setOffices } from "./recipients.js";
+import { current, go, on, refresh } from "./route.js";
 
+/** After an action the page looks again soon, and then less and less often. */
+const FIRST_REFRESH_MS = 250;
 const REFRESH_MS = 2000;
+/** A hidden tab still counts new mail in its title. */
+const HIDDEN_REFRESH_MS = 15_000;
 
-const tabs = byId("tabs", HTMLElement);
-const notice = byId("notice", HTMLElement);
+const language = byId("language", HTMLSelectElement);
 const readiness = byId("readiness", HTMLElement);
+const banner = byId("banner", HTMLElement);
+const tabs = [...byId("tabs", HTMLElement).querySelectorAll("a")];
 
-let view = "inbox";
-let recipientsStale = true;
+/** @type {Access | null} */
+let access = null;
+/** The open message, once it has been marked as read. @type {string | null} */
+let opened = null;
+/** Counts refreshes, so that a slow answer never replaces a later one. */
+let latest = 0;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let timer;
 
-/** @param {string} name */
-function display(name) {
-  for (const section of document.querySelectorAll("section")) section.hidden = section.id !== name;
-  for (const tab of tabs.querySelectorAll("button")) tab.ariaCurrent = String(tab.dataset.view === name);
-  tabs.hidden = name === "locked";
+/** @param {string} view */
+function mayOpen(view) {
+  const needs = { inbox: ["read"], removed: ["read", "send"] }[view] ?? ["send"];
+  return needs.some((right) => access?.can.includes(right));
 }
 
-/** @param {api.Status} status */
-function showStatus(status) {
-  const { label, tone, detail } = readinessInWords(status);
-  document.title = `${status.name} · splitmesh`;
-  say(byId("office", HTMLElement), status.name);
+function showRoute() {
+  if (!access) return;
+  const { view, id } = current();
+  const first = /** @type {const} */ (["inbox", "sent"]).find(mayOpen);
+  if (!first) return void (document.body.dataset.screen = "no-rights");
+  if (!mayOpen(view)) return go(first, null, { replace: true });
+  const before = document.body.dataset.screen;
+  document.body.dataset.screen = view === "write" ? "write" : id ? "item" : "list";
+  byId("write", HTMLElement).hidden = !mayOpen("write");
+  for (const tab of tabs) {
+    tab.hidden = !mayOpen(tab.hash.slice(1));
+    tab.ariaCurrent = tab.hash === `#${view}` ? "page" : null;
+  }
+  opened = null;
+  if (view === "write") return void openDraft(id);
+  closeForm();
+  if (view !== list.query().folder) list.openFolder(view);
+  list.draw();
+  showItem(id ? words.loading : words.nothingOpen);
+  if (id) byId("reader", HTMLElement).focus();
+  else if (before === "item" || before === "write") list.focusList();
+  refresh();
+}
+
+/**
+ * @param {string} label
+ * @param {string} tone
+ * @param {string} detail
+ */
+function showReadiness(label, tone, detail) {
   say(readiness, label);
   readiness.className = `badge ${tone}`;
-  say(notice, detail);
+  say(banner, detail);
 }
 
-async function refresh() {
-  try {
-    const status = await api.status();
-    showStatus(status);
-    if (recipientsStale) await loadRecipients(status.name);
-    recipientsStale = false;
-    await Promise.all([refreshInbox(), view === "sent" && refreshSent()]);
-    display(view);
-  } catch (error) {
-    say(readiness, "");
-    if (error instanceof api.Locked) display("locked");
-    say(notice, error instanceof Error && !(error instanceof api.Locked) ? error.message : "");
+/**
+ * @param {Access} access
+ * @param {Listing} listing
+ */
+function showOffice({ office, can_send, why_not }, { unread, drafts, failed, revoked, disk_full }) {
+  document.title = `${unread ? `(${count(unread)}) ` : ""}${office} · splitmesh`;
+  say(byId("office", HTMLElement), office);
+  say(byId("unread-count", HTMLElement), unread ? count(unread) : "");
+  say(byId("draft-count", HTMLElement), drafts ? count(drafts) : "");
+  say(byId("failed-count", HTMLElement), failed ? words.failedCount(count(failed)) : "");
+  if (revoked) showReadiness(words.cutOff, "bad", words.refusals.revoked);
+  else if (disk_full) showReadiness(words.diskFull, "bad", words.refusals.disk_full);
+  else if (can_send) showReadiness(words.ready, "good", "");
+  else showReadiness(words.willWait, "slow", `${words.cannotSend}\n${words.forTechnician(why_not ?? "")}`);
+}
+
+/** Takes all of the office's mail out of the document. */
+function clear() {
+  access = null;
+  document.body.dataset.screen = "locked";
+  document.title = "splitmesh";
+  say(byId("office", HTMLElement), "splitmesh");
+  for (const id of ["unread-count", "draft-count", "failed-count"]) say(byId(id, HTMLElement), "");
+  showReadiness("", "", "");
+  showItem("");
+  closeForm();
+  setOffices([], "");
+  dismissAll();
+  list.openFolder("inbox");
+}
+
+/** @param {string} id */
+function fetchItem(id) {
+  return api.item(id).catch((error) => {
+    if (error instanceof Refusal) return explain(error);
+    throw error;
+  });
+}
+
+/** @returns {Promise<boolean>} Whether the office has more to show at once. */
+async function update() {
+  const ticket = latest;
+  const link = await tryOfferedToken();
+  if (link === "adopted" && access) clear();
+  if (link === "wrong") notify("link", "problem", words.wrongLink);
+  else if (link === "adopted") dismiss("link");
+  if (!access) {
+    access = await api.access();
+    setAccess(access);
+    recoverUnfinished();
+    showRoute();
+    return false;
   }
+  if (!mayOpen("removed")) return false;
+  const { view, id } = current();
+  const query = mayOpen(list.query().folder)
+    ? list.query()
+    : { ...list.query(), folder: /** @type {const} */ ("sent") };
+  const answers = await Promise.all([api.access(), api.list(query), view !== "write" && id && fetchItem(id)]);
+  if (ticket !== latest) return false;
+  const [rights, listing, item] = answers;
+  access = rights;
+  showOffice(rights, listing);
+  if (view === "write") return false;
+  list.showListing(listing);
+  if (id !== current().id) return false;
+  showItem(item || words.nothingOpen, mayOpen("write"));
+  if (item && typeof item !== "string" && opened !== id) {
+    opened = id;
+    if (item.unread) markRead([item.id], true);
+  }
+  return listing.indexing;
 }
 
-/** @param {string} name */
-function switchTo(name) {
-  view = name;
-  recipientsStale ||= name === "write";
-  display(name);
+async function keepFresh(pause = FIRST_REFRESH_MS) {
+  clearTimeout(timer);
+  const ticket = ++latest;
+  const hasMore = await update().catch((error) => {
+    if (ticket !== latest) return;
+    if (!(error instanceof Locked)) showReadiness(words.notAnswering, "bad", explain(error));
+    else if (access) clear();
+    else {
+      document.body.dataset.screen = "locked";
+      showReadiness("", "", "");
+    }
+  });
+  if (ticket !== latest) return;
+  const isSlow = document.hidden;
+  timer = setTimeout(keepFresh, hasMore ? 0 : isSlow ? HIDDEN_REFRESH_MS : pause, Math.min(2 * pause, REFRESH_MS));
+}
+
+function followAddress() {
+  takeTokenFromLink();
+  showRoute();
   refresh();
 }
 
-async function keepFresh() {
-  if (!document.hidden) await refresh();
-  setTimeout(keepFresh, REFRESH_MS);
+for (const tab of tabs) {
+  tab.addEventListener("click", (event) => {
+    event.preventDefault();
+    const folder = /** @type {api.Folder} */ (tab.hash.slice(1));
+    list.openFolder(folder);
+    go(folder);
+  });
 }
-
-for (const tab of tabs.querySelectorAll("button")) {
-  tab.addEventListener("click", () => switchTo(tab.dataset.view ?? view));
-}
-// Opening the link in a tab that already shows the page changes only the fragment.
-addEventListener("hashchange", () => {
-  api.takeTokenFromLink();
+byId("write", HTMLElement).addEventListener("click", () => write());
+language.addEventListener("change", () => {
+  localStorage.setItem("language", language.value);
+  applyLanguage();
+  dismiss(DONE);
+  list.draw();
+  drawForm();
   refresh();
 });
-setUpWrite(() => switchTo("sent"));
-setUpInbox(refresh);
-setUpSent(refresh);
-api.takeTokenFromLink();
-keepFresh();
+on("route", showRoute);
+on("stale", () => keepFresh());
+addEventListener("popstate", followAddress);
+document.addEventListener("visibilitychange", refresh);
+applyLanguage();
+language.value = document.documentElement.lang;
+followAddress();

@@ -2,6 +2,7 @@
 
 /** @import { Exposure } from "./api.js" */
 import { el } from "./dom.js";
+import { count, words } from "./language.js";
 
 /**
  * @param {string} name
@@ -12,33 +13,23 @@ import { el } from "./dom.js";
 function bar(name, shares, cap, className = "") {
   const fill = el("span", "fill");
   fill.style.width = `${(100 * shares) / cap}%`;
-  return [el("span", `name ${className}`, name), el("span", `track ${className}`, fill, String(shares))];
+  return [el("span", `name ${className}`, name), el("span", `track ${className}`, fill, count(shares))];
 }
 
 /** @param {Exposure} exposure */
 export function picture({ z, k, worst_coalition, by_operator }) {
-  const verdict = worst_coalition <= z ? "Even they learn nothing." : "They could learn part of this message.";
   return el(
     "figure",
     "",
-    el(
-      "figcaption",
-      "",
-      `This message travels as shares, through relays run by different operators. Any ${z} shares reveal nothing ` +
-        `about it, and it takes ${z + k} to rebuild it. The bars show the most that each operator can ever see.`,
-    ),
+    el("figcaption", "", words.sharesCaption(count(z), count(z + k))),
     el(
       "div",
       "shares",
       el("span"),
-      el("span", "track limit", `Safe up to ${z} shares`),
+      el("span", "track limit", words.safeUpTo(count(z))),
       ...by_operator.flatMap(({ operator, shares }) => bar(operator, shares, z)),
-      ...bar("Worst case", worst_coalition, z, "worst"),
+      ...bar(words.worstCase, worst_coalition, z, "worst"),
     ),
-    el(
-      "p",
-      "hint",
-      `The worst case is one whole operator and a set number of other relays, all spying together. ${verdict}`,
-    ),
+    el("p", "hint", `${words.worstCaseIs} ${worst_coalition <= z ? words.learnNothing : words.learnPart}`),
   );
 }

@@ -1,0 +1,34 @@
+//! The office's side of the staff page: letters, drafts, marks and search. `docs/page.md` describes it.
+
+mod drafts;
+mod folders;
+mod index;
+mod letter;
+mod marks;
+mod received;
+mod sending;
+mod sent;
+mod state;
+mod sweep;
+mod sync;
+mod view;
+mod words;
+
+use super::Api;
+use axum::Router;
+use axum::routing::{get, post, put};
+use state::Mail;
+use std::sync::Arc;
+
+/// Also starts the task that erases what is due.
+pub fn routes(api: Arc<Api>) -> Router<Arc<Api>> {
+    let mail = Arc::new(Mail::new(api));
+    tokio::spawn(sweep::run(mail.clone()));
+    Router::new()
+        .route("/v1/mail", get(folders::list).patch(folders::mark))
+        .route("/v1/mail/{id}", get(folders::show).put(drafts::save).delete(folders::erase))
+        .route("/v1/mail/{id}/files/{file}/{index}", put(drafts::put_chunk).get(drafts::chunk))
+        .route("/v1/mail/{id}/send", post(sending::send))
+        .route("/v1/mail/{id}/cancel", post(folders::cancel))
+        .with_state(mail)
+}

@@ -1,0 +1,87 @@
+//! Saving a draft and its files.
+
+use super::letter::{CHUNK, Dispatch, Document, File, Letter, Stored, Version, check_id, now_ms};
+use super::marks::Removed;
+use super::state::{MailApp, Named, conflict, to_the_end, unknown};
+use crate::api::Piece;
+use crate::api::access::Access;
+use crate::api::error::{Error, Result};
+use crate::api::types::{Code, Right};
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+
+const MOST_FILES: usize = 100;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Save {
+    letter: Letter,
+    version: Version,
+    /// The last version that the editor knows to be stored.
+    based_on: Option<Version>,
+}
+
+/// A draft may break the rules for a message, since it is better kept than refused.
+pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
+    access.require(Right::Send)?;
+    check_id(&id)?;
+    let Save { letter, version, based_on } = mail.read_json(body).await?;
+    letter.files.iter().try_for_each(|file| check_id(&file.id).map(drop))?;
+    if letter.files.len() > MOST_FILES || letter.files.iter().any(|file| file.bytes > Piece::LARGEST_FILE) {
+        return Err(Error::new(Code::TooLarge, format!("a letter has at most {MOST_FILES} files of 2 GiB each")));
+    }
+    to_the_end(async move {
+        let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
+        let owner = access.name().map(str::to_owned);
+        if let Some(old) = Stored::load(office, &id)? {
+            let is_same_editor = old.version.editor == version.editor;
+            if old.owner != owner || !is_same_editor && Some(&old.version) != based_on.as_ref() {
+                return Err(conflict());
+            }
+            if is_same_editor && old.version.count >= version.count {
+                return Ok(StatusCode::NO_CONTENT);
+            }
+        }
+        if Dispatch::load(office, &id)?.is_some() {
+            return Err(conflict());
+        }
+        let stored = Stored { owner, letter, version, saved_at_ms: now_ms() };
+        mail.write_letter(&id, vec![stored.put(&id), Removed::delete(&id)]).await?;
+        Ok(StatusCode::NO_CONTENT)
+    })
+    .await
+}
+
+type ChunkName = Named<(String, String, u64)>;
+
+fn file_with_chunk<'a>(stored: &'a Stored, id: &str, index: u64) -> Result<&'a File> {
+    stored.letter.files.iter().find(|file| file.id == id && index < file.chunks()).ok_or_else(unknown)
+}
+
+/// A chunk is written once, so that a sent copy stays what was sent.
+pub async fn put_chunk(
+    mail: MailApp,
+    access: Access,
+    Named((id, file, index)): ChunkName,
+    body: Body,
+) -> Result<StatusCode> {
+    access.require(Right::Send)?;
+    let (bytes, _memory) = mail.api.uploads.read(body, CHUNK as usize).await?;
+    let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
+    let stored = mail.own_letter(&access, &id)?;
+    let file = file_with_chunk(&stored, &file, index)?;
+    if bytes.len() as u64 != CHUNK.min(file.bytes - index * CHUNK) || !stored.has_chunks(office, file, index)? {
+        return Err(Error::bad_request("a file comes in order, in chunks of 1 MiB"));
+    }
+    if !stored.has_chunks(office, file, index + 1)? {
+        mail.write(vec![(format!("{}{index}", stored.file_prefix(file)), Some(bytes))]).await?;
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn chunk(mail: MailApp, access: Access, Named((id, file, index)): ChunkName) -> Result<Vec<u8>> {
+    let stored = mail.own_letter(&access, &id)?;
+    stored.chunk(&mail.api.office, file_with_chunk(&stored, &file, index)?, index)?.ok_or_else(unknown)
+}

@@ -1,0 +1,136 @@
+//! What a person writes, as the store keeps it.
+
+use crate::api::error::{Error, Result};
+use crate::api::types::Code;
+use crate::office::Handle;
+use crate::store::DocumentEdit;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::MessageId;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub const KEEP_SENT_MS: u64 = 30 * 24 * 3600 * 1000;
+/// Files are uploaded and stored in chunks of this length.
+pub const CHUNK: u64 = 1 << 20;
+pub const FILE_PREFIX: &str = "file/";
+
+pub fn now_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A value that the store keeps for an item, under the name `PREFIX` and the item's id.
+pub trait Document: Serialize + DeserializeOwned {
+    const PREFIX: &str;
+
+    fn load(office: &Handle, id: &str) -> Result<Option<Self>> {
+        let bytes = office.reader().document(&format!("{}{id}", Self::PREFIX))?;
+        let decoded = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        decoded.map_err(|error| Error::new(Code::Corrupt, format!("the record of {id} cannot be read: {error}")))
+    }
+
+    fn put(&self, id: &str) -> DocumentEdit {
+        (format!("{}{id}", Self::PREFIX), Some(serde_json::to_vec(self).expect("documents hold only what JSON can")))
+    }
+
+    fn delete(id: &str) -> DocumentEdit {
+        (format!("{}{id}", Self::PREFIX), None)
+    }
+
+    /// The ids among `names` that have a document of this kind.
+    fn ids(names: &[String]) -> impl Iterator<Item = &str> {
+        names.iter().filter_map(|name| name.strip_prefix(Self::PREFIX))
+    }
+}
+
+/// The page draws these at random, for letters, files and editors.
+pub fn check_id(id: &str) -> Result<u128> {
+    let is_sound = id.len() == 32 && id.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+    let number = u128::from_str_radix(id, 16).ok().filter(|_| is_sound);
+    number.ok_or_else(|| Error::bad_request("the id of a letter or a file is 32 hexadecimal digits"))
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Letter {
+    pub to: Vec<String>,
+    pub subject: String,
+    pub text: String,
+    pub channel: Option<String>,
+    pub urgent: bool,
+    /// It goes as bulk mail unless it is urgent, and passes over an office for which the outbox has no room.
+    pub bulletin: bool,
+    pub files: Vec<File>,
+    /// The failed letter that this one sends again.
+    pub replaces: Option<String>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct File {
+    pub id: String,
+    pub name: Option<String>,
+    #[serde(rename = "type")]
+    pub content_type: Option<String>,
+    pub bytes: u64,
+}
+
+impl File {
+    pub fn chunks(&self) -> u64 {
+        self.bytes.div_ceil(CHUNK)
+    }
+}
+
+/// Tells one state of a draft from another. An editor is one tab's hold on the draft.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub editor: String,
+    pub count: u64,
+}
+
+/// A draft, or the copy of a sent letter.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stored {
+    /// The name of the token that wrote it. `None` for the file `token`.
+    pub owner: Option<String>,
+    pub letter: Letter,
+    pub version: Version,
+    pub saved_at_ms: u64,
+}
+
+impl Document for Stored {
+    const PREFIX: &str = "letter/";
+}
+
+impl Stored {
+    /// One owner's letters may share a file, so that sending one again copies nothing.
+    pub fn file_prefix(&self, file: &File) -> String {
+        format!("{FILE_PREFIX}{}/{}/", self.owner.as_deref().unwrap_or_default(), file.id)
+    }
+
+    pub fn chunk(&self, office: &Handle, file: &File, index: u64) -> Result<Option<Vec<u8>>> {
+        Ok(office.reader().document(&format!("{}{index}", self.file_prefix(file)))?)
+    }
+
+    /// Chunks are stored in order, so a file that has one has all before it.
+    pub fn has_chunks(&self, office: &Handle, file: &File, count: u64) -> Result<bool> {
+        Ok(count == 0 || self.chunk(office, file, count - 1)?.is_some())
+    }
+}
+
+/// Makes a draft a sent letter. It is written before the first message is accepted, and outlives an erased copy.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Dispatch {
+    pub at_ms: u64,
+    /// Those accepted so far: each part or piece in turn, for each recipient in turn.
+    /// `None` where a bulletin passed an office over.
+    pub messages: Vec<Option<MessageId>>,
+    pub total: usize,
+}
+
+impl Document for Dispatch {
+    const PREFIX: &str = "dispatch/";
+}
+
+impl Dispatch {
+    pub fn is_complete(&self) -> bool {
+        self.messages.len() == self.total
+    }
+}

@@ -1,0 +1,42 @@
+//! What staff have done with an item. Each mark covers what the item was then, so that what comes later is seen.
+
+use super::letter::Document;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::MessageId;
+
+pub const UNDO_MS: u64 = 3600 * 1000;
+
+/// The inbox order of the item's newest message when it was read.
+#[derive(Serialize, Deserialize)]
+pub struct Read(pub u64);
+
+impl Document for Read {
+    const PREFIX: &str = "read/";
+}
+
+/// How many failures a sent item had when its warning was dismissed, and when that was.
+#[derive(Serialize, Deserialize)]
+pub struct Dismissed(pub u64, pub u64);
+
+impl Document for Dismissed {
+    const PREFIX: &str = "dismissed/";
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Removed {
+    pub at_ms: u64,
+    /// `None` for a letter of this office's.
+    pub newest_order: Option<u64>,
+    /// Those in the inbox, to be collected.
+    pub messages: Vec<MessageId>,
+}
+
+impl Document for Removed {
+    const PREFIX: &str = "removed/";
+}
+
+impl Removed {
+    pub fn due_ms(&self) -> u64 {
+        self.at_ms + UNDO_MS
+    }
+}

@@ -1,0 +1,129 @@
+//! Puts messages of the inbox together into the items that a person sent.
+
+use super::letter::File;
+use super::view::{Attachment, Item};
+use crate::api::Piece;
+use crate::api::error::Result;
+use crate::office::Handle;
+use crate::store::{self, InboxRow};
+use splitmesh_protocol::MessageId;
+use splitmesh_sharing::{Envelope, Priority};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Longer text is offered as a file.
+const LONGEST_TEXT: u32 = 512 << 10;
+
+pub struct Received {
+    pub row: InboxRow,
+    pub envelope: Envelope,
+    piece: Option<Piece>,
+    is_damaged: bool,
+}
+
+impl Received {
+    /// `None` if the message has just been collected.
+    pub fn read(office: &Handle, row: InboxRow) -> Result<Option<Self>> {
+        let (envelope, is_damaged) = match office.reader().envelope(&row) {
+            Err(store::Error::Damaged(_)) => (Some(Envelope::default()), true),
+            envelope => (envelope?, row.message.damaged),
+        };
+        Ok(envelope.map(|envelope| {
+            let piece = Piece::of(envelope.content_type.as_deref(), row.message.body_len);
+            Self { row, envelope, piece, is_damaged }
+        }))
+    }
+
+    /// The sender and the channel are part of it, so that nobody can add to another's letter.
+    pub fn item_id(&self) -> String {
+        let group = match (self.envelope.part, &self.piece) {
+            (Some(part), _) => format!("letter {}", part.letter),
+            (None, Some(piece)) => format!("file {} {}", piece.file, piece.size),
+            (None, None) => return self.row.message.id.to_string(),
+        };
+        let all = format!("{} {group} {:?}", self.row.message.id.from.0, self.row.channel);
+        format!("in-{}", &blake3::hash(all.as_bytes()).to_hex()[..32])
+    }
+
+    pub fn part_index(&self) -> u16 {
+        self.envelope.part.map_or(0, |part| part.index)
+    }
+
+    /// What it says, if it is short text. A letter's files stay files.
+    pub fn text(&mut self, office: &Handle) -> Result<Option<String>> {
+        let Envelope { filename, content_type, part, .. } = &self.envelope;
+        let is_typed_text = content_type.as_ref().is_some_and(|name| name.starts_with("text/")) && part.is_none();
+        if self.piece.is_some() || self.row.message.body_len > LONGEST_TEXT || filename.is_some() && !is_typed_text {
+            return Ok(None);
+        }
+        let body = match office.reader().body(&self.row) {
+            Err(store::Error::Damaged(_)) => {
+                self.is_damaged = true;
+                None
+            }
+            body => body?,
+        };
+        Ok(body.and_then(|bytes| String::from_utf8(bytes).ok()).filter(|text| !text.contains('\0')))
+    }
+
+    fn attachment(&self) -> Attachment {
+        let Self { row, envelope, piece, .. } = self;
+        let content_type = piece.as_ref().map_or(&envelope.content_type, |piece| &piece.content_type).clone();
+        let bytes = piece.as_ref().map_or(row.message.body_len.into(), |piece| piece.size);
+        let file = File { id: row.message.id.to_string(), name: envelope.filename.clone(), content_type, bytes };
+        Attachment { file, whole: false, bytes_here: 0, pieces: Vec::new() }
+    }
+}
+
+/// `None` if all of them have been collected.
+pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
+    let mut messages = Vec::new();
+    for id in ids {
+        let row = office.reader().in_inbox(*id)?;
+        messages.extend(row.map(|row| Received::read(office, row)).transpose()?.flatten());
+    }
+    messages.sort_by_key(|each| (each.part_index(), each.piece.as_ref().map(|piece| piece.index)));
+    let Some(first) = messages.first_mut() else { return Ok(None) };
+    let text = first.text(office)?;
+    let only_text = usize::from(text.is_some() && first.envelope.filename.is_none());
+    let (first, files) = (&messages[0], attachments(&messages[only_text..]));
+    let parts: BTreeSet<_> = messages.iter().map(Received::part_index).collect();
+    let lacks_parts = first.envelope.part.is_some_and(|part| parts.len() < part.count.into());
+    let from = first.row.message.id.from;
+    Ok(Some(Item {
+        offices: vec![office.office_name(from)],
+        subject: first.envelope.subject.clone().unwrap_or_default(),
+        text: text.unwrap_or_default(),
+        bytes: messages.iter().map(|each| u64::from(each.row.message.body_len)).sum(),
+        channel: first.row.channel.clone(),
+        urgent: first.envelope.priority == Priority::Urgent,
+        at_ms: messages.iter().filter_map(|each| each.row.message.received_at_ms).max(),
+        // A stolen office could name a time that no date can show.
+        sent_at_ms: first.row.sent_at_ms.filter(|ms| *ms < 1 << 47),
+        incomplete: lacks_parts || files.iter().any(|file| !file.whole),
+        damaged: messages.iter().any(|each| each.is_damaged),
+        maybe_repeated: first.row.message.in_doubt,
+        sender_revoked: office.roster().office(from).is_some_and(|sender| sender.revoked),
+        files,
+        ..Item::default()
+    }))
+}
+
+/// The pieces of each file come in order.
+fn attachments(messages: &[Received]) -> Vec<Attachment> {
+    let (mut files, mut places, mut seen) = (Vec::<Attachment>::new(), BTreeMap::new(), BTreeSet::new());
+    for message in messages {
+        let place = match &message.piece {
+            Some(piece) if !seen.insert((piece.file, piece.size, piece.index)) => continue,
+            Some(piece) => *places.entry((piece.file, piece.size)).or_insert(files.len()),
+            None => files.len(),
+        };
+        if place == files.len() {
+            files.push(message.attachment());
+        }
+        let attachment = &mut files[place];
+        attachment.bytes_here += u64::from(message.row.message.body_len);
+        attachment.whole = attachment.bytes_here == attachment.file.bytes;
+        attachment.pieces.push(format!("inbox/{}", message.row.message.id));
+    }
+    files
+}

@@ -1,0 +1,227 @@
+//! Turns a draft into messages, once however often it is asked.
+
+use super::letter::{CHUNK, Dispatch, Document, File, Stored, Version, check_id, now_ms};
+use super::marks::Removed;
+use super::state::{Mail, MailApp, Named, conflict, to_the_end};
+use crate::api::Piece;
+use crate::api::access::Access;
+use crate::api::error::{Error, Result};
+use crate::api::send::{Options, blank_draft, check_can_send};
+use crate::api::types::Code;
+use crate::api::{bulletins, params};
+use crate::store::retry_key;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use splitmesh_protocol::store::{Admission, Draft};
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{MAX_BODY, Part, Priority};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A letter that comes to no more than this is accepted in one commit, all or none. Its recipients share each body.
+const BATCH_BYTES: u64 = 32 << 20;
+const BATCH_MESSAGES: usize = 10_000;
+const MOST_MESSAGES: usize = 50_000;
+
+/// What one message to each recipient carries: the text, a file, or a piece of a file.
+struct Slice<'a> {
+    part: u16,
+    file: Option<&'a File>,
+    content_type: Option<String>,
+    bytes: Range<u64>,
+}
+
+impl Slice<'_> {
+    fn len(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+}
+
+/// A letter, cut into messages.
+struct Plan<'a> {
+    id: &'a str,
+    stored: &'a Stored,
+    slices: Vec<Slice<'a>>,
+}
+
+impl<'a> Plan<'a> {
+    fn new(id: &'a str, stored: &'a Stored) -> Result<Self> {
+        let (letter, mut slices) = (&stored.letter, Vec::new());
+        if !letter.text.is_empty() || letter.files.is_empty() {
+            let (content_type, bytes) = (Some("text/plain; charset=utf-8".into()), 0..letter.text.len() as u64);
+            slices.push(Slice { part: 0, file: None, content_type, bytes });
+        }
+        for (part, file) in (slices.len() as u16..).zip(&letter.files) {
+            let (content_type, size) = (file.content_type.clone(), file.bytes);
+            if size <= MAX_BODY as u64 {
+                slices.push(Slice { part, file: Some(file), content_type, bytes: 0..size });
+                continue;
+            }
+            // A file that is sent again must not be joined with the pieces of its first try.
+            let first = Piece { file: check_id(id)? ^ check_id(&file.id)?, index: 0, size, content_type };
+            slices.extend((0..first.count()).map(|index| {
+                let (piece, start) = (Piece { index, ..first.clone() }, u64::from(index) * Piece::LEN);
+                Slice {
+                    part,
+                    file: Some(file),
+                    content_type: Some(piece.to_string()),
+                    bytes: start..start + piece.bytes(),
+                }
+            }));
+        }
+        Ok(Self { id, stored, slices })
+    }
+
+    fn total(&self) -> usize {
+        self.slices.len() * self.stored.letter.to.len()
+    }
+
+    fn check(&self, mail: &Mail, access: &Access) -> Result<()> {
+        if self.total() == 0 {
+            return Err(Error::bad_request("a letter needs a recipient"));
+        }
+        if self.total() > MOST_MESSAGES {
+            return Err(Error::new(Code::TooLarge, format!("a letter may come to {MOST_MESSAGES} messages at most")));
+        }
+        for file in &self.stored.letter.files {
+            self.stored.has_chunks(&mail.api.office, file, file.chunks())?.then_some(()).ok_or_else(not_whole)?;
+        }
+        self.recipients(mail)?;
+        self.slices.iter().try_for_each(|slice| self.blank(mail, access, slice).map(drop))
+    }
+
+    fn recipients(&self, mail: &Mail) -> Result<Vec<OfficeId>> {
+        let offices =
+            self.stored.letter.to.iter().map(|name| params::office(&mail.api, name)).collect::<Result<Vec<_>>>()?;
+        let is_each_once = BTreeSet::from_iter(&offices).len() == offices.len();
+        is_each_once.then_some(offices).ok_or_else(|| Error::bad_request("an office is named twice"))
+    }
+
+    fn blank(&self, mail: &Mail, access: &Access, slice: &Slice) -> Result<Draft> {
+        let letter = &self.stored.letter;
+        let options = Options {
+            to: letter.to.first().cloned(),
+            filename: slice.file.and_then(|file| file.name.clone()),
+            content_type: slice.content_type.clone(),
+            subject: Some(letter.subject.trim().to_owned()).filter(|subject| !subject.is_empty()),
+            channel: letter.channel.clone(),
+            priority: letter.urgent.then_some(Priority::Urgent).or(letter.bulletin.then_some(Priority::Bulk)),
+            ..Options::default()
+        };
+        let mut draft = blank_draft(&mail.api, access, options)?;
+        let part = Part {
+            letter: check_id(self.id)? as u64,
+            index: slice.part,
+            count: self.slices.last().map_or(0, |last| last.part + 1),
+        };
+        draft.content.envelope.part = Some(part).filter(|part| part.count > 1);
+        Ok(draft)
+    }
+
+    fn body(&self, mail: &Mail, slice: &Slice) -> Result<Bytes> {
+        let Some(file) = slice.file else { return Ok(self.stored.letter.text.clone().into()) };
+        let mut body = Vec::with_capacity(slice.len() as usize);
+        for index in slice.bytes.start / CHUNK..slice.bytes.end.div_ceil(CHUNK) {
+            body.extend(self.stored.chunk(&mail.api.office, file, index)?.ok_or_else(not_whole)?);
+        }
+        (body.len() as u64 == slice.len()).then(|| body.into()).ok_or_else(not_whole)
+    }
+
+    /// The slices from `first` on that fit in one commit, and their bytes.
+    fn batch(&self, first: usize) -> (Range<usize>, u64) {
+        let (mut numbers, mut bytes) = (first..first, 0);
+        for slice in self.slices[first..].iter().take((BATCH_MESSAGES / self.stored.letter.to.len()).max(1)) {
+            if bytes + slice.len() > BATCH_BYTES {
+                break;
+            }
+            (numbers.end, bytes) = (numbers.end + 1, bytes + slice.len());
+        }
+        (numbers, bytes)
+    }
+
+    async fn accept_batch(&self, mail: &Mail, access: &Access, dispatch: &mut Dispatch) -> Result<()> {
+        let recipients = self.recipients(mail)?;
+        let (numbers, bytes) = self.batch(dispatch.messages.len() / recipients.len());
+        let (memory, mut drafts) = (mail.api.uploads.reserve(bytes as usize).await?, Vec::new());
+        for number in numbers {
+            let mut blank = self.blank(mail, access, &self.slices[number])?;
+            blank.content.body = self.body(mail, &self.slices[number])?;
+            // A letter no longer changes once it is dispatched, so the keys need not cover its bytes.
+            let key = |to: OfficeId| {
+                retry_key(&access.own_key(format!("letter:{}:{number}:{}", self.id, to.0).as_bytes()), &[])
+            };
+            drafts.extend(recipients.iter().map(|&to| Draft { to, retry: Some(key(to)), ..blank.clone() }));
+            tokio::task::yield_now().await;
+        }
+        let addressees: Vec<_> = drafts.iter().map(|draft| draft.to).collect();
+        let admissions = if self.stored.letter.bulletin {
+            bulletins::accept_where_room(&mail.api, drafts, memory).await?.0
+        } else {
+            check_can_send(&mail.api)?;
+            mail.api
+                .office
+                .accept(drafts, memory)
+                .await?
+                .map_err(|failure| Error::refused(failure, &mail.api.office))?
+        };
+        let mut ids = admissions.iter().map(Admission::id).peekable();
+        dispatch.messages.extend(addressees.into_iter().map(|to| ids.next_if(|id| id.to == to)));
+        Ok(())
+    }
+}
+
+fn not_whole() -> Error {
+    Error::bad_request("one of the letter's files has not been uploaded whole")
+}
+
+pub async fn send(State(mail): MailApp, access: Access, Named(id): Named<String>, body: Body) -> Result<StatusCode> {
+    let version: Version = mail.read_json(body).await?;
+    to_the_end(async move {
+        let writing = mail.writing.lock().await;
+        let stored =
+            Some(mail.own_letter(&access, &id)?).filter(|stored| stored.version == version).ok_or_else(conflict)?;
+        let (plan, earlier) = (Plan::new(&id, &stored)?, Dispatch::load(&mail.api.office, &id)?);
+        if earlier.is_none() {
+            plan.check(&mail, &access)?;
+        }
+        if !mail.accepting.lock().insert(id.clone()) {
+            return Err(Error::new(Code::Busy, "this letter is being accepted: ask again"));
+        }
+        let outcome = dispatch(&mail, &access, &plan, earlier, writing).await;
+        mail.accepting.lock().remove(&id);
+        mail.letter_changed(&id).await?;
+        outcome.map(|()| StatusCode::NO_CONTENT)
+    })
+    .await
+}
+
+async fn dispatch(
+    mail: &Arc<Mail>,
+    access: &Access,
+    plan: &Plan<'_>,
+    earlier: Option<Dispatch>,
+    writing: tokio::sync::MutexGuard<'_, ()>,
+) -> Result<()> {
+    let (id, is_first_try) = (plan.id, earlier.is_none());
+    let mut dispatch = earlier.unwrap_or(Dispatch { at_ms: now_ms(), messages: Vec::new(), total: plan.total() });
+    if is_first_try {
+        mail.write_letter(id, vec![dispatch.put(id), Removed::delete(id)]).await?;
+    }
+    drop(writing);
+    while !dispatch.is_complete() {
+        if let Err(error) = plan.accept_batch(mail, access, &mut dispatch).await {
+            let is_refusal = !matches!(error.error, Code::Busy | Code::OutcomeUnknown | Code::Internal);
+            if is_refusal && is_first_try && dispatch.messages.is_empty() {
+                mail.write(vec![Dispatch::delete(id)]).await?;
+            }
+            return Err(error);
+        }
+        // If this is lost, the idempotency keys give the same messages to the next try.
+        let recorded = mail.write(vec![dispatch.put(id)]).await;
+        recorded.map_err(|error| Error::new(Code::Busy, format!("the letter's progress was not recorded: {error}")))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! Shows drafts and sent mail, with what has become of it.
+
+use super::letter::{Dispatch, Document, KEEP_SENT_MS, Stored};
+use super::state::Mail;
+use super::view::{Attachment, Delivery, Item, Kind};
+use crate::api::access::Access;
+use crate::api::error::Result;
+use crate::api::messages::views;
+use crate::api::types::{Message, State};
+use crate::office::Handle;
+use crate::store::SentRow;
+use splitmesh_protocol::MessageId;
+use splitmesh_sharing::Priority;
+use std::collections::BTreeSet;
+
+const PAGE: usize = 500;
+/// More recipients than this are shown in groups.
+const LISTED_SINGLY: usize = 8;
+
+/// An item whose deliveries still need the protocol's word on what is moving.
+pub struct Unfinished {
+    pub item: Item,
+    recipients: Vec<Recipient>,
+}
+
+#[derive(Clone, Default)]
+struct Recipient {
+    /// Its messages, less some that have been collected.
+    rows: Vec<SentRow>,
+    /// The state and reason to show if not all its messages are accepted.
+    shortfall: Option<(&'static str, Option<&'static str>)>,
+}
+
+impl From<Item> for Unfinished {
+    fn from(item: Item) -> Self {
+        Self { item, recipients: Vec::new() }
+    }
+}
+
+pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
+    let Some(row) = id.parse().ok().map(|id| office.reader().sent(id)).transpose()?.flatten() else { return Ok(None) };
+    let envelope = office.reader().sent_envelope(&row).unwrap_or_default();
+    let item = Item {
+        kind: Kind::SentByProgram,
+        offices: vec![office.office_name(row.id.to)],
+        subject: envelope.subject.or(envelope.filename).unwrap_or_default(),
+        bytes: row.bytes().into(),
+        channel: row.channel.clone(),
+        urgent: row.priority == Priority::Urgent,
+        at_ms: Some(row.accepted_at * 1000),
+        sent_at_ms: Some(row.accepted_at * 1000),
+        ..Item::default()
+    };
+    Ok(Some(Unfinished { item, recipients: vec![Recipient { rows: vec![row], shortfall: None }] }))
+}
+
+pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -> Result<Option<Unfinished>> {
+    // Asked first, since a letter that is not being accepted has its last record already.
+    let (office, is_accepting) = (&mail.api.office, mail.accepting.lock().contains(id));
+    let Some(stored) = Stored::load(office, id)? else { return Ok(None) };
+    let (letter, dispatch) = (&stored.letter, Dispatch::load(office, id)?);
+    let sent_at_ms = dispatch.as_ref().map(|dispatch| dispatch.at_ms);
+    let mut item = Item {
+        kind: Kind::SentByProgram,
+        offices: letter.to.clone(),
+        bytes: letter.text.len() as u64 + letter.files.iter().map(|file| file.bytes).sum::<u64>(),
+        channel: letter.channel.clone(),
+        urgent: letter.urgent,
+        bulletin: letter.bulletin,
+        at_ms: sent_at_ms.or(Some(stored.saved_at_ms)),
+        sent_at_ms,
+        erased_at_ms: sent_at_ms.map(|ms| ms + KEEP_SENT_MS),
+        ..Item::default()
+    };
+    if stored.owner.as_deref() == access.name() {
+        item.kind = if dispatch.is_some() { Kind::Sent } else { Kind::Draft };
+        (item.subject, item.text) = (letter.subject.clone(), letter.text.clone());
+        (item.version, item.replaces) = (Some(stored.version.clone()), letter.replaces.clone());
+        for file in &letter.files {
+            let whole = dispatch.is_some() || stored.has_chunks(office, file, file.chunks())?;
+            let pieces = (0..file.chunks()).map(|index| format!("mail/{id}/files/{}/{index}", file.id)).collect();
+            item.files.push(Attachment {
+                file: file.clone(),
+                whole,
+                bytes_here: if whole { file.bytes } else { 0 },
+                pieces,
+            });
+        }
+    }
+    let Some(dispatch) = dispatch else { return Ok(Some(item.into())) };
+    let shortfall = (!dispatch.is_complete()).then_some((if is_accepting { "accepting" } else { "interrupted" }, None));
+    let mut recipients = vec![Recipient { rows: Vec::new(), shortfall }; letter.to.len()];
+    let collected = BTreeSet::from_iter(collected);
+    for (number, id) in dispatch.messages.iter().enumerate() {
+        let recipient = &mut recipients[number % letter.to.len()];
+        match id {
+            None => recipient.shortfall = Some(("failed", Some("passed_over"))),
+            // The first is read in any case, for its exposure.
+            Some(id) if number > 0 && collected.contains(id) => {}
+            Some(id) => match office.reader().sent(*id)? {
+                Some(row) => recipient.rows.push(row),
+                None => recipient.shortfall = Some(("unknown", None)),
+            },
+        }
+    }
+    Ok(Some(Unfinished { item, recipients }))
+}
+
+fn is_lost(message: &Message) -> bool {
+    message.state == State::Delivered && message.reason.is_some()
+}
+
+/// Lower is worse. A letter is moving while any of its messages is.
+fn rank(message: &Message) -> u8 {
+    match message.state {
+        State::Failed if !message.maybe_delivered => 0,
+        _ if is_lost(message) => 1,
+        State::Failed => 2,
+        State::Overdue => 3,
+        State::Sending => 4,
+        State::Delivered => 6,
+        State::Collected => 7,
+        _ => 5,
+    }
+}
+
+impl Unfinished {
+    pub async fn finish(self, mail: &Mail) -> Result<Item> {
+        let Self { mut item, recipients } = self;
+        let rows: Vec<_> = recipients.iter().flat_map(|recipient| recipient.rows.iter().cloned()).collect();
+        let mut all = Vec::with_capacity(rows.len());
+        for page in rows.chunks(PAGE) {
+            all.extend(views(&mail.api, page).await?);
+            tokio::task::yield_now().await;
+        }
+        item.exposure = all.iter().find_map(|message| message.exposure.clone());
+        let mut all = all.as_slice();
+        for (to, recipient) in item.offices.iter().zip(&recipients) {
+            let own = all.split_off(..recipient.rows.len()).unwrap_or_default();
+            let new = delivery(own, recipient.shortfall, item.bytes);
+            let is_alike = |old: &Delivery| {
+                (&old.state, &old.reason, old.maybe_delivered) == (&new.state, &new.reason, new.maybe_delivered)
+            };
+            let place = item.deliveries.iter().position(is_alike).filter(|_| recipients.len() > LISTED_SINGLY);
+            match place {
+                Some(place) => item.deliveries[place].to.push(to.clone()),
+                None => item.deliveries.push(Delivery { to: vec![to.clone()], ..new }),
+            }
+        }
+        Ok(item)
+    }
+}
+
+fn delivery(messages: &[Message], shortfall: Option<(&str, Option<&str>)>, bytes: u64) -> Delivery {
+    let to_come: u64 = messages.iter().filter(|each| !each.has_arrived()).map(|each| u64::from(each.bytes)).sum();
+    let (state, reason, maybe_delivered) = match (shortfall, messages.iter().min_by_key(|each| rank(each))) {
+        (Some((state, reason)), _) => (state.to_owned(), reason.map(str::to_owned), false),
+        (None, Some(worst)) => (worst.state.to_string(), worst.reason.clone(), worst.maybe_delivered),
+        (None, None) => (State::Collected.to_string(), None, false),
+    };
+    let bytes_arrived = if shortfall.is_some() { 0 } else { bytes.saturating_sub(to_come) };
+    Delivery { to: Vec::new(), state, reason, maybe_delivered, bytes_arrived }
+}

@@ -1,0 +1,138 @@
+//! Erases what is due: removed items, old sent copies, and the files and marks that nothing needs.
+
+use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, now_ms};
+use super::marks::{Dismissed, Read, Removed, UNDO_MS};
+use super::received::Received;
+use super::state::Mail;
+use crate::api::error::{Error, Result};
+use crate::api::types::Code;
+use crate::office::Handle;
+use crate::store::{DocumentEdit, InboxFilter};
+use splitmesh_protocol::MessageId;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_secs(60);
+const IDLE_INDEX: Duration = Duration::from_secs(600);
+const BATCH: usize = 256;
+
+pub async fn run(mail: Arc<Mail>) {
+    let mut next_ms = 0;
+    loop {
+        // The second test notices a clock that has been set back.
+        if now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms {
+            next_ms = sweep(&mail).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot erase removed mail and old sent copies; will try again");
+                0
+            });
+        }
+        if let Some(mut catalog) = mail.catalog.try_lock() {
+            catalog.take_if(|catalog| catalog.last_used.elapsed() > IDLE_INDEX);
+        }
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+#[derive(Default)]
+struct Due {
+    items: Vec<String>,
+    messages: Vec<MessageId>,
+    documents: Vec<DocumentEdit>,
+    next_ms: u64,
+}
+
+/// Returns when to sweep again.
+async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
+    let _writing = mail.writing.lock().await;
+    let due = mail.aside(|_, office| find_due(office)).await?;
+    if !due.items.is_empty() {
+        erase(mail, due.items, due.messages).await?;
+    }
+    if !due.documents.is_empty() {
+        mail.write(due.documents).await?;
+    }
+    erase_unused_files(mail).await?;
+    Ok(due.next_ms)
+}
+
+/// A damaged document is passed over, so that it does not keep the others from being erased.
+fn each<'a, D: Document>(office: &'a Handle, names: &'a [String]) -> impl Iterator<Item = Result<(&'a str, D)>> {
+    let loaded = D::ids(names).filter_map(|id| Some(D::load(office, id).transpose()?.map(|document| (id, document))));
+    loaded.filter(|loaded| !loaded.as_ref().is_err_and(|error| error.error == Code::Corrupt))
+}
+
+fn find_due(office: &Handle) -> Result<Due> {
+    let (names, now) = (office.reader().document_names("")?, now_ms());
+    let mut due = Due { next_ms: now + UNDO_MS, ..Due::default() };
+    for found in each::<Removed>(office, &names) {
+        let (id, mark) = found?;
+        if mark.due_ms() > now {
+            due.next_ms = due.next_ms.min(mark.due_ms());
+        } else if has_grown(office, id, &mark)? {
+            due.documents.push(Removed::delete(id));
+        } else {
+            due.items.push(id.to_owned());
+            due.messages.extend(mark.messages);
+        }
+    }
+    for found in each::<Dispatch>(office, &names) {
+        let (id, dispatch) = found?;
+        if dispatch.at_ms + KEEP_SENT_MS <= now {
+            due.items.push(id.to_owned());
+            due.documents.push(Dispatch::delete(id));
+        }
+    }
+    for found in each::<Dismissed>(office, &names) {
+        let (id, Dismissed(_, at_s)) = found?;
+        due.documents.extend((at_s * 1000 + KEEP_SENT_MS <= now).then(|| Dismissed::delete(id)));
+    }
+    for found in each::<Read>(office, &names) {
+        let (id, Read(order)) = found?;
+        let next = office.reader().list_inbox(InboxFilter { after: Some(order - 1), ..Default::default() }, 1)?;
+        due.documents.extend(next.iter().all(|row| row.message.order != order).then(|| Read::delete(id)));
+    }
+    Ok(due)
+}
+
+/// An item of which more has arrived since its removal is back in the inbox.
+fn has_grown(office: &Handle, id: &str, mark: &Removed) -> Result<bool> {
+    let Some(first) = mark.messages.first().filter(|first| first.to_string() != id) else { return Ok(false) };
+    let mut filter = InboxFilter { from: Some(first.from), after: mark.newest_order, ..Default::default() };
+    loop {
+        let rows = office.reader().list_inbox(filter, BATCH)?;
+        let Some(last) = rows.last() else { return Ok(false) };
+        filter.after = Some(last.message.order);
+        for row in rows {
+            if Received::read(office, row)?.is_some_and(|message| message.item_id() == id) {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+/// Collects the messages and deletes the items' documents, neither of which needs free disk.
+pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId>) -> Result<()> {
+    let office = &mail.api.office;
+    if !messages.is_empty() {
+        office.collect(messages).await?.map_err(|refusal| Error::refused(refusal, office))?;
+        mail.api.leases.collected.send_replace(());
+    }
+    let deletions = [Stored::delete, Read::delete, Dismissed::delete, Removed::delete];
+    mail.write(items.iter().flat_map(|id| deletions.map(|delete| delete(id))).collect()).await?;
+    mail.tell_catalog(move |catalog, _| Ok(items.iter().try_for_each(|id| catalog.index.forget(id))?)).await
+}
+
+pub async fn erase_unused_files(mail: &Arc<Mail>) -> Result<()> {
+    let find = |_: &Mail, office: &Handle| {
+        let (mut names, mut used) = (office.reader().document_names("")?, BTreeSet::new());
+        for found in each::<Stored>(office, &names) {
+            let (_, stored) = found?;
+            used.extend(stored.letter.files.iter().map(|file| stored.file_prefix(file)));
+        }
+        names.retain(|name| name.starts_with(FILE_PREFIX) && !used.contains(name.trim_end_matches(char::is_numeric)));
+        Ok(names)
+    };
+    let unused = mail.aside(find).await?;
+    if unused.is_empty() { Ok(()) } else { mail.write(unused.into_iter().map(|name| (name, None)).collect()).await }
+}

@@ -1,0 +1,328 @@
+// The form for writing, and what happens after Send.
+
+/** @import { Access, FileEntry, Item, Letter } from "./api.js" */
+/** @import { Snapshot } from "./draft.js" */
+import { markRead, remove } from "./actions.js";
+import * as api from "./api.js";
+import { persist, randomId, Refusal } from "./connection.js";
+import { button, byId, el, progressBar, redraw, say } from "./dom.js";
+import { Conflict, Draft, unfinished } from "./draft.js";
+import { fetchFile, fileName } from "./files.js";
+import { listOf, longDate, plainName, size, someOf, words } from "./language.js";
+import { openFolder } from "./list.js";
+import { announce, dismiss, explain, notify } from "./notices.js";
+import { drawRecipients, hasUnchosenText, setOffices, setRecipients } from "./recipients.js";
+import { current, go, refresh } from "./route.js";
+
+/** @type {Letter} */
+const BLANK = {
+  to: [],
+  subject: "",
+  text: "",
+  channel: null,
+  urgent: false,
+  bulletin: false,
+  files: [],
+  replaces: null,
+};
+
+const form = byId("compose", HTMLFormElement);
+const to = byId("to", HTMLInputElement);
+const subject = byId("subject", HTMLInputElement);
+const text = byId("text", HTMLTextAreaElement);
+const urgent = byId("urgent", HTMLInputElement);
+const channel = byId("channel", HTMLInputElement);
+const picker = byId("picker", HTMLInputElement);
+
+let draft = new Draft(BLANK);
+/** @type {Access | null} */
+let access = null;
+/** What stops the letter from being sent, once Send has been pressed. @type {(() => string) | null} */
+let complaint = null;
+
+/** @param {Access | null} rights */
+export function setAccess(rights) {
+  access = rights;
+}
+
+/** A letter on a channel that the token opens. */
+function blank() {
+  return { ...BLANK, channel: access?.channels?.includes("default") ? null : (access?.channels?.[0] ?? null) };
+}
+
+/** @param {string} field */
+function byteLength(field) {
+  return new Blob([field]).size;
+}
+
+/** @param {Item} item */
+function letterOf({ offices, subject, text, channel, urgent, bulletin, files, replaces }) {
+  const entries = files.map(({ id, name, type, bytes }) => ({ id, name, type, bytes }));
+  return { to: offices, subject, text, channel, urgent, bulletin, files: entries, replaces };
+}
+
+/** @param {Draft} next */
+function load(next) {
+  [draft, complaint] = [next, null];
+  const { letter } = next;
+  [subject.value, text.value, channel.value] = [letter.subject, letter.text, letter.channel ?? ""];
+  urgent.checked = letter.urgent;
+  setRecipients(letter, (choice) => next.edit(choice));
+  next.addEventListener("change", drawForm);
+  next.addEventListener("fork", onFork);
+  drawForm();
+}
+
+/** @param {Event} event */
+function onFork({ target }) {
+  if (target !== draft || current().view !== "write") return;
+  go("write", draft.id, { replace: true });
+  notify("fork", "problem", words.forked);
+}
+
+/** @param {Partial<Letter>} letter */
+export function write(letter = {}) {
+  closeForm();
+  load(new Draft({ ...blank(), ...letter }));
+  go("write", draft.id);
+  if (Object.keys(letter).length > 0) draft.edit({});
+}
+
+/** @param {Item} item */
+function quotation({ offices, kind, sent_at_ms, at_ms, text }) {
+  const author = kind === "received" ? listOf(offices) : (access?.office ?? "");
+  return text && `\n\n${words.wrote(author, longDate(sent_at_ms ?? at_ms ?? 0))}\n${text.replace(/^/gm, "> ")}`;
+}
+
+/**
+ * @param {string} prefix
+ * @param {Item} item
+ */
+function prefixed(prefix, { subject }) {
+  return !subject || subject.startsWith(prefix) ? subject : `${prefix} ${subject}`;
+}
+
+/** @param {Item} item */
+export function reply(item) {
+  write({ to: item.offices, subject: prefixed("Re:", item), text: quotation(item), channel: item.channel });
+}
+
+/** @param {Item} item */
+export async function forward(item) {
+  const fetched = [];
+  for (const file of item.files.filter(({ whole }) => whole)) {
+    const content = await fetchFile(file);
+    if (!content) return;
+    fetched.push(new File([content], fileName(file), { type: file.type ?? "" }));
+  }
+  write({ subject: prefixed("Fwd:", item), text: quotation(item), channel: item.channel });
+  attach(fetched);
+}
+
+/**
+ * @param {Item} item
+ * @param {string[]} recipients
+ */
+export function sendAgain(item, recipients) {
+  write({ ...letterOf(item), to: recipients, bulletin: item.bulletin && recipients.length > 1, replaces: item.id });
+}
+
+/**
+ * Shows the draft with this id: from this tab if the office is behind, or else from the office.
+ * @param {string | null} id
+ */
+export async function openDraft(id) {
+  persist(api.offices).then(
+    (offices) => setOffices(offices, access?.office ?? ""),
+    (error) => notify("change", "problem", explain(error)),
+  );
+  if (!id) return go("write", randomId(), { replace: true });
+  const local = id === draft.id ? draft : [...unfinished].find((each) => each.id === id);
+  if (local?.sending) return go("sent", null, { replace: true });
+  if (local && (local === draft || !local.isSaved || local.uploads.size > 0)) {
+    if (local !== draft) load(local);
+  } else if (!(await loadStored(id))) return;
+  drawForm();
+  (draft.letter.to.length > 0 ? text : to).focus();
+  if (draft.letter.text.startsWith("\n")) text.setSelectionRange(0, 0);
+}
+
+/** @param {string} id */
+async function loadStored(id) {
+  form.inert = true;
+  const item = await persist(() => api.item(id)).catch((error) => {
+    if (!(error instanceof Refusal && error.code === "unknown_message")) notify("change", "problem", explain(error));
+  });
+  form.inert = false;
+  if (current().id !== id) return false;
+  if (item && (item.kind !== "draft" || item.removed)) {
+    go(item.removed ? "removed" : "sent", id, { replace: true });
+    return false;
+  }
+  const stored = new Draft(item ? letterOf(item) : blank(), id, item?.version);
+  item?.files.forEach((file) => file.whole || stored.partial.set(file.id, file.bytes_here));
+  load(stored);
+  return true;
+}
+
+/** Empties the form. What the office does not have yet goes on being saved. */
+export function closeForm() {
+  const closed = draft;
+  if (closed.version.count === 0) return;
+  load(new Draft(BLANK));
+  saveUnseen(closed);
+}
+
+/**
+ * Saves a draft that is not in the form, where a refusal would go unnoticed.
+ * @param {Draft} unseen
+ */
+function saveUnseen(unseen) {
+  unseen.save().catch((error) => {
+    const open = { label: words.open, run: () => go("write", unseen.id) };
+    notify(`save ${unseen.id}`, "problem", `${words.draftNotSaved} ${explain(error)}`, open);
+  });
+}
+
+/** @param {File[]} files */
+function attach(files) {
+  for (const file of files) {
+    const name = plainName(file.name);
+    if (file.size > api.MAX_FILE_BYTES) notify("attach", "problem", words.fileTooLarge(name, size(api.MAX_FILE_BYTES)));
+    else if (byteLength(file.name) > api.MAX_FIELD_BYTES) notify("attach", "problem", words.nameTooLong);
+    else draft.attach(file);
+  }
+}
+
+/** @param {FileEntry} file */
+function fileRow({ id, name, bytes }) {
+  const shown = plainName(name ?? "");
+  const done = draft.partial.get(id);
+  const drop = button(id, "×", () => draft.detach(id), "quiet");
+  drop.ariaLabel = words.leaveOut(shown);
+  return el(
+    "li",
+    "",
+    el("span", "name", el("bdi", "", shown), el("span", "hint", size(bytes))),
+    done !== undefined && (draft.uploads.has(id) ? progressBar(shown, done, bytes) : el("span", "bad", words.cutShort)),
+    drop,
+  );
+}
+
+/** @returns {[HTMLElement, string] | undefined} The field that needs attention, and why. */
+function mistake() {
+  const { letter, partial, uploads } = draft;
+  if (letter.to.length === 0 || hasUnchosenText()) return [to, words.chooseOffice];
+  if (byteLength(letter.subject) > api.MAX_FIELD_BYTES) return [subject, words.subjectTooLong];
+  if (byteLength(letter.text) > api.MAX_TEXT_BYTES) return [text, words.textTooLong];
+  if (!letter.text.trim() && !letter.subject.trim() && letter.files.length === 0) return [text, words.writeSomething];
+  if ([...partial.keys()].some((id) => !uploads.has(id))) return [text, words.refusals.file_incomplete];
+  return undefined;
+}
+
+/** @param {unknown} error */
+function reason(error) {
+  if (error instanceof Conflict) return words.forked;
+  return error instanceof DOMException ? words.fileUnreadable : explain(error);
+}
+
+export function drawForm() {
+  const { letter, partial, uploads, problem } = draft;
+  const files = byId("attached", HTMLElement);
+  redraw(files, [letter.files, [...partial], uploads.size], () => letter.files.map(fileRow));
+  const channels = access?.channels ?? [];
+  redraw(byId("channels", HTMLElement), channels, () => channels.map((name) => el("option", "", name)));
+  drawRecipients();
+  say(byId("draft-problem", HTMLElement), complaint?.() || (problem ? reason(problem) : ""));
+  say(
+    byId("draft-state", HTMLElement),
+    draft.isSaved ? words.draftSaved : draft.version.count ? words.notSavedYet : "",
+  );
+}
+
+/** @param {Draft} outgoing */
+async function send(outgoing) {
+  const names = someOf(outgoing.letter.to);
+  const topic = `send ${outgoing.id}`;
+  const label = words.sendingTo(names);
+  const total = outgoing.letter.files.reduce((sum, { bytes }) => sum + bytes, 0);
+  const bar = progressBar(label, 0, total);
+  const advance = () => {
+    bar.value = outgoing.letter.files.reduce((sum, { id, bytes }) => sum + (outgoing.partial.get(id) ?? bytes), 0);
+  };
+  outgoing.addEventListener("change", advance);
+  notify(topic, "working", label, outgoing.uploads.size > 0 ? bar : undefined);
+  try {
+    await outgoing.send();
+    dismiss(topic);
+    if (outgoing.letter.replaces) markRead([outgoing.letter.replaces], true);
+    if (current().view === "sent") openFolder("sent");
+    announce(words.accepted, { label: words.open, run: () => go("sent", outgoing.id) });
+  } catch (error) {
+    const open = { label: words.open, run: () => go("write", outgoing.id) };
+    const stored = await api.item(outgoing.id).catch(() => null);
+    const what = stored?.kind === "sent" ? words.states.interrupted[1] : words.notSent(names);
+    notify(topic, "problem", `${what} ${reason(error)}`, open);
+  }
+  refresh();
+}
+
+function submit() {
+  complaint = () => mistake()?.[1] ?? "";
+  drawForm();
+  const field = mistake()?.[0];
+  if (field) return field.focus();
+  send(draft);
+  load(new Draft(BLANK));
+  openFolder("sent");
+  go("sent", null, { replace: true });
+}
+
+/** Takes up what a reload interrupted. */
+export function recoverUnfinished() {
+  /** @type {Snapshot[]} */
+  const snapshots = JSON.parse(sessionStorage.getItem("unfinished") ?? "[]");
+  sessionStorage.removeItem("unfinished");
+  for (const snapshot of snapshots) {
+    const revived = Draft.revive(snapshot);
+    if (snapshot.sending) send(revived);
+    else saveUnseen(revived);
+  }
+}
+
+// Words stay in the browser only from one load of the page to the next, and only those that the office lacks.
+addEventListener("pagehide", () => {
+  if (unfinished.size === 0) return;
+  sessionStorage.setItem("unfinished", JSON.stringify([...unfinished].map((each) => each.snapshot())));
+  for (const each of unfinished) if (!each.isSaved) each.put(true).catch(() => {});
+});
+addEventListener("pageshow", ({ persisted }) => persisted && sessionStorage.removeItem("unfinished"));
+addEventListener("beforeunload", (event) => unfinished.size > 0 && event.preventDefault());
+
+subject.addEventListener("input", () => draft.edit({ subject: subject.value }));
+text.addEventListener("input", () => draft.edit({ text: text.value }));
+urgent.addEventListener("change", () => draft.edit({ urgent: urgent.checked }));
+channel.addEventListener("input", () => draft.edit({ channel: channel.value.trim() || null }));
+byId("attach", HTMLElement).addEventListener("click", () => picker.click());
+picker.addEventListener("change", () => {
+  dismiss("attach");
+  attach([...(picker.files ?? [])]);
+  picker.value = "";
+});
+form.addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
+form.addEventListener("drop", (event) => {
+  if (!event.dataTransfer?.files.length) return;
+  event.preventDefault();
+  attach([...event.dataTransfer.files]);
+});
+// The form has no submit button, so that Enter in a field never sends.
+byId("send", HTMLElement).addEventListener("click", submit);
+form.addEventListener("keydown", (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && submit());
+byId("discard", HTMLElement).addEventListener("click", async () => {
+  const discarded = draft;
+  go("drafts", null, { replace: true });
+  if (discarded.version.count === 0) return;
+  await discarded.save().catch(() => unfinished.delete(discarded));
+  dismiss(`save ${discarded.id}`);
+  if (discarded.saved) remove([discarded.id]);
+});

@@ -1,0 +1,143 @@
+// Requests to the office, and the token that opens it.
+
+const SILENCE_MS = 10_000;
+const RETRY_MS = 1000;
+/** A browser reports no progress on an upload, so its time is allowed for at this rate: 64 kbit/s. */
+const SLOWEST_BYTES_PER_MS = 8;
+
+/** The office gave no whole answer. It may have acted all the same. */
+export class Outage extends Error {}
+/** No token, or not one of this office's. */
+export class Locked extends Error {}
+/** The office answered, and did not act. */
+export class Refusal extends Error {
+  /** @param {{ error: string, message: string }} answer */
+  constructor({ error, message }) {
+    super(message);
+    this.code = error;
+  }
+}
+
+/** @typedef {{ method?: string, body?: Blob, keepalive?: boolean, onBytes?: (count: number) => void }} Options */
+
+/** The token that the listener has proved that it knows, since the last failed request. */
+let proven = "";
+
+/**
+ * Fetches a whole answer, and gives up when nothing comes for a while.
+ * @param {string} url
+ * @param {Options & { headers?: Record<string, string> }} options
+ */
+async function exchange(url, { onBytes, ...options }) {
+  const silence = new AbortController();
+  let timer = setTimeout(() => silence.abort(), SILENCE_MS + (options.body?.size ?? 0) / SLOWEST_BYTES_PER_MS);
+  try {
+    const response = await fetch(url, { ...options, signal: silence.signal, cache: "no-store" });
+    const reader = response.body?.getReader();
+    const chunks = [];
+    for (let chunk; (chunk = (await reader?.read())?.value);) {
+      clearTimeout(timer);
+      timer = setTimeout(() => silence.abort(), SILENCE_MS);
+      chunks.push(chunk);
+      onBytes?.(chunk.length);
+    }
+    return { response, body: new Blob(chunks) };
+  } catch (cause) {
+    proven = "";
+    throw new Outage("no answer", { cause });
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** @param {Uint8Array} bytes */
+function hex(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+export function randomId() {
+  return hex(crypto.getRandomValues(new Uint8Array(16)));
+}
+
+/**
+ * Another program can take the office's port while the office is down, and must not be handed the token.
+ * @param {string} token
+ */
+async function demandProof(token) {
+  const challenge = randomId();
+  const name = /^([^.]+)\./.exec(token)?.[1];
+  const query = new URLSearchParams(name ? { challenge, token: name } : { challenge });
+  const { response } = await exchange(`healthz?${query}`, { method: "HEAD" });
+  if (!response.ok) throw new Outage(`status ${response.status}`);
+  const utf8 = new TextEncoder();
+  const secret = await crypto.subtle.digest("SHA-256", utf8.encode(token));
+  const key = await crypto.subtle.importKey("raw", secret, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const signed = utf8.encode(`${challenge} ${response.headers.get("Splitmesh-Connection")}`);
+  const proof = hex(new Uint8Array(await crypto.subtle.sign("HMAC", key, signed)));
+  if (proof !== response.headers.get("Splitmesh-Proof")) throw new Locked();
+  proven = token;
+}
+
+/**
+ * @param {string} path
+ * @param {Options} options
+ */
+export async function request(path, options = {}, token = sessionStorage.getItem("token")) {
+  if (!token || /[^!-~]/.test(token)) throw new Locked();
+  // Browsers offer no cryptography over plain HTTP to another machine, where the token is open to the network anyway.
+  if (proven !== token && isSecureContext) await demandProof(token);
+  const { response, body } = await exchange(`v1/${path}`, {
+    ...options,
+    headers: { Authorization: `Bearer ${token}` },
+  });
+  if (response.ok) return body;
+  const answer = await new Response(body).json().catch(() => null);
+  if (answer?.error === "unauthorized") throw new Locked();
+  if (typeof answer?.error === "string" && !["busy", "timeout", "outcome_unknown"].includes(answer.error))
+    throw new Refusal(answer);
+  proven = "";
+  throw new Outage(`status ${response.status}`);
+}
+
+/**
+ * Repeats a request that is safe to repeat, until the office answers it.
+ * @template T
+ * @param {() => Promise<T>} attempt
+ * @returns {Promise<T>}
+ */
+export async function persist(attempt) {
+  for (;;) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (!(error instanceof Outage)) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+/** Moves a token out of the address bar, to be tried. */
+export function takeTokenFromLink() {
+  const escaped = /^#token=(.+)/.exec(location.hash)?.[1];
+  if (!escaped) return;
+  const token = escaped.replace(/%([0-9a-f]{2})/gi, (_, code) => String.fromCharCode(parseInt(code, 16)));
+  sessionStorage.setItem("offered token", token);
+  history.replaceState(null, "", location.pathname);
+}
+
+/**
+ * Adopts the token from a link only if it works, so that a wrong link does not replace a good one.
+ * @returns {Promise<"adopted" | "wrong" | "nothing new">}
+ */
+export async function tryOfferedToken() {
+  const token = sessionStorage.getItem("offered token");
+  if (!token) return "nothing new";
+  const works = await request("token", {}, token).catch((error) => {
+    if (!(error instanceof Locked)) throw error;
+  });
+  sessionStorage.removeItem("offered token");
+  if (!works) return "wrong";
+  if (token === sessionStorage.getItem("token")) return "nothing new";
+  sessionStorage.setItem("token", token);
+  return "adopted";
+}

@@ -1,0 +1,175 @@
+// A letter being written. The office stores it as it changes, and sends it from there.
+
+/** @import { FileEntry, Letter, Version } from "./api.js" */
+/** @typedef {{ id: string, letter: Letter, version: Version, saved: Version | null, sending: boolean }} Snapshot */
+import * as api from "./api.js";
+import { persist, randomId, Refusal } from "./connection.js";
+
+const TYPING_PAUSE_MS = 400;
+
+/** Those that hold something which the office does not have yet. @type {Set<Draft>} */
+export const unfinished = new Set();
+
+/** Another tab has changed or sent the draft. */
+export class Conflict extends Error {}
+
+/** @param {unknown} error */
+function isConflict(error) {
+  return error instanceof Refusal && error.code === "draft_conflict";
+}
+
+/** Emits "change" when its saving or its files move on, and "fork" when it takes a new id. */
+export class Draft extends EventTarget {
+  /** Bytes that the office has of each file that it does not have whole. @type {Map<string, number>} */
+  partial = new Map();
+  /** @type {Map<string, Promise<void>>} */
+  uploads = new Map();
+  /** Why the last save or upload was refused. @type {unknown} */
+  problem = null;
+  sending = false;
+  #editor = randomId();
+  /** @type {Promise<void> | null} */
+  #saving = null;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+
+  /**
+   * @param {Letter} letter
+   * @param {Version | null} saved The version that the office has.
+   */
+  constructor(letter, id = randomId(), saved = null) {
+    super();
+    this.letter = letter;
+    this.id = id;
+    this.saved = saved;
+    /** @type {Version} */
+    this.version = saved ?? { editor: this.#editor, count: 0 };
+  }
+
+  /** @param {Snapshot} snapshot */
+  static revive({ id, letter, version, saved }) {
+    const draft = new Draft(letter, id, saved);
+    [draft.version, draft.#editor] = [version, version.editor];
+    if (saved?.editor === version.editor && saved.count === version.count) draft.version = saved;
+    draft.#changed();
+    return draft;
+  }
+
+  /** @returns {Snapshot} */
+  snapshot() {
+    return { id: this.id, letter: this.letter, version: this.version, saved: this.saved, sending: this.sending };
+  }
+
+  get isSaved() {
+    return this.saved === this.version;
+  }
+
+  /** @param {Partial<Letter>} changes */
+  edit(changes) {
+    this.letter = { ...this.letter, ...changes };
+    this.version = { editor: this.#editor, count: this.version.count + 1 };
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.save().catch(() => {}), TYPING_PAUSE_MS);
+    this.#changed();
+  }
+
+  #changed() {
+    const isUntouched = this.version.count === 0;
+    if ((this.isSaved || isUntouched) && this.uploads.size === 0 && !this.sending) unfinished.delete(this);
+    else unfinished.add(this);
+    this.dispatchEvent(new Event("change"));
+  }
+
+  /** One try, which may outlive the page. */
+  async put(keepalive = false) {
+    const { letter, version } = this;
+    await api.saveDraft(this.id, { letter, version, based_on: this.saved }, keepalive);
+    this.saved = version;
+  }
+
+  /** Settles once the office has every word, or has refused them. */
+  save() {
+    this.#saving ??= this.#saveAll().finally(() => {
+      this.#saving = null;
+      this.#changed();
+    });
+    return this.#saving;
+  }
+
+  async #saveAll() {
+    while (!this.isSaved) {
+      try {
+        await persist(() => this.put());
+        this.problem = null;
+      } catch (error) {
+        if (!isConflict(error)) throw (this.problem = error);
+        this.#fork();
+      }
+    }
+  }
+
+  /** Goes on as a new draft, so that neither tab's words are lost. */
+  #fork() {
+    [this.id, this.saved] = [randomId(), null];
+    this.dispatchEvent(new Event("fork"));
+  }
+
+  /** @param {File} file */
+  attach(file) {
+    const entry = { id: randomId(), name: file.name, type: file.type || null, bytes: file.size };
+    this.partial.set(entry.id, 0);
+    this.edit({ files: [...this.letter.files, entry] });
+    const upload = this.#upload(entry, file).catch((error) => void (this.problem = error));
+    this.uploads.set(
+      entry.id,
+      upload.finally(() => (this.uploads.delete(entry.id), this.#changed())),
+    );
+    this.#changed();
+  }
+
+  /** @param {string} id */
+  detach(id) {
+    this.partial.delete(id);
+    this.edit({ files: this.letter.files.filter((file) => file.id !== id) });
+  }
+
+  /**
+   * @param {FileEntry} entry
+   * @param {File} file
+   */
+  async #upload({ id }, file) {
+    await this.save();
+    for (let start = 0; start < file.size && this.partial.has(id); start += api.CHUNK_BYTES) {
+      // Read first: a file that has changed on disk would otherwise look like an outage.
+      const chunk = new Blob([await file.slice(start, start + api.CHUNK_BYTES).arrayBuffer()]);
+      await persist(() => api.putChunk(this.id, id, start / api.CHUNK_BYTES, chunk)).catch((error) => {
+        if (this.partial.has(id)) throw error;
+      });
+      if (this.partial.has(id)) this.partial.set(id, start + chunk.size);
+      this.#changed();
+    }
+    this.partial.delete(id);
+  }
+
+  /** Waits for the files, and sends exactly the words that are here. */
+  async send() {
+    const id = this.id;
+    this.sending = true;
+    this.#changed();
+    try {
+      await Promise.all(this.uploads.values());
+      await this.save();
+      if (this.partial.size > 0 && this.problem) throw this.problem;
+      if (this.id !== id) throw new Conflict();
+      await persist(() => api.send(id, this.version));
+    } catch (error) {
+      if (!isConflict(error)) throw error;
+      this.#fork();
+      await this.save();
+      throw new Conflict();
+    } finally {
+      this.sending = false;
+      this.#changed();
+    }
+  }
+}

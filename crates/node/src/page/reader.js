@@ -1,0 +1,156 @@
+// One open message: received, sent or removed.
+
+/** @import { Attachment, Delivery, Item } from "./api.js" */
+import { askToErase, change, markRead, remove, restore } from "./actions.js";
+import * as api from "./api.js";
+import { forward, reply, sendAgain } from "./compose.js";
+import { button, byId, el, panel, progressBar, redraw } from "./dom.js";
+import { fileName, saveAs, saveFile } from "./files.js";
+import { count, listOf, longDate, size, someOf, words } from "./language.js";
+import { tags, title } from "./list.js";
+import { picture } from "./picture.js";
+import { current, go } from "./route.js";
+import { explanation, hasArrived, hasFailed, stateBadge } from "./states.js";
+
+const reader = byId("reader", HTMLElement);
+
+/** Closes the message and opens no other, so that a second click can fall on nothing. */
+function close() {
+  go(current().view, null, { replace: true });
+}
+
+/**
+ * @param {Item} item
+ * @param {boolean} maySend
+ */
+function actions(item, maySend) {
+  const { id, kind, deliveries, version } = item;
+  if (item.removed) {
+    return [
+      button("restore", words.restore, () => (close(), restore([id])), "primary"),
+      button("erase", words.eraseNow, () => askToErase([id])),
+    ];
+  }
+  const hasCopy = kind !== "sent_by_program";
+  const isInterrupted = deliveries.some(({ state }) => state === "interrupted");
+  const failedFor = deliveries.filter(hasFailed).flatMap(({ to }) => to);
+  const mayCancel = deliveries.some(({ state }) => ["waiting", "sending", "held"].includes(state));
+  const maySendAgain = hasCopy && !isInterrupted && failedFor.length > 0;
+  const resume = () => version && change(() => api.send(id, version));
+  const whenSending = [
+    kind === "received" && button("reply", words.reply, () => reply(item), "primary"),
+    isInterrupted && button("resume", words.sendRest, resume, "primary"),
+    maySendAgain && button("again", words.sendAgain, () => sendAgain(item, failedFor), "primary"),
+    hasCopy && button("forward", words.forward, () => forward(item)),
+    mayCancel && button("cancel", words.cancel, () => change(() => api.cancel(id))),
+  ];
+  return [
+    ...(maySend ? whenSending : []),
+    kind === "received" && button("unread", words.markUnread, () => (close(), markRead([id], false))),
+    item.failed && button("dismiss", words.dismissFailure, () => markRead([id], true)),
+    hasCopy && button("remove", words.remove, () => (close(), remove([id]))),
+  ];
+}
+
+/** @param {Item} item */
+function facts({ kind, offices, at_ms, sent_at_ms }) {
+  const received = kind === "received";
+  const rows = [
+    [received ? words.from : words.to, someOf(offices)],
+    [words.sentAt, sent_at_ms && longDate(sent_at_ms)],
+    [words.receivedAt, received && at_ms && longDate(at_ms)],
+  ];
+  const entries = rows.flatMap(([name, value]) => (value ? [el("dt", "", `${name}`), el("dd", "", `${value}`)] : []));
+  return el("dl", "facts", ...entries);
+}
+
+/** @param {Item} item */
+function warnings({ sender_revoked, maybe_repeated, incomplete, damaged, removed, erased_at_ms }) {
+  const sentences = [
+    sender_revoked && words.senderRevoked,
+    maybe_repeated && words.maybeRepeated,
+    incomplete && words.stillArriving,
+    damaged && words.refusals.corrupt,
+    removed && erased_at_ms !== null && words.erasedAt(longDate(erased_at_ms)),
+  ];
+  return sentences.map((sentence) => sentence && el("p", "warning", sentence));
+}
+
+/** @param {Attachment} file */
+function attachment(file) {
+  const save = button(`save ${file.id}`, words.save, () => saveFile(file));
+  save.ariaLabel = `${words.save} ${fileName(file)}`;
+  return el(
+    "li",
+    "",
+    el("span", "name", el("bdi", "", fileName(file)), el("span", "hint", size(file.bytes))),
+    file.whole ? file.pieces.length > 0 && save : progressBar(fileName(file), file.bytes_here, file.bytes),
+  );
+}
+
+/**
+ * @param {Delivery} delivery
+ * @param {number} bytes
+ */
+function deliveryRow(delivery, bytes) {
+  const { to, state, bytes_arrived } = delivery;
+  const isPartWay = ["sending", "waiting"].includes(state) && bytes_arrived > 0 && to.length === 1;
+  return el(
+    "li",
+    "",
+    el("bdi", "who", someOf(to)),
+    stateBadge([delivery]),
+    el("p", "hint", explanation(delivery)),
+    someOf(to) !== listOf(to) && panel(`${state} ${delivery.reason}`, words.whichOffices, el("p", "", listOf(to))),
+    isPartWay && progressBar(listOf(to), bytes_arrived, bytes),
+  );
+}
+
+/** @param {Item} item */
+function deliveryList({ deliveries, offices, bulletin, bytes }) {
+  const arrived = deliveries.filter(hasArrived).flatMap(({ to }) => to).length;
+  const tally = words.arrivedAt(count(arrived), count(offices.length));
+  const summary = bulletin && el("li", "", el("span", "who", tally), progressBar(tally, arrived, offices.length));
+  return (
+    deliveries.length > 0 && el("ul", "deliveries", summary, ...deliveries.map((each) => deliveryRow(each, bytes)))
+  );
+}
+
+/** @param {Item} item */
+function footnote({ kind, text, removed, erased_at_ms, id }) {
+  if (kind === "sent_by_program") return el("p", "hint", words.noCopy);
+  if (kind === "sent" && !removed && erased_at_ms) return el("p", "hint", words.keptUntil(longDate(erased_at_ms)));
+  return (
+    text &&
+    el(
+      "p",
+      "",
+      button("save text", words.saveText, () => saveAs(text, `${id}.txt`), "quiet"),
+    )
+  );
+}
+
+/**
+ * @param {Item | string} item Or the words to show in its place.
+ * @param {boolean} maySend
+ */
+export function showItem(item, maySend = false) {
+  redraw(reader, [item, maySend], () => {
+    const back = button("back", words.back, close, "back");
+    if (typeof item === "string") return [el("div", "actions", back), el("p", "empty", item)];
+    const { exposure, files } = item;
+    return [
+      el("div", "actions", back, ...actions(item, maySend)),
+      el("h2", "", el("bdi", "", title(item)), ...tags(item)),
+      facts(item),
+      ...warnings(item),
+      deliveryList(item),
+      item.text && Object.assign(el("div", "letter", item.text), { dir: "auto" }),
+      files.length > 0 && el("ul", "files", ...files.map(attachment)),
+      footnote(item),
+      exposure && panel("secrecy", words.secrecy, picture(exposure)),
+    ];
+  });
+}
+
+reader.addEventListener("keydown", (event) => event.key === "Escape" && close());

@@ -1,0 +1,182 @@
+// The To box: finds offices by name or place, and never guesses between two.
+
+/** @import { Office } from "./api.js" */
+/** @typedef {{ to: string[], bulletin: boolean }} Choice */
+/** @typedef {Choice & { label: string, hint: string, folded: string }} Option */
+import { button, byId, el, redraw, say } from "./dom.js";
+import { count, words } from "./language.js";
+
+const MOST_OFFICES = 8;
+const MOST_GROUPS = 2;
+
+const input = byId("to", HTMLInputElement);
+const listbox = byId("matches", HTMLElement);
+
+/** @type {Option[]} */
+let offices = [];
+/** @type {Choice} */
+let chosen = { to: [], bulletin: false };
+/** The option that the arrow keys have reached, if any. */
+let active = -1;
+let isOpen = false;
+/** @type {(choice: Choice) => void} */
+let onChange = () => {};
+
+/**
+ * Ignores letter case, accents, spaces and punctuation.
+ * @param {string} text
+ */
+function fold(text) {
+  return text
+    .normalize("NFKD")
+    .replace(/[^\p{L}\p{N}]|\p{Lm}/gu, "")
+    .toLowerCase();
+}
+
+/**
+ * @param {Office[]} all
+ * @param {string} ownName
+ */
+export function setOffices(all, ownName) {
+  const order = new Intl.Collator(undefined, { numeric: true });
+  offices = all
+    .filter(({ name, revoked }) => name !== ownName && !revoked)
+    .map(({ name, site }) => ({
+      to: [name],
+      bulletin: false,
+      label: name,
+      hint: site,
+      folded: `${fold(name)} ${fold(site)}`,
+    }))
+    .sort((a, b) => order.compare(a.label, b.label));
+  drawRecipients();
+}
+
+/**
+ * @param {Choice} choice
+ * @param {(choice: Choice) => void} listener
+ */
+export function setRecipients({ to, bulletin }, listener) {
+  [chosen, onChange, input.value, active, isOpen] = [{ to, bulletin }, listener, "", -1, false];
+  drawRecipients();
+}
+
+/** Whether the box holds words that are not yet a choice. */
+export function hasUnchosenText() {
+  return input.value.trim() !== "";
+}
+
+/**
+ * Offices that are chosen stay among the matches, or else the same words would come to mean another.
+ * @param {Option[]} options
+ */
+function matching(options) {
+  const terms = input.value.split(/\s+/).map(fold);
+  const found = options.filter(({ folded }) => terms.every((term) => folded.includes(term)));
+  const exact = found.filter(({ folded }) => folded.startsWith(`${terms.join("")} `));
+  return [...new Set([...exact, ...found])];
+}
+
+/**
+ * The audiences of a bulletin: all offices, and those of each site.
+ * @returns {Option[]}
+ */
+function groups() {
+  const sites = [...new Set(offices.map(({ hint }) => hint).filter(Boolean))];
+  const named = [null, ...sites].map((site) => {
+    const label = site === null ? words.allOffices : words.allOfficesAt(site);
+    return { to: [], bulletin: true, label, hint: site ?? "", folded: fold(`${label} ${words.bulletin}`) };
+  });
+  return matching(named)
+    .slice(0, MOST_GROUPS)
+    .map((group) => {
+      const to = offices.filter(({ hint }) => !group.hint || hint === group.hint).map(({ label }) => label);
+      return { ...group, to, hint: words.bulletinTo(count(to.length)) };
+    })
+    .filter(({ to }) => to.length > 1);
+}
+
+function shownOptions() {
+  return isOpen ? [...matching(offices).slice(0, MOST_OFFICES), ...groups()] : [];
+}
+
+/** @param {Choice} choice */
+function choose(choice) {
+  setRecipients(choice, onChange);
+  onChange(chosen);
+  input.focus();
+}
+
+/** @param {Option} option */
+function add({ to, bulletin }) {
+  choose({ to: [...new Set([...chosen.to, ...to])], bulletin: bulletin || chosen.bulletin });
+}
+
+/**
+ * @param {string} label
+ * @param {string[]} others Those that stay if it is left out.
+ */
+function chip(label, others) {
+  const drop = button(label, "×", () => choose({ to: others, bulletin: false }), "quiet");
+  drop.ariaLabel = words.leaveOut(label);
+  return el("li", "chip", el("bdi", "", label), drop);
+}
+
+function chips() {
+  const { to, bulletin } = chosen;
+  if (bulletin) return [chip(words.bulletinTo(count(to.length)), [])];
+  return to.map((name, place) => chip(name, [...to.slice(0, place), ...to.slice(place + 1)]));
+}
+
+/**
+ * @param {Option} option
+ * @param {number} place
+ */
+function optionRow(option, place) {
+  const row = el("li", "", el("bdi", "", option.label), " ", el("bdi", "hint", option.hint));
+  Object.assign(row, { id: `match-${place}`, role: "option", ariaSelected: String(place === active) });
+  row.addEventListener("mousedown", (event) => event.preventDefault());
+  row.addEventListener("click", () => add(option));
+  return row;
+}
+
+function note() {
+  const hidden = matching(offices).length - MOST_OFFICES;
+  if (!isOpen) return "";
+  if (hidden > 0) return words.moreOffices(count(hidden));
+  return hasUnchosenText() && shownOptions().length === 0 ? words.noSuchOffice : "";
+}
+
+export function drawRecipients() {
+  const shown = shownOptions();
+  redraw(byId("chosen", HTMLElement), chosen, chips);
+  redraw(listbox, [shown, active], () => shown.map(optionRow));
+  listbox.hidden = shown.length === 0;
+  input.ariaExpanded = String(shown.length > 0);
+  input.setAttribute("aria-activedescendant", shown[active] ? `match-${active}` : "");
+  say(byId("match-note", HTMLElement), note());
+}
+
+/** @param {boolean} open */
+function reveal(open) {
+  [isOpen, active] = [open, -1];
+  drawRecipients();
+}
+
+input.addEventListener("input", () => reveal(true));
+input.addEventListener("click", () => reveal(true));
+input.addEventListener("blur", () => reveal(false));
+input.addEventListener("keydown", (event) => {
+  const found = matching(offices);
+  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+  const isOneLeft = found.length === 1 && fold(input.value) !== "";
+  const pick = shownOptions()[active] ?? (isOneLeft ? found[0] : undefined);
+  if (step) {
+    isOpen = true;
+    active = Math.max(0, Math.min(active + step, shownOptions().length - 1));
+    drawRecipients();
+  } else if (event.key === "Enter" && pick && !event.isComposing) add(pick);
+  else if (event.key === "Escape") reveal(false);
+  else return;
+  event.preventDefault();
+});

@@ -1,0 +1,187 @@
+// Opens the page as staff would, through a proxy, and notes all that it should never do.
+// BROWSER is chromium or firefox-esr, by name or path. Pictures go to SCREENSHOTS, if that is set.
+
+/** @import { Browser, Locator, Page } from "playwright-core" */
+/** @import { Office } from "./network.js" */
+import axe from "axe-core";
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdirSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, afterEach, before } from "node:test";
+import { chromium, firefox } from "playwright-core";
+import { Network, PATIENCE_MS, splitmesh, until } from "./network.js";
+import { Proxy } from "./proxy.js";
+
+const executablePath = execFileSync("which", [process.env.BROWSER ?? "chromium"], { encoding: "utf8" }).trim();
+export const isFirefox = executablePath.includes("firefox");
+export const network = new Network();
+const downloadsPath = join(network.dir, "downloads");
+
+/** Errors, refusals by the content policy, and requests to anywhere else. @type {string[]} */
+export const complaints = [];
+/** @type {Browser} */
+let browser;
+/** @type {Proxy[]} */
+const proxies = [];
+
+/** Starts a network and a browser for the tests of one file. */
+export function setUp(offices = 3) {
+  before(async () => {
+    await network.start(offices);
+    mkdirSync(downloadsPath);
+    browser = await (isFirefox
+      ? firefox.launch({ executablePath, downloadsPath, channel: "moz-firefox" })
+      : chromium.launch({ executablePath, downloadsPath, args: ["--disable-gpu", "--disable-quic"] }));
+  });
+
+  afterEach(async () => {
+    await Promise.all(browser.contexts().map((context) => context.close()));
+    proxies.splice(0).forEach((proxy) => proxy.stop());
+    assert.deepEqual(complaints.splice(0), []);
+  });
+
+  after(async () => {
+    await browser?.close();
+    await network.stop();
+  });
+}
+
+/** One tab, with the parts of the page that tests use. */
+export class Tab {
+  /**
+   * @param {Page} page
+   * @param {Proxy} proxy
+   */
+  constructor(page, proxy) {
+    this.page = page;
+    this.proxy = proxy;
+    this.rows = page.locator("#rows > li");
+    this.reader = page.locator("#reader");
+    this.to = page.locator("#to");
+    this.subject = page.locator("#subject");
+    this.text = page.locator("#text");
+    this.search = page.getByRole("searchbox");
+  }
+
+  /**
+   * @param {string | RegExp} name
+   * @param {Page | Locator} within
+   */
+  press(name, within = this.page) {
+    return within.getByRole("button", { name, exact: true }).click();
+  }
+
+  /** @param {"inbox" | "drafts" | "sent" | "removed" | "fleet"} name */
+  folder(name) {
+    return this.page.locator(`nav a[href="#${name}"]`).click();
+  }
+
+  /**
+   * @param {string | RegExp} words
+   * @param {Page | Locator} within
+   */
+  sees(words, within = this.page) {
+    return within.getByText(words).filter({ visible: true }).first().waitFor();
+  }
+
+  /** @param {string | RegExp} words */
+  seesNo(words) {
+    return this.page.getByText(words).filter({ visible: true }).first().waitFor({ state: "detached" });
+  }
+
+  /** @param {string} words */
+  async read(words) {
+    await this.rows.filter({ hasText: words }).getByRole("link").first().click();
+    await this.reader.getByRole("heading").waitFor();
+  }
+
+  /** @param {string[]} subjects */
+  lists(subjects) {
+    return until(async () => `${await this.rows.locator(".subject").allTextContents()}` === `${subjects}`);
+  }
+
+  /** @param {string} name */
+  async choose(name) {
+    await this.to.fill(name);
+    await this.page.getByRole("option", { name }).click();
+  }
+
+  /** @param {{ to?: string[], subject?: string, text?: string }} letter */
+  async write({ to = [], subject = "", text = "" }) {
+    await this.page.locator("#write").click();
+    for (const name of to) await this.choose(name);
+    if (subject) await this.subject.fill(subject);
+    if (text) await this.text.fill(text);
+  }
+
+  /** @param {Parameters<Locator["setInputFiles"]>[0]} files */
+  attach(files) {
+    return this.page.locator("#picker").setInputFiles(files);
+  }
+
+  /**
+   * The bytes of the file that `action` saves. The driver hears of no download from Firefox, so this reads the folder.
+   * @param {() => Promise<unknown>} action
+   * @param {number} length
+   */
+  async saved(action, length) {
+    await action();
+    return until(() => {
+      const names = readdirSync(downloadsPath);
+      if (names.length !== 1 || /\.(part|crdownload)$/.test(`${names}`)) return undefined;
+      const bytes = readFileSync(join(downloadsPath, `${names}`));
+      if (bytes.length < length) return undefined;
+      rmSync(join(downloadsPath, `${names}`));
+      return bytes;
+    });
+  }
+
+  /**
+   * Fails on anything that the accessibility checker finds, or that is wider than the window.
+   * @param {string} name Of the picture.
+   */
+  async inspect(name) {
+    const folder = process.env.SCREENSHOTS;
+    if (folder) {
+      // For a picture the driver adds a style, which the content policy refuses.
+      const earlier = complaints.length;
+      await this.page.screenshot({ path: join(folder, `${name}.png`) });
+      complaints.splice(earlier);
+    }
+    await this.page.evaluate(`${axe.source}; 0`);
+    const found = /** @type {axe.Result[]} */ (await this.page.evaluate("axe.run().then((all) => all.violations)"));
+    const described = found.flatMap(({ id, nodes }) => nodes.map((node) => `${id}: ${node.html}`));
+    assert.deepEqual(described, [], name);
+    const tooWide = await this.page.evaluate(() =>
+      [...document.querySelectorAll("html, header, nav, main > *, #rows, #notices")]
+        .filter((pane) => pane.scrollWidth > pane.clientWidth + 1)
+        .map((pane) => pane.id || pane.tagName),
+    );
+    assert.deepEqual(tooWide, [], name);
+  }
+}
+
+/**
+ * @param {Office} office
+ * @param {{ token?: string, width?: number, locale?: string }} options
+ */
+export async function open(office, { token, width = 1200, locale = "en-GB" } = {}) {
+  const proxy = await new Proxy(office.api).start();
+  proxies.push(proxy);
+  const page = await browser.newPage({ viewport: { width, height: 720 }, locale });
+  page.setDefaultTimeout(PATIENCE_MS);
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (entry) => /Content.Security|Trusted/.test(entry.text()) && complaints.push(entry.text()));
+  page.on("request", (request) => {
+    const { origin, href, hash } = new URL(request.url());
+    if (origin !== proxy.url || href.replace(hash, "").includes(office.token)) complaints.push(`requested ${href}`);
+  });
+  page.on("dialog", (dialog) => {
+    if (dialog.type() !== "beforeunload") complaints.push(`a script ran: ${dialog.message()}`);
+    dialog.accept();
+  });
+  const link = token === undefined ? splitmesh(office, ["page"]) : `${office.api}/#token=${token}`;
+  await page.goto(link.replace(office.api, proxy.url));
+  return new Tab(page, proxy);
+}

@@ -1,0 +1,83 @@
+// The link and its token: what it opens, and what a wrong one cannot do.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { network, open, setUp } from "./browser.js";
+import { deliver, splitmesh } from "./network.js";
+
+setUp();
+
+test("the page shows nothing without its token, and keeps the token out of the address bar", async () => {
+  for (const token of ["", "wrong"]) {
+    const tab = await open(network.office(1), { token });
+    await tab.sees("This page needs its link");
+    assert.doesNotMatch(await tab.page.content(), /office-1/);
+    await tab.inspect("locked");
+  }
+  const tab = await open(network.office(1));
+  await tab.sees("Ready to send");
+  assert.equal(tab.page.url(), `${tab.proxy.url}/`);
+  await tab.page.reload();
+  await tab.sees("No messages");
+});
+
+test("a wrong link keeps the good token, and Back stays on the page", async () => {
+  await deliver(network.office(1), network.office(2), { subject: "Kept" });
+  const tab = await open(network.office(2));
+  await tab.read("Kept");
+  await tab.folder("sent");
+  await tab.page.evaluate(() => history.back());
+  await tab.sees("Kept", tab.reader);
+  await tab.page.evaluate(() => history.back());
+  await tab.sees("Choose a message");
+  await tab.page.evaluate(() => (location.hash = "token=wrong"));
+  await tab.sees("That link is old");
+  await tab.page.reload();
+  await tab.lists(["Kept"]);
+});
+
+test("a token opens only its channels and actions, and its mail leaves the page when it is revoked", async () => {
+  const office = network.office(3);
+  for (const channel of ["security", "health"])
+    await deliver(network.office(1), office, { channel, subject: `On ${channel}` });
+  /** @param {string[]} args */
+  const openAs = (...args) => open(office, { token: splitmesh(office, ["token", "create", ...args]) });
+  await (await openAs("graphs", "--can", "metrics")).sees("does not allow reading or sending");
+
+  const clerk = await openAs("clerk", "--can", "send", "--channel", "health");
+  await clerk.write({ to: ["office-1"], text: "on the token's channel" });
+  await clerk.press("Send");
+  await clerk.sees("health", clerk.rows.first());
+  assert.deepEqual(await clerk.page.locator("nav a:visible").allInnerTexts(), ["Drafts", "Sent", "Removed"]);
+
+  const nurse = await openAs("nurse", "--can", "read", "--channel", "health");
+  await nurse.lists(["On health"]);
+  await nurse.read("On health");
+  assert.equal(await nurse.page.getByRole("button", { name: /^(Write|Reply|Forward)$/ }).count(), 0);
+  splitmesh(office, ["token", "revoke", "nurse"]);
+  await nurse.sees("This page needs its link");
+  assert.doesNotMatch(await nurse.page.content(), /On health|office-1|office-3/);
+});
+
+test("another program on the office's port is not given the token", async () => {
+  const tab = await open(network.office(1));
+  await tab.sees("Ready to send");
+  tab.proxy.treat(/./, "drop request");
+  await tab.sees("Not answering");
+  const seen = tab.proxy.tokensSeen;
+  tab.proxy.target = network.office(2).api;
+  tab.proxy.heal();
+  await tab.sees("This page needs its link");
+  assert.equal(tab.proxy.tokensSeen, seen);
+  tab.proxy.target = network.office(1).api;
+  await tab.sees("Ready to send");
+});
+
+test("a token with + and & in it opens the page", async () => {
+  const office = network.office(3);
+  office.token = "a+b&c=d%41#e/0123456789.abcdefghijklmnopqrstuvwxyz";
+  await network.restart(office, () => writeFileSync(join(office.dir, "token"), office.token));
+  await (await open(office)).page.getByRole("heading", { name: "office-3" }).waitFor();
+});

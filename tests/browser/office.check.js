@@ -1,0 +1,188 @@
+// The office's side of the page, with no browser: what it keeps and for how long, and for whom.
+
+/** @import { Item, Letter, Listing } from "../../crates/node/src/page/api.js" */
+/** @import { Office } from "./network.js" */
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { appendFileSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { call, deliver, list, Network, splitmesh, until } from "./network.js";
+
+const MIB = 2 ** 20;
+const network = new Network();
+const version = { editor: "test", count: 1 };
+
+before(() => network.start());
+after(() => network.stop());
+
+/**
+ * @param {Office} office
+ * @param {string} method
+ * @param {string} path
+ * @param {unknown} [json]
+ */
+async function status(office, method, path, json) {
+  const options = { method, headers: { Authorization: `Bearer ${office.token}` }, body: JSON.stringify(json) };
+  return (await fetch(`${office.api}/v1/${path}`, options)).status;
+}
+
+/**
+ * @param {Office} office
+ * @returns {Promise<Listing>}
+ */
+async function folder(office, query = "inbox") {
+  return (await call(office, `mail?folder=${query}`)).json();
+}
+
+/**
+ * @param {Office} office
+ * @param {string} query
+ */
+async function subjects(office, query) {
+  return (await folder(office, query)).items.map(({ subject }) => subject);
+}
+
+/**
+ * Saves a draft, with one file if its bytes are given.
+ * @param {Office} office
+ * @param {Partial<Letter>} fields
+ * @param {Buffer<ArrayBuffer>} [bytes]
+ */
+async function draft(office, fields, bytes) {
+  const id = randomBytes(16).toString("hex");
+  const files = bytes ? [{ id, name: "film.mp4", type: "video/mp4", bytes: bytes.length }] : [];
+  const blank = { to: ["office-2"], subject: "", text: "words", channel: null, urgent: false, bulletin: false };
+  const letter = { ...blank, replaces: null, files, ...fields };
+  assert.equal(await status(office, "PUT", `mail/${id}`, { letter, version, based_on: null }), 204);
+  for (let n = 0; bytes && n * MIB < bytes.length; n++) {
+    await call(office, `mail/${id}/files/${id}/${n}`, { method: "PUT", body: bytes.subarray(n * MIB, (n + 1) * MIB) });
+  }
+  return { id, letter, send: () => status(office, "POST", `mail/${id}/send`, version) };
+}
+
+/**
+ * Restarts an office with its clock ahead, by Debian's libfaketime.
+ * @param {Office} office
+ * @param {string} ahead
+ */
+function travel(office, ahead) {
+  const env = {
+    LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    FAKETIME: ahead,
+    FAKETIME_DONT_FAKE_MONOTONIC: "1",
+  };
+  return network.restart(office, () => {}, env);
+}
+
+test("a token sees no other channel's mail, and no other token's words", async () => {
+  const office = network.office(3);
+  /** @param {string[]} args */
+  const as = (...args) => ({ ...office, token: splitmesh(office, ["token", "create", ...args]) });
+  const [nurse, guard] = [as("nurse", "--can", "send,read", "--channel", "health"), as("guard", "--can", "send,read")];
+  const secret = await deliver(network.office(1), office, { channel: "security", subject: "Ambush" });
+  const unsent = await draft(guard, { subject: "Unsent", channel: "health" });
+  const [wound, patrol] = [
+    await draft(guard, { to: ["office-1"], subject: "Wound", channel: "health" }, Buffer.from("film")),
+    await draft(guard, { to: ["office-1"], subject: "Patrol", channel: "security" }),
+  ];
+  assert.deepEqual([await wound.send(), await patrol.send()], [204, 204]);
+
+  assert.deepEqual(await subjects(guard, "inbox&search=ambush"), ["Ambush"]);
+  assert.deepEqual(await subjects(guard, "sent&search=wound"), ["Wound"]);
+  for (const query of ["inbox", "inbox&search=ambush", "drafts", "sent&search=wound"]) {
+    assert.deepEqual(await subjects(nurse, query), [], query);
+  }
+  const { items, unread, drafts } = await folder(nurse, "sent");
+  assert.deepEqual(
+    [unread, drafts, items.map(({ id, subject, text, files }) => [id, subject, text, files])],
+    [0, 0, [[wound.id, "", "", []]]],
+  );
+  for (const path of [secret, unsent.id, patrol.id, `${wound.id}/files/${wound.id}/0`]) {
+    assert.equal(await status(nurse, "GET", `mail/${path}`), 404, path);
+  }
+  for (const id of [secret, wound.id]) {
+    await status(nurse, "PATCH", "mail", { ids: [id], removed: true });
+    await status(nurse, "DELETE", `mail/${id}`);
+    assert.equal(/** @type {Item} */ (await (await call(guard, `mail/${id}`)).json()).removed, false);
+  }
+  assert.equal(
+    await status(nurse, "PUT", `mail/${unsent.id}`, { letter: unsent.letter, version, based_on: version }),
+    409,
+  );
+  assert.equal(await status(nurse, "POST", `mail/${unsent.id}/send`, version), 404);
+  assert.equal(await (await draft(nurse, { channel: "security" })).send(), 403);
+});
+
+test("a letter that the outbox has no room for stays a draft, or if large says so and goes on later, once", async () => {
+  const [office, recipient] = [network.office(1), network.office(2)];
+  const settings = join(office.dir, "settings.toml");
+  const original = readFileSync(settings, "utf8");
+  await network.restart(office, () => appendFileSync(settings, "\noutbox_mb_per_recipient = 34\n"));
+  const film = randomBytes(36 * MIB);
+  const [large, small] = [
+    await draft(office, { subject: "Large" }, film),
+    await draft(office, { subject: "Small" }, randomBytes(7 * MIB)),
+  ];
+  assert.deepEqual([await large.send(), await small.send()], [507, 507]);
+  assert.deepEqual(await subjects(office, "drafts"), ["Small"]);
+  const { items, failed } = await folder(office, "sent&only=failed");
+  assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
+
+  // What is removed while it is incomplete comes back with the rest, and is not erased.
+  await until(async () => (await list(recipient, "inbox")).length === 8);
+  const [partial] = (await folder(recipient)).items;
+  assert.equal(partial?.incomplete, true);
+  assert.equal(await status(recipient, "PATCH", "mail", { ids: [partial?.id], removed: true }), 204);
+  assert.deepEqual(await subjects(recipient, "inbox"), []);
+
+  await network.restart(office, () => writeFileSync(settings, original));
+  assert.deepEqual([await large.send(), await large.send()], [204, 204]);
+  await until(async () => (await folder(recipient)).items[0]?.incomplete === false);
+  await travel(recipient, "+2h");
+  assert.deepEqual([await subjects(recipient, "inbox"), (await list(recipient, "inbox")).length], [["Large"], 10]);
+  const out = join(network.dir, "received");
+  splitmesh(recipient, ["recv", "--out", out]);
+  assert.ok(film.equals(readFileSync(join(out, "film.mp4"))));
+  assert.deepEqual(await subjects(recipient, "inbox"), []);
+});
+
+test("a program's message leaves no word to find once it is collected, and a letter's words are not on disk", async () => {
+  const [office, recipient] = [network.office(3), network.office(1)];
+  const id = await deliver(office, recipient, { subject: "Payroll" });
+  assert.deepEqual(await subjects(office, "sent&search=payroll"), ["Payroll"]);
+  await call(recipient, `inbox/${id}`, { method: "DELETE" });
+  await until(async () => (await subjects(office, "sent&search=payroll")).length === 0);
+
+  await draft(office, { subject: "Informants" }, Buffer.from("Informants"));
+  const data = join(office.dir, "data");
+  for (const name of readdirSync(data)) assert.ok(!readFileSync(join(data, name)).includes("Informants"), name);
+});
+
+test("removed mail is collected after an hour, a sent copy goes after 30 days, and drafts and read marks stay", async () => {
+  const [office, other] = [network.office(2), network.office(1)];
+  const [read, removed] = [
+    await deliver(other, office, { subject: "Read" }),
+    await deliver(other, office, { subject: "Removed" }),
+  ];
+  await status(office, "PATCH", "mail", { ids: [read], read: true });
+  await status(office, "PATCH", "mail", { ids: [removed], removed: true });
+  await draft(office, { subject: "Draft" });
+  const sent = await draft(office, { to: ["office-1"], subject: "Sent" }, Buffer.from("film"));
+  assert.equal(await sent.send(), 204);
+
+  await travel(office, "+50m");
+  assert.deepEqual(await subjects(office, "removed"), ["Removed"]);
+  await travel(office, "+29d");
+  await until(async () => (await list(office, "inbox")).length === 1);
+  assert.deepEqual(await subjects(office, "sent"), ["Sent"]);
+  await travel(office, "+31d");
+  await until(async () => (await subjects(office, "sent")).length === 0);
+  assert.deepEqual(
+    [await subjects(office, "drafts"), await subjects(office, "inbox"), (await folder(office)).unread],
+    [["Draft"], ["Read"], 0],
+  );
+  // A new draft that names the old file shows whether its bytes are still stored.
+  const probe = await draft(office, { files: sent.letter.files });
+  await until(async () => (await status(office, "GET", `mail/${probe.id}/files/${sent.id}/0`)) === 404);
+});

@@ -15,6 +15,7 @@ use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
 use partial::Partial;
+use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 use transfers::{Place, Transfers};
@@ -133,8 +134,8 @@ impl Receiver {
         (self.offer, self.ask_at) = (Some(StandingOffer { offer, serial, era }), None);
     }
 
-    pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
-        match self.take_share(cx, frame, key) {
+    pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
+        match self.take_share(cx, (frame, back), key) {
             Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => {
                 Intake::Useless
             }
@@ -143,7 +144,7 @@ impl Receiver {
     }
 
     /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
-    fn take_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
+    fn take_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
         let id = frame.transfer();
         let new = match self.transfers.get(id) {
             Some(partial) if !partial.wants(frame) => return Intake::Spare,
@@ -166,7 +167,7 @@ impl Receiver {
             return Intake::BadTag;
         }
         let is_first = new.is_some();
-        if new.is_some_and(|manifest| !self.admit(cx, id, manifest, frame)) {
+        if new.is_some_and(|manifest| !self.admit(cx, manifest, (frame, back))) {
             return Intake::NoRoom;
         }
         let was_update_due = self.credit.is_update_due();
@@ -210,10 +211,10 @@ impl Receiver {
         Some(incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation)))
     }
 
-    fn admit(&mut self, cx: &mut Context, id: TransferId, manifest: Manifest, frame: &ShareFrame) -> bool {
+    fn admit(&mut self, cx: &mut Context, manifest: Manifest, (frame, back): (&ShareFrame, Lane)) -> bool {
         // A transfer that comes on credit has its room already.
-        let partial =
-            Partial::new(cx.now, manifest, if self.credit.is_promised() { 0 } else { cx.tuning.first_window });
+        let reserve = if self.credit.is_promised() { 0 } else { cx.tuning.first_window };
+        let (id, partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
         if !partial.wants(frame) {
             return false;
         }
@@ -233,7 +234,7 @@ impl Receiver {
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
             self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
         }
-        self.transfers.begin(id, partial);
+        self.transfers.begin(cx, id, partial);
         true
     }
 
@@ -269,7 +270,8 @@ impl Receiver {
     }
 
     fn count_holdings(&mut self, cx: &Context) {
-        let mut holdings = Holdings { limit: cx.room.for_one_sender, ..Holdings::default() };
+        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(cx.links.downlink_kbit_s()));
+        let mut holdings = Holdings { limit: cx.room.for_one_sender, first_window, ..Holdings::default() };
         for partial in self.transfers.iter() {
             holdings.held += partial.held();
             holdings.stored += partial.stored();
@@ -286,6 +288,12 @@ impl Receiver {
 
     /// Others wait for memory. Drops what has stopped arriving, which its sender can send again.
     pub fn evict_idle(&mut self, cx: &mut Context) {
+        if !self.credit.is_awaited() {
+            self.evict_if_idle(cx);
+        }
+    }
+
+    fn evict_if_idle(&mut self, cx: &mut Context) {
         if self.credit.idle_for(cx.now) >= cx.tuning.idle_credit {
             self.evict(cx, |_| true);
         }
@@ -312,14 +320,16 @@ impl Receiver {
             }
             self.offer = Some(standing);
         }
-        self.evict(cx, |partial| now >= partial.progress_at + tuning.idle_transfer);
+        // One that waits for credit is not abandoned.
+        let patience = if self.credit.is_awaited() { tuning.longest_poll } else { tuning.idle_transfer };
+        self.evict(cx, |partial| now >= partial.progress_at + patience);
         self.count_holdings(cx);
         // A sender whose room is full of what cannot be delivered yet must send again, and in order.
         let is_stuck = self.holdings.stored + tuning.least_credit > self.holdings.limit && !cx.room.disk_is_behind;
         if is_stuck && !self.credit.is_receiving(now, tuning) && self.transfers.iter().any(Partial::is_whole) {
             self.evict(cx, Partial::is_whole);
         } else if is_stuck {
-            self.evict_idle(cx);
+            self.evict_if_idle(cx);
         }
         self.count_holdings(cx);
         if self.cursors.has_news() && self.offer.is_some() {
@@ -327,7 +337,7 @@ impl Receiver {
             let is_streaming = !self.transfers.is_empty() && self.credit.is_update_due();
             self.ack_by(if is_streaming { now } else { now + tuning.receipt_delay });
         }
-        let expiry = self.transfers.iter().map(|partial| partial.progress_at + tuning.idle_transfer).min();
+        let expiry = self.transfers.iter().map(|partial| partial.progress_at + patience).min();
         self.credit.lapse(now, self.holdings, tuning).min(expiry.unwrap_or(Time::MAX))
     }
 
@@ -395,7 +405,7 @@ impl Receiver {
         Ack {
             answers: self.offer.as_ref().filter(|_| is_answer).map(|standing| standing.serial.count),
             queues,
-            credit: self.credit.advertise(self.holdings, cx.room.is_crowded, tuning),
+            credit: self.credit.advertise(self.holdings),
             transfers,
             is_receiving: self.credit.is_receiving(now, tuning),
             full_from: self.full.map(|(from, _)| from as u8),

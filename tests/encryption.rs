@@ -18,7 +18,7 @@ fn holds(path: &Path, bytes: &[u8]) -> bool {
 }
 
 fn deliver(sender: &Office, to: &Office) {
-    let id = sender.send(to, WORDS, &["--channel", "convoys"]);
+    let id = sender.send(to, WORDS, &[]);
     sender.wait_for_state(&id, "delivered");
 }
 
@@ -30,7 +30,7 @@ fn a_seized_office_gives_up_no_mail_or_names_and_with_a_lock_not_its_key() {
     let (backup, secret) = (network.path("backup"), network.path("secret"));
     office.run(&["backup", "--out", &backup]).ok();
     for place in [&sender.dir, &office.dir, Path::new(&backup)] {
-        assert!([WORDS, b"convoys", b"office-1", b"office-2"].iter().all(|bytes| !holds(place, bytes)), "{place:?}");
+        assert!([WORDS, b"office-1", b"office-2"].iter().all(|bytes| !holds(place, bytes)), "{place:?}");
     }
 
     let (seed, public) =

@@ -20,9 +20,10 @@ pub(crate) use handle::{Handle, Stopping};
 
 use crate::api;
 use crate::folder::Folder;
-use crate::net::{LinkThreads, Links, Notices, Tcp, Transport};
+use crate::net::{LinkThreads, Links, Notices, Proxy, Tcp, Transport};
 use crate::settings::OfficeSettings;
 use crate::store::{self, DiskKey, Error, Limits, Store};
+use crate::traffic::{Saver, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
 use committer::{Committer, Request};
 use driver::Driver;
@@ -54,6 +55,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let _lock = folder.lock_patiently()?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;
+    let proxy = Proxy::choose(settings.proxy.as_deref())?;
     let id = office_id(identity.public(), &roster)?;
     let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
     // A limit on file size is then one more way for a disk to be full, and not fatal.
@@ -65,6 +67,8 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (outbox, inbox, clock) = (stored.header.outbox_messages, stored.header.inbox_messages, store.clock());
     let office = Office::new(&identity, roster.clone(), config(&settings), incarnation, stored, clock.now())?;
 
+    let traffic = Arc::new(Traffic::open(&data));
+    let (transport, _saver) = (traffic.meter.around(transport), Saver::start(traffic.clone())?);
     let notices = Notices::new(folder.roster_file()?, roster.clone())?;
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();
@@ -75,17 +79,18 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let mut driver = Driver::new(office, notices, to_committer.clone(), workers, news.clone());
     // The office's first command must come before any client's.
     driver.hand_out_tasks(clock.now());
-    let server = api::Server::start(handle, &folder, &settings)?;
+    let server = api::Server::start(handle, traffic, &folder, &settings)?;
     let committer = Committer::start(store, requests, to_driver, news)?;
     tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
 
     let driven = if settings.threads < FEWEST_LINK_THREADS {
         Links::new(&identity, transport, clock).and_then(|mut links| {
             links.gather_bursts(BURST_PERIOD);
+            links.use_proxy(proxy);
             driver.run(&mut links, &events)
         })
     } else {
-        LinkThreads::start(&identity, transport, clock, settings.threads, BURST_PERIOD)
+        LinkThreads::start(&identity, transport, clock, settings.threads, BURST_PERIOD, &proxy)
             .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
     };
     // A committer that has gone already reports why.

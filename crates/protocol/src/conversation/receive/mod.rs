@@ -15,6 +15,7 @@ use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
 use partial::Partial;
+use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 use transfers::{Place, Transfers};
@@ -133,8 +134,8 @@ impl Receiver {
         (self.offer, self.ask_at) = (Some(StandingOffer { offer, serial, era }), None);
     }
 
-    pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
-        match self.take_share(cx, frame, key) {
+    pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
+        match self.take_share(cx, (frame, back), key) {
             Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => {
                 Intake::Useless
             }
@@ -143,11 +144,14 @@ impl Receiver {
     }
 
     /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
-    fn take_share(&mut self, cx: &mut Context, frame: &ShareFrame, key: &TagKey) -> Intake {
+    fn take_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
         let id = frame.transfer();
         let new = match self.transfers.get(id) {
             Some(partial) if !partial.wants(frame) => return Intake::Spare,
-            Some(partial) if !self.has_room(cx, frame.data.len()) && !self.is_last_resort(partial, frame) => {
+            Some(partial)
+                if !self.has_room(cx, self.holdings.stored + frame.data.len())
+                    && !self.is_last_resort(partial, frame) =>
+            {
                 return Intake::NoRoom;
             }
             Some(_) => None,
@@ -163,7 +167,7 @@ impl Receiver {
             return Intake::BadTag;
         }
         let is_first = new.is_some();
-        if new.is_some_and(|manifest| !self.admit(cx, id, manifest, frame)) {
+        if new.is_some_and(|manifest| !self.admit(cx, manifest, (frame, back))) {
             return Intake::NoRoom;
         }
         let was_update_due = self.credit.is_update_due();
@@ -176,13 +180,12 @@ impl Receiver {
         if has_news { Intake::TakenWithNews } else { Intake::Taken }
     }
 
-    /// Bytes beyond the sender's credit are bounded too, with slack for credit that has lapsed while they were on their way.
+    /// Whether the sender may hold `bytes` in all. There is slack for credit that lapsed while shares were on their way.
     fn has_room(&self, cx: &Context, bytes: usize) -> bool {
         let slack = (2 * cx.tuning.first_window)
             .max(cx.room.for_one_sender / 8)
             .min(cx.room.for_first_windows.max(cx.tuning.first_window));
-        let is_covered = self.credit.is_promised()
-            || self.credit.unleased(self.holdings.stored) + bytes <= slack + cx.tuning.urgent_window;
+        let is_covered = self.credit.is_promised() || self.credit.unleased(bytes) <= slack + cx.tuning.urgent_window;
         is_covered && self.holdings.stored < self.holdings.limit.max(cx.room.for_one_sender)
     }
 
@@ -208,13 +211,15 @@ impl Receiver {
         Some(incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation)))
     }
 
-    fn admit(&mut self, cx: &mut Context, id: TransferId, manifest: Manifest, frame: &ShareFrame) -> bool {
-        let partial = Partial::new(cx.now, manifest, cx.tuning.first_window);
+    fn admit(&mut self, cx: &mut Context, manifest: Manifest, (frame, back): (&ShareFrame, Lane)) -> bool {
+        // A transfer that comes on credit has its room already.
+        let reserve = if self.credit.is_promised() { 0 } else { cx.tuning.first_window };
+        let (id, partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
         if !partial.wants(frame) {
             return false;
         }
         let fits_office = self.credit.is_promised() || partial.held() <= cx.room.for_first_windows;
-        if !(fits_office && self.has_room(cx, frame.data.len())) {
+        if !(fits_office && self.has_room(cx, self.holdings.held + partial.held())) {
             let bytes = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
             self.credit.on_demand(Some(Demand {
                 next: bytes(partial.peak()),
@@ -229,7 +234,7 @@ impl Receiver {
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
             self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
         }
-        self.transfers.begin(id, partial);
+        self.transfers.begin(cx, id, partial);
         true
     }
 

@@ -8,6 +8,7 @@ pub mod net;
 pub mod office;
 mod page;
 pub mod relay;
+mod runtime;
 pub mod settings;
 pub mod store;
 pub mod traffic;

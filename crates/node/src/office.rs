@@ -1,34 +1,13 @@
 //! The office process: the protocol's [`Office`] with a disk, links and an HTTP API around it.
-//!
-//! ```text
-//! api ──accept, collect, cancel──▶ committer ◀──commands, loads── driver ◀──▶ links
-//!  │                                  └──────changes, messages──────▶ │ ◀──▶ workers
-//!  └──reads the store through a connection of its own
-//! ```
-
-mod committer;
-mod driver;
-mod handle;
-mod heap;
-mod mailbox;
-mod news;
-mod upkeep;
-mod workers;
-
-pub(crate) use committer::Failure;
-pub(crate) use handle::{Handle, Stopping};
 
 use crate::api;
 use crate::folder::Folder;
 use crate::net::{LinkThreads, Links, Notices, Proxy, Tcp, Transport};
+use crate::runtime::{Committer, Driver, Handle, Mailbox, News, Request, Workers};
 use crate::settings::OfficeSettings;
 use crate::store::{self, DiskKey, Error, Limits, Store};
 use crate::traffic::{Saver, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
-use committer::{Committer, Request};
-use driver::Driver;
-use mailbox::Mailbox;
-use news::News;
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
 use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
@@ -36,7 +15,6 @@ use std::io::Read;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-use workers::Workers;
 
 /// Saves about 4% of all nodes' CPU, for under a millisecond of wait.
 const BURST_PERIOD: Duration = Duration::from_micros(500);

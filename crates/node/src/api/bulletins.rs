@@ -7,7 +7,7 @@ use super::params::Query;
 use super::send::{self, Options};
 use super::types::{BulletinReceipt, BulletinRecipient, BulletinReport, Code, Priority};
 use super::{Api, App};
-use crate::office::Failure;
+use crate::runtime::Failure;
 use crate::store::{Filter, SentRow};
 use axum::Json;
 use axum::body::Body;

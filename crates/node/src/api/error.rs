@@ -2,7 +2,7 @@
 
 use super::types::Code;
 pub use super::types::ErrorBody as Error;
-use crate::office::{Failure, Handle, Stopping};
+use crate::runtime::{Failure, Handle, Stopping};
 use crate::store;
 use axum::Json;
 use axum::http::{StatusCode, header};
@@ -27,7 +27,7 @@ impl Code {
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
-            Self::Busy | Self::StandingDown | Self::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Busy | Self::StandingDown | Self::OutcomeUnknown | Self::DiskError => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutboxFull | Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
         }
     }
@@ -78,6 +78,9 @@ impl Error {
             ),
             Failure::Refused(Refusal::NoRoom(cause)) => {
                 Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
+            }
+            Failure::Disk(cause) => {
+                Self::new(Code::DiskError, format!("this office's disk failed ({cause}), and nothing was changed"))
             }
             Failure::OutcomeUnknown(cause) => Self::new(
                 Code::OutcomeUnknown,

@@ -6,7 +6,7 @@ use super::routes::router;
 use super::state::Api;
 use super::tokens::{Digest, TokenFiles};
 use crate::folder::Folder;
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::settings::OfficeSettings;
 use crate::traffic::Traffic;
 use anyhow::{Context, Result};

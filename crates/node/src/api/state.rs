@@ -3,7 +3,7 @@
 use super::budget::Budget;
 use super::leases::Leases;
 use super::tokens::{Digest, TokenFiles};
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::traffic::Traffic;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

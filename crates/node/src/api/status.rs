@@ -66,7 +66,7 @@ async fn gather(api: &Api) -> Result<Status> {
 fn store_status(api: &Api) -> Result<StoreStatus> {
     let reader = api.office.reader();
     let (totals, disk, history) = (reader.totals()?, reader.disk()?, reader.history_use()?);
-    let write_error = api.office.news.stall.borrow().clone();
+    let stall = api.office.news.stall.borrow().clone();
     Ok(StoreStatus {
         outbox_messages: totals.header.outbox_messages,
         outbox_bytes: totals.header.outbox_bytes,
@@ -77,8 +77,8 @@ fn store_status(api: &Api) -> Result<StoreStatus> {
         history_limit_bytes: history.limit_bytes,
         history_forgotten_early: history.forgotten_early,
         disk_free_bytes: disk.free,
-        disk_full: !disk.can_accept(0) || write_error.is_some(),
-        write_error,
+        disk_full: !disk.can_accept(0) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
+        write_error: stall.map(|stall| stall.cause),
         disk_refusal: api.office.news.disk_refusal(),
     })
 }

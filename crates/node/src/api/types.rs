@@ -255,6 +255,7 @@ pub enum Code {
     Busy,
     StandingDown,
     OutcomeUnknown,
+    DiskError,
     OutboxFull,
     DiskFull,
 }

@@ -37,13 +37,8 @@ impl Error {
         Self::Damaged(format!("{of} fails its checksum"))
     }
 
-    /// Call at once. SQLite names only ENOSPC, so a quota or a limit on size shows in `errno` alone.
-    pub(super) fn is_lack_of_room(&self) -> bool {
-        let Self::Database(error) = self else { return false };
-        match error.sqlite_error().map(|error| error.extended_code.get()) {
-            Some(ffi::SQLITE_IOERR_WRITE) => is_lack_of_room(&io::Error::last_os_error()),
-            code => code == Some(ffi::SQLITE_FULL),
-        }
+    pub fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::Io(error) if is_lack_of_room(error))
     }
 }
 
@@ -60,10 +55,15 @@ impl From<Inconsistent> for Error {
 impl From<rusqlite::Error> for Error {
     fn from(error: rusqlite::Error) -> Self {
         use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, PermissionDenied, ReadOnly, SystemIoFailure};
+        // SQLite names only ENOSPC, so a quota or a limit on size shows in `errno` alone.
+        let errno = io::Error::last_os_error();
+        let is_write = error.sqlite_error().is_some_and(|error| error.extended_code.get() == ffi::SQLITE_IOERR_WRITE);
         match error.sqlite_error_code() {
-            Some(
-                CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | PermissionDenied | ReadOnly | SystemIoFailure,
-            ) => Self::Database(error),
+            Some(DiskFull) => Self::Io(io::ErrorKind::StorageFull.into()),
+            Some(_) if is_write && is_lack_of_room(&errno) => Self::Io(errno),
+            Some(CannotOpen | DatabaseBusy | OutOfMemory | PermissionDenied | ReadOnly | SystemIoFailure) => {
+                Self::Database(error)
+            }
             Some(ErrorCode::DatabaseCorrupt) => Self::Unreadable(error.to_string()),
             // The statements are fixed, so a missing table or a value of the wrong type is damage too.
             _ => Self::Damaged(error.to_string()),

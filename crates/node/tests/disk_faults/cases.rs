@@ -90,7 +90,7 @@ fn a_failed_read_of_a_queued_message_is_tried_again() {
         let id = sender.send("office-1", &noise(1, 50_000));
         // Enough to push the first one's row out of the log, and out of SQLite's cache.
         for _ in 0..60 {
-            sender.batch("?to=office-2", &crate::harness::multipart((0..60).map(|_| ("", vec![1])))).json(202);
+            sender.batch("", &crate::harness::multipart((0..60).map(|_| ("To: office-2\r\n", vec![1])))).json(202);
         }
         sender.restart();
         fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("store"));
@@ -140,4 +140,25 @@ fn flip_a_bit_in_the_first_body(office: &Office) {
     let mut byte = [0];
     bodies.read_exact_at(&mut byte, 100).unwrap();
     bodies.write_all_at(&[byte[0] ^ 1], 100).unwrap();
+}
+
+#[test]
+fn a_disk_that_fails_is_not_called_full() {
+    let network = Network::start(SAFE_FLEET);
+    let ((sender, disk), _recipient) = (on_faulty_disk(&network, 0), network.office(1));
+    let mut syncs = 0;
+    // The body is stored, and its key is not.
+    disk.follow(move |call| {
+        syncs += usize::from(call.is(Kind::Sync, BODIES));
+        if call.is(Kind::Sync, BODIES) && syncs > 1 { Verdict::Fail } else { Verdict::Succeed }
+    });
+    let id = sender.send("office-1", b"first");
+    let store = || sender.get("/v1/status").json(200)["store"].clone();
+    eventually("the office reports it", || store()["write_error"].is_string());
+    sender.post("/v1/messages?to=office-1", &[], b"second").error(503, "disk_error");
+    assert!(store()["disk_full"] == false && store()["disk_refusal"].is_null());
+
+    disk.mend();
+    sender.await_state(&id, "delivered");
+    assert_eq!(ids(&sender.list("/v1/messages")), [id]);
 }

@@ -149,7 +149,7 @@ impl<'a> Life<'a> {
                 offices[SENDER].post("/v1/messages?to=office-1", &[("Idempotency-Key", &key)], &noise(number, 5000));
             match answer.status {
                 202 => return Some((text(&answer.json(202)["id"]), number)),
-                507 => number += 1,
+                503 if answer.body.windows(10).any(|word| word == b"disk_error") => number += 1,
                 500 => drop(answer.error(500, "internal")),
                 _ => drop(answer.error(503, "outcome_unknown")),
             }
@@ -204,14 +204,15 @@ fn calls_of_a_sound_life(offices: &mut [Office; 2], victim: usize) -> Vec<Call> 
     Life::begin(offices, Case { victim, nth: usize::MAX, fault: faults()[0] }).live()
 }
 
-/// Runs the cases that `choose` picks, and checks that every kind of call on every file did fail.
+/// Runs the cases that `choose` picks, and checks that every kind of call on each of the store's files did fail.
 fn sweep(choose: impl Fn(usize, usize) -> bool) {
     let (network, mut cases, mut expected) = (Network::start(SAFE_FLEET), Vec::new(), BTreeSet::new());
     for victim in [SENDER, RECIPIENT] {
         for (nth, call) in calls_of_a_sound_life(&mut stopped_pair(&network), victim).into_iter().enumerate() {
             let chosen = faults().into_iter().enumerate().filter(|(fault, _)| choose(nth, *fault));
             cases.extend(chosen.map(|(_, fault)| Case { victim, nth, fault }));
-            expected.insert((call.kind, call.file));
+            // The count of traffic is saved there too, through drafts with random names.
+            expected.extend((!call.file.starts_with('.')).then_some((call.kind, call.file)));
         }
     }
     println!("{} cases", cases.len());

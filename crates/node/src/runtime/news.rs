@@ -1,5 +1,6 @@
 //! What the driver and the committer tell the API without being asked.
 
+use crate::store::Error;
 use parking_lot::Mutex;
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
@@ -11,6 +12,19 @@ use tokio::sync::watch;
 /// A quota does not show in the disk's free space, so a refusal is the only sign of it, and it goes stale.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
 
+/// Why the office's commands are not getting onto the disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stall {
+    pub cause: String,
+    pub is_lack_of_room: bool,
+}
+
+impl From<Error> for Stall {
+    fn from(error: Error) -> Self {
+        Self { cause: error.to_string(), is_lack_of_room: error.is_lack_of_room() }
+    }
+}
+
 pub struct News {
     pub roster: watch::Sender<Roster>,
     /// While either holds, no mail is accepted.
@@ -18,8 +32,7 @@ pub struct News {
     pub is_standing_down: AtomicBool,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
-    /// Why the office's commands are not getting onto the disk, while that lasts.
-    pub stall: watch::Sender<Option<String>>,
+    pub stall: watch::Sender<Option<Stall>>,
     /// When and why a message was last refused for lack of disk, unless one has been accepted since.
     disk_refusal: Mutex<Option<(Instant, String)>>,
     /// One channel a message, so that a commit wakes only the clients that it concerns.

@@ -1,7 +1,7 @@
 //! The store's thread. Whatever arrives while one commit syncs goes into the next.
 
 use super::mailbox::{Event, Mailbox};
-use super::news::News;
+use super::news::{News, Stall};
 use super::upkeep::Upkeep;
 use crate::store::{DocumentEdit, Error, Result, Store};
 use splitmesh_planted::{Bug, is_planted};
@@ -52,8 +52,16 @@ pub enum Wish {
 pub enum Failure {
     Refused(Refusal),
     Damaged(String),
+    /// The disk failed, and the request took no effect.
+    Disk(String),
     /// The disk failed in the commit, and the request may yet prove to have taken effect.
     OutcomeUnknown(String),
+}
+
+impl From<&Stall> for Failure {
+    fn from(Stall { cause, is_lack_of_room }: &Stall) -> Self {
+        if *is_lack_of_room { Self::Refused(Refusal::NoRoom(cause.clone())) } else { Self::Disk(cause.clone()) }
+    }
 }
 
 impl Wish {
@@ -73,8 +81,7 @@ pub struct Committer {
     clients: Vec<Client>,
     /// Each commit marks these first until one succeeds, so that none can be collected as if it were sound.
     damaged: BTreeSet<MessageId>,
-    /// Why the office's commands are not getting onto the disk.
-    stall: Option<String>,
+    stall: Option<Stall>,
     /// Whether the commit that is in doubt holds a client's request.
     is_client_in_doubt: bool,
     has_load_failed: bool,
@@ -190,7 +197,7 @@ impl Committer {
             Ok(()) => None,
             Err(_) => self.commit_one_by_one(clients)?,
         };
-        let stall = stall.or(self.resolve_doubt());
+        let stall = stall.or(self.resolve_doubt().map(|cause| Stall { cause, is_lack_of_room: false }));
         let pause = if stall.is_some() { RETRY_AFTER } else { Duration::ZERO };
         self.commit_at = (!self.commands.is_empty() || stall.is_some()).then(|| Instant::now() + pause);
         self.set_stall(stall);
@@ -212,36 +219,36 @@ impl Committer {
     }
 
     /// Finds out what still fits, and says why the rest does not. Collecting and cancelling go on during a stall.
-    fn commit_one_by_one(&mut self, clients: Vec<Client>) -> Result<Option<String>> {
+    fn commit_one_by_one(&mut self, clients: Vec<Client>) -> Result<Option<Stall>> {
         // The log may be what has no room to grow.
         self.store.checkpoint();
-        let mut stall = self.commit(0, &mut Vec::new(), None).err().map(|error| error.to_string());
+        let mut stall = self.commit(0, &mut Vec::new(), None).err().map(Stall::from);
         while stall.is_none() && !self.commands.is_empty() {
             match self.commit(1, &mut Vec::new(), None) {
                 Ok(()) => {}
                 Err(error @ Error::Damaged(_)) => return Err(error),
-                Err(error) => stall = Some(error.to_string()),
+                Err(error) => stall = Some(error.into()),
             }
         }
         // If even this does not fit, it is tried again with the rest.
         let _ = self.settle_early();
         for client in clients {
-            self.commit_alone(client, stall.as_deref());
+            self.commit_alone(client, stall.as_ref());
         }
         Ok(stall)
     }
 
-    fn commit_alone(&mut self, client: Client, stall: Option<&str>) {
+    fn commit_alone(&mut self, client: Client, stall: Option<&Stall>) {
         let (is_accept, mut alone) = (client.wish.is_accept(), vec![client]);
         let Err(error) = self.commit(0, &mut alone, stall) else { return };
         let failure = match error {
             Error::Damaged(what) => Failure::Damaged(what),
             // It may repeat a message that was accepted. With a stall, a commit only looks that up.
-            error if is_accept => match self.commit(0, &mut alone, Some(&error.to_string())) {
+            error if is_accept => match self.commit(0, &mut alone, Some(&error.into())) {
                 Ok(()) => return,
                 Err(error) => Failure::OutcomeUnknown(error.to_string()),
             },
-            error => Failure::Refused(Refusal::NoRoom(error.to_string())),
+            error => Failure::from(&Stall::from(error)),
         };
         self.answer(&mut alone[0], Err(failure));
     }
@@ -260,9 +267,9 @@ impl Committer {
     }
 
     /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
-    fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&str>) -> Result<()> {
+    fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&Stall>) -> Result<()> {
         let (mut commit, mut changes, mut answers) = (self.store.begin()?, Vec::new(), Vec::new());
-        commit.stall(stall);
+        commit.stall(stall.map(|stall| &*stall.cause));
         let marks: Vec<_> = self.damaged.iter().copied().map(Command::MarkDamaged).collect();
         for command in marks.iter().chain(self.commands.range(..commands)) {
             changes.extend(commit.apply(command)?);
@@ -272,9 +279,10 @@ impl Committer {
                 Wish::Apply(command) => commit.apply(command)?,
                 Wish::EditDocuments(edits) => commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect(),
             };
-            let answer = match own.first() {
-                Some(Change::Refused(refusal)) => Err(Failure::Refused(refusal.clone())),
-                Some(Change::Accepted(admissions)) => Ok(admissions.clone()),
+            let answer = match (own.first(), stall) {
+                (Some(Change::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
+                (Some(Change::Refused(refusal)), _) => Err(Failure::Refused(refusal.clone())),
+                (Some(Change::Accepted(admissions)), _) => Ok(admissions.clone()),
                 _ => Ok(Vec::new()),
             };
             if let Some(reply) = client.reply.take_if(|_| self.accepts_before_sync) {
@@ -340,12 +348,14 @@ impl Committer {
         doubt
     }
 
-    fn set_stall(&mut self, stall: Option<String>) {
+    fn set_stall(&mut self, stall: Option<Stall>) {
         if self.stall == stall {
             return;
         }
         match &stall {
-            Some(error) => tracing::error!(error, "cannot write to the disk; new messages are refused until it can"),
+            Some(stall) => {
+                tracing::error!(error = stall.cause, "cannot write to the disk; new messages are refused until it can")
+            }
             None => tracing::info!("the disk takes writes again"),
         }
         self.news.stall.send_replace(stall.clone());

@@ -28,7 +28,7 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub(super) fn new(
+    pub fn new(
         id: OfficeId,
         incarnation: Incarnation,
         store: &Store,

@@ -1,0 +1,139 @@
+"""Each scenario yields what it measured, the value and its limit. No office is told its link's rates, unless stated."""
+
+import time
+from collections.abc import Callable, Iterator
+
+from names import AAAA, A
+from world import FIELD, HOST, SECOND_PORT, World, seconds_until
+
+Figures = Iterator[tuple[str, float, float]]
+NOTE, FILE = 4000, 2_000_000
+
+
+def start_with_note(world: World, *settings: str) -> float:
+    """The seconds from the field office's start until a note that it is given at once has been read."""
+    started = time.monotonic()
+    world.start_office("field", *settings)
+    return seconds_until(world.send("field", NOTE), 60, started)
+
+
+def link_up(world: World, *settings: str) -> None:
+    world.start_office("field", *settings)
+    world.await_links("field")
+    seconds_until(world.send("field", NOTE), 60)
+
+
+def ten_files(world: World, sender: str, *settings: str) -> Figures:
+    world.link.kbit_s, world.link.round_trip_s, world.link.loss = 256, 0.6, 0.02
+    world.found()
+    link_up(world, *settings)
+    started, direction = time.monotonic(), world.wire.up if sender == "field" else world.wire.down
+    before = direction.carried_bytes
+    files = [world.send(sender, FILE) for _ in range(10)]
+    floor_s = 10 * FILE * 8 / 256_000
+    yield "time over that of the bare bytes", seconds_until(files[-1], floor_s * 3, started) / floor_s, 1.7
+    yield "files missing", sum(not has_arrived() for has_arrived in files), 1
+    yield "bytes on the link for each byte", (direction.carried_bytes - before) / (10 * FILE), 1.6
+    sent = world.status(sender)["counters"]["sent_bytes"]
+    yield "percent resent", 100 * sent["repair"] / sent["first_wave"], 5
+
+
+def thin_start(world: World) -> Figures:
+    world.link.kbit_s, world.link.round_trip_s = 384, 0.15
+    world.found()
+    yield "seconds until readable", start_with_note(world), 10
+
+
+def address_change(world: World) -> Figures:
+    """The wait counts beyond what the file takes with no change."""
+    world.link.loss = 0.005
+    world.found()
+    link_up(world)
+    usual_s = seconds_until(world.send("field", FILE), 60)
+    started, has_arrived = time.monotonic(), world.send("field", FILE)
+    time.sleep(usual_s / 2)
+    world.field_ip("address add 203.0.113.3 dev office")
+    world.field_ip(f"address del {FIELD}/32 dev office")
+    yield "seconds added", seconds_until(has_arrived, 90, started) - usual_s, 10
+
+
+def forgetful_translator(world: World) -> Figures:
+    world.link.forgets_after_s = 240
+    world.found()
+    link_up(world)
+    time.sleep(120)
+    before, unready = world.wire.up.carried_bytes + world.wire.down.carried_bytes, 0
+    up_before, started = world.wire.up.carried_bytes, time.monotonic()
+    while time.monotonic() < started + 880:
+        unready += not world.status("field")["can_send"]
+        time.sleep(1)
+    yield "idle kbit/s up", (world.wire.up.carried_bytes - up_before) * 8e-3 / 880, 1
+    yield "idle kbit/s both ways", (world.wire.up.carried_bytes + world.wire.down.carried_bytes - before) * 8e-3 / 880, 2
+    yield "seconds unable to send", unready, 1
+    yield "seconds for a note", seconds_until(world.send("hq", NOTE), 60), 1
+
+
+def silent_dns(world: World) -> Figures:
+    world.found(with_names=True)
+    world.dns.silent = [b"op00", b"op01"]
+    yield "seconds until readable", start_with_note(world), 5
+
+
+def dns_goes_down(world: World) -> Figures:
+    world.found(with_names=True)
+    link_up(world)
+    time.sleep(11)
+    world.dns.silent = [b"test"]
+    for relay in world.relays:
+        relay.kill()
+    for relay in world.relays:
+        relay.wait()
+    world.start_relays()
+    yield "seconds until readable after all relays restart", seconds_until(world.send("field", NOTE), 60), 5
+
+
+def ipv6(world: World, kinds: set[int], is_carried: bool) -> Figures:
+    world.found(with_names=True)
+    world.dns.kinds, world.link.carries_ipv6 = kinds, is_carried
+    yield "seconds until readable", start_with_note(world), 5
+
+
+def second_addresses(world: World) -> Figures:
+    world.found(with_second_addresses=True)
+    world.link.open_ports = set(range(SECOND_PORT, SECOND_PORT + world.relay_count))
+    yield "seconds until readable", start_with_note(world), 5
+
+
+def proxy(world: World, scheme: str) -> Figures:
+    """The office can reach nothing else, not even DNS."""
+    world.found(with_names=True)
+    world.link.open_ports, world.dns.silent = {3128}, [b"test"]
+    if scheme == "http":
+        (world.out / "proxy.conf").write_text(f"Listen {HOST}\nPort 3128\nMaxClients 1000\nBasicAuth goma pass.word\n")
+        world.spawn("proxy", "tinyproxy", "-d", "-c", "proxy.conf")
+    else:
+        world.spawn("proxy", "microsocks", "-i", HOST, "-p", "3128", "-u", "goma", "-P", "pass.word")
+    yield "seconds until readable", start_with_note(world, f'proxy = "{scheme}://goma:pass%2Eword@{HOST}:3128"'), 10
+    yield "seconds for a file", seconds_until(world.send("hq", FILE), 60), 20
+    yield "passwords in the log", (world.out / "field.log").read_text().count("word@"), 1
+
+
+QUICK: dict[str, Callable[[World], Figures]] = {
+    "thin-start": thin_start,
+    "address-change": address_change,
+    "silent-dns": silent_dns,
+    "dns-goes-down": dns_goes_down,
+    "ipv6-black-hole": lambda world: ipv6(world, {A, AAAA}, is_carried=False),
+    "ipv6-only": lambda world: ipv6(world, {AAAA}, is_carried=True),
+    "second-addresses": second_addresses,
+    "http-proxy": lambda world: proxy(world, "http"),
+    "socks-proxy": lambda world: proxy(world, "socks5"),
+}
+SCENARIOS = QUICK | {
+    "thin-uplink": lambda world: ten_files(world, "field"),
+    "thin-uplink-declared": lambda world: ten_files(world, "field", "uplink_kbit_s = 256"),
+    "thin-uplink-overstated": lambda world: ten_files(world, "field", "uplink_kbit_s = 8000"),
+    "thin-downlink": lambda world: ten_files(world, "hq"),
+    "thin-downlink-declared": lambda world: ten_files(world, "hq", "downlink_kbit_s = 256"),
+    "forgetful-translator": forgetful_translator,
+}

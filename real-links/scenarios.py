@@ -17,6 +17,12 @@ def start_with_note(world: World, *settings: str) -> float:
     return seconds_until(world.send("field", NOTE), 60, started)
 
 
+def start_fully(world: World) -> Figures:
+    started = time.monotonic()
+    yield "seconds until readable", start_with_note(world), 5
+    yield "seconds until every link is up", seconds_until(lambda: world.has_all_links("field"), 60, started), 5
+
+
 def link_up(world: World, *settings: str) -> None:
     world.start_office("field", *settings)
     world.await_links("field")
@@ -62,21 +68,22 @@ def forgetful_translator(world: World) -> Figures:
     world.found()
     link_up(world)
     time.sleep(120)
-    before, unready = world.wire.up.carried_bytes + world.wire.down.carried_bytes, 0
-    up_before, started = world.wire.up.carried_bytes, time.monotonic()
+    before, unready = (world.wire.up.carried_bytes, world.wire.down.carried_bytes), 0
+    started = time.monotonic()
     while time.monotonic() < started + 880:
         unready += not world.status("field")["can_send"]
         time.sleep(1)
-    yield "idle kbit/s up", (world.wire.up.carried_bytes - up_before) * 8e-3 / 880, 1
-    yield "idle kbit/s both ways", (world.wire.up.carried_bytes + world.wire.down.carried_bytes - before) * 8e-3 / 880, 2
+    for name, direction, start in zip(["up", "down"], [world.wire.up, world.wire.down], before, strict=True):
+        yield f"idle kbit/s {name}", (direction.carried_bytes - start) * 8e-3 / 880, 1
     yield "seconds unable to send", unready, 1
     yield "seconds for a note", seconds_until(world.send("hq", NOTE), 60), 1
 
 
 def silent_dns(world: World) -> Figures:
+    """An office that declares a fast uplink begins with the most lookups at once."""
     world.found(with_names=True)
     world.dns.silent = [b"op00", b"op01"]
-    yield "seconds until readable", start_with_note(world), 5
+    yield "seconds until readable", start_with_note(world, "uplink_kbit_s = 8000"), 5
 
 
 def dns_goes_down(world: World) -> Figures:
@@ -95,13 +102,13 @@ def dns_goes_down(world: World) -> Figures:
 def ipv6(world: World, kinds: set[int], is_carried: bool) -> Figures:
     world.found(with_names=True)
     world.dns.kinds, world.link.carries_ipv6 = kinds, is_carried
-    yield "seconds until readable", start_with_note(world), 5
+    yield from start_fully(world)
 
 
 def second_addresses(world: World) -> Figures:
     world.found(with_second_addresses=True)
     world.link.open_ports = set(range(SECOND_PORT, SECOND_PORT + world.relay_count))
-    yield "seconds until readable", start_with_note(world), 5
+    yield from start_fully(world)
 
 
 def proxy(world: World, scheme: str) -> Figures:

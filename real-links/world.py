@@ -94,11 +94,11 @@ class World:
         self.start_office("hq")
         self.await_links("hq")
 
-    def _admin(self, *arguments: str | Path) -> Any:
-        return json.loads(run(self.binary, *arguments, "--json"))
+    def _admin(self, *arguments: str | Path) -> str:
+        return run(self.binary, *arguments, "--json")
 
     def _key(self, noun: str, verb: str, folder: str) -> str:
-        return str(self._admin(noun, verb, "--dir", folder)["key"])
+        return str(json.loads(self._admin(noun, verb, "--dir", folder))["key"])
 
     def spawn(self, name: str, *command: str | Path) -> subprocess.Popen[bytes]:
         with (self.out / f"{name}.log").open("ab") as log:
@@ -127,9 +127,12 @@ class World:
         status: dict[str, Any] = json.loads(output or "{}")
         return status if "links_up" in status else {}
 
+    def has_all_links(self, office: str) -> bool:
+        return bool(self.status(office).get("links_up", 0) >= min(self.relay_count, 240))
+
     def await_links(self, office: str) -> None:
-        if seconds_until(lambda: self.status(office)["links_up"] >= min(self.relay_count, 240), 120) > 120:
-            raise TimeoutError(f"{office} has only {self.status(office)['links_up']} links")
+        if seconds_until(lambda: self.has_all_links(office), 120) > 120:
+            raise TimeoutError(f"{office} did not link to every relay; run with --out and see {office}.log")
 
     def send(self, office: str, size: int, *options: str) -> Callable[[], bool]:
         """Returns a test for the same bytes having been saved at the other office."""

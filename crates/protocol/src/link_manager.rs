@@ -18,6 +18,8 @@ mod revival;
 mod slot_link;
 mod spares;
 mod standing;
+#[cfg(test)]
+mod tests;
 mod twins;
 
 pub(crate) use facade::Delivery;

@@ -1,7 +1,7 @@
 //! What an office does on its links besides keeping them: it tells the time, yields to a twin, and ends floods.
 
 #[cfg(test)]
-mod mesh;
+pub(super) mod mesh;
 #[cfg(test)]
 mod tests;
 

@@ -1,0 +1,94 @@
+use super::LinkManager;
+use super::guards::mesh::{Mesh, RELAYS, TICK};
+use crate::Time;
+use crate::wire::{Frame, Refusal};
+use splitmesh_roster::{Card, OfficeId, Update};
+
+const JAMMERS: std::ops::Range<usize> = 0..6;
+const SECOND: Time = Time::from_secs(1);
+
+fn settled() -> Mesh {
+    let mut mesh = Mesh::new();
+    mesh.start_and_settle(OfficeId(0));
+    mesh
+}
+
+fn links(mesh: &Mesh) -> &LinkManager {
+    &mesh.processes[0].links
+}
+
+/// The jammers send a pong every tick, so that one is always there for the next ping.
+fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: impl Fn(&LinkManager)) {
+    for _ in 0..time.as_millis() / TICK.as_millis() {
+        JAMMERS.for_each(|relay| mesh.invent(relay, 0, &Frame::Pong { roster_digest, clock_ms: None }));
+        mesh.run_for(TICK);
+        check(links(mesh));
+    }
+}
+
+fn new_card(mesh: &Mesh) -> Update {
+    let card = Card { site: "elsewhere".into(), links: None, blocked: None };
+    links(mesh).roster().sign_card(&mesh.network.offices[0], card).unwrap()
+}
+
+#[test]
+fn early_pongs_bring_no_site_nearer() {
+    let mut mesh = settled();
+    let (digest, before) = (links(&mesh).roster().digest(), links(&mesh).report().site_delays.clone());
+    run_with_early_pongs(&mut mesh, SECOND * 2, digest, |_| {});
+    let slots: Vec<_> = JAMMERS.map(|relay| mesh.slot(relay)).collect();
+    slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
+    run_with_early_pongs(&mut mesh, SECOND, digest, |links| assert_eq!(links.report().site_delays, before));
+}
+
+#[test]
+fn early_pongs_convict_no_honest_relay_while_the_access_link_is_full() {
+    let mut mesh = settled();
+    let digest = links(&mesh).roster().digest();
+    mesh.processes[0].delay = SECOND;
+    run_with_early_pongs(&mut mesh, SECOND * 2, digest, |_| {});
+    let slots: Vec<_> = (0..RELAYS).rev().map(|relay| mesh.slot(relay)).collect();
+    slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
+    run_with_early_pongs(&mut mesh, SECOND * 5, digest, |links| assert_eq!(links.ends().len(), RELAYS));
+}
+
+#[test]
+fn the_roster_is_confirmed_at_a_start_and_a_round_trip_after_an_update() {
+    let mut mesh = Mesh::new();
+    mesh.start(OfficeId(0));
+    assert!(!links(&mesh).roster_is_confirmed());
+    mesh.time_until(|mesh| links(mesh).is_usable());
+    let promptly = mesh.processes[0].delay * 2 + TICK * 2;
+    assert!(mesh.time_until(|mesh| links(mesh).roster_is_confirmed()) <= promptly);
+    // Relays take only one card from an office in ten minutes, and it corrected its own at the start.
+    mesh.run_for(SECOND * 601);
+
+    let update = new_card(&mesh);
+    mesh.processes[0].links.submit_update(mesh.now, &update).unwrap();
+    assert!(!links(&mesh).roster_is_confirmed());
+    assert!(mesh.time_until(|mesh| links(mesh).roster_is_confirmed()) <= promptly);
+}
+
+#[test]
+fn jammers_alone_confirm_no_roster() {
+    let mut mesh = settled();
+    let update = new_card(&mesh);
+    mesh.processes[0].delay = SECOND;
+    mesh.processes[0].links.submit_update(mesh.now, &update).unwrap();
+    let digest = links(&mesh).roster().digest();
+    run_with_early_pongs(&mut mesh, SECOND * 3 / 2, digest, |links| assert!(!links.roster_is_confirmed()));
+    mesh.time_until(|mesh| links(mesh).roster_is_confirmed());
+}
+
+#[test]
+fn a_refusal_counts_only_from_more_relays_than_there_are_jammers() {
+    for (refusers, expected) in [(6, None), (7, Some(Refusal::Revoked))] {
+        let mut mesh = settled();
+        (0..refusers).for_each(|relay| mesh.invent(relay, 0, &Frame::Refused(Refusal::Revoked)));
+        mesh.run_for(SECOND);
+        assert_eq!(links(&mesh).refused(), None);
+        mesh.processes[0].is_cut_off = true;
+        mesh.time_until(|mesh| links(mesh).ends().is_empty());
+        assert_eq!(links(&mesh).refused(), expected);
+    }
+}

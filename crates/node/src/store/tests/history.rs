@@ -238,3 +238,21 @@ fn a_damaged_block_or_key_is_reported_holds_up_no_others_and_expires() {
     pass(&mut store, 4 * DAY);
     assert!(count(&store, "history") == 0 && count(&store, "keys") == 0 && !is_known(&store, sent[3]));
 }
+
+#[test]
+#[ignore = "gives the figures of docs/store.md"]
+fn bytes_of_a_hubs_history() {
+    let (_dir, mut store) = fresh();
+    let report = |store: &Store, what| println!("{what}: {}", store.db.bytes_in_use().unwrap() / (100 * SPAN));
+    for _ in 0..100 {
+        let sent = send(&mut store, SPAN, 3000);
+        apply(&mut store, sent.iter().flat_map(|outgoing| [varied_key(outgoing), settle(outgoing.id)]));
+    }
+    report(&store, "settled");
+    pass(&mut store, 13 * HOUR);
+    report(&store, "packed");
+    pass(&mut store, DAY);
+    report(&store, "without keys");
+    let shares = everything(&store).into_iter().map(|message| u64::from(message.ledger.unwrap().shape.n));
+    println!("shares: {}", shares.sum::<u64>() / (100 * SPAN));
+}

@@ -130,7 +130,7 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);
 
   // What is removed while it is incomplete comes back with the rest, and is not erased.
-  await until(async () => (await list(recipient, "inbox")).length === 8);
+  await until(async () => (await list(recipient, "inbox")).length === 9);
   const [partial] = (await folder(recipient)).items;
   assert.equal(partial?.incomplete, true);
   assert.equal(await status(recipient, "PATCH", "mail", { ids: [partial?.id], removed: true }), 204);

@@ -90,6 +90,7 @@ test("with no safe plan a message waits in plain words, shows despite a filter, 
   await tab.press("Send");
   await tab.read("Stuck");
   await tab.sees("Too few relays can be reached to keep it secret");
+  assert.equal(await tab.page.getByRole("button", { name: "Remove" }).count(), 0);
   await tab.inspect("waiting");
   await tab.press("Cancel sending");
   await tab.sees("It was cancelled. It did not arrive");

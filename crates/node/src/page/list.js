@@ -6,7 +6,7 @@ import { button, byId, el, redraw, say } from "./dom.js";
 import { fileName } from "./files.js";
 import { count, listOf, longDate, plainName, shortDate, size, someOf, words } from "./language.js";
 import { current, go, refresh } from "./route.js";
-import { stateBadge } from "./states.js";
+import { isUnderWay, stateBadge } from "./states.js";
 
 const TYPING_PAUSE_MS = 200;
 /** @type {Record<Folder, ("unread" | "failed" | "urgent" | "files")[]>} */
@@ -113,8 +113,8 @@ function row(item) {
 }
 
 /** @param {Item} item */
-function isSelectable({ kind }) {
-  return kind !== "sent_by_program";
+function isSelectable({ kind, deliveries }) {
+  return kind !== "sent_by_program" && !deliveries.some(isUnderWay);
 }
 
 function selectable() {

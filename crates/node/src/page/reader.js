@@ -10,7 +10,7 @@ import { count, listOf, longDate, size, someOf, words } from "./language.js";
 import { tags, title } from "./list.js";
 import { picture } from "./picture.js";
 import { current, go } from "./route.js";
-import { explanation, hasArrived, hasFailed, stateBadge } from "./states.js";
+import { explanation, hasArrived, hasFailed, isUnderWay, stateBadge } from "./states.js";
 
 const reader = byId("reader", HTMLElement);
 
@@ -34,7 +34,7 @@ function actions(item, maySend) {
   const hasCopy = kind !== "sent_by_program";
   const isInterrupted = deliveries.some(({ state }) => state === "interrupted");
   const failedFor = deliveries.filter(hasFailed).flatMap(({ to }) => to);
-  const mayCancel = deliveries.some(({ state }) => ["waiting", "sending", "held"].includes(state));
+  const mayCancel = deliveries.some((delivery) => isUnderWay(delivery) && delivery.state !== "accepting");
   const maySendAgain = hasCopy && !isInterrupted && failedFor.length > 0;
   const resume = () => version && change(() => api.send(id, version));
   const whenSending = [
@@ -48,7 +48,7 @@ function actions(item, maySend) {
     ...(maySend ? whenSending : []),
     kind === "received" && button("unread", words.markUnread, () => (close(), markRead([id], false))),
     item.failed && button("dismiss", words.dismissFailure, () => markRead([id], true)),
-    hasCopy && button("remove", words.remove, () => (close(), remove([id]))),
+    hasCopy && !deliveries.some(isUnderWay) && button("remove", words.remove, () => (close(), remove([id]))),
   ];
 }
 

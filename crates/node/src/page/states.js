@@ -30,6 +30,14 @@ function outcome({ state, reason, maybe_delivered }) {
   return /** @type {Outcome} */ (state);
 }
 
+/**
+ * Removing such a letter would not stop it, and would hide its failure.
+ * @param {Delivery} delivery
+ */
+export function isUnderWay({ state }) {
+  return ["accepting", "waiting", "sending", "held"].includes(state);
+}
+
 /** @param {Delivery} delivery */
 export function hasArrived(delivery) {
   return TONES[outcome(delivery)] === "good";

@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// A letter that comes to no more than this is accepted in one commit, all or none. Its recipients share each body.
-const BATCH_BYTES: u64 = 32 << 20;
+const BATCH_BYTES: u64 = 12 << 20;
 const BATCH_MESSAGES: usize = 10_000;
 const MOST_MESSAGES: usize = 50_000;
 

@@ -12,12 +12,20 @@ pub(crate) struct Lineage {
     /// The highest epoch that the office has had, once its relays have confirmed the roster.
     pub highest_epoch: Option<u32>,
     ended: BTreeMap<Incarnation, Start>,
+    /// Hashes of the office's keys, oldest first.
+    keys: Vec<u64>,
 }
 
 impl Lineage {
-    pub fn new(office: OfficeId, stored: &Stored, incarnation: Incarnation, key: u64) -> Self {
+    pub fn new(
+        office: OfficeId,
+        stored: &Stored,
+        incarnation: Incarnation,
+        (former_keys, key): (Vec<u64>, u64),
+    ) -> Self {
+        let keys = former_keys.into_iter().chain([key]).collect();
         let ended = stored.starts.iter().chain(&stored.header.start).map(|start| (start.incarnation, *start)).collect();
-        Self { office, living: Start::after(stored.header.start, incarnation, key), highest_epoch: None, ended }
+        Self { office, living: Start::after(stored.header.start, incarnation, key), highest_epoch: None, ended, keys }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -36,13 +44,14 @@ impl Lineage {
     /// Whether `incarnation` surely began after the one that a recipient last had mail from.
     pub fn is_later(&self, incarnation: Incarnation, latest: Latest) -> bool {
         let Some(start) = self.start(incarnation) else { return false };
+        let rank = |key| self.keys.iter().position(|known| *known == key);
         match self.start(latest.incarnation) {
             Some(other) => start.number > other.number,
             None if start.era.key == latest.era.key => {
                 incarnation == self.incarnation() || start.era.epoch > latest.era.epoch
             }
             // A key that has been replaced never comes back.
-            None => start.era.key == self.living.era.key,
+            None => rank(start.era.key) > rank(latest.era.key),
         }
     }
 }
@@ -62,7 +71,7 @@ mod tests {
             stopped_cleanly: false,
         };
         let stored = Stored { starts: vec![start(0, 1, 5), start(1, 2, 0), start(2, 2, 1)], ..Stored::default() };
-        let mut lineage = Lineage::new(OfficeId(0), &stored, Incarnation(3), 2);
+        let mut lineage = Lineage::new(OfficeId(0), &stored, Incarnation(3), (vec![7, 1], 2));
         lineage.living.number = 3;
         let later_than = |incarnation, key, epoch| {
             let latest = Latest { incarnation: Incarnation(incarnation), seq: 0, era: Era { key, epoch } };
@@ -72,5 +81,6 @@ mod tests {
         assert_eq!(later_than(99, 2, 0), [false, false, true, true]);
         assert_eq!(later_than(99, 2, 1), [false, false, false, true]);
         assert_eq!(later_than(99, 1, 7), [false, true, true, true]);
+        assert_eq!(later_than(99, 7, 7), [true; 4]);
     }
 }

@@ -187,8 +187,9 @@ impl Conversation {
                 frame.offer = Some(self.sender.offer(cx, echo.incarnation));
                 command = self.sender.last_command();
             }
-            if owed.is_some() || self.receiver.ack_at.is_some() || asks && self.receiver.ask_at.is_some() {
-                frame.ack = Some(self.receiver.ack(cx, owed.is_some() || self.receiver.ask_at.is_some()));
+            let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();
+            if is_answer || self.receiver.ack_at.is_some() {
+                frame.ack = Some(self.receiver.ack(cx, is_answer));
                 command = command.max(self.receiver.last_command());
             }
         } else {

@@ -78,7 +78,8 @@ impl Office {
     ) -> Result<Self, StartError> {
         // A revoked office still starts, so that it can say so.
         let own = roster.offices().find(|(_, office)| office.key == identity.public());
-        let (id, _) = own.ok_or(StartError::NotEnrolled("an office"))?;
+        let (id, entry) = own.ok_or(StartError::NotEnrolled("an office"))?;
+        let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
         let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(incarnation.0));
         let (key, rules) = (short_hash(&identity.public().0), roster.rules().clone());
         let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes } = config;
@@ -89,7 +90,7 @@ impl Office {
             memory_bytes,
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
-            lineage: Lineage::new(id, &stored, incarnation, key),
+            lineage: Lineage::new(id, &stored, incarnation, (former_keys, key)),
             claims: Claims::new(stored.header.standing, rng.u64(..)),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),

@@ -120,7 +120,9 @@ fn explain(error: Error, dir: &Path) -> anyhow::Error {
         Error::Damaged(_) => " (nothing was deleted; restore a backup, or move that folder aside to start empty)",
         Error::Unreadable(_) => " (nothing was deleted; if the disk is sound and this recurs, restore a backup)",
         Error::WrongKey => " (a successor takes it over with `splitmesh key adopt`)",
-        _ if error.is_lack_of_room() => " (nothing was deleted; an upgrade needs as much free disk as that folder takes)",
+        _ if error.is_lack_of_room() => {
+            " (nothing was deleted; an upgrade needs as much free disk as that folder takes)"
+        }
         _ => "",
     };
     anyhow::Error::new(error).context(format!("cannot use the store in {}{advice}", dir.display()))

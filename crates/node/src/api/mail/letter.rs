@@ -2,7 +2,7 @@
 
 use crate::api::error::{Error, Result};
 use crate::api::types::Code;
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::store::DocumentEdit;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@ use super::letter::File;
 use super::view::{Attachment, Item};
 use crate::api::Piece;
 use crate::api::error::Result;
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::store::{self, InboxRow};
 use splitmesh_protocol::MessageId;
 use splitmesh_sharing::{Envelope, Priority};

@@ -7,7 +7,7 @@ use crate::api::access::Access;
 use crate::api::error::Result;
 use crate::api::messages::views;
 use crate::api::types::{Message, State};
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::store::SentRow;
 use splitmesh_protocol::MessageId;
 use splitmesh_sharing::Priority;

@@ -6,7 +6,7 @@ use crate::api::Api;
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
 use crate::api::types::{Code, Right};
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::store::DocumentEdit;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path};

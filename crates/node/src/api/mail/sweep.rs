@@ -6,7 +6,7 @@ use super::received::Received;
 use super::state::Mail;
 use crate::api::error::{Error, Result};
 use crate::api::types::Code;
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::store::{DocumentEdit, InboxFilter};
 use splitmesh_protocol::MessageId;
 use std::collections::BTreeSet;

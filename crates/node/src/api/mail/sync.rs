@@ -8,7 +8,7 @@ use super::view::Kind;
 use super::words::words;
 use crate::api::error::{Error, Result};
 use crate::api::types::Code;
-use crate::office::Handle;
+use crate::runtime::Handle;
 use crate::store::{Filter, InboxFilter, InboxRow, SentRow};
 use splitmesh_protocol::store::{Progress, Reason};
 use splitmesh_sharing::Priority;

@@ -2,6 +2,7 @@
 
 use super::{Content, Keying, Tables};
 use crate::{QueueId, Ranges};
+use splitmesh_sharing::{Envelope, payload_len};
 use std::borrow::Borrow;
 
 /// Rows looked up at once. Most loads end at their limit in bytes long before their last position.
@@ -43,7 +44,9 @@ pub fn load<T: Tables>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
             let rows = tables.queued(request.queue, range.clone(), BATCH)?;
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
-                let (seq, position, len) = (row.borrow().id.seq, row.borrow().position, tables.stored_len(&row));
+                let (seq, position) = (row.borrow().id.seq, row.borrow().position);
+                // An empty message takes memory too, and is padded when it is sent.
+                let len = (size_of::<Message>() + tables.stored_len(&row)).max(payload_len(&Envelope::default(), 0));
                 let Some(left) = room.checked_sub(len) else {
                     return Ok(Loaded { next: Some((position, len)), ..loaded });
                 };

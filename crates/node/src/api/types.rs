@@ -256,6 +256,7 @@ pub enum Code {
     Busy,
     StandingDown,
     OutcomeUnknown,
+    DiskError,
     OutboxFull,
     DiskFull,
 }

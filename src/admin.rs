@@ -15,6 +15,7 @@ mod root;
 mod roster;
 mod sites;
 
+pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK};
 pub use roster::twin_warnings;
 
 use crate::output::{self, say};

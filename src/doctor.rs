@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use relays::Prober;
 use serde::Serialize;
 use splitmesh_flow::{End, Slot};
-use splitmesh_node::api::Status;
+use splitmesh_node::api::{Message, Messages, Status};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Proxy;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
@@ -96,13 +96,15 @@ fn examine(folder: &Folder) -> Result<Vec<Finding>> {
 
 fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let settings: OfficeSettings = folder.settings()?;
-    let answer = settled_status(&Client::open(folder.path())?);
+    let client = Client::open(folder.path())?;
+    let answer = settled_status(&client);
     let status = answer.as_ref().ok();
     // Read after the wait: a revoked office may only now have learnt so.
     let roster = folder.roster()?;
     let prober = Prober::new(Proxy::choose(None)?)?;
     let mut findings = vec![
         machine::secrets(folder)?,
+        machine::encryption(folder)?,
         machine::disk(folder, status.map(|status| &status.store))?,
         machine::office_process(folder, settings.api, &answer),
         roster::key(&roster, key, status.map(|status| &status.office)),
@@ -111,11 +113,14 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     ];
     findings.extend(roster::names(&roster));
     if let Some(status) = status {
+        findings.extend(office::twin(status));
         // Why the office cannot send matters only if nothing above explains it.
         if findings.iter().all(|finding| finding.problem.is_none()) {
             findings.push(office::sending(status, &roster, settings.links));
         }
         findings.extend(office::roster_saved(status));
+        let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
+        findings.extend(office::held_mail(&waiting.messages));
         findings.extend(office::warnings(status));
     }
     Ok(findings)

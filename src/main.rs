@@ -9,6 +9,7 @@ mod demo;
 mod describe;
 mod doctor;
 mod exit;
+mod fleet;
 mod local;
 mod node;
 mod output;
@@ -62,6 +63,8 @@ enum Command {
     Token(token::Command),
     /// Find why an office or a relay is not working; exit 1 if something is wrong
     Doctor(doctor::Args),
+    /// Show every office's last contact, version, backlog, safe plan and disk, at an observer
+    Fleet(fleet::Args),
     /// Export an office's exposure ledgers, or check them offline
     #[command(subcommand)]
     Audit(audit::Command),
@@ -90,6 +93,7 @@ impl Command {
             Self::Page(args) => page::run(args),
             Self::Token(command) => token::run(command),
             Self::Doctor(args) => doctor::run(args),
+            Self::Fleet(args) => fleet::run(args),
             Self::Audit(command) => audit::run(command),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),

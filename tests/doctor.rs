@@ -24,6 +24,10 @@ fn diagnose(dir: &Path) -> Vec<String> {
     problems
 }
 
+fn finding(report: &Value, check: &str) -> Value {
+    report["findings"].as_array().unwrap().iter().find(|finding| finding["check"] == check).cloned().unwrap_or_default()
+}
+
 fn revocation(network: &Network, office: &Office) -> Vec<u8> {
     let roster = file::load(Path::new(&network.path("roster"))).unwrap();
     let id = roster.office_named(&office.name).unwrap();
@@ -175,8 +179,45 @@ fn doctor_tries_second_addresses() {
 #[test]
 fn doctor_warns_of_a_costly_fleet_and_still_passes() {
     let network = Network::up(1, 36);
-    let findings = network.offices[0].run(&["doctor", "--json"]).ok().json()["findings"].take();
-    let fleet = findings.as_array().unwrap().iter().find(|finding| finding["check"] == "fleet").unwrap();
+    let fleet = finding(&network.offices[0].run(&["doctor", "--json"]).ok().json(), "fleet");
     assert_eq!(fleet["warning"], "costly_fleet");
     assert!(fleet["detail"].as_str().unwrap().contains("a message of 4 KB cost 15"), "{fleet}");
+}
+
+#[test]
+fn init_and_doctor_say_what_a_key_beside_the_data_does_not_protect() {
+    let agency = Agency::enrolled(1, 0, 0);
+    assert!(agency.run("init office --dir plain").ok().stderr().contains("not a seized machine"));
+    assert!(!agency.run("init office --dir locked --key-file secret").ok().stderr().contains("seized"));
+    let at_rest = || {
+        let ran = run(agency.command("doctor --json --dir hq").env("SPLITMESH_KEY_FILE", agency.path("secret")), b"");
+        finding(&ran.json(), "at rest")
+    };
+    assert!(at_rest()["detail"].as_str().unwrap().contains("not a seized machine"));
+    agency.ok("key lock --dir hq --key-file secret");
+    assert!(at_rest()["detail"].as_str().unwrap().contains("whoever takes this disk"));
+    agency.ok("key lock --dir hq --credential secret");
+    assert_eq!(at_rest()["warning"], Value::Null);
+}
+
+#[test]
+fn doctor_names_a_twin_and_a_replaced_store() {
+    let agency = Agency::enrolled(2, 1, 1);
+    let _relays = agency.start_relays(2);
+    let (original, _original) = agency.start_office("hq", "hq");
+    original.wait_for_can_send(true);
+    fs::create_dir(agency.path("copy")).unwrap();
+    for file in ["identity.key", "token", "roster"] {
+        fs::copy(agency.path("hq").join(file), agency.path("copy").join(file)).unwrap();
+    }
+    agency.write("copy/settings.toml", format!("api = \"{}\"", free_address()));
+    let _copy = agency.start_office("copy", "hq");
+    eventually("the copy stands down", || (diagnose(&agency.path("copy")) == ["standing_down"]).then_some(()));
+
+    let warns = |dir: &str, kind: &str| {
+        let report = agency.run(&format!("doctor --json --dir {dir}")).json();
+        report["findings"].as_array().unwrap().iter().any(|finding| finding["warning"] == kind)
+    };
+    assert!(warns("copy", "store_replaced") && warns("hq", "twin_started") && !warns("hq", "store_replaced"));
+    assert_eq!(diagnose(&original.dir), [""; 0]);
 }

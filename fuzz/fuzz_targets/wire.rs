@@ -28,6 +28,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             }
         }
         Ok(Body::Control(sealed)) => assert!(sealed.open(&other_key).is_none()),
+        Ok(Body::Health(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Unknown) | Err(_) => {}
     }
 

@@ -30,6 +30,8 @@ pub enum Command {
         /// How many relays to stay linked to, or "all" for a hub [default: 240]
         #[arg(long)]
         links: Option<Links>,
+        #[command(flatten)]
+        lock: key::LockArgs,
     },
     /// Make a relay's folder, and print the request for its operator to enrol
     Relay {
@@ -98,15 +100,21 @@ pub enum Errand {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Office { dir, api, links } => {
+        Command::Office { dir, api, links, lock } => {
             let usual = OfficeSettings::default();
             let settings = OfficeSettings { api, links: links.map_or(usual.links, |links| links.0), ..usual };
             settings.validate()?;
             let folder = Folder::at(dir);
-            let key = key::create(&folder)?;
+            let key = key::create_locked(&folder, &lock)?;
             folder.create_settings(&settings)?;
             folder.prepare_first_store()?;
             folder.create_token()?;
+            if folder.key_place()?.is_none() {
+                eprintln!("Note: {}. {}", key::UNLOCKED_RISK, key::UNLOCKED_ADVICE);
+            }
+            eprintln!(
+                "Keep what `splitmesh key recovery` prints away from this machine: a successor needs it to open backups."
+            );
             Ok(key::report(key))
         }
         Command::Relay { dir, roster, operator, slot, details } => {

@@ -10,6 +10,10 @@ use splitmesh_node::store::DiskKey;
 use splitmesh_roster::{Identity, PublicKey};
 use std::path::{Path, PathBuf};
 
+pub const UNLOCKED_RISK: &str = "the key that encrypts this office's mail lies beside it, in identity.key. That protects \
+    a backup, and not a seized machine: whoever has the folder can read the mail and the roster, and act as this office";
+pub const UNLOCKED_ADVICE: &str = "To keep a secret off this disk, use `splitmesh key lock`.";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a key in a new folder, and print its public half

@@ -2,16 +2,17 @@
 
 use super::Finding;
 use super::relays::Prober;
+use crate::admin::{UNLOCKED_ADVICE, UNLOCKED_RISK};
 use crate::client::local_address;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use splitmesh_node::api::{Status, StoreStatus};
-use splitmesh_node::folder::Folder;
+use splitmesh_node::folder::{Folder, KeyPlace};
 use splitmesh_node::settings::RelaySettings;
 use splitmesh_roster::{PublicKey, Roster};
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 /// An office keeps up to 64 MiB in reserve, and a message can be 8 MiB.
 const LEAST_FREE: u64 = 72 << 20;
@@ -25,6 +26,25 @@ pub fn secrets(folder: &Folder) -> Result<Finding> {
         }
     }
     Ok(Finding::good("folder", "its files can be read, and its secrets are private"))
+}
+
+pub fn encryption(folder: &Folder) -> Result<Finding> {
+    let locked_under = |secret: &str| Finding::good("at rest", format!("its key is locked under {secret}"));
+    Ok(match folder.key_place()? {
+        None => Finding::warning("at rest", "key_beside_data", UNLOCKED_RISK, UNLOCKED_ADVICE),
+        Some(KeyPlace::Passphrase) => locked_under("a passphrase"),
+        Some(KeyPlace::Credential) => locked_under("a systemd credential"),
+        Some(KeyPlace::File(path)) => {
+            let device = folder.path().metadata()?.dev();
+            if path.metadata().is_ok_and(|secret| secret.dev() == device) {
+                let detail =
+                    format!("its key is locked under {}, which whoever takes this disk has too", path.display());
+                Finding::warning("at rest", "key_beside_data", detail, UNLOCKED_ADVICE)
+            } else {
+                locked_under(&path.display().to_string())
+            }
+        }
+    })
 }
 
 pub fn disk(folder: &Folder, store: Option<&StoreStatus>) -> Result<Finding> {

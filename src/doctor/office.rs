@@ -1,9 +1,10 @@
 //! What a running office says of itself.
 
 use super::Finding;
-use crate::output::count;
-use splitmesh_node::api::{Status, WarningCount};
+use crate::output::{count, some_of};
+use splitmesh_node::api::{Message, Status, WarningCount};
 use splitmesh_roster::Roster;
+use std::collections::BTreeSet;
 
 pub fn sending(status: &Status, roster: &Roster, links_wanted: Option<u16>) -> Finding {
     let links = count(status.office.links_up, "link");
@@ -16,6 +17,35 @@ pub fn sending(status: &Status, roster: &Roster, links_wanted: Option<u16>) -> F
         false => "Relays answer this check and not the office. If it lasts over a minute, read the office's log.",
     };
     Finding::bad("sending", "no_safe_plan", format!("over the office's {links}: {why}"), advice)
+}
+
+pub fn twin(status: &Status) -> Option<Finding> {
+    let detail =
+        "another copy of this office is running, and has proved that it holds the key, so this one takes no mail";
+    status.office.standing_down.then(|| Finding::bad("twin", "standing_down", detail, advice_on("standing_down")))
+}
+
+/// Names the recipients whose mail waits for a cause that time alone may not cure.
+pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
+    let causes = [
+        (
+            "stalled",
+            "answers, but its shares no longer arrive",
+            "Have `doctor` run there too: the two offices may have lost relays.",
+        ),
+        (
+            "recipient_full",
+            "has no room on its disk for more from here",
+            "Ask that office to collect its mail, or to free some disk.",
+        ),
+    ];
+    let finding = |(reason, seen, advice): (&str, &str, &str)| {
+        let held = waiting.iter().filter(|message| message.reason.as_deref() == Some(reason));
+        let recipients = Vec::from_iter(held.map(|message| message.to.clone()).collect::<BTreeSet<_>>());
+        let detail = format!("mail waits for a recipient that {seen}: {}", some_of(&recipients));
+        (!recipients.is_empty()).then(|| Finding::warning("mail", reason, detail, advice))
+    };
+    causes.into_iter().filter_map(finding).collect()
 }
 
 pub fn roster_saved(status: &Status) -> Option<Finding> {
@@ -44,5 +74,27 @@ fn advice_on(kind: &str) -> &'static str {
         "damaged" => "Check the disk's health.",
         "old_protocol" => "Have that node upgraded.",
         _ => "The log has each of them, and the operations guide explains this kind.",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn recipients_of_held_mail_are_named_once_under_their_own_cause() {
+        let waiting =
+            [("Goma", "stalled"), ("Juba", "recipient_full"), ("Goma", "stalled"), ("Wau", "recipient_unreachable")];
+        let message = |(to, reason)| {
+            json!({ "id": "1", "to": to, "state": "waiting", "reason": reason, "bytes": 1, "accepted_at": 0, "cursor": "1",
+                    "channel": "default", "priority": "normal" })
+        };
+        let findings = held_mail(&waiting.map(|each| serde_json::from_value(message(each)).unwrap()));
+        let named: Vec<_> = findings
+            .iter()
+            .map(|it| (it.warning.as_deref().unwrap(), it.detail.rsplit(": ").next().unwrap()))
+            .collect();
+        assert_eq!(named, [("stalled", "Goma"), ("recipient_full", "Juba")]);
     }
 }

@@ -9,6 +9,8 @@ mod claim;
 mod connections;
 mod download;
 mod error;
+mod fleet;
+mod health;
 mod inbox;
 mod leases;
 mod listing;

@@ -5,6 +5,7 @@
 mod conversation;
 mod driver;
 mod fair_queue;
+mod health;
 mod ids;
 mod job;
 mod lineage;

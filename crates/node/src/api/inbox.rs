@@ -90,7 +90,7 @@ fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, 
 }
 
 /// A sender may claim any time at all.
-fn rfc3339(unix_ms: u64) -> Option<String> {
+pub fn rfc3339(unix_ms: u64) -> Option<String> {
     let time = || SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
     (unix_ms < YEAR_10000_MS).then(|| humantime::format_rfc3339_millis(time()).to_string())
 }

@@ -3,11 +3,13 @@
 use super::access::{self, Access};
 use super::error::{Error, Result};
 use super::types::{Code, Right};
-use super::{Api, audit, backup, bulletins, claim, inbox, mail, messages, roster, send, status};
+use super::{Api, audit, backup, bulletins, claim, fleet, inbox, mail, messages, roster, send, status};
+use crate::metrics::CONTENT_TYPE;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::header;
 use axum::middleware::{from_fn_with_state, map_request_with_state};
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use std::sync::Arc;
 
@@ -40,9 +42,10 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(needing(&[Right::Read], reading))
         .merge(needing(&[Right::Admin], administering))
         .merge(needing(&[Right::Send, Right::Read, Right::Admin], directory))
-        .merge(needing(&[Right::Metrics], Router::new().route("/metrics", get(status::metrics))))
+        .merge(needing(&[Right::Metrics], Router::new().route("/metrics", get(metrics))))
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", get(status::json))))
         .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone())))
+        .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/fleet", get(fleet::json))))
         .route("/v1/token", get(status::of_token))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .method_not_allowed_fallback(wrong_method)
@@ -50,6 +53,12 @@ pub fn router(api: Arc<Api>) -> Router {
         .layer(from_fn_with_state(api.clone(), access::guard))
         .merge(open)
         .with_state(api)
+}
+
+async fn metrics(api: State<Arc<Api>>) -> Result<impl IntoResponse> {
+    let mut metrics = status::metrics(&api).await?;
+    fleet::add_metrics(&api, &mut metrics).await?;
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.finish()))
 }
 
 /// Any one of the rights will do.

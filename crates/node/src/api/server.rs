@@ -2,6 +2,7 @@
 
 use super::budget::Budget;
 use super::connections::{Connection, Connections, Holder};
+use super::health;
 use super::routes::router;
 use super::state::Api;
 use super::tokens::{Digest, TokenFiles};
@@ -53,16 +54,20 @@ impl Server {
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let _tasks_go_here = runtime.enter();
-        let router = router(Arc::new(Api {
+        let api = Arc::new(Api {
             office,
             traffic,
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
             uploads: Budget::new(budget, folder.data_path()),
             downloads: Budget::new(budget, folder.data_path()),
+            saved_reports: Default::default(),
             leases: Default::default(),
             backups: Arc::new(Semaphore::new(1)),
-        }));
+        });
+        runtime.spawn(health::keep(api.clone()));
+        runtime.spawn(health::report(api.clone()));
+        let router = router(api);
         // The links and the store need files too.
         let (most_files, _) = rlimit::Resource::NOFILE.get()?;
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);

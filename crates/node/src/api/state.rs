@@ -5,9 +5,12 @@ use super::leases::Leases;
 use super::tokens::{Digest, TokenFiles};
 use crate::runtime::Handle;
 use crate::traffic::Traffic;
+use splitmesh_protocol::wire::Health;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 pub struct Api {
     pub office: Handle,
@@ -18,9 +21,13 @@ pub struct Api {
     pub uploads: Budget,
     pub downloads: Budget,
     pub leases: Leases,
+    /// The fleet's reports as the store has them, once they have been read.
+    pub saved_reports: Mutex<Option<Reports>>,
     /// One at a time, since each takes a thread and keeps settled messages from being erased.
     pub backups: Arc<Semaphore>,
 }
+
+pub type Reports = BTreeMap<OfficeId, Health>;
 
 pub type App = axum::extract::State<Arc<Api>>;
 

@@ -4,11 +4,9 @@ use super::access::Access;
 use super::error::Result;
 use super::types::{Right, Status, StoreStatus, TokenInfo, WarningCount};
 use super::{Api, App};
-use crate::metrics::{CONTENT_TYPE, Metrics};
+use crate::metrics::Metrics;
 use crate::traffic::TrafficStatus;
 use axum::Json;
-use axum::http::header;
-use axum::response::IntoResponse;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
 
 pub async fn json(api: App) -> Result<Json<Status>> {
@@ -37,7 +35,7 @@ pub async fn of_token(api: App, access: Access) -> Result<Json<TokenInfo>> {
     }))
 }
 
-async fn gather(api: &Api) -> Result<Status> {
+pub async fn gather(api: &Api) -> Result<Status> {
     let (mut office, roster_error, warnings) = (api.office)
         .ask(|office, notices, now| {
             let warnings = notices.counts().iter().zip(notices.latest().values());
@@ -83,8 +81,8 @@ fn store_status(api: &Api) -> Result<StoreStatus> {
     })
 }
 
-pub async fn metrics(api: App) -> Result<impl IntoResponse> {
-    let status = gather(&api).await?;
+pub async fn metrics(api: &Api) -> Result<Metrics> {
+    let status = gather(api).await?;
     let mut metrics = Metrics::default();
     sending_metrics(&mut metrics, &status.office);
     link_metrics(&mut metrics, &status.office);
@@ -92,7 +90,7 @@ pub async fn metrics(api: App) -> Result<impl IntoResponse> {
     store_metrics(&mut metrics, &status.store);
     let warnings = status.warnings.iter().map(|warning| (&warning.kind, warning.count));
     metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.finish()))
+    Ok(metrics)
 }
 
 fn sending_metrics(metrics: &mut Metrics, office: &OfficeStatus) {

@@ -203,6 +203,28 @@ pub struct WarningCount {
     pub count: u64,
 }
 
+/// The answer to `GET /v1/fleet`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fleet {
+    pub offices: Vec<FleetOffice>,
+}
+
+/// An office as it last reported itself. All after `revoked` is null if it never has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FleetOffice {
+    pub name: String,
+    pub site: String,
+    pub revoked: bool,
+    pub last_contact: Option<String>,
+    pub version: Option<String>,
+    pub undelivered: Option<u64>,
+    pub oldest_waiting_s: Option<u32>,
+    pub uncollected: Option<u64>,
+    pub safe_plan: Option<bool>,
+    pub disk_free_bytes: Option<u64>,
+    pub disk_full: Option<bool>,
+}
+
 /// What a token may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

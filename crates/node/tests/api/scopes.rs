@@ -12,7 +12,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "exportRoster" | "updateRoster" | "audit" | "backup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],
-        "status" => &[Metrics, Admin],
+        "status" | "fleet" => &[Metrics, Admin],
         "showToken" | "describe" | "health" => &[Send, Read, Metrics, Admin],
         _ => panic!("say which rights {operation} needs"),
     }

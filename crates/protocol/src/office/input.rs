@@ -148,6 +148,7 @@ impl Office {
             _ if !is_enrolled => Intake::Useless,
             Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame, back)),
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
+            Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Unknown) => Intake::Useless,
             Err(_) => Intake::BadTag,
         };

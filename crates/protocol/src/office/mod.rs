@@ -3,6 +3,7 @@
 mod credit;
 mod deadlines;
 mod epoch;
+mod fleet;
 mod input;
 mod line;
 mod probes;

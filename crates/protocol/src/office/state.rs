@@ -9,6 +9,7 @@ use super::send_memory::SendMemory;
 use super::status::OfficeCounters;
 use super::uplink::Turns;
 use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
+use crate::health::HealthReports;
 use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
@@ -42,6 +43,7 @@ pub struct Office {
     pub(super) links: LinkManager,
     pub(super) lineage: Lineage,
     pub(super) claims: Claims,
+    pub(super) health: HealthReports,
     pub(super) deadlines: Deadlines,
     pub(super) conversations: FxHashMap<OfficeId, Box<Conversation>>,
     pub(super) waiting: Waiting,
@@ -92,6 +94,7 @@ impl Office {
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, &stored, incarnation, (former_keys, key)),
             claims: Claims::new(stored.header.standing, rng.u64(..)),
+            health: HealthReports::new(identity, id, incarnation.0),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),
             waiting: Waiting::default(),

@@ -3,10 +3,11 @@
 //! ```text
 //! shares:  0 | CBOR [index, stripe] | CBOR manifest | the shares' bytes | tag
 //! control: 1 | encrypted CBOR control frame | tag
+//! health:  2 | encrypted CBOR health report | tag
 //! ```
 
 use super::cbor::append;
-use super::{Control, Malformed, Manifest, TransferId, forward_header};
+use super::{Control, Health, Malformed, Manifest, TransferId, forward_header};
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -14,6 +15,7 @@ use splitmesh_sharing::{TAG_LEN, TagKey};
 
 const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
+const HEALTH: u8 = 2;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
 const CONTROL_PADDING: usize = 32;
 
@@ -27,6 +29,7 @@ pub fn tag_key(secret: &[u8; 32], network: NetworkId, from: OfficeId, to: Office
 pub enum Body<'a> {
     Shares(ShareFrame<'a>),
     Control(SealedControl<'a>),
+    Health(SealedHealth<'a>),
     /// From a newer node. It is skipped.
     Unknown,
 }
@@ -36,6 +39,7 @@ impl<'a> Body<'a> {
         match bytes.split_first().ok_or(Malformed)? {
             (&SHARES, _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
+            (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
             _ => Ok(Self::Unknown),
         }
     }
@@ -133,10 +137,32 @@ impl SealedControl<'_> {
 impl Control {
     /// The body that carries it.
     pub fn seal(&self, key: &TagKey) -> Vec<u8> {
-        let mut bytes = vec![CONTROL];
-        append(self, &mut bytes);
-        bytes.resize(1 + (bytes.len() - 1).next_multiple_of(CONTROL_PADDING), 0);
-        key.seal(&[CONTROL], &mut bytes, 1);
-        bytes
+        seal(CONTROL, self, key)
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SealedHealth<'a>(&'a [u8]);
+
+impl SealedHealth<'_> {
+    /// `None` if its tag is wrong.
+    pub fn open(self, key: &TagKey) -> Option<Result<Health, Malformed>> {
+        let plain = key.open(&[HEALTH], self.0)?;
+        Some(minicbor::decode(&plain).ok().filter(Health::is_within_limits).ok_or(Malformed))
+    }
+}
+
+impl Health {
+    /// The body that carries it.
+    pub fn seal(&self, key: &TagKey) -> Vec<u8> {
+        seal(HEALTH, self, key)
+    }
+}
+
+fn seal(kind: u8, content: &impl Encode<()>, key: &TagKey) -> Vec<u8> {
+    let mut bytes = vec![kind];
+    append(content, &mut bytes);
+    bytes.resize(1 + (bytes.len() - 1).next_multiple_of(CONTROL_PADDING), 0);
+    key.seal(&[kind], &mut bytes, 1);
+    bytes
 }

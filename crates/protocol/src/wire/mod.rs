@@ -5,13 +5,15 @@ mod body;
 mod cbor;
 mod control;
 mod frame;
+mod health;
 mod manifest;
 mod report;
 
 pub use bits::Bits;
-pub use body::{Body, SealedControl, ShareFrame, tag_key};
+pub use body::{Body, SealedControl, SealedHealth, ShareFrame, tag_key};
 pub use control::{Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, TransferAck};
 pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Refusal, forward_header};
+pub use health::Health;
 pub use manifest::{Manifest, TransferId};
 pub use report::LinkReport;

@@ -1,0 +1,26 @@
+//! An office's part in the view of the fleet. Its driver decides when to report.
+
+use super::state::Office;
+use crate::Time;
+use crate::wire::Health;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+impl Office {
+    /// Sends it once to each observer. `health.sent_at` is by the driver's clock, which the relays' time overrides.
+    pub fn report_health(&mut self, now: Time, health: Health) {
+        if !self.links.is_standing_down() {
+            self.counters.sent_bytes.control += self.health.send(now, &mut self.links, health) as u64;
+        }
+    }
+
+    /// Each office's latest report, if this one is an observer.
+    pub fn health_reports(&self) -> &BTreeMap<OfficeId, Health> {
+        self.health.latest()
+    }
+
+    /// Takes back the reports that were held before a restart.
+    pub fn restore_health_reports(&mut self, reports: BTreeMap<OfficeId, Health>) {
+        reports.into_iter().for_each(|(office, health)| _ = self.health.keep(office, health));
+    }
+}

@@ -1,0 +1,34 @@
+//! What an office tells the fleet's observers of itself.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Health {
+    /// Unix seconds. An observer keeps each office's latest, so a replay changes nothing.
+    #[n(0)]
+    pub sent_at: u64,
+    #[n(1)]
+    pub version: String,
+    #[n(2)]
+    pub undelivered: u64,
+    #[n(3)]
+    pub oldest_waiting_s: u32,
+    #[n(4)]
+    pub uncollected: u64,
+    #[n(5)]
+    pub safe_plan: bool,
+    #[n(6)]
+    pub disk_free_bytes: u64,
+    #[n(7)]
+    pub disk_full: bool,
+}
+
+impl Health {
+    const LONGEST_VERSION: usize = 32;
+
+    pub(super) fn is_within_limits(&self) -> bool {
+        self.version.len() <= Self::LONGEST_VERSION && self.version.bytes().all(|byte| byte.is_ascii_graphic())
+    }
+}

@@ -1,0 +1,54 @@
+//! Seeing the fleet from an observer, as the operations guide says.
+
+mod agency;
+mod common;
+
+use agency::{Agency, free_address};
+use common::eventually;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+fn seen(agency: &Agency, name: &str) -> Value {
+    let fleet = agency.json("fleet --dir hq");
+    fleet["offices"].as_array().unwrap().iter().find(|office| office["name"] == name).unwrap().clone()
+}
+
+#[test]
+fn an_observer_sees_each_offices_health_and_remembers_one_that_has_gone_silent() {
+    let agency = Agency::enrolled(2, 1, 1);
+    let _relays = agency.start_relays(2);
+    // With one link it has no safe plan, and is the office that an observer most needs to hear from.
+    let key = agency.new_office("thin");
+    agency.ok(&format!("delegate enrol --dir delegate thin --key {key} --out net"));
+    agency.ok("roster update --dir thin net");
+    agency.write("thin/settings.toml", format!("api = \"{}\"\nlinks = 1", free_address()));
+    agency.ok(&format!("delegate enrol --dir delegate absent --key {}", agency.new_office("absent")));
+    let [(hq, mut hq_process), (goma, goma_process), _thin] =
+        ["hq", "goma", "thin"].map(|name| agency.start_office(name, name));
+    hq.send(&goma, b"uncollected", &["--wait"]);
+    agency.run("fleet --dir hq").fails_with("delegate observer");
+
+    agency.ok("delegate observer --dir delegate hq --office hq");
+    let reported = |name: &str| {
+        eventually("a report", || Some(seen(&agency, name)).filter(|office| office["last_contact"].is_string()))
+    };
+    let (of_goma, of_thin) = (reported("goma"), reported("thin"));
+    let expected = json!([env!("CARGO_PKG_VERSION"), 1, true, false]);
+    assert_eq!(
+        json!([of_goma["version"], of_goma["uncollected"], of_goma["safe_plan"], of_thin["safe_plan"]]),
+        expected
+    );
+    let table = agency.ok("fleet --dir hq");
+    assert!(table.contains("never heard   absent") && table.contains("no safe plan  thin"), "{table}");
+    assert!(table.ends_with("4 offices, 2 in trouble."), "{table}");
+    let metrics = String::from_utf8(hq.http("GET", "/metrics", &[], b"").body).unwrap();
+    assert!(metrics.contains("splitmesh_fleet_safe_plan{office=\"thin\"} 0"), "{metrics}");
+    agency.run("fleet --dir goma").fails_with("delegate observer");
+
+    drop(goma_process);
+    hq_process.stop(Signal::TERM);
+    let _hq = hq.start();
+    assert_eq!(seen(&agency, "goma")["uncollected"], 1);
+    agency.ok("delegate observer --dir delegate hq --remove --office hq");
+    agency.run("fleet --dir hq").fails_with("delegate observer");
+}

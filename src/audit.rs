@@ -7,12 +7,16 @@ mod report;
 
 use crate::client::OfficeDir;
 use crate::output::{self, count};
+use crate::recv;
 use anyhow::Result;
 use export::export;
 use format::Period;
+use splitmesh_node::folder::Folder;
 use splitmesh_roster::file;
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+const CHANNEL: &str = "audit";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,6 +41,16 @@ pub enum Command {
         #[command(flatten)]
         options: report::Options,
     },
+    /// Save the exports that offices have sent to this one on the channel `audit`, and check all in the folder
+    Gather {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// The folder for this period's exports
+        #[arg(long, value_name = "FOLDER")]
+        out: PathBuf,
+        #[command(flatten)]
+        options: report::Options,
+    },
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
@@ -50,5 +64,10 @@ pub fn run(command: Command) -> Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::Check { exports, roster, options } => report::run(&exports, &file::import(&roster)?, &options),
+        Command::Gather { office, out, options } => {
+            let roster = Folder::at(&office.dir).roster()?;
+            recv::save_channel(office, CHANNEL, out.clone())?;
+            report::run(&[out], &roster, &options)
+        }
     }
 }

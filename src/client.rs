@@ -24,7 +24,7 @@ use ureq::{Agent, Body, RequestBuilder};
 /// The longest that the office is asked to hold one request.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct OfficeDir {
     /// The office's folder
     #[arg(long, env = "SPLITMESH_DIR", value_hint = clap::ValueHint::DirPath)]

@@ -25,7 +25,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// For a damaged message to be fetched again, unless told to wait.
 const HEALING: Duration = Duration::from_secs(10);
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Args {
     #[command(flatten)]
     office: OfficeDir,
@@ -62,6 +62,7 @@ struct Reader {
     client: Client,
     mode: Mode,
     json: bool,
+    is_quiet: bool,
     channel: Option<String>,
     /// Locked while taking messages, so that two readers of one office never take the same one.
     turn: File,
@@ -101,6 +102,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(reader.say_what_is_left(args.peek))
 }
 
+/// Saves and collects all whole messages of one channel, and prints no paths.
+pub fn save_channel(office: OfficeDir, channel: &str, out: PathBuf) -> Result<()> {
+    let args = Args { office, out: Some(out), channel: Some(channel.into()), ..Args::default() };
+    let mut reader = Reader { is_quiet: true, ..Reader::open(Client::open(&args.office.dir)?, &args)? };
+    while reader.round(false)? > 0 {}
+    reader.progress.finish_and_clear();
+    reader.say_what_is_left(false);
+    Ok(())
+}
+
 fn discard(client: &Client, id: &str) -> Result<ExitCode> {
     let (mut scan, is_it) = (Scan::for_listing(None), |item: &&Item| item.ids.iter().any(|each| each == id));
     loop {
@@ -127,7 +138,18 @@ impl Reader {
         // A spinner would garble what the other end of a pipe prints.
         let progress = if matches!(mode, Mode::Pipe) { ProgressBar::hidden() } else { output::spinner("") };
         let (channel, scan) = (args.channel.clone(), Scan::for_listing(args.channel.clone()));
-        Ok(Self { client, mode, json: args.json, channel, turn, scan, progress, taken: 0, taken_bytes: 0 })
+        Ok(Self {
+            client,
+            mode,
+            json: args.json,
+            is_quiet: false,
+            channel,
+            turn,
+            scan,
+            progress,
+            taken: 0,
+            taken_bytes: 0,
+        })
     }
 
     fn say_what_is_left(&self, is_peeking: bool) -> ExitCode {
@@ -251,7 +273,7 @@ impl Reader {
     fn print<'a>(&self, rows: impl Iterator<Item = (&'a Item, Option<&'a Path>)>) -> Result<()> {
         let lines = rows.map(|(item, path)| line(item, path, self.json)).collect::<Result<Vec<_>>>()?;
         self.progress.suspend(|| {
-            if !lines.is_empty() {
+            if !lines.is_empty() && !self.is_quiet {
                 say!("{}", lines.join("\n"));
             }
             Ok(())

@@ -1,4 +1,4 @@
-//! Seeing the fleet from an observer, as the operations guide says.
+//! Seeing the fleet from an observer, and gathering its audits there, as the operations guide says.
 
 mod agency;
 mod common;
@@ -51,4 +51,20 @@ fn an_observer_sees_each_offices_health_and_remembers_one_that_has_gone_silent()
     assert_eq!(seen(&agency, "goma")["uncollected"], 1);
     agency.ok("delegate observer --dir delegate hq --remove --office hq");
     agency.run("fleet --dir hq").fails_with("delegate observer");
+}
+
+#[test]
+fn exports_that_offices_send_are_gathered_and_checked_in_one_command() {
+    let agency = Agency::enrolled(2, 1, 1);
+    let _relays = agency.start_relays(2);
+    let [(hq, _hq), (goma, _goma)] = ["hq", "goma"].map(|name| agency.start_office(name, name));
+    goma.send(&hq, b"ordinary mail", &["--wait"]);
+    goma.send(&hq, &goma.run(&["audit", "export"]).ok().0.stdout, &["--wait", "--channel", "audit"]);
+
+    let report = agency.json("audit gather --dir hq --out march");
+    assert_eq!(
+        json!([report["exports"][0]["office"], report["ledgers"], report["missing"]]),
+        json!(["goma", 1, ["hq"]])
+    );
+    assert_eq!(hq.run(&["recv"]).ok().stdout(), "ordinary mail");
 }

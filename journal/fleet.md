@@ -14,7 +14,7 @@ Figures are arithmetic from the sizes of frames, for one report every 15 minutes
 | Ordinary messages in a reserved channel | 18 KB a report: 160 bit/s at an office, 480 kbit/s at the observer | An office with no safe plan or a full disk could not say so, and those are the two things to learn. Every list, quota and ledger would have to hide them. |
 | The observer polls | Probes for every office that is off | A field office pays nothing extra, but the observer learns of a change no sooner, and needs a session with each. |
 | A field in the office's profile in the roster | Every report reaches all 3,600 nodes | Quadratic. |
-| **A body of its own, sent once** | Two frames of about 200 B: 4 bit/s at an office, 11 kbit/s at the observer | Chosen. It needs no session, store or plan. |
+| **A body of its own, sent once** | Two frames of 160 B (measured): 3 bit/s at an office, 9 kbit/s at the observer | Chosen. It needs no session, store or plan. |
 
 ## What that gives up
 
@@ -31,3 +31,6 @@ hide every later report.
 The table was first kept in memory alone. But the office that matters most is the one that has stopped reporting, and a
 restart would have turned "three days ago" into "never". It is saved in the encrypted store each minute, and before it is
 shown.
+
+With 3,040 offices in the roster, 40 of them running, `splitmesh fleet` took 0.03 s in a debug build. A table with reports
+from all 3,000 has not been timed.

@@ -101,7 +101,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let status = answer.as_ref().ok();
     // Read after the wait: a revoked office may only now have learnt so.
     let roster = folder.roster()?;
-    let prober = Prober::new(Proxy::choose(None)?)?;
+    let prober = Prober::new(Proxy::choose(settings.proxy.as_deref())?)?;
     let mut findings = vec![
         machine::secrets(folder)?,
         machine::encryption(folder)?,

@@ -221,3 +221,19 @@ fn doctor_names_a_twin_and_a_replaced_store() {
     assert!(warns("copy", "store_replaced") && warns("hq", "twin_started") && !warns("hq", "store_replaced"));
     assert_eq!(diagnose(&original.dir), [""; 0]);
 }
+
+#[test]
+fn doctor_tells_a_proxy_that_is_down_from_one_that_wants_a_login_or_forbids_the_port() {
+    let agency = Agency::enrolled(1, 0, 0);
+    let proxies = [
+        (free_address(), "proxy_unreachable"),
+        (server_that_says("HTTP/1.1 407 Proxy Authentication Required\r\n\r\n"), "proxy_login"),
+        (server_that_says("HTTP/1.1 403 Forbidden\r\n\r\n"), "proxy_refused"),
+    ];
+    for (proxy, problem) in proxies {
+        agency.write("hq/settings.toml", format!("api = \"{}\"\nproxy = \"http://me:secret@{proxy}\"", free_address()));
+        assert_eq!(diagnose(&agency.path("hq")), ["not_running", problem]);
+        let said = agency.run("doctor --dir hq").stdout();
+        assert!(said.contains(&format!("with the proxy http://{proxy}")) && !said.contains("me:secret"), "{said}");
+    }
+}

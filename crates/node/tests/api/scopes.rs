@@ -2,6 +2,8 @@
 
 use crate::harness::{Client, Network, SAFE_FLEET, text};
 use splitmesh_node::api::Right::{self, Admin, Metrics, Read, Send};
+use splitmesh_roster::OfficeId;
+use splitmesh_roster::founding::Founded;
 
 /// An operation that is missing here fails the test, so none is left open by oversight.
 fn rights_for(operation: &str) -> &'static [Right] {
@@ -20,7 +22,11 @@ fn rights_for(operation: &str) -> &'static [Right] {
 
 #[test]
 fn each_operation_needs_its_right() {
-    let office = Network::start(0).office(0);
+    let mut network = Network::start(0);
+    // Any other office refuses `/v1/fleet` to every token.
+    let Founded { roster, delegate, .. } = &mut network.founded;
+    roster.apply_all(&roster.sign_observer(delegate, OfficeId(0), true).unwrap()).unwrap();
+    let office = network.office(0);
     let (description, id) = (office.get("/v1/openapi.json").json(200), office.send("office-1", b""));
     for right in [Send, Read, Metrics, Admin] {
         let client = office.scoped(&right.to_string(), &[right], &[]);

@@ -99,8 +99,17 @@ impl Credits {
         let downlink_left = downlink_bytes.max(tuning.least_credit).saturating_sub(self.promised);
         let offer = |peer: OfficeId| {
             let usage = self.accounts[&peer];
-            let is_alone = self.leased == if usage.has_lease { usage.held + usage.promised } else { 0 };
-            // One transfer may always finish, however small the office's memory.
+            // One transfer may always finish, however small the office's memory, if no other can free any.
+            let others_waiting =
+                self.under_way.iter().filter(|other| **other != peer).map(|other| self.accounts[other]);
+            let stuck = || {
+                others_waiting
+                    .filter(|other| other.to_finish > self.for_leases())
+                    .map(|other| other.held)
+                    .sum::<usize>()
+            };
+            let own = if usage.has_lease { usage.held + usage.promised } else { 0 };
+            let is_alone = self.leased == own || peer == first && self.leased == own + stuck();
             let free = if is_alone && !self.is_disk_behind() {
                 self.for_leases().max(usage.to_finish)
             } else {

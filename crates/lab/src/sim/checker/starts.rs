@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct IncarnationFacts {
     /// Counts its office's starts.
     pub(super) number: u32,
-    /// The last that its store gave it.
+    /// As its office's present disk has it.
     era: Era,
     /// The incarnations whose messages were on the disk that it started from.
     ancestors: BTreeSet<Incarnation>,
@@ -21,7 +21,10 @@ pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnati
     let sent = disk.tables.sent.iter().map(|(id, sent)| (*id, sent.message.progress)).collect();
     let met: Vec<_> =
         stored.contacts.iter().filter_map(|(peer, contact)| Some((*peer, contact.incarnation?))).collect();
+    let eras: Vec<_> =
+        stored.starts.iter().chain(&stored.header.start).map(|start| (start.incarnation, start.era)).collect();
     Box::new(move |checker| {
+        eras.into_iter().for_each(|(ended, era)| checker.took_era(ended, era));
         checker.started(office, &sent, incarnation);
         checker.forget_contacts(office);
         met.into_iter().for_each(|(peer, theirs)| checker.met(office, peer, theirs));

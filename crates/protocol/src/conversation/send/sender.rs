@@ -294,9 +294,10 @@ impl Sender {
             if is_starved { cx.tuning.least_credit } else { bytes_in(cx.tuning.horizon, self.assumed_kbit_s(cx)) };
         for priority in Priority::ALL {
             for transfer in self.transfers.iter_mut().filter(|transfer| transfer.priority() == priority) {
+                // Nothing from here on can go before it has its shares again, for which it needs their memory.
+                keep = if transfer.needs_reload() { 0 } else { keep };
                 transfer.shed(keep);
-                // Those behind it cannot go before it has its shares again, for which it needs their memory.
-                keep = if transfer.needs_reload() { 0 } else { keep.saturating_sub(transfer.unsent_bytes()) };
+                keep = keep.saturating_sub(transfer.unsent_bytes());
             }
         }
         if keep == 0 || !self.has_transfers() {

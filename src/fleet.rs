@@ -53,6 +53,7 @@ fn trouble(office: &FleetOffice) -> Option<&'static str> {
         None => Some("never heard"),
         Some(silence) if silence > SILENT_AFTER => Some("silent"),
         _ if office.disk_full == Some(true) => Some("disk full"),
+        _ if office.disk_failing == Some(true) => Some("disk failing"),
         _ if office.safe_plan == Some(false) => Some("no safe plan"),
         _ => None,
     }

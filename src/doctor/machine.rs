@@ -60,7 +60,7 @@ fn judge_disk(free: u64, trial: Option<io::Error>, store: Option<&StoreStatus>) 
     let no_room =
         matches!(trial.as_ref().map(io::Error::kind), Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded));
     let refusal = store.and_then(|store| store.disk_refusal.clone());
-    let is_full = free < LEAST_FREE || no_room || refusal.is_some();
+    let is_full = free < LEAST_FREE || no_room || refusal.is_some() || store.is_some_and(|store| store.disk_full);
     let error = refusal.or(store.and_then(|store| store.write_error.clone())).or(trial.map(|error| error.to_string()));
     if is_full {
         let cause = error.map(|error| format!("; {error}")).unwrap_or_default();

@@ -125,6 +125,7 @@ mod tests {
             safe_plan: true,
             disk_free_bytes,
             disk_full: false,
+            disk_failing: false,
         }
     }
 

@@ -39,6 +39,7 @@ pub async fn json(api: App) -> Result<Json<Fleet>> {
             safe_plan: health.map(|health| health.safe_plan),
             disk_free_bytes: health.map(|health| health.disk_free_bytes),
             disk_full: health.map(|health| health.disk_full),
+            disk_failing: health.map(|health| health.disk_failing),
         }
     });
     Ok(Json(Fleet { offices: offices.collect() }))
@@ -66,6 +67,7 @@ pub async fn add_metrics(api: &Api, metrics: &mut Metrics) -> Result<()> {
     add("safe_plan", "1 if it had a safe plan.", |health| health.safe_plan.into());
     add("disk_free_bytes", "Free space on its disk.", |health| health.disk_free_bytes);
     add("disk_full", "1 if it refused new messages for lack of disk.", |health| health.disk_full.into());
+    add("disk_failing", "1 if its writes were failing.", |health| health.disk_failing.into());
     let mut versions = std::collections::BTreeMap::<&str, u64>::new();
     offices().filter_map(|(_, health)| health).for_each(|health| *versions.entry(&health.version).or_default() += 1);
     metrics.gauges("splitmesh_fleet_offices", "Offices by the version that they last reported.", "version", versions);

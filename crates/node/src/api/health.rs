@@ -30,7 +30,13 @@ pub async fn report(api: Arc<Api>) {
             Ok(status) if status.office.links_up > 0 && !status.office.links_settled => wait = FIRST_PAUSE / 4,
             Ok(status) => {
                 let health = health_of(&status);
-                let news = Some((observers.clone(), status.office.links_up > 0, health.safe_plan, health.disk_full));
+                let news = Some((
+                    observers.clone(),
+                    status.office.links_up > 0,
+                    health.safe_plan,
+                    health.disk_full,
+                    health.disk_failing,
+                ));
                 if told != news {
                     (told, pause, due) = (news, FIRST_PAUSE, Instant::now());
                 }
@@ -61,6 +67,7 @@ fn health_of(status: &Status) -> Health {
         safe_plan: office.can_send,
         disk_free_bytes: store.disk_free_bytes,
         disk_full: store.disk_full,
+        disk_failing: store.write_error.is_some(),
     }
 }
 

@@ -223,6 +223,7 @@ pub struct FleetOffice {
     pub safe_plan: Option<bool>,
     pub disk_free_bytes: Option<u64>,
     pub disk_full: Option<bool>,
+    pub disk_failing: Option<bool>,
 }
 
 /// What a token may do.

@@ -23,6 +23,9 @@ pub struct Health {
     pub disk_free_bytes: u64,
     #[n(7)]
     pub disk_full: bool,
+    /// Its writes are failing, for whatever cause.
+    #[n(8)]
+    pub disk_failing: bool,
 }
 
 impl Health {

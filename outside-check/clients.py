@@ -3,12 +3,12 @@
 import hashlib
 import json
 from contextlib import closing
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from http.client import HTTPConnection, HTTPException
 from random import Random
 from threading import Event
 from time import monotonic, sleep
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from history import (
@@ -34,14 +34,18 @@ BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
 
 Outcome = tuple[float, float, str, int]
 Draft = tuple[Part, bytes]
+T = TypeVar("T")
+DEFAULT_STREAM = {("default", "normal"): 6}
+STREAMS = DEFAULT_STREAM | {("default", "urgent"): 1, ("payroll", "normal"): 2, ("payroll", "bulk"): 1}
 
 
 @dataclass
 class Load:
-    """Weights for the parts in a request, and for the bound on a part's size."""
+    """Weights for the parts in a request, for the bound on a part's size, and for its channel and priority."""
 
     parts: dict[int, int]
     sizes: dict[int, int]
+    streams: dict[tuple[str, str], int] = field(default_factory=STREAMS.copy)
 
 
 USUAL = Load({1: 80, 2: 10, 5: 8, 30: 2}, {0: 10, 64: 30, 8 << 10: 220, 400 << 10: 34, 2 << 20: 5, MAX_BODY: 1})
@@ -82,6 +86,12 @@ def report_of(outcome: Outcome, message: dict[str, Any]) -> Report:
     return Report(*outcome, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])
 
 
+def entry_of(row: dict[str, Any]) -> Entry:
+    stream = {name: row[name] for name in ("channel", "priority") if name in row}  # The release has neither.
+    size, mark = row["bytes"], row["redelivered"]
+    return Entry(row["id"], row["from"], row["filename"], size, row["content_type"], mark, **stream)
+
+
 def list_outbox(office: Node, query: str = "") -> list[Report] | None:
     outcome, answer = call(office, "GET", f"/v1/messages{query}")
     return [report_of(outcome, message) for message in json.loads(answer)["messages"]] if outcome[3] == 200 else None
@@ -102,10 +112,16 @@ def sample_ledgers(office: Node, history: History, stop: Event) -> None:
             history.audits.append(audit(office, f"?after={rows[-1]['cursor']}&limit=20"))
 
 
+def stream_of(part: Part) -> dict[str, str]:
+    """Its channel and priority, where they are not the default."""
+    named = {"channel": part.channel, "priority": part.priority}
+    return {name: value for name, value in named.items() if value != getattr(Part, name)}
+
+
 def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
     if len(drafts) == 1:
         part, body = drafts[0]
-        query = {"to": part.to, "filename": part.name, "deadline_s": part.deadline_s}
+        query = {"to": part.to, "filename": part.name, "deadline_s": part.deadline_s} | stream_of(part)
         path = "/v1/messages?" + urlencode({name: value for name, value in query.items() if value})
         return path, body, {"Content-Type": part.content_type}
     pieces = []
@@ -113,6 +129,7 @@ def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
         head = f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{part.to}"; filename="{part.name}"\r\n'
         head += f"Content-Type: {part.content_type}\r\n"
         head += f"Deadline-S: {part.deadline_s}\r\n" if part.deadline_s else ""
+        head += "".join(f"{name.title()}: {value}\r\n" for name, value in stream_of(part).items())
         pieces += [head.encode(), b"\r\n", body, b"\r\n"]
     pieces.append(f"--{BOUNDARY}--\r\n".encode())
     return "/v1/batch", b"".join(pieces), {"Content-Type": f"multipart/form-data; boundary={BOUNDARY}"}
@@ -141,9 +158,10 @@ class Writer:
         self.count += 1
         body = self.random.randbytes(size)
         kind = self.random.choice(["text/csv", "image/png", "application/octet-stream"])
-        return Part(f"{self.name}.{self.count}", to, hashlib.sha256(body).hexdigest(), size, kind, deadline_s), body
+        name, digest = f"{self.name}.{self.count}", hashlib.sha256(body).hexdigest()
+        return Part(name, to, digest, size, kind, deadline_s, *self.pick(self.load.streams)), body
 
-    def pick(self, weights: dict[int, int]) -> int:
+    def pick(self, weights: dict[T, int]) -> T:
         return self.random.choices(list(weights), list(weights.values()))[0]
 
     def drafts(self, deadlines: bool = True) -> list[Draft]:
@@ -252,9 +270,7 @@ class Reader:
         query = urlencode({"limit": limit, "wait_s": self.random.randint(0, 1)} | ({"after": cursor} if cursor else {}))
         outcome, answer = call(self.office, "GET", f"/v1/inbox?{query}")
         rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
-        entries = [
-            Entry(r["id"], r["from"], r["filename"], r["bytes"], r["content_type"], r["redelivered"]) for r in rows
-        ]
+        entries = [entry_of(row) for row in rows]
         self.history.listings.append(Listing(*outcome, entries, cursor is not None, len(rows) < limit))
         self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries]))
         if rows:

@@ -26,6 +26,8 @@ class Part:
     size: int
     content_type: str
     deadline_s: int | None
+    channel: str = "default"
+    priority: str = "normal"
 
 
 @dataclass
@@ -70,6 +72,8 @@ class Entry:
     size: int
     content_type: str
     redelivered: bool
+    channel: str = "default"
+    priority: str = "normal"
 
 
 @dataclass

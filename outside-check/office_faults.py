@@ -39,6 +39,7 @@ class OfficeFaults(Faults):
             lambda: self.restart([self.nodes[1]], signal.SIGKILL),
             lambda: self.restart(self.random.sample(self.nodes[1:], 2), signal.SIGKILL),
             lambda: self.restart([self.random.choice(self.nodes[1:])], signal.SIGTERM),
+            lambda: self.restart(self.random.sample(self.nodes[1:], 2), signal.SIGTERM),
             lambda: self.kill_during_recovery(self.random.choice(self.nodes[1:]), most_life_s=0.4),
             self.copy_stopped,
             lambda: self.back_up(self.nodes[2:]),
@@ -64,7 +65,13 @@ class OfficeFaults(Faults):
 
     def restart(self, nodes: list[Node], number: signal.Signals) -> None:
         self.take_down(nodes, number)
+        for node in nodes:
+            if number == signal.SIGTERM and self.notes_clean_stops(node):
+                self.note("clean_stop", node.name, monotonic())
         self.resume(nodes)
+
+    def notes_clean_stops(self, node: Node) -> bool:
+        return True
 
     def kill_during_recovery(self, node: Node, most_life_s: float) -> None:
         for _ in range(4):

@@ -14,7 +14,7 @@ from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import LARGE, USUAL, Reader, Writer, audit, list_outbox, sample_ledgers
+from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, audit, list_outbox, sample_ledgers
 from facts import Facts
 from faults import RelayFaults
 from history import History, Report
@@ -44,9 +44,9 @@ def prepare(network: Network, options: Options) -> None:
     """Gives the nodes their binaries and settings, before any traffic."""
     changed = set()
     if options.released:
-        # Each operator runs both versions. The first office is never restarted later, so the seed gives it its own.
+        # Each operator runs both versions, and an office links only to those of its own.
         by_operator = sorted(network.relays, key=lambda relay: relay.operator)
-        for node in by_operator[::2] + (network.offices[:1] if options.seed % 2 == 0 else []):
+        for node in by_operator[::2]:
             node.binary = options.binary
             changed.add(node)
     if options.threads:
@@ -79,8 +79,10 @@ def settle(network: Network, drain_s: float) -> list[Report]:
 
 def play(network: Network, history: History, shelf: Path, options: Options) -> None:
     seed, names = options.seed, [office.name for office in network.offices]
+    load = LARGE if options.large else USUAL
+    load = replace(load, streams=DEFAULT_STREAM) if options.released else load
     writers = [
-        Writer(f"{office.name}.{number}", office, names, history, seed, LARGE if options.large else USUAL)
+        Writer(f"{office.name}.{number}", office, names, history, seed, load)
         for office in network.offices
         for number in range(WRITERS_PER_OFFICE)
     ]
@@ -97,6 +99,10 @@ def play(network: Network, history: History, shelf: Path, options: Options) -> N
             calm.set()
             for task in storm:
                 task.result()
+            for relay in (relay for relay in network.relays if relay.binary != options.binary):
+                relay.stop(signal.SIGTERM)
+                relay.binary = options.binary
+                relay.start()
             for writer in writers:
                 writer.greet_everyone()
             start = monotonic()
@@ -149,7 +155,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60, help="how long the load and the faults last")
     parser.add_argument("--drain-s", type=float, default=DRAIN_S, help="the longest wait for all to settle")
     parser.add_argument("--binary", type=absolute, default=BUILT)
-    parser.add_argument("--released", type=absolute, help="start on this binary of 0.1.0, and upgrade under traffic")
+    parser.add_argument("--released", type=absolute, help="start on this binary of 0.2.0, and upgrade under traffic")
     parser.add_argument("--threads", type=int, default=0, help="the setting `threads`, for all offices but the last")
     parser.add_argument("--large", action="store_true", help="send many more large messages")
     parser.add_argument("--forks", action="store_true", help="also restore copies that a wipe or restore left behind")

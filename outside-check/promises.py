@@ -97,6 +97,8 @@ def same_bytes(facts: Facts) -> Breaches:
             yield f"{listing.office} listed {entry}, which nobody sent"
         elif got != (message.sender, message.part.to, message.part.name, message.part.size, message.part.content_type):
             yield f"{message} was listed as {got}"
+        elif (entry.channel, entry.priority) != (message.part.channel, message.part.priority):
+            yield f"{message} was listed in {entry.channel}, as {entry.priority}"
     for message in facts.messages:
         if any(read.status == 200 and read.sha256 != message.part.sha256 for read in message.reads):
             yield f"{message} was read with other bytes"
@@ -140,22 +142,22 @@ def sent_before(first: Message, second: Message) -> bool:
 
 
 def order(facts: Facts) -> Breaches:
-    """Of first showings, and again of all that an office shows between two rollbacks."""
-    streams: dict[tuple[str, str, int | None], dict[str, float]] = defaultdict(dict)
+    """In each channel and priority: of first showings, and again of all that is shown between two rollbacks."""
+    streams: dict[tuple[str, str, str, str, int | None], dict[str, float]] = defaultdict(dict)
     for listing, entry in facts.entries():
         disk = sum(fault.node == listing.office and fault.end < listing.end for fault in facts.rollbacks)
         unsure = facts.forgot(listing.office, listing.start, inf, listing.end)
         for span in [None] if unsure else [None, disk]:
             if entry.id in facts.by_id:
-                streams[entry.sender, listing.office, span].setdefault(entry.id, listing.end)
-    for (_, _, span), stream in streams.items():
+                key = (entry.sender, listing.office, entry.channel, entry.priority, span)
+                streams[key].setdefault(entry.id, listing.end)
+    for (*_, span), stream in streams.items():
         ahead: Message | None = None
         for message_id, shown in stream.items():
             message = facts.by_id[message_id]
             if ahead and sent_before(message, ahead):
                 overtaken = stream[ahead.id]
-                admitted = revived_past_the_release(facts, message, ahead, overtaken, shown)
-                admitted |= span is None and neither_can_tell(facts, message, ahead, overtaken, shown)
+                admitted = span is None and neither_can_tell(facts, message, ahead, overtaken, shown)
                 yield f"{ADMITTED * admitted}{message} was sent before {ahead}, and shown after it"
             elif ahead is None or message.first_tried >= ahead.first_tried:
                 ahead = message
@@ -169,12 +171,6 @@ def restores_of(facts: Facts, late: Message, ahead: Message, overtaken: float, s
         for fault in facts.rollbacks
         if fault.node == late.sender and 0 < fault.start <= overtaken and ahead.first_tried <= fault.end <= shown
     ]
-
-
-def revived_past_the_release(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
-    """0.1.0 takes no part in proving the order of runs."""
-    on_release = facts.on_release_until(late, shown) >= ahead.first_tried
-    return on_release and bool(restores_of(facts, late, ahead, overtaken, shown))
 
 
 def neither_can_tell(facts: Facts, late: Message, ahead: Message, overtaken: float, shown: float) -> bool:
@@ -220,7 +216,7 @@ def failed_excludes_delivered(facts: Facts) -> Breaches:
 
 
 def lacks_proof(facts: Facts, message: Message, time: float) -> bool:
-    """Mail from a rolled-back disk, then a restart, and the last run that the recipient knows may be one of 0.1.0."""
+    """Mail from a rolled-back disk, then a restart, and the last run that the recipient knows may be one of 0.2.0."""
     upgraded = facts.on_release_until(message, time)
     if upgraded == -inf or not facts.restarted(message.sender, message.first_tried, time):
         return False

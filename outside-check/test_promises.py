@@ -135,6 +135,22 @@ def mark_v_after_u(history: History) -> None:
     history.listings[-1].entries[0].redelivered = True
 
 
+def overtake_x(history: History) -> None:
+    history.listings[0].entries = [entry(name) for name in "yxz"]
+
+
+def move(name: str, **stream: str) -> Doctor:
+    """Puts a message in another channel or priority, at both ends."""
+
+    def doctor(history: History) -> None:
+        parts = [part for send in history.sends for part in send.parts]
+        entries = [entry for listing in history.listings for entry in listing.entries]
+        for each in (vars(each) for each in (*parts, *entries)):
+            each.update(stream if each["name"] == name else {})
+
+    return doctor
+
+
 def stop_cleanly(node: str, stop: float, start: float) -> Doctor:
     return both(fault("clean_stop", node, stop, stop), fault("restart", node, start, start))
 
@@ -180,6 +196,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("same_bytes", lambda h: setattr(h.reads[0], "sha256", "other")),
     ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "sender", "c")),
     ("same_bytes", lambda h: h.listings[0].entries.append(entry("forged"))),
+    ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "priority", "urgent")),
     ("cap", lambda h: setattr(h.reports[2], "exposure", [30, 10, 31])),
     ("cap", lambda h: setattr(h.reports[0], "exposure", [31, 10, 30])),
     ("cap", change_the_ledger_of_x),
@@ -188,11 +205,11 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("history_keeps", change_why_w_failed),
     ("history_keeps", lambda h: h.audits[1].ledgers.pop("id-y")),
     ("order", both(REVIVE_X, restart_a(8))),
-    ("order", both(repeat_an_old_run_late, fault("release", "a", 0, 20))),
+    ("order", both(REVIVE_X, fault("release", "a", 0, 20))),
     ("order", both(both(show_w_after_v, fault("rollback", "b", 3.5, 14)), show_v_and_w_from_one_disk)),
     ("order", both(REVIVE_X, fault("rollback", "a", 0, 11))),
     ("order", show_w_after_a_later_run),
-    ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "yxz"])),
+    ("order", overtake_x),
     ("order", lambda h: setattr(h.listings[0], "entries", [entry(name) for name in "xzy"])),
     ("order", both(fault("rollback", "b", 0, 10), lambda h: h.listings.append(listing(11, "y", "x")))),
     ("never_weaker", fault("starved", "relays", 0.5, 7)),
@@ -252,8 +269,8 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("history_keeps", change_why_w_failed, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
     ("failed_excludes_delivered", show_w_after_doubt, fault("revival", "b", 4, 25), fault("revival", "b", 2, 25)),
     ("failures_have_causes", supersede_new_mail, fault("release", "a", 0, 10), fault("release", "a", 0, 0.5)),
-    ("order", REVIVE_X, fault("release", "b", 0, 13.5), fault("release", "b", 0, 11)),
-    ("order", REVIVE_X, fault("release", "a", 0, 20), fault("release", "c", 0, 20)),
+    ("order", overtake_x, move("x", channel="payroll"), move("z", channel="payroll")),
+    ("order", overtake_x, move("y", priority="urgent"), both(*(move(name, priority="urgent") for name in "xy"))),
     ("order", show_lost_u_after_v, fault("rollback", "a", 10.5, 14), fault("rollback", "a", 0, 14)),
     ("order", show_lost_u_after_v, fault("revival", "b", 10.5, 14), fault("revival", "b", 9, 14)),
     ("order", show_w_after_v, fault("rollback", "b", 3.5, 14), fault("rollback", "b", 0, 10)),

@@ -4,12 +4,11 @@ import signal
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
-from math import inf
 from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from history import Fault, History
+from history import History
 from office_faults import Copy, OfficeFaults
 from processes import START_S, Node
 
@@ -22,7 +21,7 @@ class Rollout:
 
 
 class Upgrades(OfficeFaults):
-    """Upgrades all but the first office, one by one, between the other faults."""
+    """Upgrades the offices one by one, between the other faults. The first is the last, once those have ended."""
 
     def __init__(
         self, nodes: list[Node], history: History, seed: int, shelf: Path, forks: bool, rollout: Rollout
@@ -40,8 +39,12 @@ class Upgrades(OfficeFaults):
 
     def run(self, stop: Event) -> None:
         super().run(stop)
-        for name, since in self.released_since.items():
-            self.history.faults.append(Fault("release", name, since, inf))
+        for node in self.nodes:
+            if node.name in self.released_since:
+                self.upgrade(node)
+
+    def notes_clean_stops(self, node: Node) -> bool:
+        return node.binary != self.rollout.released
 
     def strike(self, fault: Callable[[], None]) -> None:
         while self.due and self.due[0][0] < monotonic():
@@ -67,8 +70,11 @@ class Upgrades(OfficeFaults):
         self.restore(node, self.upgrade_after_backup(node))
 
     def upgrade_and_go_back(self, node: Node) -> None:
+        """The release reads neither the new store nor the new roster file, so it needs its own of both."""
+        roster = (node.folder / "roster").read_bytes()
         copy = self.upgrade_after_backup(node)
         self.take_down([node])
+        (node.folder / "roster").write_bytes(roster)
         node.binary = self.rollout.released
         self.released_since[node.name] = monotonic()
         start = subprocess.run([node.binary, "office", "--dir", node.folder], capture_output=True, timeout=START_S)

@@ -134,7 +134,11 @@ def overload(bench: Bench) -> Figures:
     best = 0.0
     while (best := max(best, deliver(rate)[0])) > 0.9 * rate:
         rate *= 1.4
-    (twice, twice_mb), (five, five_mb) = deliver(2 * best), deliver(5 * best)
+    while True:
+        (twice, twice_mb), (five, five_mb) = deliver(2 * best), deliver(5 * best)
+        if max(twice, five) < 1.2 * best:
+            break
+        best = max(twice, five)  # A passing stall ended the search too early.
     figures = {"limit_a_second": best, "at_twice_a_second": twice, "at_five_times_a_second": five}
     return figures | {"peak_rss_mb": max(twice_mb, five_mb), "worst_over_limit": min(twice, five) / best}
 
@@ -159,7 +163,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-restart": (urgent, "urgent --mbit-s 8 --restart", "--drain-s 15"),
     "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
-    "cunning-jammers": (jammed, "cunning-jammers --seconds 120", ""),
+    "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
     "overload-link": (overload, "fan-in --offices 41 --seconds 24 --mbit-s 100 --rate=150", f"{LARGE} --drain-s 0"),
     "overload-cpu": (
         overload,

@@ -265,10 +265,10 @@ def fan_in(draft: Draft) -> None:
 
 
 def cunning_jammers(draft: Draft) -> None:
-    """One pair writes every 2 s. Six jammers, each alone in a site that it named, pass for the nearest and stall it."""
+    """One pair sends --bytes every 2 s. Six jammers, each in a site that it named, seem the nearest and stall it."""
     sender, recipient = draft.pair(10, 20)
-    draft.traffic = [(at, sender, recipient, draft.size()) for at in range(0, draft.end_ms, 2_000)]
-    tricks = [("early-pong", ""), ("pick", f"{sender} {recipient}"), ("drop-control", "0.5"), ("stall", "")]
+    draft.traffic = [(at, sender, recipient, draft.args.bytes) for at in range(0, draft.end_ms, 2_000)]
+    tricks = [("early-pong", ""), ("pick", f"{sender} {recipient}"), ("stall", "")]
     draft.faults = []
     for place in range(6):
         name = draft.relays[place][0]

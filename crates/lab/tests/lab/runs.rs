@@ -1,6 +1,7 @@
 use crate::{Bench, shipped};
-use splitmesh_lab::record::{Record, State};
-use splitmesh_lab::workload::{Action, Fault, Message, Node, Target, Workload};
+use splitmesh_lab::record::{Record, ShareBytes, State};
+use splitmesh_lab::tap::SampleKind;
+use splitmesh_lab::workload::{Action, Claims, Fault, Jam, Message, Node, Priority, Target, Workload};
 use std::collections::BTreeSet;
 
 const HQ: usize = 0;
@@ -49,10 +50,18 @@ fn a_small_mission_is_delivered_past_six_jammers() {
     let left: Vec<_> = bench.path("out").read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(left.iter().all(|path| path.is_file()), "{left:?}");
 
+    let kinds: BTreeSet<_> = record.observed.samples().iter().map(|sample| sample.kind).collect();
+    assert_eq!(kinds, BTreeSet::from([SampleKind::ShareHeader, SampleKind::Control]));
+
     bench.expect(0, "check workload out");
+    let keys: Vec<_> = record.observed.share_bytes().iter().filter(|bytes| bytes.head.is_some()).collect();
+    let reused = ShareBytes { stripe: 9, head: keys[0].head, ..*keys[keys.len() - 1] };
+    record.observed.see_bytes(reused);
+    record.received[3].redelivered = true;
     record.received[7].sha256[0] ^= 1;
     record.write(&bench.path("out")).unwrap();
-    assert!(bench.expect(1, "check workload out").contains("promise 2"));
+    let said = bench.expect(1, "check workload out");
+    assert!(["promise 2", "uses key", "without cause"].iter().all(|breach| said.contains(breach)), "{said}");
 }
 
 #[test]
@@ -84,6 +93,38 @@ fn every_action_is_played_and_breaks_no_promise() {
         assert!(is_read(&sent.id) || lost_a_disk(message.from), "{sent:?} was never read");
     }
     assert!(record.sent.iter().any(|sent| sent.state == State::Unknown), "no office forgot anything");
+}
+
+#[test]
+fn urgent_mail_passes_a_backlog_which_travels_in_trains_and_no_relay_reads_a_channel() {
+    let mut workload = two_offices(0, 0.0);
+    (workload.offices[HQ].up_mbit_s, workload.channels) = (8.0, vec!["payroll".into(), "security".into()]);
+    let note = Message { from: HQ, to: COUNTRY, bytes: 5_000, ..Message::default() };
+    workload.traffic = (0..600).map(|row| Message { channel: (row % 3 == 0).then_some(0), ..note }).collect();
+    workload.traffic.push(Message { at_ms: 500.0, channel: Some(1), priority: Priority::Urgent, ..note });
+    let bench = Bench::new(&workload);
+    let record = bench.run("--unknown-rates");
+    bench.assert_all_read();
+    assert_ne!(record.received[600].id, record.sent[600].id, "it waited for the backlog");
+    assert_eq!(record.observed.sharings().len(), 601);
+    assert!(bench.report()["uplink_bytes_per_message_byte"].as_f64().unwrap() < 3.0, "alone, each costs over 4");
+}
+
+#[test]
+fn a_clean_stop_marks_nothing_and_six_jammers_that_adapt_stop_nothing() {
+    let mut workload = two_offices(40, 200.0);
+    let tricks = [Jam::EarlyPong, Jam::Pick { offices: [HQ, COUNTRY] }, Jam::DropControl { fraction: 0.5 }, Jam::Stall];
+    for relay in 0..6 {
+        workload.relays[relay].claims = Claims { site: Some(format!("site-{relay}")), mbit_s: Some(1e5) };
+        workload.faults.extend(tricks.map(|jam| Fault { at_ms: 0.0, action: Action::Jam { relay, jam } }));
+    }
+    let country = Target::Node(Node::Office(COUNTRY));
+    workload.faults.push(Fault { at_ms: 1_500.0, action: Action::Stop(country) });
+    workload.faults.push(Fault { at_ms: 6_000.0, action: Action::Start(country) });
+    let bench = Bench::new(&workload);
+    let record = bench.run("");
+    bench.assert_all_read();
+    assert_every_jammer_jammed(&workload, &record);
 }
 
 #[test]

@@ -112,6 +112,11 @@ class Facts:
     def recipient_forgot(self, message: Message, had_it_by: float = inf, now: float = inf) -> bool:
         return self.forgot(message.part.to, message.first_tried, had_it_by, now)
 
+    def both_forgot(self, message: Message, listing: Listing, now: float) -> bool:
+        """By `now`, both its offices have gone back to before this listing of it."""
+        ends = (message.sender, message.part.to)
+        return all(self.forgot(office, message.first_tried, listing.end, now) for office in ends)
+
     def recipient_revived(self, message: Message, had_it_by: float, now: float) -> bool:
         """Since `had_it_by`, the recipient has gone over to an abandoned copy that may hold the message."""
         revivals = (f for f in self.history.faults if f.kind == "revival" and f.node == message.part.to)

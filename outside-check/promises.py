@@ -210,6 +210,7 @@ def failed_excludes_delivered(facts: Facts) -> Breaches:
                     continue
                 if not report.maybe_delivered or listing.start > report.end:
                     admitted = report.maybe_delivered and facts.recipient_revived(message, report.end, listing.end)
+                    admitted |= listing.end < report.start and facts.both_forgot(message, listing, report.end)
                     times = f"failed at {report.end:.2f}, and listed at {listing.end:.2f}"
                     yield f"{ADMITTED * admitted}{message} was {times}"
                     break
@@ -279,7 +280,8 @@ def redelivered(facts: Facts) -> Breaches:
     for message in facts.messages:
         for listing, entry in message.shown:
             if not entry.redelivered and facts.restarted(listing.office, message.shown[0][0].end, listing.start):
-                yield f"{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
+                admitted = facts.both_forgot(message, message.shown[0][0], listing.end)
+                yield f"{ADMITTED * admitted}{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
             if entry.redelivered and not may_have_outlived_a_run(facts, message, listing.end):
                 yield from needless_mark(facts, message, "redelivered", listing.end)
 

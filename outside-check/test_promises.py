@@ -184,6 +184,8 @@ def supersede_new_mail(history: History) -> None:
 
 LOST_THEN_LATER = [(10, "u"), (12, "v")]
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
+UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
+FAILED_YET_READ = both(lambda h: h.listings[0].entries.append(entry("w")), fault("rollback", "b", 0, 10))
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
 DOCTORED: list[tuple[str, Doctor]] = [
@@ -269,6 +271,8 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("history_keeps", change_why_w_failed, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
     ("failed_excludes_delivered", show_w_after_doubt, fault("revival", "b", 4, 25), fault("revival", "b", 2, 25)),
     ("failures_have_causes", supersede_new_mail, fault("release", "a", 0, 10), fault("release", "a", 0, 0.5)),
+    ("redelivered", UNMARKED_REPEAT, fault("rollback", "a", 4, 10), fault("rollback", "a", 6.5, 10)),
+    ("failed_excludes_delivered", FAILED_YET_READ, fault("rollback", "a", 4, 10), fault("rollback", "a", 6.5, 10)),
     ("order", overtake_x, move("x", channel="payroll"), move("z", channel="payroll")),
     ("order", overtake_x, move("y", priority="urgent"), both(*(move(name, priority="urgent") for name in "xy"))),
     ("order", show_lost_u_after_v, fault("rollback", "a", 10.5, 14), fault("rollback", "a", 0, 14)),

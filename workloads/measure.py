@@ -58,6 +58,7 @@ class Run:
 @dataclass(frozen=True)
 class Bench:
     lab: Path
+    verb: list[str]
     seed: int
     scratch: Path
     variant: list[str]
@@ -68,8 +69,9 @@ class Bench:
             workload, record = Path(folder, "workload"), Path(folder, "record")
             kind, *options = self.variant
             generate = [sys.executable, str(HERE / "variants.py"), kind, str(workload), f"--seed={self.seed}"]
-            for command in (generate + options + [*more], [self.lab, "run", workload, "--out", record, *self.options]):
-                if status := subprocess.run(list(map(str, command)), stdout=sys.stderr).returncode:
+            play = [str(self.lab), *self.verb, str(workload), f"--out={record}", *self.options]
+            for command in ([*generate, *options, *more], play):
+                if status := subprocess.run(command, stdout=sys.stderr).returncode:
                     sys.exit(status)
             return Run(workload, record)
 
@@ -182,13 +184,15 @@ def main() -> None:
     parser.add_argument("--lab", type=Path, default=HERE.parent / "target/release/splitmesh-lab")
     parser.add_argument("--scratch", type=Path, default=Path(tempfile.gettempdir()), help="a folder on a real disk")
     parser.add_argument("--drain-s", type=int, help="how long to wait for the last messages, in place of the case's")
+    parser.add_argument("--simulate", action="store_true", help="under virtual time, which measures no CPU or memory")
     args, overrides = parser.parse_known_args()
     if not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
     compute, variant, options = CASES[args.case]
     if args.drain_s is not None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
-    figures = compute(Bench(args.lab, args.seed, args.scratch, variant.split() + overrides, options.split()))
+    verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
+    figures = compute(Bench(args.lab, verb, args.seed, args.scratch, variant.split() + overrides, options.split()))
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")
 

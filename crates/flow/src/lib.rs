@@ -14,12 +14,13 @@ mod planner;
 mod program;
 mod routes;
 mod rules;
+mod stock;
 mod width;
 
 pub use check::{Breach, Exposure};
 pub use ledger::{Ledger, MAX_SHARES};
 pub use no_plan::NoPlan;
-pub use permit::{Checked, Clearance, Permit, Unsynced};
+pub use permit::{Checked, Clearance, Permit, StockPermit, Unsynced};
 pub use planner::{End, Planner, Request};
 pub use rules::{Lane, Operator, OperatorId, Policy, Rules, Slot};
 pub use width::{Prices, wire_bytes};

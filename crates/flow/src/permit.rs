@@ -18,7 +18,12 @@ pub struct Unsynced {
 #[derive(Debug)]
 pub struct Permit(Ledger);
 
-/// Leave to send one share along one lane. Only a [`Permit`] can give it:
+/// A checked ledger for key shares that belong to no message yet. It need not be durable: they say nothing of any
+/// message until one spends them, and that one's own ledger then lists their lanes.
+#[derive(Debug)]
+pub struct StockPermit(Ledger);
+
+/// Leave to send one share along one lane. Only a permit can give it:
 ///
 /// ```compile_fail,E0451
 /// use splitmesh_flow::{Clearance, Lane};
@@ -44,6 +49,22 @@ impl Checked {
     /// Names the write that stores this ledger. One that was read from the store is write 0.
     pub fn written_as(self, write: u64) -> Unsynced {
         Unsynced { ledger: self.0, write }
+    }
+}
+
+impl StockPermit {
+    pub fn new(checked: Checked) -> Self {
+        Self(checked.0)
+    }
+
+    /// The lanes of the first `z` shares, which are the only ones that stock may take.
+    pub fn lanes(&self) -> &[Lane] {
+        &self.0.lanes()[..self.0.z().into()]
+    }
+
+    /// Stock is never repaired, so it goes on its own lane or not at all.
+    pub fn clear(&self, index: u16) -> Option<Clearance> {
+        Some(Clearance { index, lane: *self.lanes().get(usize::from(index))? })
     }
 }
 

@@ -16,6 +16,10 @@ pub enum Bug {
     MissingMarks,
     /// Every key has the same bytes.
     KeyUsedTwice,
+    /// Columns of stock are spent again by the next message.
+    StockSpentTwice,
+    /// A message spends stock whose lanes its ledger does not list.
+    StockOffLedger,
 }
 
 #[cfg(feature = "armed")]

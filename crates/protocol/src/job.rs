@@ -12,7 +12,6 @@ pub struct Job {
     pub(crate) peer: OfficeId,
     /// Tells a result that is still wanted from one whose work was dropped and begun again.
     pub(crate) ticket: u64,
-    pub(crate) train: Train,
     pub(crate) work: Work,
 }
 
@@ -23,13 +22,17 @@ pub struct Done {
 }
 
 pub(crate) enum Work {
-    /// A message with no key has one drawn.
-    Split(Vec<(Content, Option<Key>)>),
+    /// A message with no key has one drawn, and the first shares then begin with the rows of stock.
+    Split(Train, Vec<(Content, Option<Key>)>, Stock),
     /// One stripe, while others are still to come.
-    Decode(usize, Gathered),
+    Decode(Train, usize, Gathered),
     /// All stripes, in order.
-    Join(Vec<Stripe>),
+    Join(Train, Vec<Stripe>),
+    /// So many random bytes, for stock.
+    Draw(usize),
 }
+
+pub(crate) type Stock = Vec<Vec<u8>>;
 
 pub(crate) enum Stripe {
     Gathered(Gathered),
@@ -40,14 +43,17 @@ pub(crate) enum Output {
     Split(Result<(Vec<Key>, Shares), Error>),
     Decoded(Result<Vec<u8>, Error>),
     Joined(Result<Vec<Content>, Error>),
+    Drawn(Result<Vec<u8>, Error>),
 }
 
 impl Job {
     /// Roughly how many bytes it works through.
     pub fn bytes(&self) -> usize {
-        let columns =
-            if let Work::Decode(stripe, _) = self.work { self.train.columns(stripe).len() } else { self.train.width() };
-        self.train.shape().needed() * columns
+        match &self.work {
+            Work::Split(train, ..) | Work::Join(train, _) => train.shape().needed() * train.width(),
+            Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
+            Work::Draw(bytes) => *bytes,
+        }
     }
 
     pub fn run(self, entropy: &mut dyn Entropy) -> Done {
@@ -55,11 +61,15 @@ impl Job {
     }
 
     pub fn run_with(self, threads: Crew, entropy: &mut dyn Entropy) -> Done {
-        let Self { peer, ticket, train, work } = self;
+        let Self { peer, ticket, work } = self;
         let output = match work {
-            Work::Split(messages) => Output::Split(split(&train, threads, messages, entropy)),
-            Work::Decode(stripe, gathered) => Output::Decoded(train.decode(threads, stripe, &gathered.shares())),
-            Work::Join(stripes) => Output::Joined(join(&train, threads, stripes)),
+            Work::Split(train, messages, stock) => Output::Split(split(&train, threads, (messages, stock), entropy)),
+            Work::Decode(train, stripe, gathered) => Output::Decoded(train.decode(threads, stripe, &gathered.shares())),
+            Work::Draw(len) => {
+                let mut bytes = vec![0; len];
+                Output::Drawn(entropy.fill(&mut bytes).map(|()| bytes))
+            }
+            Work::Join(train, stripes) => Output::Joined(join(&train, threads, stripes)),
         };
         Done { peer, ticket, output }
     }
@@ -68,15 +78,18 @@ impl Job {
 fn split(
     train: &Train,
     threads: Crew,
-    messages: Vec<(Content, Option<Key>)>,
+    (messages, stock): (Vec<(Content, Option<Key>)>, Stock),
     entropy: &mut dyn Entropy,
 ) -> Result<(Vec<Key>, Shares), Error> {
     let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();
     let key_for = |(key, shape): (Option<Key>, _)| key.map_or_else(|| Key::draw(shape, entropy), Ok);
-    let keys: Vec<Key> = keys.into_iter().zip(train.shapes()).map(key_for).collect::<Result<_, _>>()?;
+    let mut keys: Vec<Key> = keys.into_iter().zip(train.shapes()).map(key_for).collect::<Result<_, _>>()?;
     let messages: Vec<_> =
         keys.iter().zip(&contents).map(|(key, content)| (key, &content.envelope, &content.body[..])).collect();
-    let shares = train.split(threads, &messages)?;
+    let mut shares = train.split(threads, &messages)?;
+    if !stock.is_empty() {
+        train.fit_to_stock(threads, &mut keys, &mut shares, &stock)?;
+    }
     Ok((keys, shares))
 }
 

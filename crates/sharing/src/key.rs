@@ -47,6 +47,10 @@ impl Key {
         Key(bytes)
     }
 
+    pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

@@ -89,6 +89,48 @@ impl Train {
         Ok(Shares { bytes: self.codec.encode(crew, &self.with_len(self.width), &pieces), share_len: self.width })
     }
 
+    /// The most columns of its shares that can come from stock. Only the code whose columns can be moved takes any.
+    pub fn stock_columns(&self) -> usize {
+        if self.codec == Codec::Narrow { self.columns(0).len() } else { 0 }
+    }
+
+    /// Changes fresh keys, and the shares made from them, so that share `i` begins with `stock[i]`.
+    ///
+    /// For a given payload, any `z` shares and the key determine each other. So if the stock is uniform and serves
+    /// once, the keys stay uniform, and the sharing is the same as any other.
+    pub fn fit_to_stock(
+        &self,
+        crew: Crew,
+        keys: &mut [Key],
+        shares: &mut Shares,
+        stock: &[Vec<u8>],
+    ) -> Result<(), Error> {
+        let (z, columns) = (self.shape().z, stock.first().map_or(0, Vec::len));
+        let fits = (1..=self.stock_columns()).contains(&columns) && stock.iter().all(|row| row.len() == columns);
+        if !fits || stock.len() > usize::from(z) || keys.len() != self.shapes.len() {
+            return Err(Error::BadTrain);
+        }
+        let mut differences = vec![0; usize::from(z) * columns];
+        for (index, (difference, row)) in (0..).zip(differences.chunks_mut(columns).zip(stock)) {
+            difference.copy_from_slice(row);
+            add(difference, shares.get(index));
+        }
+        // The key that gives those differences with no payload. The code is linear, so it can be added on.
+        let known: Vec<(u16, &[u8])> = (0..).zip(differences.chunks(columns)).collect();
+        let key = self.codec.decode(crew, &Shape { z: 0, k: z, ..self.with_len(columns) }, &known);
+        let pieces: Vec<&[u8]> = key.chunks(columns).collect();
+        let added = self.codec.encode(crew, &self.with_len(columns), &pieces);
+        shares.bytes.chunks_mut(self.width).zip(added.chunks(columns)).for_each(|(share, added)| add(share, added));
+        let mut column = 0;
+        for (key, shape) in keys.iter_mut().zip(&self.shapes) {
+            for (own, piece) in key.bytes_mut().chunks_mut(shape.piece_len()).zip(&pieces) {
+                add(own, piece.get(column..).unwrap_or_default());
+            }
+            column += shape.piece_len();
+        }
+        Ok(())
+    }
+
     /// Turns at least `z + k` shares' parts of one stripe into that stripe of the `k` payload pieces.
     pub fn decode(&self, crew: Crew, stripe: usize, shares: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
         if stripe >= self.stripes() {
@@ -123,4 +165,9 @@ impl Train {
     fn with_len(&self, len: usize) -> Shape {
         Shape { share_len: len as u32, ..*self.shape() }
     }
+}
+
+/// Adds in the field, as far as the shorter goes.
+fn add(sum: &mut [u8], term: &[u8]) {
+    sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
 }

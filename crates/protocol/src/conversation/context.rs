@@ -8,7 +8,6 @@ use crate::wire::{Latest, LinkReport};
 use crate::{Incarnation, OfficeName, OfficeTuning, Task, Time, Warning};
 use splitmesh_flow::{Lane, Planner, Slot};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Train;
 
 /// A conversation reads the office and emits events. It changes nothing outside itself.
 pub(crate) struct Context<'a> {
@@ -36,6 +35,9 @@ pub(crate) struct Room {
     pub for_first_windows: usize,
     /// The most that one sender may have held for it.
     pub for_one_sender: usize,
+    /// Memory for more stock: its own, and its peer's.
+    pub for_own_stock: usize,
+    pub for_their_stock: usize,
     /// First windows are closed.
     pub is_crowded: bool,
     /// Delivered messages are piling up in memory, ahead of the disk.
@@ -118,9 +120,9 @@ impl Context<'_> {
     }
 
     /// Returns the job's ticket.
-    pub fn start_job(&mut self, train: &Train, work: Work) -> u64 {
+    pub fn start_job(&mut self, work: Work) -> u64 {
         let ticket = self.ticket();
-        self.emit(Event::Task(Task::Work(Job { peer: self.peer, ticket, train: train.clone(), work })));
+        self.emit(Event::Task(Task::Work(Job { peer: self.peer, ticket, work })));
         ticket
     }
 

@@ -10,9 +10,9 @@ use super::session::Session;
 use crate::job::Output;
 use crate::pacer::Pacer;
 use crate::store::{Change, Contact, Content, Cursor, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
-use crate::wire::{Known, Serial, ShareFrame};
+use crate::wire::{Known, Serial, ShareFrame, StockFrame};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
-use splitmesh_flow::Lane;
+use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 
@@ -24,6 +24,8 @@ pub(crate) struct Needs {
     pub turns: [Option<Time>; 3],
     /// It would call a peer that may be absent: how often it has, and its place among those that have as often.
     pub probe: Option<(u32, Time)>,
+    /// It has stock to send, if the uplink is idle.
+    pub idle_uplink: bool,
     pub disk: bool,
     pub inbox_room: bool,
     pub links: bool,
@@ -222,12 +224,26 @@ impl Conversation {
     pub fn on_done(&mut self, cx: &mut Context, ticket: u64, output: Output) {
         match output {
             Output::Split(split) => self.sender.on_split(cx, ticket, split),
+            Output::Drawn(bytes) => self.sender.on_drawn(ticket, bytes.ok()),
             other => self.receiver.on_done(cx, ticket, other),
         }
     }
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane) -> Intake {
         self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, (frame, back), keys.receiving()))
+    }
+
+    pub fn on_stock(&mut self, cx: &Context, frame: &StockFrame) -> Intake {
+        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_stock(cx, frame, keys.receiving()))
+    }
+
+    pub fn send_stock(&mut self, cx: &Context) -> Option<(Slot, Vec<u8>)> {
+        self.sender.send_stock(cx, self.keys.as_ref()?.sending())
+    }
+
+    /// The stock that it holds: its own, and its peer's.
+    pub fn stock_bytes(&self) -> [usize; 2] {
+        [self.sender.stock_bytes(), self.receiver.stock_bytes()]
     }
 
     pub fn grant(&mut self, now: Time, bytes: usize) {
@@ -302,6 +318,7 @@ impl Conversation {
             // Shares that left on the peer's card stop while it does not answer.
             if self.their_links.basis != Basis::Guess {
                 self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
+                needs.idle_uplink = self.sender.has_stock_to_send();
             }
         } else {
             self.sender.suspend(self.session.count());

@@ -135,7 +135,7 @@ impl Office {
             operators: links.operator_status(),
             undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
-            memory_bytes: self.send_memory.used() + self.credits.used(),
+            memory_bytes: self.send_memory.used() + self.credits.used() + self.stock_memory.used(),
             memory_budget_bytes: self.memory_bytes,
             counters,
         }
@@ -148,6 +148,7 @@ impl Office {
             _ if !is_enrolled => Intake::Useless,
             Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame, back)),
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
+            Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame)),
             Ok(Body::Unknown) => Intake::Useless,
             Err(_) => Intake::BadTag,
         };

@@ -10,6 +10,7 @@ mod schedule;
 mod send_memory;
 mod state;
 mod status;
+mod stock_memory;
 mod uplink;
 
 pub use state::Office;

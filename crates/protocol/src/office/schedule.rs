@@ -107,6 +107,11 @@ impl Office {
         waiting.for_disk.extend(needs.disk.then_some(peer));
         waiting.for_inbox_room.extend(needs.inbox_room.then_some(peer));
         waiting.for_links.extend(needs.links.then_some(peer));
+        if needs.idle_uplink {
+            waiting.for_idle_uplink.insert(peer);
+        } else {
+            waiting.for_idle_uplink.remove(&peer);
+        }
         self.turns.set(peer, needs.turns);
         self.probes.set(peer, needs.probe);
     }
@@ -134,6 +139,30 @@ impl Office {
             self.turns.charge(priority, sent as u64 * self.tuning.office.turn_costs[priority as usize]);
             left = left.saturating_sub(sent);
             self.step(peer);
+        }
+        self.send_stock()
+    }
+
+    /// A frame at a time, and only onto an empty uplink, so that no message waits behind more than one.
+    fn send_stock(&mut self) -> Time {
+        while let Some(&peer) = self.waiting.for_idle_uplink.first() {
+            let uplink = self.links.uplink();
+            if uplink.is_full(self.now) {
+                return uplink.refill_at();
+            }
+            if uplink.free_at() > self.now + self.tuning.office.stock_lead {
+                return uplink.free_at();
+            }
+            match self.call(peer, |it, cx| it.send_stock(cx)) {
+                Some((first, frame)) => {
+                    let len = frame.len() as u64;
+                    self.counters.sent_bytes.stock +=
+                        if self.links.send(self.now, first, peer, frame) > 0 { len } else { 0 };
+                }
+                None => {
+                    self.waiting.for_idle_uplink.remove(&peer);
+                }
+            }
         }
         Time::MAX
     }

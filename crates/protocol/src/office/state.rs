@@ -7,6 +7,7 @@ use super::line::Line;
 use super::probes::{Allowance, Debt, Probes};
 use super::send_memory::SendMemory;
 use super::status::OfficeCounters;
+use super::stock_memory::StockMemory;
 use super::uplink::Turns;
 use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
 use crate::ids::short_hash;
@@ -32,6 +33,7 @@ pub(super) struct Waiting {
     pub for_disk: BTreeSet<OfficeId>,
     pub for_inbox_room: BTreeSet<OfficeId>,
     pub for_links: BTreeSet<OfficeId>,
+    pub for_idle_uplink: BTreeSet<OfficeId>,
 }
 
 pub struct Office {
@@ -49,6 +51,7 @@ pub struct Office {
     pub(super) probes: Probes,
     pub(super) send_memory: SendMemory,
     pub(super) credits: Credits,
+    pub(super) stock_memory: StockMemory,
     pub(super) inbox_room: u64,
     planner: Planner,
     pub(super) events: Events,
@@ -85,6 +88,7 @@ impl Office {
         let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes } = config;
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
         let sending = memory_bytes / 100 * tuning.office.sending_percent;
+        let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
         let mut office = Self {
             identity: identity.clone(),
             memory_bytes,
@@ -98,7 +102,8 @@ impl Office {
             turns: Turns::default(),
             probes: Probes::default(),
             send_memory: SendMemory::new(sending),
-            credits: Credits::new(memory_bytes - sending),
+            credits: Credits::new(memory_bytes - sending - stock.iter().sum::<usize>()),
+            stock_memory: StockMemory::new(stock),
             inbox_room: u64::MAX,
             planner: Planner::default(),
             events: Events::default(),
@@ -146,7 +151,10 @@ impl Office {
 
     fn room_for(&self, peer: OfficeId) -> Room {
         let ((to_send, to_read_ahead), allowance) = (self.send_memory.room_for(peer), self.probe_allowance());
+        let [for_own_stock, for_their_stock] = self.stock_memory.free();
         Room {
+            for_own_stock,
+            for_their_stock,
             to_send,
             to_read_ahead,
             for_first_windows: self.credits.for_first_windows(),
@@ -196,7 +204,9 @@ impl Office {
         peer: OfficeId,
         action: impl FnOnce(&mut Conversation, &mut Context) -> T,
     ) -> T {
-        let (result, (memory, credit)) = self.call(peer, |it, cx| (action(it, cx), it.usage(cx)));
+        let (result, (memory, credit), stock) =
+            self.call(peer, |it, cx| (action(it, cx), it.usage(cx), it.stock_bytes()));
+        self.stock_memory.book(peer, stock);
         let (rate, patience) =
             (self.links.uplink().kbit_s().unwrap_or(self.tuning.office.nominal_kbit_s), self.tuning.office.patience);
         self.send_memory.book(peer, memory, |bytes| self.now + time_to_send(bytes, rate) * patience);

@@ -46,6 +46,8 @@ pub struct OfficeCounters {
 pub struct BytesByPurpose {
     pub first_wave: u64,
     pub repair: u64,
+    /// Key shares that were sent ahead of their messages.
+    pub stock: u64,
     /// Greetings, offers, acks and link reports.
     pub control: u64,
     /// Pings and roster updates.

@@ -68,8 +68,25 @@ pub struct OfficeTuning {
     pub crowding: Time,
     /// Shares that stopped arriving less than this long ago may only be queued.
     pub stall: Time,
-    /// Of an office's memory, the part for sending. The rest is for receiving.
+    /// Of an office's memory, the parts for sending and for stock, its own and its peers'. The rest is for receiving.
     pub sending_percent: usize,
+    pub stock_percent: [usize; 2],
+
+    // Key ahead.
+    /// A recipient gets stock once it has had this many transfers lately, and up to one part in so many of their bytes.
+    pub transfers_for_stock: u32,
+    pub sent_parts_for_stock: usize,
+    /// What was sent counts for half after this long.
+    pub sent_half_life: Time,
+    /// The most columns for one recipient, which cover a message of about 2 MB.
+    pub stock_columns: usize,
+    /// The columns in a batch. Fewer would spend too much on headers, and more would hold up a message.
+    pub stock_batch: std::ops::RangeInclusive<usize>,
+    /// A message's lifetime under the policy begins when its stock leaves, so stock is spent within this time.
+    pub stock_life: Time,
+    /// Stock goes once the pair has been quiet this long, and only this far ahead of the uplink.
+    pub stock_pause: Time,
+    pub stock_lead: Time,
 
     // Sending.
     /// Assumed of a link whose rate is not known.
@@ -158,7 +175,17 @@ impl Default for OfficeTuning {
             idle_transfer: seconds(180),
             crowding: seconds(5),
             stall: ms(50),
-            sending_percent: 30,
+            sending_percent: 25,
+            stock_percent: [5, 15],
+
+            transfers_for_stock: 3,
+            sent_parts_for_stock: 10,
+            sent_half_life: seconds(1800),
+            stock_columns: 12 * KIB,
+            stock_batch: KIB..=4 * KIB,
+            stock_life: seconds(3600),
+            stock_pause: ms(500),
+            stock_lead: ms(1),
 
             nominal_kbit_s: 100_000,
             key_lead: ms(50),

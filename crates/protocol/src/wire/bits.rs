@@ -20,6 +20,10 @@ impl Bits {
         self.0.get(usize::from(index / 8)).is_some_and(|byte| byte & (1 << (index % 8)) != 0)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = u16> {
+        (0..=u16::MAX).take(self.0.len() * 8).filter(|index| self.contains(*index))
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }

@@ -3,10 +3,12 @@
 //! ```text
 //! shares:  0 | CBOR [index, stripe] | CBOR manifest | the shares' bytes | tag
 //! control: 1 | encrypted CBOR control frame | tag
+//! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
 //! ```
 
 use super::cbor::append;
 use super::{Control, Malformed, Manifest, TransferId, forward_header};
+use crate::Incarnation;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -14,6 +16,7 @@ use splitmesh_sharing::{TAG_LEN, TagKey};
 
 const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
+const STOCK: u8 = 3;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
 const CONTROL_PADDING: usize = 32;
 
@@ -27,6 +30,7 @@ pub fn tag_key(secret: &[u8; 32], network: NetworkId, from: OfficeId, to: Office
 pub enum Body<'a> {
     Shares(ShareFrame<'a>),
     Control(SealedControl<'a>),
+    Stock(StockFrame<'a>),
     /// From a newer node. It is skipped.
     Unknown,
 }
@@ -36,6 +40,7 @@ impl<'a> Body<'a> {
         match bytes.split_first().ok_or(Malformed)? {
             (&SHARES, _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
+            (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
             _ => Ok(Self::Unknown),
         }
     }
@@ -102,21 +107,84 @@ impl<'a> ShareFrame<'a> {
     }
 }
 
-fn append_shares(
+fn append_shares(bytes: Vec<u8>, manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
+    append_tagged(bytes, (SHARES, &Place { index, stripe: (stripe > 0).then_some(stripe) }), [manifest, data], key)
+}
+
+fn append_tagged(
     mut bytes: Vec<u8>,
-    manifest: &[u8],
-    (index, stripe): (u16, u16),
-    data: &[u8],
+    (kind, header): (u8, &impl Encode<()>),
+    rest: [&[u8]; 2],
     key: &TagKey,
 ) -> Vec<u8> {
     let start = bytes.len();
-    bytes.push(SHARES);
-    append(&Place { index, stripe: (stripe > 0).then_some(stripe) }, &mut bytes);
-    bytes.extend_from_slice(manifest);
-    bytes.extend_from_slice(data);
+    bytes.push(kind);
+    append(header, &mut bytes);
+    rest.into_iter().for_each(|part| bytes.extend_from_slice(part));
     let tag = key.tag(&bytes[start..]);
     bytes.extend_from_slice(&tag);
     bytes
+}
+
+/// Where one row of a batch of stock belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct StockHeader {
+    #[n(0)]
+    pub incarnation: Incarnation,
+    /// The number of its first column. An incarnation never gives one number to two columns for one recipient.
+    #[n(1)]
+    pub start: u64,
+    #[n(2)]
+    pub row: u16,
+    /// How many rows the batch has.
+    #[n(3)]
+    pub rows: u16,
+    /// How many columns before `start` are still to be spent. The recipient can forget all earlier ones.
+    #[n(4)]
+    pub unspent: u32,
+}
+
+/// Key shares of messages that are yet to be written.
+#[derive(Clone, Copy, Debug)]
+pub struct StockFrame<'a> {
+    pub header: StockHeader,
+    pub data: &'a [u8],
+    tagged: &'a [u8],
+    tag: &'a [u8; TAG_LEN],
+}
+
+impl<'a> StockFrame<'a> {
+    fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (tagged, tag) = bytes.split_last_chunk()?;
+        let mut decoder = Decoder::new(tagged.get(1..)?);
+        let header: StockHeader = decoder.decode().ok()?;
+        let data = &decoder.input()[decoder.position()..];
+        let is_sound = !data.is_empty()
+            && header.row < header.rows
+            && header.rows <= u8::MAX.into()
+            && header.start < u64::MAX / 2;
+        is_sound.then_some(Self { header, data, tagged, tag })
+    }
+
+    pub fn is_tagged_by(&self, key: &TagKey) -> bool {
+        key.verify(self.tagged, self.tag)
+    }
+
+    /// For tests that play a stolen office. An office sends stock only by [`Self::forward`].
+    pub fn seal(header: &StockHeader, data: &[u8], key: &TagKey) -> Vec<u8> {
+        append_tagged(Vec::new(), (STOCK, header), [data, &[]], key)
+    }
+
+    /// The whole frame for a link, along the lane that the stock's ledger cleared.
+    pub(crate) fn forward(
+        clearance: &Clearance,
+        (header, data): (StockHeader, &[u8]),
+        to: OfficeId,
+        key: &TagKey,
+    ) -> Vec<u8> {
+        let frame = forward_header(to, clearance.lane().second, 32 + data.len() + TAG_LEN);
+        append_tagged(frame, (STOCK, &StockHeader { row: clearance.index(), ..header }), [data, &[]], key)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -161,6 +161,18 @@ pub struct Ack {
     /// The recipient's disk has no room for the sender's mail of this priority or a lower one.
     #[n(5)]
     pub full_from: Option<u8>,
+    #[n(6)]
+    pub stock: Option<StockAck>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct StockAck {
+    /// The KiB of further stock that the recipient would hold.
+    #[n(0)]
+    pub room_kib: u16,
+    /// The first column and the rows that it holds, for the newest batches.
+    #[n(1)]
+    pub batches: Vec<(u64, Bits)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,7 +1,7 @@
 //! Says which messages a transfer carries, and how they are shared.
 
-use super::Malformed;
 use super::cbor::append;
+use super::{Bits, Malformed};
 use crate::Incarnation;
 use crate::ids::short_hash;
 use minicbor::{Decode, Encode};
@@ -26,6 +26,19 @@ pub struct Manifest {
     /// The numbers in the messages' ids, rising, with one for each of the train's shapes.
     pub seqs: Vec<u64>,
     pub train: Train,
+    pub spends: Option<Spend>,
+}
+
+/// The stock that a transfer's first shares begin with. It is from the incarnation that keyed them.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Spend {
+    #[n(0)]
+    pub start: u64,
+    #[n(1)]
+    pub columns: u16,
+    /// Share `i` begins with the `i`th of these rows.
+    #[n(2)]
+    pub rows: Bits,
 }
 
 #[derive(Encode, Decode)]
@@ -50,10 +63,18 @@ struct Fields {
     /// Left out if it is `incarnation`.
     #[n(8)]
     sharing: Option<Incarnation>,
+    #[n(9)]
+    spends: Option<Spend>,
 }
 
 impl Manifest {
     pub const MAX_MESSAGES: usize = 1024;
+
+    /// The columns at the start of a frame's share that the recipient has in stock. A first wave leaves them out.
+    pub fn stocked(&self, index: u16, stripe: u16) -> usize {
+        let spend = self.spends.as_ref().filter(|spend| stripe == 0 && usize::from(index) < spend.rows.count());
+        spend.map_or(0, |spend| spend.columns.into())
+    }
 
     pub fn encode(&self) -> Vec<u8> {
         let Shape { codec, n, z, k, share_len } = *self.train.shape();
@@ -66,14 +87,25 @@ impl Manifest {
         let (incarnation, sharing) = (self.incarnation, (self.sharing != self.incarnation).then_some(self.sharing));
         let mut bytes = Vec::new();
         append(
-            &Fields { incarnation, first_seq: self.seqs[0], first_share_len: share_len, codec, n, z, k, more, sharing },
+            &Fields {
+                incarnation,
+                first_seq: self.seqs[0],
+                first_share_len: share_len,
+                codec,
+                n,
+                z,
+                k,
+                more,
+                sharing,
+                spends: self.spends.clone(),
+            },
             &mut bytes,
         );
         bytes
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing } =
+        let Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends } =
             minicbor::decode(bytes).map_err(|_| Malformed)?;
         let (mut seqs, mut shapes, mut next) = (Vec::new(), Vec::new(), first_seq);
         for step in std::iter::once(first_share_len.into()).chain(more.unwrap_or_default()) {
@@ -85,7 +117,16 @@ impl Manifest {
             next = next.checked_add(passed).filter(|_| seqs.len() <= Self::MAX_MESSAGES).ok_or(Malformed)?;
         }
         let train = Train::new(shapes).map_err(|_| Malformed)?;
-        Ok(Self { incarnation, sharing: sharing.unwrap_or(incarnation), seqs, train })
+        let fits = |spend: &Spend| {
+            (1..=train.stock_columns()).contains(&spend.columns.into())
+                && spend.rows.count() <= z.into()
+                && spend.start < u64::MAX / 2
+        };
+        spends
+            .as_ref()
+            .is_none_or(fits)
+            .then(|| Self { incarnation, sharing: sharing.unwrap_or(incarnation), seqs, train, spends })
+            .ok_or(Malformed)
     }
 }
 
@@ -97,7 +138,7 @@ mod tests {
     fn each_further_message_of_a_train_costs_two_bytes() {
         let manifest = |seqs: Vec<u64>| {
             let train = Train::new(vec![Shape::new(240, 46, 168, 5000).unwrap(); seqs.len()]).unwrap();
-            Manifest { incarnation: Incarnation(u64::MAX), sharing: Incarnation(u64::MAX), seqs, train }
+            Manifest { incarnation: Incarnation(u64::MAX), sharing: Incarnation(u64::MAX), seqs, train, spends: None }
         };
         assert_eq!(manifest((5..25).collect()).encode().len() - manifest((5..15).collect()).encode().len(), 20);
         for sent in [manifest(vec![3]), Manifest { sharing: Incarnation(1), ..manifest(vec![3, 4, 900, 1 << 40]) }] {

@@ -9,9 +9,11 @@ mod manifest;
 mod report;
 
 pub use bits::Bits;
-pub use body::{Body, SealedControl, ShareFrame, tag_key};
-pub use control::{Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, TransferAck};
+pub use body::{Body, SealedControl, ShareFrame, StockFrame, StockHeader, tag_key};
+pub use control::{
+    Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, StockAck, TransferAck,
+};
 pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Refusal, forward_header};
-pub use manifest::{Manifest, TransferId};
+pub use manifest::{Manifest, Spend, TransferId};
 pub use report::LinkReport;

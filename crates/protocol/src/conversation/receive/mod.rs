@@ -3,6 +3,7 @@
 mod credit;
 mod cursors;
 mod partial;
+mod stock;
 mod transfers;
 
 pub(crate) use credit::CreditUse;
@@ -10,7 +11,7 @@ pub(crate) use credit::CreditUse;
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
 use crate::store::{Cursor, Era, Incoming, StoredInbox};
-use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, TransferId};
+use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
@@ -18,6 +19,7 @@ use partial::Partial;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
+use stock::HeldStock;
 use transfers::{Place, Transfers};
 
 /// What became of a share frame.
@@ -46,6 +48,7 @@ pub(super) struct Receiver {
     cursors: Cursors,
     transfers: Transfers,
     credit: Credit,
+    stock: HeldStock,
     offer: Option<StandingOffer>,
     /// The transfer that was last turned away. Its later shares could only begin one that cannot finish.
     refused: Option<TransferId>,
@@ -87,7 +90,7 @@ impl Receiver {
 
     /// The sender has restarted, so its last offer is void. Its shares are as good as ever.
     pub fn on_new_incarnation(&mut self) {
-        (self.offer, self.refused) = (None, None);
+        (self.offer, self.refused, self.stock) = Default::default();
         self.credit.on_demand(None);
     }
 
@@ -214,7 +217,12 @@ impl Receiver {
     fn admit(&mut self, cx: &mut Context, manifest: Manifest, (frame, back): (&ShareFrame, Lane)) -> bool {
         // A transfer that comes on credit has its room already.
         let reserve = if self.credit.is_promised() { 0 } else { cx.tuning.first_window };
-        let (id, partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
+        let (id, mut partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
+        let is_of_living =
+            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == partial.manifest.sharing);
+        if let Some(spend) = partial.manifest.spends.as_ref().filter(|_| is_of_living) {
+            partial.add_stock(self.stock.take(spend));
+        }
         if !partial.wants(frame) {
             return false;
         }
@@ -236,6 +244,29 @@ impl Receiver {
         }
         self.transfers.begin(cx, id, partial);
         true
+    }
+
+    pub fn on_stock(&mut self, cx: &Context, frame: &StockFrame, key: &TagKey) -> Intake {
+        let is_of_living =
+            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == frame.header.incarnation);
+        if !is_of_living || !self.stock.wants(cx, frame) {
+            return if self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) {
+                Intake::Spare
+            } else {
+                Intake::Useless
+            };
+        }
+        if !frame.is_tagged_by(key) {
+            return Intake::BadTag;
+        }
+        let was_due = self.ack_at;
+        let is_whole = self.stock.add(cx.now, frame);
+        self.ack_by(cx.now + if is_whole { cx.tuning.receipt_delay } else { cx.tuning.heartbeat / 2 });
+        if self.ack_at == was_due { Intake::Taken } else { Intake::TakenWithNews }
+    }
+
+    pub fn stock_bytes(&self) -> usize {
+        self.stock.bytes()
     }
 
     pub fn on_done(&mut self, cx: &mut Context, job: u64, output: Output) {
@@ -338,7 +369,10 @@ impl Receiver {
             self.ack_by(if is_streaming { now } else { now + tuning.receipt_delay });
         }
         let expiry = self.transfers.iter().map(|partial| partial.progress_at + patience).min();
-        self.credit.lapse(now, self.holdings, tuning).min(expiry.unwrap_or(Time::MAX))
+        self.credit
+            .lapse(now, self.holdings, tuning)
+            .min(expiry.unwrap_or(Time::MAX))
+            .min(self.stock.expire(now, tuning))
     }
 
     fn deliver(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], standing: &StandingOffer) {
@@ -409,6 +443,7 @@ impl Receiver {
             transfers,
             is_receiving: self.credit.is_receiving(now, tuning),
             full_from: self.full.map(|(from, _)| from as u8),
+            stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::conversation::context::Context;
-use crate::job::{Gathered, Stripe, Work};
+use crate::job::{Gathered, Stock, Stripe, Work};
 use crate::wire::{Manifest, ShareFrame, TransferAck, TransferId};
 use splitmesh_flow::Lane;
 use splitmesh_sharing::Shape;
@@ -28,6 +28,8 @@ pub(super) struct Partial {
     /// The lane that its first share came by, reversed.
     pub first_lane: Lane,
     stage: Stage,
+    /// The stock that its first shares begin with, until the rest of each comes.
+    stock: Stock,
     /// The bytes that it holds, and those that were set aside so that it can finish without credit.
     stored: usize,
     reserved: usize,
@@ -45,7 +47,28 @@ impl Partial {
             + manifest.seqs.len() * 2 * size_of::<Shape>();
         let reserved = stored + (train.shape().needed() * train.width()).min(first_window);
         let to_come = usize::from(train.shape().n) * train.width();
-        Self { manifest, first_lane, stage: Stage::Arriving(stripes), stored, reserved, to_come, progress_at: now }
+        Self { manifest, stock: Vec::new(), first_lane, stage: Stage::Arriving(stripes), stored, reserved, to_come, progress_at: now }
+    }
+
+    /// Takes the stock that its manifest spends. Rows that are whole shares count as arrived.
+    pub fn add_stock(&mut self, stock: Stock) {
+        let (train, Stage::Arriving(stripes)) = (&self.manifest.train, &mut self.stage) else { return };
+        let bytes: usize = stock.iter().map(Vec::len).sum();
+        (self.stored, self.to_come) = (self.stored + bytes, self.to_come - bytes);
+        if stock.first().is_none_or(|row| row.len() < train.columns(0).len()) {
+            self.stock = stock;
+            return;
+        }
+        let mut gathered = Gathered::new(train.shape().needed(), train.columns(0).len());
+        (0..).zip(&stock).for_each(|(index, row)| gathered.add(index, row));
+        stripes[0] = StripeState::Gathering(gathered);
+    }
+
+    /// What comes before a frame's own bytes in its share. A repair brings the whole share.
+    fn prefix(&self, frame: &ShareFrame) -> Option<&[u8]> {
+        let lacking = self.manifest.train.columns(frame.stripe.into()).len().checked_sub(frame.data.len())?;
+        let row = self.stock.get(usize::from(frame.index)).filter(|row| frame.stripe == 0 && row.len() == lacking);
+        if lacking == 0 { Some(&[]) } else { row.map(Vec::as_slice) }
     }
 
     pub fn stored(&self) -> usize {
@@ -81,7 +104,7 @@ impl Partial {
 
     pub fn wants(&self, frame: &ShareFrame) -> bool {
         let train = &self.manifest.train;
-        let fits = frame.index < train.shape().n && frame.data.len() == train.columns(frame.stripe.into()).len();
+        let fits = frame.index < train.shape().n && self.prefix(frame).is_some();
         fits && match self.stripe(frame) {
             Some(StripeState::Empty) => true,
             Some(StripeState::Gathering(gathered)) => !gathered.have().contains(frame.index),
@@ -97,24 +120,35 @@ impl Partial {
 
     /// Takes a frame that it wants. Returns whether that completed a stripe.
     pub fn add(&mut self, cx: &mut Context, frame: &ShareFrame) -> bool {
+        let share = self.prefix(frame).filter(|prefix| !prefix.is_empty()).map(|prefix| [prefix, frame.data].concat());
+        let share = share.as_deref().unwrap_or(frame.data);
+        // Its row of stock is counted already, whether or not the frame repeats it.
+        let stocked = self
+            .stock
+            .get_mut(usize::from(frame.index))
+            .filter(|_| frame.stripe == 0)
+            .map_or(0, |row| std::mem::take(row).len());
         let Stage::Arriving(stripes) = &mut self.stage else { return false };
-        let (at, len, train) = (usize::from(frame.stripe), frame.data.len(), &self.manifest.train);
+        let (at, len, train) = (usize::from(frame.stripe), share.len(), &self.manifest.train);
         let mut gathered = match std::mem::replace(&mut stripes[at], StripeState::Empty) {
             StripeState::Gathering(gathered) => gathered,
             _ => Gathered::new(train.shape().needed(), len),
         };
-        gathered.add(frame.index, frame.data);
-        (self.stored, self.to_come, self.progress_at) = (self.stored + len, self.to_come - len, cx.now);
+        gathered.add(frame.index, share);
+        (self.stored, self.to_come, self.progress_at) =
+            (self.stored + len - stocked, self.to_come + stocked - len, cx.now);
         if !gathered.is_enough() {
             stripes[at] = StripeState::Gathering(gathered);
             return false;
         }
-        self.to_come -= (usize::from(train.shape().n) - gathered.count()) * len;
+        let unused: usize = if at == 0 { self.stock.drain(..).map(|row| row.len()).sum() } else { 0 };
+        self.stored -= unused;
+        self.to_come -= (usize::from(train.shape().n) - gathered.count()) * len - unused;
         if stripes.iter().filter(|stripe| !matches!(stripe, StripeState::Decoded(_))).count() == 1 {
             stripes[at] = StripeState::Gathering(gathered);
             self.join(cx);
         } else {
-            stripes[at] = StripeState::Decoding { ticket: cx.start_job(train, Work::Decode(at, gathered)) };
+            stripes[at] = StripeState::Decoding { ticket: cx.start_job(Work::Decode(train.clone(), at, gathered)) };
         }
         true
     }
@@ -126,8 +160,8 @@ impl Partial {
             StripeState::Decoded(pieces) => Some(Stripe::Decoded(pieces)),
             _ => None,
         };
-        let work = Work::Join(stripes.drain(..).filter_map(for_job).collect());
-        self.stage = Stage::Joining { ticket: cx.start_job(&self.manifest.train, work) };
+        let work = Work::Join(self.manifest.train.clone(), stripes.drain(..).filter_map(for_job).collect());
+        self.stage = Stage::Joining { ticket: cx.start_job(work) };
     }
 
     pub fn awaits(&self, job: u64) -> bool {

@@ -36,7 +36,9 @@ impl Sender {
         for queue in self.outbox.queues_mut().iter_mut().filter(|queue| queue.ready.len() > 1 || keep == 0) {
             queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
         }
-        let retry_at = Some(self.planning.retry_at()).filter(|at| cx.now < *at);
+        let (is_idle, kbit_s) = (may_launch && !self.has_work(), self.kbit_s(cx));
+        let stock_due = self.stock.step(cx, is_idle.then_some((path.links, kbit_s)), &mut self.rng);
+        let retry_at = [self.planning.retry_at(), stock_due].into_iter().filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
     }
 
@@ -160,9 +162,13 @@ impl Sender {
         let messages = queue.take_ready(plan.train.shapes().len());
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
-        let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train };
+        let (checked, spends, stock) = match messages[0].keying {
+            None => self.stock.spend(cx, &plan.train, plan.checked),
+            Some(_) => (plan.checked, None, Vec::new()),
+        };
+        let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };
         let turn = cx.now + time_to_send(bytes, rate) * cx.tuning.patience;
-        let mut transfer = Transfer::start(cx, queue.id, (manifest, plan.checked), messages, turn);
+        let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
         if let Some(ack) = self.resumable.iter().find(|ack| ack.id == transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
             transfer.note_sent(cx.now, cx.tuning.receipt_grace, path.count);

@@ -6,6 +6,7 @@ mod planning;
 mod queue;
 mod repair;
 mod sender;
+mod stock;
 mod transfer;
 mod wave;
 

@@ -3,6 +3,7 @@
 use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;
+use super::stock::OwnStock;
 use super::transfer::{ShareOut, Transfer};
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
@@ -56,6 +57,7 @@ pub(crate) struct Sender {
     /// In the order that they were launched.
     pub(super) transfers: Vec<Transfer>,
     pub(super) planning: Planning,
+    pub(super) stock: OwnStock,
     pub(super) window: Window,
     pub(super) downlink: Pacer,
     /// The count of the first control frame whose answer tells what the recipient holds. `None` once that has come.
@@ -87,6 +89,7 @@ impl Sender {
             outbox: Outbox::default(),
             transfers: Vec::new(),
             planning: Planning::default(),
+            stock: OwnStock::default(),
             window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
             downlink: Pacer::new(None, pace_ahead),
             awaits_answer_to: Some(0),
@@ -244,6 +247,7 @@ impl Sender {
             (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
         }
         self.drop_transfers(|_| true);
+        self.stock.discard();
         for queue in self.outbox.queues_mut() {
             queue.unload(0);
             queue.reserved = 0;
@@ -369,6 +373,25 @@ impl Sender {
             cx.emit(Event::Links(LinkHint::Need(own)));
         }
         frames
+    }
+
+    pub fn stock_bytes(&self) -> usize {
+        self.stock.bytes()
+    }
+
+    pub fn on_drawn(&mut self, ticket: u64, bytes: Option<Vec<u8>>) {
+        self.stock.on_drawn(ticket, bytes);
+    }
+
+    /// Stock waits for every message.
+    pub fn has_stock_to_send(&self) -> bool {
+        self.stock.has_unsent() && !self.has_work()
+    }
+
+    pub fn send_stock(&mut self, cx: &Context, key: &TagKey) -> Option<(Slot, Vec<u8>)> {
+        let (first, frame) = self.stock.next_frame(cx, key)?;
+        self.downlink.charge(cx.now, crate::wire::cost_on_link(frame.len()));
+        Some((first, frame))
     }
 
     /// The credit that it could use, if that is more than it has.

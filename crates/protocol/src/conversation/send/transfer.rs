@@ -3,7 +3,7 @@
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
-use crate::job::Work;
+use crate::job::{Stock, Work};
 use crate::store::{Command, Keying, Load, Message};
 use crate::wire::{Bits, Manifest, ShareFrame, TransferAck, TransferId};
 use crate::{MessageId, QueueId, Task, Time};
@@ -76,14 +76,19 @@ impl Transfer {
         cx: &mut Context,
         queue: QueueId,
         (manifest, checked): (Manifest, Checked),
-        messages: Vec<Message>,
+        (messages, stock): (Vec<Message>, Stock),
         turn: Time,
     ) -> Self {
         let (encoded_manifest, ledger) = (manifest.encode(), checked.ledger());
-        let waves = (0..manifest.train.stripes()).map(|_| Wave::new(ledger.n(), ledger.first_wave())).collect();
+        let waves = (0..manifest.train.stripes())
+            .map(|stripe| {
+                let is_whole = manifest.stocked(0, stripe as u16) == manifest.train.columns(stripe).len();
+                Wave::new(ledger.n(), ledger.first_wave(), if is_whole { stock.len() as u16 } else { 0 })
+            })
+            .collect();
         let (positions, was_keyed_before) =
             (messages.iter().map(|message| message.position).collect(), messages[0].keying.is_some());
-        let cache = split(cx, &manifest, messages);
+        let cache = split(cx, &manifest, messages, stock);
         Self {
             id: TransferId::of(&encoded_manifest),
             queue,
@@ -208,7 +213,7 @@ impl Transfer {
         let shapes = messages.iter().map(|message| message.keying.as_ref().map(|keying| &keying.shape));
         let is_same = shapes.eq(self.manifest.train.shapes().iter().map(Some));
         if is_same {
-            self.cache = split(cx, &self.manifest, messages);
+            self.cache = split(cx, &self.manifest, messages, Vec::new());
         }
         is_same
     }
@@ -258,7 +263,8 @@ impl Transfer {
             let Stage::Permitted(permit) = &self.stage else { return None };
             let Some(clearance) = self.waves[stripe].take_next(permit, routes, rng) else { continue };
             self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
-            let data = self.share(next)?;
+            let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
+            let data = &self.share(next)?[stocked..];
             let frame =
                 ShareFrame::forward((&clearance, stripe as u16), (&self.encoded_manifest, data), self.queue.peer, key);
             let out = ShareOut {
@@ -333,10 +339,10 @@ impl Transfer {
     }
 }
 
-fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>) -> Cache {
+fn split(cx: &mut Context, manifest: &Manifest, messages: Vec<Message>, stock: Stock) -> Cache {
     let messages =
         messages.into_iter().map(|message| (message.content, message.keying.map(|keying| keying.key))).collect();
-    Cache::Splitting { ticket: cx.start_job(&manifest.train, Work::Split(messages)) }
+    Cache::Splitting { ticket: cx.start_job(Work::Split(manifest.train.clone(), messages, stock)) }
 }
 
 /// The shares that the recipient has of a stripe. `None` if they are enough.

@@ -22,14 +22,14 @@ pub(super) struct Wave {
 }
 
 impl Wave {
-    /// A share with no lane is passed over, and so the reserve steps in.
-    pub fn new(n: u16, first_wave: u16) -> Self {
+    /// The recipient has the first `in_stock` shares already. A share with no lane is passed over, and so the reserve steps in.
+    pub fn new(n: u16, first_wave: u16, in_stock: u16) -> Self {
         Self {
             tries: vec![0; n.into()],
-            candidates: (0..n).collect(),
-            quota: first_wave.into(),
-            counted: 0,
-            arrived: 0,
+            candidates: (in_stock..n).collect(),
+            quota: (first_wave - in_stock).into(),
+            counted: in_stock.into(),
+            arrived: in_stock.into(),
             first_lanes: Vec::new(),
             unroutable: Vec::new(),
             repairs: 0,

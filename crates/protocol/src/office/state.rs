@@ -10,6 +10,7 @@ use super::status::OfficeCounters;
 use super::stock_memory::StockMemory;
 use super::uplink::Turns;
 use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
+use crate::health::HealthReports;
 use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
@@ -44,6 +45,7 @@ pub struct Office {
     pub(super) links: LinkManager,
     pub(super) lineage: Lineage,
     pub(super) claims: Claims,
+    pub(super) health: HealthReports,
     pub(super) deadlines: Deadlines,
     pub(super) conversations: FxHashMap<OfficeId, Box<Conversation>>,
     pub(super) waiting: Waiting,
@@ -96,6 +98,7 @@ impl Office {
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, &stored, incarnation, (former_keys, key)),
             claims: Claims::new(stored.header.standing, rng.u64(..)),
+            health: HealthReports::new(identity, id, incarnation.0),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),
             waiting: Waiting::default(),

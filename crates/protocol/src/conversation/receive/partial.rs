@@ -47,7 +47,16 @@ impl Partial {
             + manifest.seqs.len() * 2 * size_of::<Shape>();
         let reserved = stored + (train.shape().needed() * train.width()).min(first_window);
         let to_come = usize::from(train.shape().n) * train.width();
-        Self { manifest, stock: Vec::new(), first_lane, stage: Stage::Arriving(stripes), stored, reserved, to_come, progress_at: now }
+        Self {
+            manifest,
+            stock: Vec::new(),
+            first_lane,
+            stage: Stage::Arriving(stripes),
+            stored,
+            reserved,
+            to_come,
+            progress_at: now,
+        }
     }
 
     /// Takes the stock that its manifest spends. Rows that are whole shares count as arrived.

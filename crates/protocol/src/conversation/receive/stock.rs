@@ -89,7 +89,7 @@ impl HeldStock {
             self.batches.first_entry().filter(|first| first.get().spent_columns >= first.get().width)
         {
             let (start, batch) = first.remove_entry();
-self.floor = self.floor.max(start + batch.width as u64);
+            self.floor = self.floor.max(start + batch.width as u64);
         }
         stock
     }

@@ -49,7 +49,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         .await?;
     let name = api.office.office_name(api.office.id);
     let sent = &mut office.counters.sent_bytes;
-    sent.upkeep = api.traffic.upkeep_bytes(sent.first_wave + sent.repair + sent.control);
+    sent.upkeep = api.traffic.upkeep_bytes(sent.first_wave + sent.repair + sent.stock + sent.control);
     Ok(Status {
         name,
         version: env!("CARGO_PKG_VERSION").into(),
@@ -115,8 +115,13 @@ fn link_metrics(metrics: &mut Metrics, office: &OfficeStatus) {
     let by_operator =
         |value: fn(&OperatorStatus) -> u64| office.operators.iter().map(move |each| (&each.name, value(each)));
     let (counters, sent) = (&office.counters, &office.counters.sent_bytes);
-    let by_purpose =
-        [("first_wave", sent.first_wave), ("repair", sent.repair), ("control", sent.control), ("upkeep", sent.upkeep)];
+    let by_purpose = [
+        ("first_wave", sent.first_wave),
+        ("repair", sent.repair),
+        ("stock", sent.stock),
+        ("control", sent.control),
+        ("upkeep", sent.upkeep),
+    ];
     let bad_shares = by_operator(|operator| operator.bad_shares);
     metrics
         .gauges("splitmesh_links_up", "Live links.", "operator", by_operator(|operator| operator.links_up as u64))

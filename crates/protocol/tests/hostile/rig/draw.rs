@@ -146,7 +146,15 @@ impl<'a> Draw<'a> {
         });
         let (answers, credit) = ([offer, offer, self.maybe(Self::number)], self.number() as u32);
         let full_from = (self.below(8) == 7).then(|| self.number() as u8);
-        Ack { answers: self.pick(&answers), queues, credit, transfers, is_receiving: self.any(), full_from }
+        Ack {
+            answers: self.pick(&answers),
+            queues,
+            credit,
+            transfers,
+            is_receiving: self.any(),
+            full_from,
+            stock: None,
+        }
     }
 
     pub fn manifest(&mut self) -> Manifest {
@@ -156,7 +164,7 @@ impl<'a> Draw<'a> {
         let train = Train::new(vec![shape; self.pick(&[1, 1, 2, 7])]).or_else(|_| Train::new(vec![shape])).unwrap();
         let (first, step) = (self.number().min(u64::MAX - 20), self.pick(&[1, 1, 3]));
         let seqs = (0..train.shapes().len() as u64).map(|at| first + at * step).collect();
-        Manifest { incarnation: self.incarnation(), sharing: self.incarnation(), seqs, train }
+        Manifest { incarnation: self.incarnation(), sharing: self.incarnation(), seqs, train, spends: None }
     }
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.

@@ -20,7 +20,13 @@ pub struct Thief {
 
 /// Of one message.
 pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
-    Manifest { incarnation, sharing: incarnation, seqs: vec![seq], train: Train::new(vec![shape]).unwrap() }
+    Manifest {
+        incarnation,
+        sharing: incarnation,
+        seqs: vec![seq],
+        train: Train::new(vec![shape]).unwrap(),
+        spends: None,
+    }
 }
 
 /// Of the default stream.

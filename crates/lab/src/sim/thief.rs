@@ -51,7 +51,8 @@ impl Thief {
         let start = sim.office_node(self.office).disk.tables.header.start;
         let incarnation = start.map_or(Incarnation(0), |start| start.incarnation);
         let Ok(train) = Train::new(vec![shape]) else { return };
-        let manifest = Manifest { incarnation, sharing: incarnation, seqs: vec![self.next_seq], train }.encode();
+        let manifest =
+            Manifest { incarnation, sharing: incarnation, seqs: vec![self.next_seq], train, spends: None }.encode();
         self.next_seq += 1;
         let data = vec![0; STRIPE_LEN.min(shape.share_len as usize)];
         indices.for_each(|index| self.send(sim, &ShareFrame::seal(&manifest, (index, 0), &data, &self.key)));

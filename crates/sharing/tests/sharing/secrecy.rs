@@ -4,7 +4,7 @@
 //! makes those shares uniform for every message. If some change of message lies outside its span, they leak.
 
 use crate::support::*;
-use splitmesh_sharing::{Entropy, Envelope, Error, Key, OsEntropy, Shape, Shares, split};
+use splitmesh_sharing::{Crew, Entropy, Envelope, Error, Key, OsEntropy, Shape, Shares, Train, split};
 
 /// The linear span of some bit vectors.
 #[derive(Default)]
@@ -200,4 +200,71 @@ fn keys_and_shares_do_not_print() {
     let key = vec![77; key_len(&shape)];
     assert_eq!(format!("{:?}", split_with(&shape, &key, b"secret")), "Shares(3 of 2048 bytes, redacted)");
     assert_eq!(format!("{:?}", Key::from_bytes(key)), "Key(2048 bytes, redacted)");
+}
+
+/// Shares a train as a sender does. `random` is each message's fresh key, and then `rows` rows of stock.
+fn split_on_stock(train: &Train, random: &[u8], rows: usize, bodies: &[Vec<u8>]) -> (Vec<Key>, Shares) {
+    let mut rest = random;
+    let mut keys: Vec<Key> = train
+        .shapes()
+        .iter()
+        .map(|shape| Key::from_bytes(rest.split_off(..key_len(shape)).unwrap().to_vec()))
+        .collect();
+    let stock: Vec<Vec<u8>> = rest.chunks(rest.len() / rows).map(<[u8]>::to_vec).collect();
+    let envelope = Envelope::default();
+    let messages: Vec<_> = keys.iter().zip(bodies).map(|(key, body)| (key, &envelope, &body[..])).collect();
+    let mut shares = train.split(Crew::Alone, &messages).unwrap();
+    train.fit_to_stock(Crew::Alone, &mut keys, &mut shares, &stock).unwrap();
+    assert!((0..).zip(&stock).all(|(index, row)| shares.get(index).starts_with(row)));
+    (keys, shares)
+}
+
+/// Stock covers all of a train's first message and part of its second, so there are columns of every kind.
+#[test]
+fn any_z_shares_hide_a_train_that_spends_stock_in_stocked_and_fresh_columns_alike() {
+    let mut random = Seeded::new("stock");
+    for (n, z, k, rows) in [(67, 33, 26, 33), (240, 46, 168, 33), (12, 4, 3, 1)] {
+        let train = Train::new(vec![Shape::new(n, z, k, 5_000).unwrap(); 2]).unwrap();
+        let (len, z_rows) = (train.shape().share_len as usize, usize::from(z));
+        let columns = len + len / 2;
+        let (mut bytes, bodies) =
+            (random.bytes(2 * z_rows * len + rows * columns), [(); 2].map(|()| random.bytes(4_900)));
+        let (keys, base) = split_on_stock(&train, &bytes, rows, &bodies);
+        let envelope = Envelope::default();
+        let stored: Vec<_> = keys.iter().zip(&bodies).map(|(key, body)| (key, &envelope, &body[..])).collect();
+        let again = train.split(Crew::Alone, &stored).unwrap();
+        assert!((0..n).all(|index| again.get(index) == base.get(index)), "the stored keys make other shares");
+
+        for at in [len - 1, columns - 1, columns] {
+            let change = |shares: &Shares| (0..n).map(|index| shares.get(index)[at] ^ base.get(index)[at]).collect();
+            let in_key = (0..z_rows).map(|row| (at / len * z_rows + row) * len + at % len);
+            let in_stock = (0..rows).filter(|_| at < columns).map(|row| 2 * z_rows * len + row * columns + at);
+            let mut by_key_bit = Vec::new();
+            for (byte, bit) in in_key.chain(in_stock).flat_map(|byte| (0..8).map(move |bit| (byte, 1 << bit))) {
+                bytes[byte] ^= bit;
+                let (_, shares) = split_on_stock(&train, &bytes, rows, &bodies);
+                bytes[byte] ^= bit;
+                assert_equal_outside(train.shape(), &shares, &base, &[at]);
+                by_key_bit.push(change(&shares));
+            }
+            let other_message =
+                |_| change(&split_on_stock(&train, &bytes, rows, &[(); 2].map(|()| random.bytes(4_900))).1);
+            let column = Column {
+                shape: *train.shape(),
+                symbol_len: 1,
+                by_key_bit,
+                by_message: (0..4).map(other_message).collect(),
+            };
+            for stocked in (0..=rows).step_by(3) {
+                // So many of the shares that were sent ahead, and the rest from the others.
+                let mut others: Vec<u16> = (rows as u16..n).collect();
+                let mut coalition: Vec<u16> = (0..stocked as u16).collect();
+                while coalition.len() <= z_rows {
+                    coalition.push(others.swap_remove(random.below(others.len())));
+                }
+                column.assert_hides_from(&coalition[..z_rows]);
+                column.assert_leaks_to(&coalition);
+            }
+        }
+    }
 }

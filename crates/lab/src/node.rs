@@ -68,6 +68,9 @@ impl Relaying for Rigged {
         while let Some(observation) = self.machine.poll_observation() {
             self.file.append(&Entry::Share(observation))?;
         }
+        while let Some(event) = self.machine.poll_stock() {
+            self.file.append(&Entry::Stock(event))?;
+        }
         while let Some(sample) = self.machine.poll_sample() {
             self.file.append(&Entry::Sample(sample))?;
         }

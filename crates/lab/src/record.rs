@@ -3,8 +3,10 @@
 mod files;
 mod observed;
 pub mod parts;
+mod stock;
 
 pub use observed::{Observed, RelayRef, ShareBytes, Sharing, SharingRef, Sighting};
+pub use stock::Stock;
 
 use serde::{Deserialize, Serialize};
 use splitmesh_node::api;

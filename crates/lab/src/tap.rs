@@ -3,13 +3,15 @@
 
 mod file;
 mod label;
+mod stock;
 
 pub use file::{Entry, TapFile};
 pub(crate) use label::Tampering;
+pub use stock::{Spending, StockEvent, StockId, StockRow};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
-use splitmesh_protocol::wire::{Body, Frame, ShareFrame};
+use splitmesh_protocol::wire::{Body, Frame, Manifest, ShareFrame, StockFrame, StockHeader};
 use splitmesh_protocol::{Incarnation, LinkAction, LinkId, Machine, MessageId, Notice, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
 use splitmesh_sharing::{Shape, TAG_LEN};
@@ -31,7 +33,8 @@ pub struct Observation {
     pub z: u16,
     pub k: u16,
     pub stripe: u16,
-    /// Of its bytes.
+    /// How many of its bytes come from stock. A frame may leave those out, so the next two look past them.
+    pub stocked: u16,
     pub digest: u32,
     /// Its first bytes, if they are key.
     pub head: Option<[u8; 8]>,
@@ -48,7 +51,7 @@ pub struct Sample {
 #[serde(rename_all = "snake_case")]
 pub enum SampleKind {
     ShareHeader,
-    /// Every body that holds no share.
+    /// Every body that holds neither shares nor stock.
     Control,
 }
 
@@ -69,6 +72,7 @@ pub struct Tap<M> {
     /// An office may be enrolled after it connects, so its key is kept until then.
     peers: FxHashMap<LinkId, Result<Member, PublicKey>>,
     observations: VecDeque<Observation>,
+    stock: VecDeque<StockEvent>,
     /// How many frames of each kind have gone by, if it takes samples.
     counts: Option<[u64; 2]>,
     samples: VecDeque<Sample>,
@@ -76,8 +80,8 @@ pub struct Tap<M> {
 
 impl<M: Machine + KnowsMembers> Tap<M> {
     pub fn new(inner: M, observe: u64) -> Self {
-        let (peers, observations, samples) = Default::default();
-        Self { inner, observe, peers, observations, counts: None, samples }
+        let (peers, observations, stock, samples) = Default::default();
+        Self { inner, observe, peers, observations, stock, counts: None, samples }
     }
 
     /// Makes it take samples too, for [`Self::poll_sample`].
@@ -95,6 +99,10 @@ impl<M: Machine + KnowsMembers> Tap<M> {
 
     pub fn poll_observation(&mut self) -> Option<Observation> {
         self.observations.pop_front()
+    }
+
+    pub fn poll_stock(&mut self) -> Option<StockEvent> {
+        self.stock.pop_front()
     }
 
     pub fn poll_sample(&mut self) -> Option<Sample> {
@@ -116,24 +124,62 @@ impl<M: Machine + KnowsMembers> Tap<M> {
             Frame::Pass { from, to, body } => (from, to, body),
             _ => return None,
         };
-        let Ok(Body::Shares(shares)) = Body::parse(body) else { return self.sample(SampleKind::Control, body) };
-        self.sample(SampleKind::ShareHeader, &body[..body.len() - shares.data.len() - TAG_LEN]);
-        self.observe_shares(from, to, &shares)
+        let header = |data: &[u8]| &body[..body.len() - data.len() - TAG_LEN];
+        match Body::parse(body) {
+            Ok(Body::Shares(shares)) => {
+                self.sample(SampleKind::ShareHeader, header(shares.data));
+                let manifest = shares.manifest().ok()?;
+                self.observe_spending([from, to], &manifest);
+                self.observe_shares([from, to], &manifest, &shares);
+                Some(())
+            }
+            Ok(Body::Stock(StockFrame { header: StockHeader { incarnation, start, row, .. }, data, .. })) => {
+                let (stock, columns) = (StockId { from, to, incarnation }, data.len().try_into().ok()?);
+                let head = data.first_chunk().copied();
+                self.stock.push_back(StockEvent::Seen(StockRow { stock, start, columns, row, head }));
+                self.sample(SampleKind::ShareHeader, header(data))
+            }
+            _ => self.sample(SampleKind::Control, body),
+        }
     }
 
-    fn observe_shares(&mut self, from: OfficeId, to: OfficeId, frame: &ShareFrame) -> Option<()> {
-        let (manifest, ShareFrame { index, stripe, mut data, .. }) = (frame.manifest().ok()?, *frame);
-        for (&seq, &Shape { n, z, k, share_len, .. }) in manifest.seqs.iter().zip(manifest.train.shapes()) {
-            let id = MessageId { from, to, run: manifest.incarnation, seq };
-            let bytes = data.split_off(..data.len().min(share_len as usize))?;
-            if is_observed(&id, self.observe) {
-                let digest = FxBuildHasher.hash_one(bytes) as u32;
-                let head = bytes.first_chunk().copied().filter(|_| index < KEY_SHARES);
-                let sharing = manifest.sharing;
-                self.observations.push_back(Observation { id, sharing, index, n, z, k, stripe, digest, head });
-            }
+    /// The kept messages of a train, each with its shape and its first column.
+    fn messages<'a>(
+        &self,
+        [from, to]: [OfficeId; 2],
+        manifest: &'a Manifest,
+    ) -> impl Iterator<Item = (MessageId, Shape, usize)> + use<'a, M> {
+        let (observe, mut end) = (self.observe, 0);
+        manifest.seqs.iter().zip(manifest.train.shapes()).filter_map(move |(&seq, &shape)| {
+            let (id, column) = (MessageId { from, to, run: manifest.incarnation, seq }, end);
+            end += shape.share_len as usize;
+            is_observed(&id, observe).then_some((id, shape, column))
+        })
+    }
+
+    fn observe_spending(&mut self, offices: [OfficeId; 2], manifest: &Manifest) {
+        let Some(spend) = &manifest.spends else { return };
+        for (id, Shape { n, z, k, share_len, .. }, column) in self.messages(offices, manifest) {
+            let columns = usize::from(spend.columns).saturating_sub(column).min(share_len as usize) as u16;
+            let (sharing, start) = (manifest.sharing, spend.start + column as u64);
+            let spending = || Spending { id, sharing, n, z, k, start, columns, rows: spend.rows.iter().collect() };
+            self.stock.extend((columns > 0).then(|| StockEvent::Spent(spending())));
         }
-        Some(())
+    }
+
+    fn observe_shares(&mut self, offices: [OfficeId; 2], manifest: &Manifest, frame: &ShareFrame) {
+        let ShareFrame { index, stripe, data, .. } = *frame;
+        let (width, in_stock) = (manifest.train.columns(stripe.into()).len(), manifest.stocked(index, stripe));
+        let left_out = if data.len() < width { in_stock } else { 0 };
+        for (id, Shape { n, z, k, share_len, .. }, column) in self.messages(offices, manifest) {
+            let end = width.min(column + share_len as usize).max(column);
+            let fresh = in_stock.clamp(column, end);
+            let bytes = data.get(fresh.saturating_sub(left_out)..end.saturating_sub(left_out)).unwrap_or(data);
+            let (sharing, stocked) = (manifest.sharing, (fresh - column) as u16);
+            let digest = FxBuildHasher.hash_one(bytes) as u32;
+            let head = bytes.first_chunk().copied().filter(|_| index < KEY_SHARES);
+            self.observations.push_back(Observation { id, sharing, index, n, z, k, stripe, stocked, digest, head });
+        }
     }
 
     fn sample(&mut self, kind: SampleKind, bytes: &[u8]) -> Option<()> {

@@ -1,7 +1,7 @@
 //! Promise 3 beyond counting shares: what the bytes that relays saw give away.
 
 use super::{Promise, Verdict};
-use crate::record::{Observed, ShareBytes, SharingRef};
+use crate::record::{Observed, ShareBytes, SharingRef, Stock};
 use crate::tap::SampleKind;
 use crate::workload::Workload;
 use rustc_hash::FxHashMap;
@@ -13,6 +13,7 @@ const PLACES: usize = 256;
 
 pub fn check(workload: &Workload, observed: &Observed, verdict: &mut Verdict) {
     check_shares(observed, verdict);
+    check_stock(observed.stock(), verdict);
     for name in workload.channels.iter().filter(|name| name.len() >= SHORTEST_NAME) {
         if observed.samples().iter().any(|sample| sample.bytes.windows(name.len()).any(|it| it == name.as_bytes())) {
             verdict.breach(Promise::Secrecy, format!("a relay could read the channel name {name:?}"));
@@ -25,7 +26,7 @@ pub fn check(workload: &Workload, observed: &Observed, verdict: &mut Verdict) {
 
 fn check_shares(observed: &Observed, verdict: &mut Verdict) {
     let id = |sharing: SharingRef| &observed.sharings()[sharing.0 as usize].id;
-    let place = |bytes: &ShareBytes| (bytes.sharing, bytes.index, bytes.stripe);
+    let place = |bytes: &ShareBytes| (bytes.sharing, bytes.index, bytes.stripe, bytes.stocked);
     let mut all = observed.share_bytes().to_vec();
     all.sort_unstable();
     all.dedup();
@@ -37,6 +38,23 @@ fn check_shares(observed: &Observed, verdict: &mut Verdict) {
         }
         if let Some(other) = head.and_then(|head| heads.insert(head, sharing)) {
             verdict.breach(Promise::Secrecy, format!("{} uses key that {} has used", id(sharing), id(other)));
+        }
+    }
+}
+
+fn check_stock(stock: &Stock, verdict: &mut Verdict) {
+    let mut spendings: Vec<_> = stock.spendings.iter().collect();
+    spendings.sort_by_key(|spending| (spending.stock(), spending.start));
+    for [earlier, later] in spendings.array_windows() {
+        if earlier.stock() == later.stock() && later.start < earlier.end() && earlier.id != later.id {
+            verdict.breach(Promise::Secrecy, format!("{} spends stock that {} has spent", later.id, earlier.id));
+        }
+    }
+    let mut heads = FxHashMap::default();
+    for (seen, _) in &stock.rows {
+        let place = (seen.stock, seen.start, seen.row);
+        if seen.head.and_then(|head| heads.insert(head, place)).is_some_and(|other| other != place) {
+            verdict.breach(Promise::Secrecy, format!("the same bytes served twice as stock, once as {place:?}"));
         }
     }
 }

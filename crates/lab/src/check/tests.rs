@@ -2,9 +2,10 @@
 
 use super::*;
 use crate::record::{Observed, Received, Sent, ShareBytes, Sharing, State};
-use crate::tap::{Sample, SampleKind};
+use crate::tap::{Sample, SampleKind, Spending, StockEvent, StockRow};
 use crate::workload::tests::parse;
 use crate::workload::{Message, Priority};
+use splitmesh_protocol::Incarnation;
 use splitmesh_sharing::{Envelope, Key, Shape, TagKey, split};
 
 const TRAFFIC: &str = "10000,a,b,100\n11000,a,b,100\n12000,a,b,100\n";
@@ -266,7 +267,14 @@ fn share_out(case: &mut Case, row: usize, n: u16, key_seed: u64) {
     let sharing = case.record.observed.sharing(&sharing(row, "first"));
     for index in 0..4 {
         let head = shares.get(index).first_chunk().copied();
-        case.record.observed.see_bytes(ShareBytes { sharing, index, stripe: 0, digest: key_seed as u32, head });
+        case.record.observed.see_bytes(ShareBytes {
+            sharing,
+            index,
+            stripe: 0,
+            stocked: 0,
+            digest: key_seed as u32,
+            head,
+        });
     }
 }
 
@@ -281,6 +289,48 @@ fn a_key_used_twice_or_a_share_that_changes_breaks_promise_3_in_either_codec() {
         assert!(expect(&[Promise::Secrecy], "", share([(0, 1), (1, 1)])).breaches[0].detail.contains("uses key"));
         assert!(expect(&[Promise::Secrecy], "", share([(0, 1), (0, 2)])).breaches[0].detail.contains("changed"));
     }
+}
+
+/// A message whose first 32 shares are all stock, so that their relays see no frame of it.
+fn spend(case: &mut Case, seq: u64, start: u64) -> Spending {
+    let (id, sharing) = (format!("0-1-0000000000000007-{seq}").parse().unwrap(), Incarnation(7));
+    let spending = Spending { id, sharing, n: 72, z: 32, k: 34, start, columns: 100, rows: (1..=32).collect() };
+    (32..72).for_each(|index| case.see(&Sharing::new(id, sharing, [72, 32, 34]), &format!("r{index}"), index));
+    let relay = case.record.observed.relay("r32").unwrap();
+    case.record.observed.note_stock(relay, StockEvent::Spent(spending.clone()));
+    spending
+}
+
+/// Two messages spend columns from 950 and from `second`. Row `i + 1` went to relay `i`, and `stray` adds a sighting.
+fn with_stock(second: u64, stray: Option<(&str, u64, u16)>) -> impl FnOnce(&mut Case) {
+    move |case| {
+        let [spending, _] = [spend(case, 0, 950), spend(case, 1, second)];
+        let batches =
+            [0, 1000].into_iter().flat_map(|start| (1..=32).map(move |row| (format!("r{}", row - 1), start, row)));
+        for (relay, start, row) in batches.chain(stray.map(|(relay, start, row)| (relay.to_owned(), start, row))) {
+            let head = Some((start % 3000 + u64::from(row)).to_le_bytes());
+            let (seen, relay) = (
+                StockRow { stock: spending.stock(), start, columns: 1000, row, head },
+                case.record.observed.relay(&relay).unwrap(),
+            );
+            case.record.observed.note_stock(relay, StockEvent::Seen(seen));
+        }
+        case.record.observed.sort();
+    }
+}
+
+#[test]
+fn stock_counts_against_each_message_that_spends_any_of_it_and_serves_once() {
+    let verdict = expect(&[], "", with_stock(1050, None));
+    assert_eq!((verdict.exposures, verdict.attempts), (vec![Exposure { z: 32, worst_coalition: 32 }; 5], vec![1; 5]));
+    let breaches = |second, stray| expect(&[Promise::Secrecy], "", with_stock(second, stray)).breaches.len();
+    assert_eq!(breaches(1049, None), 1);
+    // A seventh share at op0: of the first message alone, and of both.
+    assert_eq!([0, 1000].map(|start| breaches(1050, Some(("r72", start, 2)))), [1, 2]);
+    // Neither a row nor columns that nobody spent, unless they repeat others' bytes.
+    expect(&[], "", with_stock(1050, Some(("r72", 0, 0))));
+    expect(&[], "", with_stock(1050, Some(("r72", 2000, 2))));
+    assert_eq!(breaches(1050, Some(("r72", 3000, 2))), 1);
 }
 
 #[test]

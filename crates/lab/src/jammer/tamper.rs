@@ -3,7 +3,7 @@
 use crate::tap::Tampering;
 use fastrand::Rng;
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::wire::{Body, Control, Frame, Refusal, Serial, ShareFrame};
+use splitmesh_protocol::wire::{Body, Control, Frame, Refusal, Serial, ShareFrame, StockFrame};
 use splitmesh_roster::{Member, OfficeId, Roster};
 use splitmesh_sharing::TagKey;
 
@@ -23,7 +23,7 @@ impl Forwarded {
     /// `None` for a frame of the relay's own.
     pub fn of(frame: &[u8], next_hop: Member) -> Option<Self> {
         let (from, to, body) = route(frame, next_hop)?;
-        Some(Self { from, to, is_control: !matches!(Body::parse(body), Ok(Body::Shares(_))) })
+        Some(Self { from, to, is_control: !matches!(Body::parse(body), Ok(Body::Shares(_) | Body::Stock(_))) })
     }
 
     pub fn is_between(&self, offices: [OfficeId; 2]) -> bool {
@@ -71,6 +71,7 @@ pub fn forge(model: &[u8], roster: &Roster, rng: &mut Rng) -> Vec<u8> {
     let guess = TagKey::derive(&std::array::from_fn(|_| rng.u8(..)), &[]);
     let invented = match Body::parse(body) {
         Ok(Body::Shares(shares)) => invent_shares(&shares, &guess, rng),
+        Ok(Body::Stock(stock)) => Some(StockFrame::seal(&stock.header, &noise(stock.data.len(), rng), &guess)),
         _ => Some(invent_control(&guess, rng)),
     };
     let Some(invented) = &invented else { return refusal() };
@@ -89,9 +90,13 @@ fn invent_shares(model: &ShareFrame, key: &TagKey, rng: &mut Rng) -> Option<Vec<
         2 => manifest.sharing = Incarnation(rng.u64(..)),
         _ => {}
     }
-    let mut data = vec![0; model.data.len()];
-    rng.fill(&mut data);
-    Some(ShareFrame::seal(&manifest.encode(), (index, model.stripe), &data, key))
+    Some(ShareFrame::seal(&manifest.encode(), (index, model.stripe), &noise(model.data.len(), rng), key))
+}
+
+fn noise(len: usize, rng: &mut Rng) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    rng.fill(&mut bytes);
+    bytes
 }
 
 /// A relay can read no control frame, so it has no model for one: this claims to come from a new incarnation.

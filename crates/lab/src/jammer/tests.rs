@@ -1,9 +1,9 @@
 //! A jammer is the first relay of a lane, and a tapped honest relay is the second.
 
 use super::*;
-use crate::tap::{Observation, Sample, SampleKind, Tap, is_observed};
+use crate::tap::{Observation, Sample, SampleKind, StockEvent, Tap, is_observed};
 use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::{Body, Manifest, ShareFrame};
+use splitmesh_protocol::wire::{Body, Manifest, ShareFrame, Spend, StockFrame, StockHeader};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
@@ -129,6 +129,31 @@ fn a_tap_sees_each_share_with_its_bytes_and_samples_the_rest() {
     assert!(samples[0].kind == SampleKind::ShareHeader && share(0).starts_with(&samples[0].bytes));
     assert_eq!(samples[1], Sample { kind: SampleKind::Control, bytes: b"\x01sealed".to_vec() });
     assert!((300..1000).contains(&samples.len()), "{}", samples.len());
+}
+
+#[test]
+fn a_tap_sees_stock_and_who_spends_it_and_a_short_frame_as_it_does_a_whole_one() {
+    let mut bench = Bench::new(Jamming::default().with(Jam::DropControl { fraction: 1.0 }));
+    let header = StockHeader { incarnation: Incarnation(5), start: 1000, row: 4, rows: 30, unspent: 0 };
+    bench.hand_over(&StockFrame::seal(&header, &[7; 500], &key()), None);
+    assert_eq!(bench.output().len(), 1, "stock is no control frame");
+
+    let plain = share(0);
+    let Ok(Body::Shares(frame)) = Body::parse(&plain) else { unreachable!() };
+    let spends = Some(Spend { start: 1010, columns: 300, rows: [4, 9].into_iter().collect() });
+    let manifest = Manifest { spends, ..frame.manifest().unwrap() };
+    for data in [&frame.data[300..], frame.data] {
+        bench.hand_over(&ShareFrame::seal(&manifest.encode(), (0, 0), data, &key()), None);
+    }
+    let seen = observed(&mut bench.first);
+    assert_eq!(seen[..2], seen[2..]);
+    assert_eq!([0, 1].map(|at| (seen[at].stocked, seen[at].head)), [(235, None), (65, Some([9; 8]))]);
+    let place = |event| match event {
+        StockEvent::Seen(seen) => (seen.start, seen.columns, vec![seen.row]),
+        StockEvent::Spent(spent) => (spent.start, spent.columns, spent.rows),
+    };
+    let places: Vec<_> = std::iter::from_fn(|| bench.first.poll_stock()).map(place).take(3).collect();
+    assert_eq!(places, [(1000, 500, vec![4]), (1010, 235, vec![4, 9]), (1245, 65, vec![4, 9])]);
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! A record as a folder of CSV files.
 
-use super::{NodeUse, Observed, Received, Record, Sent, Sha256, ShareBytes, Sharing, SharingRef};
+use super::{NodeUse, Observed, Received, Record, RelayRef, Sent, Sha256, ShareBytes, Sharing, SharingRef};
 use crate::table::{self, amount, flag, parse, word};
-use crate::tap::Sample;
+use crate::tap::{Sample, Spending, StockEvent, StockId, StockRow};
 use anyhow::{Context, Result};
 use hex::FromHex;
+use splitmesh_protocol::Incarnation;
+use splitmesh_roster::OfficeId;
 use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
@@ -15,7 +17,9 @@ const MAYBE_DELIVERED: [&str; 1] = ["maybe_delivered"];
 const REDELIVERED: [&str; 1] = ["redelivered"];
 const OBSERVED: [&str; 6] = ["relay", "id", "sharing", "index", "z", "k"];
 const SHARINGS: [&str; 3] = ["id", "sharing", "n"];
-const SHARES: [&str; 6] = ["id", "sharing", "index", "stripe", "digest", "head"];
+const SHARES: [&str; 7] = ["id", "sharing", "index", "stripe", "stocked", "digest", "head"];
+const STOCK: [&str; 8] = ["relay", "from", "to", "incarnation", "start", "columns", "row", "head"];
+const SPENT: [&str; 8] = ["id", "sharing", "n", "z", "k", "start", "columns", "rows"];
 const SAMPLES: [&str; 2] = ["kind", "bytes"];
 const NODES: [&str; 6] = ["name", "cpu_s", "peak_rss_mb", "up_bytes", "down_bytes", "jammed"];
 
@@ -104,9 +108,10 @@ fn write_observed(observed: &Observed, dir: &Path) -> Result<()> {
     table::write(&dir.join("observed.csv"), &OBSERVED, rows)?;
     let shares = observed.share_bytes().iter().map(|bytes| {
         let Sharing { id, sharing, .. } = &observed.sharings()[bytes.sharing.0 as usize];
-        (id, sharing, bytes.index, bytes.stripe, bytes.digest, bytes.head.map(hex::encode))
+        (id, sharing, bytes.index, bytes.stripe, bytes.stocked, bytes.digest, bytes.head.map(hex::encode))
     });
     table::write(&dir.join("shares.csv"), &SHARES, shares)?;
+    write_stock(observed, dir)?;
     let samples = observed.samples().iter().map(|sample| (sample.kind, hex::encode(&sample.bytes)));
     table::write(&dir.join("samples.csv"), &SAMPLES, samples)?;
     let widths = observed.sharings().iter().filter_map(|each| Some((&each.id, &each.sharing, each.n?)));
@@ -141,6 +146,9 @@ fn read_observed(dir: &Path) -> Result<Observed> {
     if dir.join("shares.csv").exists() {
         read_share_bytes(&dir.join("shares.csv"), &mut observed)?;
     }
+    if dir.join("stock.csv").exists() {
+        read_stock(dir, &mut observed)?;
+    }
     if dir.join("samples.csv").exists() {
         table::read(&dir.join("samples.csv"), SAMPLES, |[kind, bytes]| {
             observed.add_sample(Sample { kind: word("kind", kind)?, bytes: hex::decode(bytes).context("bytes")? });
@@ -154,14 +162,63 @@ fn read_share_bytes(path: &Path, observed: &mut Observed) -> Result<()> {
     let sharings = observed.sharings().to_vec();
     let names = sharings.iter().map(|each| (each.id.as_str(), each.sharing.as_str()));
     let known: HashMap<_, _> = names.zip((0..).map(SharingRef)).collect();
-    table::read(path, SHARES, |[id, sharing, index, stripe, digest, head]| {
+    table::read(path, SHARES, |[id, sharing, index, stripe, stocked, digest, head]| {
         observed.see_bytes(ShareBytes {
             sharing: *known.get(&(id, sharing)).context("observed.csv has no such sharing")?,
             index: parse("index", index)?,
             stripe: parse("stripe", stripe)?,
+            stocked: parse("stocked", stocked)?,
             digest: parse("digest", digest)?,
-            head: (!head.is_empty()).then(|| FromHex::from_hex(head)).transpose().context("head")?,
+            head: first_bytes(head)?,
         });
+        Ok(())
+    })
+}
+
+fn first_bytes(text: &str) -> Result<Option<[u8; 8]>> {
+    (!text.is_empty()).then(|| FromHex::from_hex(text)).transpose().context("head")
+}
+
+fn write_stock(observed: &Observed, dir: &Path) -> Result<()> {
+    let rows = observed.stock().rows.iter().map(|&(StockRow { stock, start, columns, row, head }, relay)| {
+        let (relay, incarnation) = (&observed.relays()[usize::from(relay.0)], format!("{:016x}", stock.incarnation.0));
+        (relay, stock.from.0, stock.to.0, incarnation, start, columns, row, head.map(hex::encode))
+    });
+    table::write(&dir.join("stock.csv"), &STOCK, rows)?;
+    let spent = observed.stock().spendings.iter().map(|Spending { id, sharing, n, z, k, start, columns, rows }| {
+        let rows: Vec<_> = rows.iter().map(u16::to_string).collect();
+        (id.to_string(), format!("{:016x}", sharing.0), n, z, k, start, columns, rows.join(" "))
+    });
+    table::write(&dir.join("spent.csv"), &SPENT, spent)
+}
+
+fn read_stock(dir: &Path, observed: &mut Observed) -> Result<()> {
+    let incarnation = |text: &str| u64::from_str_radix(text, 16).map(Incarnation).context("an incarnation");
+    table::read(&dir.join("stock.csv"), STOCK, |[relay, from, to, name, start, columns, row, head]| {
+        let (from, to) = (OfficeId(parse("from", from)?), OfficeId(parse("to", to)?));
+        let seen = StockRow {
+            stock: StockId { from, to, incarnation: incarnation(name)? },
+            start: parse("start", start)?,
+            columns: parse("columns", columns)?,
+            row: parse("row", row)?,
+            head: first_bytes(head)?,
+        };
+        let relay = observed.relay(relay)?;
+        observed.note_stock(relay, StockEvent::Seen(seen));
+        Ok(())
+    })?;
+    table::read(&dir.join("spent.csv"), SPENT, |[id, sharing, n, z, k, start, columns, rows]| {
+        let spending = Spending {
+            id: parse("id", id)?,
+            sharing: incarnation(sharing)?,
+            n: parse("n", n)?,
+            z: parse("z", z)?,
+            k: parse("k", k)?,
+            start: parse("start", start)?,
+            columns: parse("columns", columns)?,
+            rows: rows.split_whitespace().map(|row| parse("a row", row)).collect::<Result<_>>()?,
+        };
+        observed.note_stock(RelayRef(0), StockEvent::Spent(spending));
         Ok(())
     })
 }

@@ -1,14 +1,16 @@
 //! Which relay saw which share, at eight bytes a sighting: a full run has 20 million of them.
 
-use crate::tap::{Observation, Sample};
+use super::Stock;
+use crate::tap::{Observation, Sample, Spending, StockEvent};
 use anyhow::Context;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
+use splitmesh_protocol::{Incarnation, MessageId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RelayRef(pub u16);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SharingRef(pub u32);
 
 /// One message under one key.
@@ -22,7 +24,13 @@ pub struct Sharing {
     pub n: Option<u16>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+impl Sharing {
+    pub fn new(id: MessageId, sharing: Incarnation, [n, z, k]: [u16; 3]) -> Self {
+        Self { id: id.to_string(), sharing: format!("{:016x}", sharing.0), z, k, n: Some(n) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Sighting {
     pub sharing: SharingRef,
     pub relay: RelayRef,
@@ -35,6 +43,7 @@ pub struct ShareBytes {
     pub sharing: SharingRef,
     pub index: u16,
     pub stripe: u16,
+    pub stocked: u16,
     pub digest: u32,
     pub head: Option<[u8; 8]>,
 }
@@ -46,6 +55,7 @@ pub struct Observed {
     sightings: Vec<Sighting>,
     share_bytes: Vec<ShareBytes>,
     samples: Vec<Sample>,
+    stock: Stock,
     #[serde(skip)]
     relay_refs: FxHashMap<String, RelayRef>,
     #[serde(skip)]
@@ -82,13 +92,17 @@ impl Observed {
 
     /// As [`Self::see`], with what the share held.
     pub fn observe(&mut self, sharing: SharingRef, relay: RelayRef, seen: &Observation) {
-        let Observation { index, stripe, digest, head, .. } = *seen;
+        let Observation { index, stripe, stocked, digest, head, .. } = *seen;
         self.see(sharing, relay, index);
-        self.see_bytes(ShareBytes { sharing, index, stripe, digest, head });
+        self.see_bytes(ShareBytes { sharing, index, stripe, stocked, digest, head });
     }
 
     pub fn see_bytes(&mut self, bytes: ShareBytes) {
         self.share_bytes.push(bytes);
+    }
+
+    pub fn note_stock(&mut self, relay: RelayRef, event: StockEvent) {
+        self.stock.note(relay, event);
     }
 
     pub fn add_sample(&mut self, sample: Sample) {
@@ -108,12 +122,29 @@ impl Observed {
             let &sharing = sharings.get(bytes.sharing.0 as usize).context("a share's bytes name no known sharing")?;
             self.see_bytes(ShareBytes { sharing, ..*bytes });
         }
+        for (row, relay) in &other.stock.rows {
+            self.stock.rows.insert((*row, *relays.get(usize::from(relay.0)).context("stock names no known relay")?));
+        }
+        self.stock.spendings.extend(other.stock.spendings.iter().cloned());
         self.samples.extend_from_slice(&other.samples);
         Ok(())
     }
 
-    /// Orders everything by message, which makes it quick to read back and small to compress.
+    /// Adds a sighting for each row of stock that became a share, unless its relay has seen that share since.
+    fn list_stock_under_its_messages(&mut self) {
+        let (stock, mut spent) = (std::mem::take(&mut self.stock), FxHashSet::default());
+        for spending @ &Spending { id, sharing, n, z, k, .. } in &stock.spendings {
+            let sharing = self.sharing(&Sharing::new(id, sharing, [n, z, k]));
+            spent.extend(stock.seen_of(spending).map(|(relay, index)| Sighting { sharing, relay, index }));
+        }
+        self.sightings.iter().for_each(|seen| _ = spent.remove(seen));
+        self.sightings.extend(spent);
+        self.stock = stock;
+    }
+
+    /// Completes the sightings, and orders everything by message: that is quick to read back and small to compress.
     pub fn sort(&mut self) {
+        self.list_stock_under_its_messages();
         self.sharings.sort_unstable();
         let mut renumbered = vec![SharingRef(0); self.sharings.len()];
         for (place, sharing) in self.sharings.iter().enumerate() {
@@ -147,6 +178,10 @@ impl Observed {
 
     pub fn share_bytes(&self) -> &[ShareBytes] {
         &self.share_bytes
+    }
+
+    pub fn stock(&self) -> &Stock {
+        &self.stock
     }
 
     pub fn samples(&self) -> &[Sample] {

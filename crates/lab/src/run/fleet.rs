@@ -3,7 +3,7 @@
 use super::usage::{self, Usage};
 use crate::node::{Counters, Rig};
 use crate::record::{NodeUse, Record, Sharing};
-use crate::tap::Entry;
+use crate::tap::{Entry, Observation};
 use crate::workload::{Node, Workload};
 use anyhow::{Context, Result, bail};
 use rustc_hash::FxHashMap;
@@ -181,18 +181,15 @@ impl Fleet {
         for (_, member) in self.members.iter().filter(|(node, _)| matches!(node, Node::Relay(_))) {
             let relay = observed.relay(&member.name)?;
             for entry in member.rig.tapped().with_context(|| format!("cannot read the tap of {}", member.name))? {
-                let seen = match entry {
-                    Entry::Share(seen) => seen,
-                    Entry::Sample(sample) => {
-                        observed.add_sample(sample);
-                        continue;
+                match entry {
+                    Entry::Share(seen @ Observation { id, sharing, n, z, k, .. }) => {
+                        let name = || observed.sharing(&Sharing::new(id, sharing, [n, z, k]));
+                        let sharing = *known.entry((id, sharing, n, z, k)).or_insert_with(name);
+                        observed.observe(sharing, relay, &seen);
                     }
-                };
-                let sharing = known.entry((seen.id, seen.sharing, seen.n, seen.z, seen.k)).or_insert_with(|| {
-                    let (id, sharing) = (seen.id.to_string(), format!("{:016x}", seen.sharing.0));
-                    observed.sharing(&Sharing { id, sharing, z: seen.z, k: seen.k, n: Some(seen.n) })
-                });
-                observed.observe(*sharing, relay, &seen);
+                    Entry::Stock(event) => observed.note_stock(relay, event),
+                    Entry::Sample(sample) => observed.add_sample(sample),
+                }
             }
         }
         Ok(())

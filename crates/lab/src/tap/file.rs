@@ -2,7 +2,7 @@
 //!
 //! The file is a row of windows, each of entries and then zeros. Each run starts a new window.
 
-use super::{Observation, Sample};
+use super::{Observation, Sample, StockEvent};
 use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ const WINDOW: usize = 2 * (MAX_FRAME + 1);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Share(Observation),
+    Stock(StockEvent),
     Sample(Sample),
 }
 

@@ -111,6 +111,27 @@ fn urgent_mail_passes_a_backlog_which_travels_in_trains_and_no_relay_reads_a_cha
 }
 
 #[test]
+fn stock_is_spent_past_six_jammers_and_the_taps_account_for_every_share() {
+    let mut workload = two_offices(0, 0.0);
+    workload.faults = shipped("small-mission").faults;
+    workload.offices[HQ].up_mbit_s = 40.0;
+    let message = |i: u32| Message {
+        at_ms: f64::from(i) * 1_200.0,
+        from: HQ,
+        to: COUNTRY,
+        bytes: [600_000, 4_096][i as usize % 2],
+        ..Message::default()
+    };
+    workload.traffic = (0..10).map(message).collect();
+    let bench = Bench::new(&workload);
+    let record = bench.run("");
+    bench.assert_all_read();
+    let spenders: BTreeSet<_> = record.observed.stock().spendings.iter().map(|spending| spending.id).collect();
+    assert!(!spenders.is_empty(), "no stock was spent");
+    bench.expect(0, "check workload out");
+}
+
+#[test]
 fn a_clean_stop_marks_nothing_and_six_jammers_that_adapt_stop_nothing() {
     let mut workload = two_offices(40, 200.0);
     let tricks = [Jam::EarlyPong, Jam::Pick { offices: [HQ, COUNTRY] }, Jam::DropControl { fraction: 0.5 }, Jam::Stall];

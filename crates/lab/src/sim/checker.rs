@@ -5,6 +5,7 @@ mod marks;
 mod outcome;
 mod secrecy;
 mod starts;
+mod stock;
 
 pub use secrecy::{Keyed, report_of_frame};
 pub use starts::report_of_start;
@@ -12,10 +13,10 @@ pub use starts::report_of_start;
 use super::events::{MILLISECOND, Nanos, nanos};
 use super::request::Request;
 use crate::check::{Breach, Promise};
-use crate::record::Observed;
+use crate::record::{Observed, RelayRef};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
-use splitmesh_flow::Rules;
+use splitmesh_flow::{Rules, Slot};
 use splitmesh_protocol::store::{Era, Outgoing};
 use splitmesh_protocol::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
@@ -113,6 +114,8 @@ pub struct Checker {
     sharings: FxHashMap<(MessageId, Incarnation), secrecy::Sharing>,
     /// Samples of every key that was ever stored.
     key_samples: FxHashSet<u128>,
+    stock: BTreeMap<OfficeId, stock::Stock>,
+    pub relays_in_slots: BTreeMap<Slot, RelayRef>,
     rules: Vec<Rules>,
     pub observed: Observed,
     pub readings: Vec<Reading>,

@@ -10,6 +10,7 @@ use super::relay::RelayNode;
 use super::sockets::{Connection, Segment, Sockets};
 use crate::check::Promise;
 use crate::workload::Node;
+use splitmesh_flow::Slot;
 use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time};
 use splitmesh_roster::{Identity, Roster};
@@ -328,21 +329,22 @@ impl Host {
                 self.sockets.connection(link).into_iter().for_each(|on| self.sockets.close(context, network, on));
             }
             LinkAction::Send { link, frame } => {
-                if let Role::Office(node) = &self.role {
-                    node.watch_frame(context, &frame);
-                    self.trace_frame(network, link, &frame);
+                if let Role::Office(node) = &self.role
+                    && let Some(first) = self.sockets.connection(link).and_then(|on| network.sites[on.peer()].slot)
+                {
+                    node.watch_frame(context, first, &frame);
+                    self.trace_frame(first, &frame);
                 }
                 self.sockets.write(link, &frame);
             }
         }
     }
 
-    fn trace_frame(&mut self, network: &Network, link: LinkId, frame: &[u8]) {
+    fn trace_frame(&mut self, first: Slot, frame: &[u8]) {
         let Some(Ok(Frame::Forward { to, via, body })) = self.context.tracing.then(|| Frame::parse(frame)) else {
             return;
         };
-        let first = self.sockets.connection(link).and_then(|on| network.sites[on.peer()].slot);
-        let lane: Vec<String> = first.into_iter().chain(via).map(|slot| slot.to_string()).collect();
+        let lane: Vec<String> = [first].into_iter().chain(via).map(|slot| slot.to_string()).collect();
         let what = match Body::parse(body) {
             Ok(Body::Shares(shares)) => {
                 let of = shares.manifest().map(|manifest| (format!("{:016x}", manifest.incarnation.0), manifest.seqs));
@@ -352,6 +354,7 @@ impl Host {
                 let key = self.role.roster().and_then(|roster| super::keys::between(&self.identity, roster, to));
                 format!("{:x?}", key.and_then(|key| sealed.open(&key)))
             }
+            Ok(Body::Stock(stock)) => format!("{:x?}", stock.header),
             other => format!("{other:x?}"),
         };
         let node = self.node;

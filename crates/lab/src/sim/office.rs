@@ -11,6 +11,7 @@ use super::disk::Disk;
 use super::events::{MICROSECOND, Nanos, nanos};
 use super::request::Request;
 use crate::check::Promise;
+use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded};
 use splitmesh_protocol::{Done, Incarnation, MessageId, Office, OfficeConfig, StartError, Task};
 use splitmesh_roster::{Identity, OfficeId, Roster};
@@ -208,9 +209,11 @@ impl OfficeNode {
         Ok(())
     }
 
-    pub fn watch_frame(&self, context: &mut Context, frame: &[u8]) {
+    pub fn watch_frame(&self, context: &mut Context, first: Slot, frame: &[u8]) {
         if let Some(office) = self.office().filter(|_| self.thorough || self.is_twin) {
-            checker::report_of_frame(office, frame, self.is_twin).into_iter().for_each(|report| context.report(report));
+            checker::report_of_frame(office, first, frame, self.is_twin)
+                .into_iter()
+                .for_each(|report| context.report(report));
         }
     }
 

@@ -9,8 +9,8 @@ use splitmesh_protocol::{Relay, StartError, Time};
 use splitmesh_roster::{Identity, Roster};
 
 pub struct RelayNode {
-    slot: Slot,
-    in_record: RelayRef,
+    pub slot: Slot,
+    pub in_record: RelayRef,
     observe: u32,
     pub present: bool,
     pub jamming: Jamming,

@@ -157,6 +157,8 @@ impl Sim {
         for address in operator.seeds.iter().cloned().chain([address(relay)]) {
             self.network.addresses.entry(address).or_default().push(host);
         }
+        let RelayNode { slot, in_record, .. } = *self.relay_node(relay);
+        self.checker.relays_in_slots.insert(slot, in_record);
     }
 
     pub fn offices(&self) -> usize {

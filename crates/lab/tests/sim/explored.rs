@@ -21,6 +21,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_cases() {
         "shown again, and marked",
         "delivered again after a rollback",
         "shared afresh after a restore",
+        "message keyed with stock",
         "failed read",
         "damaged body fetched again",
         "standing_down",

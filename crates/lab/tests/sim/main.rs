@@ -18,6 +18,7 @@ mod regressions;
 mod relays;
 mod rollbacks;
 mod spacing;
+mod stock;
 mod streams;
 mod support;
 mod twins;

@@ -60,3 +60,13 @@ fn a_repeat_without_its_mark_is_caught() {
 fn a_key_used_twice_is_caught() {
     assert_caught(Bug::KeyUsedTwice, Promise::Secrecy);
 }
+
+#[test]
+fn stock_that_is_spent_twice_is_caught() {
+    assert_caught(Bug::StockSpentTwice, Promise::Secrecy);
+}
+
+#[test]
+fn stock_that_is_left_off_its_messages_ledger_is_caught() {
+    assert_caught(Bug::StockOffLedger, Promise::Secrecy);
+}

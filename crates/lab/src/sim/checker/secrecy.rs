@@ -7,9 +7,10 @@ use crate::tap::Observation;
 use crate::workload::Workload;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use splitmesh_flow::{Ledger, OperatorId, Rules, Slot};
-use splitmesh_protocol::store::Keying;
-use splitmesh_protocol::wire::{Body, Frame};
+use splitmesh_protocol::store::{Content, Keying};
+use splitmesh_protocol::wire::{Body, Frame, ShareFrame};
 use splitmesh_protocol::{Incarnation, MessageId, Office};
+use splitmesh_roster::{OfficeId, Roster};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -20,81 +21,100 @@ pub struct Sharing {
     claimed: u16,
     /// The rules that its sender knew when it last sent a share. Nothing can take back what went before.
     rules: usize,
+    /// How many of its shares begin with stock, unless its content was too damaged to tell.
+    stocked: Option<usize>,
     in_record: Option<SharingRef>,
-    /// A hash of its part of each frame, by index and stripe.
-    frames: FxHashMap<(u16, u16), u64>,
+    /// A hash of its part of each frame.
+    frames: FxHashMap<Part, u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Part {
+    index: u16,
+    stripe: u16,
+    /// The bytes that are left out, since they went ahead as stock.
+    stocked: usize,
 }
 
 /// A key and a ledger that are being written.
 pub struct Keyed {
     /// The message has no other.
-    is_first: bool,
-    sharing: Incarnation,
-    needed: usize,
-    share_len: u32,
-    ledger: Arc<Ledger>,
-    claimed: u16,
-    key_samples: Vec<u128>,
+    pub is_first: bool,
+    pub keying: Keying,
+    /// `None` if it is damaged.
+    pub content: Option<Content>,
+    pub claimed: u16,
 }
 
-impl Keyed {
-    pub fn new(keying: &Keying, is_first: bool, claimed: u16) -> Self {
-        let (Keying { sharing, shape, ledger, .. }, key) = (keying.clone(), keying.key.as_bytes());
-        let ends = key.first_chunk().into_iter().chain(key.last_chunk().filter(|_| key.len() >= 32));
-        let key_samples = ends.copied().map(u128::from_le_bytes).collect();
-        Self { is_first, sharing, needed: shape.needed(), share_len: shape.share_len, ledger, claimed, key_samples }
-    }
+/// `office` hands `frame` to its link to the relay in `first`.
+pub fn report_of_frame(office: &Office, first: Slot, frame: &[u8], is_twin: bool) -> Option<Report> {
+    let Ok(Frame::Forward { to, via, body }) = Frame::parse(frame) else { return None };
+    let from = office.id();
+    Some(match Body::parse(body).ok()? {
+        Body::Shares(_) | Body::Stock(_) if is_twin => Box::new(move |checker| {
+            checker.breach(Promise::ExactlyOnce, format_args!("a twin of office {} sent shares", from.0));
+        }),
+        Body::Shares(shares) => report_of_shares((from, to), office.roster().clone(), shares)?,
+        Body::Stock(stock) => {
+            let (lane, bytes): (Vec<Slot>, _) = ([first].into_iter().chain(via).collect(), stock.data.to_vec());
+            let owner = (to, stock.header.incarnation);
+            Box::new(move |checker| checker.stock_sent(from, owner, &lane, bytes))
+        }
+        _ => return None,
+    })
 }
 
-/// `office` hands `frame` to one of its links.
-pub fn report_of_frame(office: &Office, frame: &[u8], is_twin: bool) -> Option<Report> {
-    let Ok(Frame::Forward { to, body, .. }) = Frame::parse(frame) else { return None };
-    let Ok(Body::Shares(shares)) = Body::parse(body) else { return None };
-    let (from, roster, manifest) = (office.id(), office.roster().clone(), shares.manifest().ok()?);
-    if is_twin {
-        return Some(Box::new(move |checker| {
-            checker.breach(Promise::ExactlyOnce, format_args!("a twin of office {} sent shares", from.0))
-        }));
-    }
-    // Each message of a train is judged by itself, since a later attempt may put it in another train.
-    let mut rest = shares.data;
+/// Each message of a train is judged by itself, since a later attempt may put it in another train.
+fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: ShareFrame) -> Option<Report> {
+    let manifest = shares.manifest().ok()?;
+    let (mut rest, mut left_out) =
+        (shares.data, manifest.train.columns(shares.stripe.into()).len() - shares.data.len());
     let part = |(&seq, shape): (&u64, &splitmesh_sharing::Shape)| {
-        let own;
-        (own, rest) = rest.split_at(rest.len().min(shape.share_len as usize));
-        (MessageId { from, to, run: manifest.incarnation, seq }, FxBuildHasher.hash_one(own))
+        let (own, stocked) = (shape.share_len as usize, left_out.min(shape.share_len as usize));
+        let bytes;
+        ((bytes, rest), left_out) = (rest.split_at(rest.len().min(own - stocked)), left_out - stocked);
+        let id = MessageId { from, to, run: manifest.incarnation, seq };
+        (id, Part { index: shares.index, stripe: shares.stripe, stocked }, FxBuildHasher.hash_one(bytes))
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
-    let (sharing, place) = (manifest.sharing, (shares.index, shares.stripe));
+    let rows = manifest.spends.filter(|spend| spend.columns >= 8).map_or(0, |spend| spend.rows.count());
     Some(Box::new(move |checker| {
-        parts.into_iter().for_each(|(id, hash)| checker.sent((id, sharing), place, hash, roster.rules()));
+        let first = (parts[0].0, manifest.sharing);
+        if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
+            checker.breach(Promise::SameBytes, format_args!("{} does not begin with the stock that it names", first.0));
+        }
+        parts.into_iter().for_each(|(id, part, hash)| checker.sent((id, manifest.sharing), part, hash, roster.rules()));
     }))
 }
 
 impl Checker {
-    pub fn keyed(&mut self, id: MessageId, keyed: Keyed, rules: &Rules) {
-        let Keyed { is_first, sharing: keyed_by, needed, share_len, ledger, claimed, key_samples } = keyed;
-        if !key_samples.into_iter().all(|sample| self.key_samples.insert(sample)) {
+    pub fn keyed(&mut self, id: MessageId, Keyed { is_first, keying, content, claimed }: Keyed, rules: &Rules) {
+        let (key, ledger) = (keying.key.as_bytes(), keying.ledger.clone());
+        let mut ends = key.first_chunk().into_iter().chain(key.last_chunk().filter(|_| key.len() >= 32));
+        if !ends.all(|sample| self.key_samples.insert(u128::from_le_bytes(*sample))) {
             self.breach(Promise::Secrecy, format_args!("{id} has a key that has served before"));
         }
         if !is_first {
             self.breach(Promise::Secrecy, format_args!("{id} was keyed, and had a key already"));
         }
         let jammers = usize::from(rules.policy.jammers);
-        if surviving_shares(&ledger, jammers) < needed {
+        if surviving_shares(&ledger, jammers) < keying.shape.needed() {
             self.breach(Promise::NeverWeaker, format_args!("{jammers} jammers can stop the first wave of {id}"));
         }
         if self.messages.get_mut(&id).is_some_and(|facts| facts.keyed_at.replace(self.now).is_some()) {
             self.count("shared afresh after a restore");
         }
-        let wave_bytes = u64::from(ledger.first_wave()) * u64::from(share_len);
+        let wave_bytes = u64::from(ledger.first_wave()) * u64::from(keying.shape.share_len);
         let met = self.last_start_met(id);
         self.messages.entry(id).and_modify(|facts| {
             facts.wave_bytes = wave_bytes;
             facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
         });
         let rules = self.number_of(rules);
-        let sharing = Sharing { ledger, claimed, rules, in_record: None, frames: FxHashMap::default() };
-        self.sharings.insert((id, keyed_by), sharing);
+        let sharing = Sharing { ledger, claimed, rules, stocked: None, in_record: None, frames: FxHashMap::default() };
+        self.sharings.insert((id, keying.sharing), sharing);
+        let stocked = content.map(|content| self.find_stock(id, &keying, &content));
+        self.sharings.entry((id, keying.sharing)).and_modify(|sharing| sharing.stocked = stocked);
     }
 
     fn number_of(&mut self, rules: &Rules) -> usize {
@@ -104,21 +124,15 @@ impl Checker {
         })
     }
 
-    fn sent(
-        &mut self,
-        (id, keyed_by): (MessageId, Incarnation),
-        (index, stripe): (u16, u16),
-        hash: u64,
-        rules: &Rules,
-    ) {
+    fn sent(&mut self, (id, keyed_by): (MessageId, Incarnation), part: Part, hash: u64, rules: &Rules) {
         let rules = self.number_of(rules);
         let Some(sharing) = self.sharings.get_mut(&(id, keyed_by)) else {
             return self.breach(Promise::Secrecy, format_args!("a share of {id} left before its ledger was durable"));
         };
         sharing.rules = sharing.rules.max(rules);
-        match sharing.frames.insert((index, stripe), hash) {
+        match sharing.frames.insert(part, hash) {
             Some(earlier) if earlier != hash => {
-                self.breach(Promise::Secrecy, format_args!("share {index} of {id} changed its bytes"));
+                self.breach(Promise::Secrecy, format_args!("share {} of {id} changed its bytes", part.index));
             }
             Some(_) => self.count("share sent again"),
             None => {}
@@ -126,19 +140,15 @@ impl Checker {
     }
 
     pub fn sighted(&mut self, relay: RelayRef, slot: Slot, seen: &Observation) {
-        let Observation { id, index, z, k, .. } = *seen;
-        let Some(sharing) = self.sharings.get_mut(&(id, seen.sharing)) else {
+        let Observation { id, index, .. } = *seen;
+        self.record_sighting((id, seen.sharing), relay, index);
+        let Some(sharing) = self.sharings.get(&(id, seen.sharing)) else {
             if !self.sender(id).stolen {
                 self.breach(Promise::Secrecy, format_args!("slot {slot} saw a share of {id}, which has no ledger"));
             }
             return;
         };
         let ledger = &sharing.ledger;
-        let in_record = *sharing.in_record.get_or_insert_with(|| {
-            let sharing = format!("{:016x}", seen.sharing.0);
-            self.observed.sharing(&record::Sharing { id: id.to_string(), sharing, z, k, n: Some(ledger.n()) })
-        });
-        self.observed.see(in_record, relay, index);
         let on_lane = ledger.lanes().get(usize::from(index)).is_some_and(|lane| lane.slots().any(|own| own == slot));
         if on_lane {
             return;
@@ -148,6 +158,15 @@ impl Checker {
         } else {
             self.breach(Promise::Secrecy, format_args!("slot {slot} saw share {index} of {id}, off its ledger"));
         }
+    }
+
+    pub(super) fn record_sighting(&mut self, (id, keyed_by): (MessageId, Incarnation), relay: RelayRef, index: u16) {
+        let Some(Sharing { ledger, in_record, .. }) = self.sharings.get_mut(&(id, keyed_by)) else { return };
+        let in_record = *in_record.get_or_insert_with(|| {
+            let (id, sharing) = (id.to_string(), format!("{:016x}", keyed_by.0));
+            self.observed.sharing(&record::Sharing { id, sharing, z: ledger.z(), k: ledger.k(), n: Some(ledger.n()) })
+        });
+        self.observed.see(in_record, relay, index);
     }
 
     /// Holds all that the taps have seen against each sharing's `z`, and against what its sender claimed.

@@ -57,7 +57,9 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
                 let Some(sent) = disk.tables.sent.get(id).filter(|sent| !sent.message.progress.is_settled()) else {
                     continue;
                 };
-                let (id, keyed) = (*id, Keyed::new(keying, !sent.message.keyed, exposure.worst_coalition));
+                let (is_first, claimed) = (!sent.message.keyed, exposure.worst_coalition);
+                let (id, keyed) =
+                    (*id, Keyed { is_first, keying: keying.clone(), content: sent.content.clone(), claimed });
                 let roster = roster.clone();
                 context.report(move |checker| checker.keyed(id, keyed, roster.rules()));
             }

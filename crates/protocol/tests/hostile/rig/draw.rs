@@ -4,7 +4,9 @@ use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Era;
 use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
-use splitmesh_protocol::wire::{MuteTarget, QueueOffer, Refusal, TransferAck, TransferId};
+use splitmesh_protocol::wire::{
+    MuteTarget, QueueOffer, Refusal, Spend, StockAck, StockHeader, TransferAck, TransferId,
+};
 use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
 use splitmesh_roster::{OfficeId, Update, Versions};
 use splitmesh_sharing::{Shape, Train};
@@ -153,7 +155,10 @@ impl<'a> Draw<'a> {
             transfers,
             is_receiving: self.any(),
             full_from,
-            stock: None,
+            stock: self.maybe(|draw| StockAck {
+                room_kib: draw.pick(&[0, 64, u16::MAX]),
+                batches: draw.some(|draw| (draw.column(), draw.bits())),
+            }),
         }
     }
 
@@ -164,7 +169,27 @@ impl<'a> Draw<'a> {
         let train = Train::new(vec![shape; self.pick(&[1, 1, 2, 7])]).or_else(|_| Train::new(vec![shape])).unwrap();
         let (first, step) = (self.number().min(u64::MAX - 20), self.pick(&[1, 1, 3]));
         let seqs = (0..train.shapes().len() as u64).map(|at| first + at * step).collect();
-        Manifest { incarnation: self.incarnation(), sharing: self.incarnation(), seqs, train, spends: None }
+        Manifest {
+            incarnation: self.incarnation(),
+            sharing: self.incarnation(),
+            seqs,
+            train,
+            spends: self.maybe(Self::spend),
+        }
+    }
+
+    /// Mostly where a batch begins.
+    fn column(&mut self) -> u64 {
+        self.number().saturating_mul(self.pick(&[1024, 1024, 1024, 1]))
+    }
+
+    fn spend(&mut self) -> Spend {
+        Spend { start: self.column(), columns: self.pick(&[1, 4, 1024, 2048, u16::MAX]), rows: self.bits() }
+    }
+
+    pub fn stock_header(&mut self) -> StockHeader {
+        let (row, rows) = (self.number() as u16, self.pick(&[1, 2, 6, 255, u16::MAX]));
+        StockHeader { incarnation: self.incarnation(), start: self.column(), row, rows, unspent: self.column() as u32 }
     }
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.

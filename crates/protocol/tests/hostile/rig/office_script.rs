@@ -5,7 +5,7 @@ use super::world::{FRIEND, STOLEN, VICTIM, World};
 use super::{SMALL_NETWORK, heap_of};
 use arbitrary::Unstructured;
 use splitmesh_protocol::store::{Command, Progress};
-use splitmesh_protocol::wire::Serial;
+use splitmesh_protocol::wire::{Serial, StockFrame, StockHeader};
 use splitmesh_protocol::{MessageId, OfficeConfig, Time};
 use splitmesh_roster::{Card, Update};
 use splitmesh_sharing::Shape;
@@ -66,7 +66,13 @@ impl Play<'_> {
         let noise = |world: &World, draw: &mut Draw| {
             world.thief.noise(&draw.manifest(), draw.number() as u16, draw.pick(&[0, 0, 0, 1, 2, u16::MAX]))
         };
-        match draw.below(16) {
+        match draw.below(18) {
+            16 | 17 => {
+                let (header, data) = (draw.stock_header(), vec![7; draw.pick(&[1024, 1024, 4096, 1, 60_000])]);
+                for row in (header.row..=u16::MAX).take(draw.pick(&[1, 6])) {
+                    world.inject(&StockFrame::seal(&StockHeader { row, ..header }, &data, &world.thief.key));
+                }
+            }
             0..5 => self.send_control(),
             5 | 6 => world.inject(&noise(world, draw)),
             7 | 8 => {
@@ -75,7 +81,7 @@ impl Play<'_> {
                 bodies.iter().for_each(|body| world.inject(body));
             }
             9 => {
-                let (kind, bytes, key) = (draw.below(3), draw.bytes(), &world.thief.key);
+                let (kind, bytes, key) = (draw.below(5), draw.bytes(), &world.thief.key);
                 let mut body = [&[kind], bytes].concat();
                 if kind == 1 {
                     key.seal(&[kind], &mut body, 1)

@@ -86,7 +86,8 @@ impl Thief {
 
     /// One stripe of a share, of the right length and with no meaning.
     pub fn noise(&self, manifest: &Manifest, index: u16, stripe: u16) -> Vec<u8> {
-        let data = vec![7; manifest.train.columns(stripe.into()).len()];
+        let len = manifest.train.columns(stripe.into()).len();
+        let data = vec![7; len.saturating_sub(manifest.stocked(index, stripe))];
         ShareFrame::seal(&manifest.encode(), (index, stripe), &data, &self.key)
     }
 

@@ -77,7 +77,7 @@ impl Error {
                 ),
             ),
             Failure::Refused(Refusal::NoRoom(cause)) => {
-                Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
+                Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): if it is full, free some space"))
             }
             Failure::OutcomeUnknown(cause) => Self::new(
                 Code::OutcomeUnknown,

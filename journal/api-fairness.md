@@ -44,10 +44,14 @@ token, and with a token, where the token that holds the most gives way.
 
 ## The part header
 
-`multer` has no limit on headers, and reads all that its stream has ready. Parsing a whole batch after it had come would
-have doubled its memory, and a parser of our own would have had to copy its rules for quoted names. The stream now
-counts what it feeds the parser between two parts. The 220 MB error was a separate fault: errors quoted their input.
-Every error is now cut to 400 characters in one place.
+`multer` has no limit on headers. The first fix kept it, and counted what it was fed between two parts, so as not to
+write a parser. That was the wrong call. A test of a million queued messages then found only half a million: `multer`
+looks for a blank line even in a part that has no headers, takes that part's body for them, and the batch gets 202 with
+every second message gone. A part with no body swallows the next in the same way. Both are legal, and `8fc8050` loses
+them too. Refusing the first kind was possible, but the second cannot be told from outside the parser. `multipart.rs` now
+splits parts itself, on `memchr` and `httparse`, and is tested at every chunk size and every cut.
+
+The 220 MB error was a separate fault: errors quoted their input. Every error is now cut to 400 characters in one place.
 
 ## The filter
 

@@ -14,6 +14,7 @@ mod leases;
 mod listing;
 mod mail;
 mod messages;
+mod multipart;
 mod params;
 mod piece;
 pub mod proof;

@@ -78,9 +78,10 @@ impl Error {
                     office.office_name(to)
                 ),
             ),
-            Failure::Refused(Refusal::NoRoom(cause)) => {
-                Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): if it is full, free some space"))
-            }
+            Failure::Refused(Refusal::NoRoom(cause)) => Self::new(
+                Code::DiskFull,
+                format!("this office cannot write to its disk ({cause}): if it is full, free some space"),
+            ),
             Failure::OutcomeUnknown(cause) => Self::new(
                 Code::OutcomeUnknown,
                 format!(

@@ -3,6 +3,7 @@
 use super::access::Access;
 use super::error::{Error, Result};
 use super::messages;
+use super::multipart::{Multipart, disposition};
 use super::params::{self, Query, Seconds};
 use super::piece::Piece;
 use super::types::{Code, Messages, Priority, Receipt, State, parse_name};
@@ -13,12 +14,10 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
-use futures_util::{TryStreamExt, future};
 use serde::Deserialize;
 use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -27,8 +26,6 @@ const LONGEST_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 const MAX_KEY_LEN: usize = 1024;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 const MAX_BATCH_PARTS: usize = 10_000;
-/// The most that the parser may be fed while it looks for the end of a part's headers.
-const MAX_PART_HEAD: usize = 64 << 10;
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 #[derive(Clone, Default, Deserialize)]
@@ -77,27 +74,18 @@ pub async fn batch(
     let boundary = boundary(&headers)?;
     let batch_key = idempotency_key(&access, &headers)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
-    // The parser has no limit of its own on headers, and would hold all that it is fed.
-    let room_for_head = AtomicUsize::new(MAX_PART_HEAD);
-    let chunks = chunks.and_then(|chunk| {
-        let room =
-            room_for_head.fetch_update(Relaxed, Relaxed, |room| (room > 0).then(|| room.saturating_sub(chunk.len())));
-        future::ready(room.map(|_| chunk).map_err(|_| Error::new(Code::TooLarge, "a part's headers are over 64 KiB")))
-    });
-    let mut parts = multer::Multipart::new(chunks, boundary);
+    let mut parts = Multipart::new(Box::pin(chunks), &boundary);
     let mut blanks = Vec::new();
-    while let Some(part) = upload.wait_for(parts.next_field()).await?? {
+    while let Some(part) = upload.wait_for(parts.next_part()).await?? {
         let index = blanks.len();
         if index == MAX_BATCH_PARTS {
             return Err(Error::new(Code::TooLarge, format!("a batch has at most {MAX_BATCH_PARTS} parts")));
         }
         let in_part = |error: Error| error.in_part(index);
         let options = part_options(&part, defaults.clone()).map_err(in_part)?;
-        let key = part_key(&access, part.headers(), batch_key.as_deref(), index).map_err(in_part)?;
+        let key = part_key(&access, &part, batch_key.as_deref(), index).map_err(in_part)?;
         blanks.push((blank_draft(&api, &access, options).map_err(in_part)?, key));
-        room_for_head.store(usize::MAX, Relaxed);
-        upload.add_part(part.map_err(Error::from), 0, MAX_BODY).await.map_err(in_part)?;
-        room_for_head.store(MAX_PART_HEAD, Relaxed);
+        upload.add_part(parts.body(), 0, MAX_BODY).await.map_err(in_part)?;
     }
     if blanks.is_empty() {
         return Err(Error::bad_request("a batch needs at least one part"));
@@ -114,14 +102,14 @@ pub async fn batch(
     Ok((StatusCode::ACCEPTED, Json(Messages { messages: accept(&api, drafts, memory).await? })))
 }
 
-fn part_options(part: &multer::Field<'_>, defaults: Options) -> Result<Options> {
-    let header = |name| text(part.headers(), name);
+fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
+    let header = |name| text(part, name);
     let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
     Ok(Options {
-        to: header("to")?.or(defaults.to).or(part.name().map(str::to_owned)),
+        to: header("to")?.or(defaults.to).or_else(|| disposition(part, "name")),
         site: defaults.site,
         deadline_s: header("deadline-s")?.map(|text| seconds(&text)).transpose()?.or(defaults.deadline_s),
-        filename: part.file_name().map(str::to_owned).or(defaults.filename),
+        filename: disposition(part, "filename").or(defaults.filename),
         content_type: defaults.content_type.or(header("content-type")?),
         subject: header("subject")?.or(defaults.subject),
         channel: header("channel")?.or(defaults.channel),
@@ -230,15 +218,4 @@ fn boundary(headers: &HeaderMap) -> Result<String> {
         .filter(|media_type| media_type.type_() == mime::MULTIPART)
         .and_then(|media_type| Some(media_type.get_param(mime::BOUNDARY)?.to_string()))
         .ok_or_else(|| Error::bad_request("a batch needs `Content-Type: multipart/form-data; boundary=...`"))
-}
-
-impl From<multer::Error> for Error {
-    fn from(error: multer::Error) -> Self {
-        match error {
-            multer::Error::StreamReadFailed(cause) => {
-                cause.downcast().map_or_else(|cause| Self::bad_request(cause.to_string()), |own| *own)
-            }
-            error => Self::bad_request(format!("the batch is not well-formed multipart: {error}")),
-        }
-    }
 }

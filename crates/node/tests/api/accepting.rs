@@ -101,3 +101,12 @@ fn a_revoked_office_refuses_new_mail_with_the_cause() {
     assert_eq!(office.message(&id)["reason"], "sender_revoked");
     assert!(text(&office.get("/v1/status").json(200)["why_not"]).contains("revoked"));
 }
+
+#[test]
+fn a_part_with_no_headers_or_no_body_is_a_message_like_any_other() {
+    let office = Network::start(0).office(0);
+    let bodiless = b"--cut-here\r\nSubject: none\r\n\r\n".to_vec();
+    let batch = [bodiless, multipart((1..=4).map(|len| ("", vec![b'x'; len])))].concat();
+    office.batch("?to=office-1", &batch).json(202);
+    assert_eq!(office.list("/v1/messages").iter().map(|each| &each["bytes"]).collect::<Vec<_>>(), [0, 1, 2, 3, 4]);
+}

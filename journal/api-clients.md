@@ -49,5 +49,8 @@ One commit numbers its messages in a row, so a bulletin's id is that range, and 
 stored record of each bulletin would have needed its own expiry, and could have been lost between two commits. The price
 is that the report cannot name those who were left out: only the first answer does.
 
+For 3,000 offices, a bulletin of 200 KB was accepted in 0.10 s and one of 8 MiB in 0.13 s, and the whole store then took
+25 MB (one run, a test build, no relays). The report took 0.06 to 0.36 s.
+
 All or none, as for a batch, would let one office that has been away for months stop every bulletin. So a recipient
 whose share of the outbox is full is left out, by name.

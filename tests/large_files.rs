@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Network, Office, run, seeded_bytes};
+use common::{Network, Office, Process, run, seeded_bytes};
 use std::fs;
 
 const PIECE: usize = 4 << 20;
@@ -35,19 +35,44 @@ fn a_large_file_or_stream_comes_out_as_one_with_its_name_and_type() {
     assert_eq!(recipient.get("/v1/inbox")["messages"].as_array().unwrap().len(), 0);
 }
 
+/// Has a small outbox stop a file of 5 pieces after 2, and gives the sender as restarted with its usual room.
+fn send_two_pieces(network: &Network, file: &str) -> Process {
+    let (sender, recipient) = network.pair();
+    let settings = sender.dir.join("settings.toml");
+    let original = fs::read_to_string(&settings).unwrap();
+    fs::write(&settings, format!("outbox_mb_per_recipient = 9\n{original}")).unwrap();
+    sender.kill();
+    let cramped = sender.start();
+    sender.run(&["send", "--to", &recipient.name, file]).fails_with("stopped at piece 3 of 5");
+    sender.send(recipient, b"a note", &["--wait"]);
+    drop(cramped);
+    fs::write(&settings, original).unwrap();
+    sender.start()
+}
+
+#[test]
+fn a_file_is_not_resumed_once_its_recipient_has_discarded_the_start() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let (file, body) = (network.path("map.tif"), seeded_bytes(2, 4 * PIECE + 9));
+    fs::write(&file, &body).unwrap();
+    let _sender = send_two_pieces(&network, &file);
+    let first = sent(sender)[0]["id"].as_str().unwrap().to_owned();
+    recipient.run(&["recv", "--discard", &first]).ok();
+    sender.wait_for_state(&first, "collected");
+    sender.run(&["send", "--to", &recipient.name, &file, "--wait"]).fails_with("has removed the pieces");
+    sender.send(recipient, b"", &[&file, "--wait"]);
+    assert_eq!(recipient.run(&["recv"]).ok().stdout(), "a note");
+    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
+}
+
 #[test]
 fn a_file_that_stopped_halfway_stays_hidden_holds_up_nothing_and_is_resumed() {
     let network = Network::small();
     let (sender, recipient) = network.pair();
     let (file, out, body) = (network.path("map.tif"), network.path("out"), seeded_bytes(2, 4 * PIECE + 9));
     fs::write(&file, &body).unwrap();
-    let settings = sender.dir.join("settings.toml");
-    let original = fs::read_to_string(&settings).unwrap();
-    fs::write(&settings, format!("outbox_mb_per_recipient = 9\n{original}")).unwrap();
-    sender.kill();
-    let cramped = sender.start();
-    sender.run(&["send", "--to", &recipient.name, &file]).fails_with("stopped at piece 3 of 5");
-    sender.send(recipient, b"a note", &["--wait"]);
+    let _sender = send_two_pieces(&network, &file);
 
     let first_try = recipient.run(&["recv", "--out", &out]).ok();
     assert!(first_try.stderr().contains("2 of 5 pieces"), "{}", first_try.stderr());
@@ -55,9 +80,6 @@ fn a_file_that_stopped_halfway_stays_hidden_holds_up_nothing_and_is_resumed() {
     assert_eq!(fs::read_dir(&out).unwrap().count(), 1);
     recipient.run(&["recv"]).code(5);
 
-    drop(cramped);
-    fs::write(&settings, original).unwrap();
-    let _sender = sender.start();
     sender.send(recipient, b"", &[&file, "--wait"]);
     assert_eq!(sent(sender).len(), 5 + 1, "no piece goes twice");
     assert!(fs::read(recipient.run(&["recv", "--out", &out]).ok().stdout()).unwrap() == body);

@@ -49,17 +49,25 @@ impl Transfer {
             if let Some((origin, version)) = &file.origin
                 && (Version::of(&origin.metadata()?) != *version || body.len() as u64 != piece.bytes())
             {
-                // Those that have been delivered are past cancelling, and never make a whole file.
-                receipts.iter().for_each(|receipt| drop(client.cancel(&receipt.id)));
-                self.end()?;
-                bail!("the file changed while it was being sent, so it will not arrive: send it again");
+                return self.give_up(client, &receipts, "the file changed while it was being sent");
             }
             let receipt = self.send_piece(client, &Draft { body: &body, ..*draft }, &piece);
             receipts.push(receipt.with_context(|| self.stopped_at(draft, &piece))?);
             progress.inc(piece.bytes());
             piece.index += 1;
         }
+        let any = |states: &[State]| receipts.iter().any(|receipt| states.contains(&receipt.state));
+        if self.note.is_some() && any(&[State::Collected]) && any(&[State::Waiting, State::Sending]) {
+            return self.give_up(client, &receipts, "the recipient has removed the pieces that it had");
+        }
         Ok(receipts)
+    }
+
+    fn give_up<T>(&self, client: &Client, receipts: &[Receipt], cause: &str) -> Result<T> {
+        // Those that have been delivered are past cancelling, and never make a whole file.
+        receipts.iter().rev().for_each(|receipt| drop(client.cancel(&receipt.id)));
+        self.end()?;
+        bail!("{cause}, so it will not arrive whole: the same command now sends it afresh")
     }
 
     fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece) -> Result<Receipt> {

@@ -58,6 +58,7 @@ class Run:
 @dataclass(frozen=True)
 class Bench:
     lab: Path
+    verb: list[str]
     seed: int
     scratch: Path
     variant: list[str]
@@ -68,8 +69,9 @@ class Bench:
             workload, record = Path(folder, "workload"), Path(folder, "record")
             kind, *options = self.variant
             generate = [sys.executable, str(HERE / "variants.py"), kind, str(workload), f"--seed={self.seed}"]
-            for command in (generate + options + [*more], [self.lab, "run", workload, "--out", record, *self.options]):
-                if status := subprocess.run(list(map(str, command)), stdout=sys.stderr).returncode:
+            play = [str(self.lab), *self.verb, str(workload), f"--out={record}", *self.options]
+            for command in ([*generate, *options, *more], play):
+                if status := subprocess.run(command, stdout=sys.stderr).returncode:
                     sys.exit(status)
             return Run(workload, record)
 
@@ -134,7 +136,11 @@ def overload(bench: Bench) -> Figures:
     best = 0.0
     while (best := max(best, deliver(rate)[0])) > 0.9 * rate:
         rate *= 1.4
-    (twice, twice_mb), (five, five_mb) = deliver(2 * best), deliver(5 * best)
+    while True:
+        (twice, twice_mb), (five, five_mb) = deliver(2 * best), deliver(5 * best)
+        if max(twice, five) < 1.2 * best:
+            break
+        best = max(twice, five)  # A passing stall ended the search too early.
     figures = {"limit_a_second": best, "at_twice_a_second": twice, "at_five_times_a_second": five}
     return figures | {"peak_rss_mb": max(twice_mb, five_mb), "worst_over_limit": min(twice, five) / best}
 
@@ -159,7 +165,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-restart": (urgent, "urgent --mbit-s 8 --restart", "--drain-s 15"),
     "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
-    "cunning-jammers": (jammed, "cunning-jammers --seconds 120", ""),
+    "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
     "overload-link": (overload, "fan-in --offices 41 --seconds 24 --mbit-s 100 --rate=150", f"{LARGE} --drain-s 0"),
     "overload-cpu": (
         overload,
@@ -178,13 +184,15 @@ def main() -> None:
     parser.add_argument("--lab", type=Path, default=HERE.parent / "target/release/splitmesh-lab")
     parser.add_argument("--scratch", type=Path, default=Path(tempfile.gettempdir()), help="a folder on a real disk")
     parser.add_argument("--drain-s", type=int, help="how long to wait for the last messages, in place of the case's")
+    parser.add_argument("--simulate", action="store_true", help="under virtual time, which measures no CPU or memory")
     args, overrides = parser.parse_known_args()
     if not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
     compute, variant, options = CASES[args.case]
     if args.drain_s is not None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
-    figures = compute(Bench(args.lab, args.seed, args.scratch, variant.split() + overrides, options.split()))
+    verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
+    figures = compute(Bench(args.lab, verb, args.seed, args.scratch, variant.split() + overrides, options.split()))
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")
 

@@ -70,6 +70,26 @@ test("a Save that the office refuses says so", async () => {
   await tab.sees("gone.pdf was not saved. This message is no longer here.");
 });
 
+test("a file that the browser cannot hold goes straight to disk, or else is reported", async () => {
+  await deliver(sender(), recipient(), { filename: "film.mp4", content_type: "video/mp4" }, "reel");
+  const tab = await open(recipient());
+  tab.proxy.treat(/^GET \/v1\/mail\//, (json) => json.replaceAll(`"bytes":4`, `"bytes":${2 ** 31}`));
+  await tab.read("film.mp4");
+  // No test can answer the browser's own dialog, so the file that it picks is one in the page's private folder.
+  const picked = `navigator.storage.getDirectory().then((folder) => folder.getFileHandle("f", { create: true }))`;
+  await tab.page.evaluate(`window.showSaveFilePicker = () => ${picked}; 0`);
+  await tab.press("Save film.mp4");
+  await tab.sees("film.mp4 was saved");
+  assert.equal(await tab.page.evaluate(`${picked}.then((file) => file.getFile()).then((file) => file.text())`), "reel");
+
+  await tab.page.evaluate(() => {
+    Object.assign(window, { showSaveFilePicker: undefined });
+    Blob.prototype.arrayBuffer = () => Promise.reject(new DOMException("", "NotReadableError"));
+  });
+  await tab.press("Save film.mp4");
+  await tab.sees("film.mp4 was not saved. The browser or the disk has no room");
+});
+
 test("a lost answer to Send makes one copy, also across a reload", async () => {
   const { tab, sent } = await write("Once", "only once");
   await Promise.all([tab.proxy.treat(/\/send$/, "drop answer"), tab.press("Send")]);

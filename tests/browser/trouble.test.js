@@ -1,11 +1,12 @@
 // When an office, its disk or the relays fail, the page tells the truth in plain words. The last test ends the network.
 
 import assert from "node:assert/strict";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { execFileSync } from "node:child_process";
+import { readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, list, until } from "./network.js";
+import { call, deliver, list, until } from "./network.js";
 
 setUp();
 
@@ -78,6 +79,28 @@ test("a message that its recipient really lost is counted as failed, can be read
   await tab.seesNo("1 failed");
   const [again] = await until(() => list(recipient, "inbox"));
   assert.equal(await (await call(recipient, `inbox/${again?.id}`)).text(), "the only copy");
+});
+
+test("on a full disk a draft says that it is not saved and is kept, and Remove offers to erase", async () => {
+  const office = network.office(3);
+  await deliver(network.office(2), office, { filename: "film.mp4" }, "x".repeat(7_000_000));
+  const tab = await open(office);
+  await tab.read("film.mp4");
+  /** @param {number | "unlimited"} bytes */
+  const limitFiles = (bytes) => execFileSync("prlimit", [`--pid=${office.pid}`, `--fsize=${bytes}:`]);
+  limitFiles(statSync(join(office.dir, "data", "bodies")).size);
+  await tab.write({ text: "no room for these words" });
+  await tab.sees("disk is full");
+  await tab.folder("inbox");
+  await tab.sees("A draft could not be saved");
+  await tab.read("film.mp4");
+  await tab.press("Remove");
+  await tab.press("Erase now");
+  await tab.seesNo("film.mp4");
+  limitFiles("unlimited");
+  await tab.press("Open");
+  assert.equal(await tab.text.inputValue(), "no room for these words");
+  await tab.sees("Draft saved");
 });
 
 test("with no safe plan a message waits in plain words, shows despite a filter, and can be cancelled", async () => {

@@ -7,7 +7,7 @@ import * as api from "./api.js";
 import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
 import { Conflict, Draft, unfinished } from "./draft.js";
-import { fetchFile, fileName } from "./files.js";
+import { fetchFile, fileName, isFetching } from "./files.js";
 import { listOf, longDate, plainName, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
 import { announce, dismiss, explain, notify } from "./notices.js";
@@ -141,6 +141,7 @@ export async function openDraft(id) {
   if (local?.sending) return go("sent", null, { replace: true });
   if (local && (local === draft || !local.isSaved || local.uploads.size > 0)) {
     if (local !== draft) load(local);
+    if (local.problem && !local.isSaved) local.save().catch(() => {});
   } else if (!(await loadStored(id))) return;
   drawForm();
   (draft.letter.to.length > 0 ? text : to).focus();
@@ -297,7 +298,7 @@ addEventListener("pagehide", () => {
   for (const each of unfinished) if (!each.isSaved) each.put(true).catch(() => {});
 });
 addEventListener("pageshow", ({ persisted }) => persisted && sessionStorage.removeItem("unfinished"));
-addEventListener("beforeunload", (event) => unfinished.size > 0 && event.preventDefault());
+addEventListener("beforeunload", (event) => (unfinished.size > 0 || isFetching()) && event.preventDefault());
 
 subject.addEventListener("input", () => draft.edit({ subject: subject.value }));
 text.addEventListener("input", () => draft.edit({ text: text.value }));

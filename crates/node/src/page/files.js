@@ -4,7 +4,10 @@
 import { persist, request } from "./connection.js";
 import { el, progressBar } from "./dom.js";
 import { plainName, words } from "./language.js";
-import { dismiss, explain, notify } from "./notices.js";
+import { announce, dismiss, explain, notify } from "./notices.js";
+
+/** Chromium holds only so much in blobs, so a larger file goes straight to disk. Firefox puts blobs on disk itself. */
+const LARGEST_HELD = 256 * 2 ** 20;
 
 /** The files being fetched, by their first piece. @type {Set<string | undefined>} */
 const underWay = new Set();
@@ -19,31 +22,53 @@ export function fileName({ name }) {
 }
 
 /**
- * A piece that is cut is fetched again. The browser holds the pieces, on its disk if they are many.
+ * Writes a file's pieces to `sink`. A piece that is cut is fetched again.
  * @param {Attachment} file
- * @returns {Promise<Blob | null>} Null if it failed, which a notice then says.
+ * @param {WritableStream<Blob>} sink
+ * @returns {Promise<boolean>} False if it failed, which a notice then says.
  */
-export async function fetchFile(file) {
+async function fetchInto(file, sink) {
   const [first] = file.pieces;
-  if (underWay.has(first)) return null;
-  underWay.add(first);
   const [topic, text] = [`file ${first}`, words.fetching(fileName(file))];
-  const bar = progressBar(text, 0, file.bytes);
+  const [bar, writer] = [progressBar(text, 0, file.bytes), sink.getWriter()];
+  underWay.add(first);
   notify(topic, "working", text, bar);
   try {
-    const pieces = [];
     for (const path of file.pieces) {
       const before = bar.value;
-      pieces.push(await persist(() => ((bar.value = before), request(path, { onBytes: (n) => (bar.value += n) }))));
+      await writer.write(
+        await persist(() => ((bar.value = before), request(path, { onBytes: (n) => (bar.value += n) }))),
+      );
     }
+    await writer.close();
     dismiss(topic);
-    return new Blob(pieces);
+    return true;
   } catch (error) {
-    notify(topic, "problem", `${words.notFetched(fileName(file))} ${explain(error)}`);
-    return null;
+    writer.abort().catch(() => {});
+    const why = error instanceof DOMException ? words.noRoomToSave : explain(error);
+    notify(topic, "problem", `${words.notFetched(fileName(file))} ${why}`);
+    return false;
   } finally {
     underWay.delete(first);
   }
+}
+
+/**
+ * @param {Attachment} file
+ * @returns {Promise<Blob | null>} Null if it failed, or is being fetched already.
+ */
+export async function fetchFile(file) {
+  if (underWay.has(file.pieces[0])) return null;
+  /** @type {Blob[]} */
+  const pieces = [];
+  const sink = new WritableStream({
+    async write(/** @type {Blob} */ piece) {
+      // A blob for which the browser had no room shows that only when it is read.
+      await piece.slice(-1).arrayBuffer();
+      pieces.push(piece);
+    },
+  });
+  return (await fetchInto(file, sink)) ? new Blob(pieces) : null;
 }
 
 /**
@@ -59,6 +84,16 @@ export function saveAs(content, name) {
 
 /** @param {Attachment} file */
 export async function saveFile(file) {
-  const content = await fetchFile(file);
-  if (content) saveAs(content, fileName(file));
+  const browser = /** @type {{ showSaveFilePicker?: (options: object) => Promise<FileSystemFileHandle> }} */ (window);
+  if (file.bytes > LARGEST_HELD && browser.showSaveFilePicker) {
+    // It is refused if the user closes the dialog.
+    const handle = await browser.showSaveFilePicker({ suggestedName: fileName(file) }).catch(() => null);
+    const sink = await handle
+      ?.createWritable()
+      .catch(() => notify("change", "problem", words.notFetched(fileName(file))));
+    if (sink && (await fetchInto(file, sink))) announce(words.wasSaved(fileName(file)));
+  } else {
+    const content = await fetchFile(file);
+    if (content) saveAs(content, fileName(file));
+  }
 }

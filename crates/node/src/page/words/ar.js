@@ -87,6 +87,8 @@ export default {
   stillArriving: "لم يصل جزء من هذه الرسالة بعد.",
   save: "حفظ",
   saveText: "حفظ النص في ملف",
+  noRoomToSave: "لا توجد مساحة كافية في المتصفح أو على القرص.",
+  wasSaved: (name) => `حُفظ ${name}.`,
   unnamedFile: "ملف",
   fetching: (name) => `جارٍ جلب ${name}…`,
   notFetched: (name) => `لم يُحفظ ${name}.`,

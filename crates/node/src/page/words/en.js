@@ -89,6 +89,8 @@ export default {
   stillArriving: "Part of this message has not arrived yet.",
   save: "Save",
   saveText: "Save the text as a file",
+  noRoomToSave: "The browser or the disk has no room for it.",
+  /** @type {One} */ wasSaved: (name) => `${name} was saved.`,
   unnamedFile: "file",
   /** @type {One} */ fetching: (name) => `Fetching ${name}…`,
   /** @type {One} */ notFetched: (name) => `${name} was not saved.`,

@@ -87,6 +87,8 @@ export default {
   stillArriving: "Parte de este mensaje aún no ha llegado.",
   save: "Guardar",
   saveText: "Guardar el texto en un archivo",
+  noRoomToSave: "No hay espacio en el navegador o en el disco.",
+  wasSaved: (name) => `Se guardó ${name}.`,
   unnamedFile: "archivo",
   fetching: (name) => `Obteniendo ${name}…`,
   notFetched: (name) => `No se guardó ${name}.`,

@@ -87,6 +87,8 @@ export default {
   stillArriving: "Une partie de ce message n’est pas encore arrivée.",
   save: "Enregistrer",
   saveText: "Enregistrer le texte dans un fichier",
+  noRoomToSave: "Le navigateur ou le disque manque de place.",
+  wasSaved: (name) => `${name} a été enregistré.`,
   unnamedFile: "fichier",
   fetching: (name) => `Récupération de ${name}…`,
   notFetched: (name) => `${name} n’a pas été enregistré.`,

@@ -5,7 +5,7 @@ import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { deliver, list } from "./network.js";
+import { call, deliver, list, splitmesh, until } from "./network.js";
 
 setUp(10);
 
@@ -46,4 +46,42 @@ test("a bulletin goes to all offices only when that is picked, passes over a ful
   await tab.press("Send again");
   await tab.sees("office-10", tab.page.locator("#chosen"));
   assert.equal(await tab.page.locator("#chosen li").count(), 1);
+});
+
+test("the fleet shows only at an observer and to a token that may see it, with the offices in trouble first", async () => {
+  const hq = network.office(1);
+  /** @param {string} rights */
+  const openAs = (rights) => open(hq, { token: splitmesh(hq, ["token", "create", rights, "--can", rights]) });
+  /** @param {import("./browser.js").Tab} tab */
+  const offersFleet = (tab) =>
+    tab.sees("Ready to send").then(() => tab.page.getByRole("link", { name: "Offices" }).isVisible());
+  assert.equal(await offersFleet(await open(hq)), false);
+  splitmesh({ ...hq, dir: join(network.dir, "keys", "delegate") }, [
+    "delegate",
+    "observer",
+    hq.name,
+    "--office",
+    hq.dir,
+  ]);
+  assert.equal(await offersFleet(await openAs("read")), false);
+  await until(async () => !(await (await call(hq, "fleet")).text()).includes(`"last_contact":null`));
+  await (await openAs("metrics")).sees("10 of 10 offices report that all is well");
+
+  const tab = await open(hq);
+  tab.proxy.treat(/\/v1\/fleet/, (json) => {
+    const { offices } = JSON.parse(json);
+    offices[4].last_contact = new Date(Date.now() - 51 * 60_000).toISOString();
+    offices[7].disk_full = true;
+    const more = Array.from({ length: 2990 }, (_, n) => ({ ...offices[1], name: `camp-${n}` }));
+    return JSON.stringify({ offices: [...offices, ...more] });
+  });
+  await tab.folder("fleet");
+  await tab.sees("2,998 of 3,000 offices");
+  const rows = tab.page.locator("tbody tr");
+  assert.match((await rows.allInnerTexts()).join(), /^office-8.*Disk full.*,office-5.*Silent.*,office-1/s);
+  await tab.inspect("fleet");
+  await tab.page.setViewportSize({ width: 360, height: 720 });
+  await tab.inspect("fleet-phone");
+  await tab.page.getByRole("searchbox").fill("camp 2989");
+  assert.equal(await rows.count(), 1);
 });

@@ -28,6 +28,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("dom.js", SCRIPT),
     asset!("draft.js", SCRIPT),
     asset!("files.js", SCRIPT),
+    asset!("fleet.js", SCRIPT),
     asset!("language.js", SCRIPT),
     asset!("list.js", SCRIPT),
     asset!("main.js", SCRIPT),

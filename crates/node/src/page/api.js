@@ -14,6 +14,11 @@ import { Outage, request } from "./connection.js";
  * }} Delivery
  * @typedef {{ id: string, name: string | null, type: string | null, bytes: number }} FileEntry
  * @typedef {FileEntry & { whole: boolean, bytes_here: number, pieces: string[] }} Attachment
+ * @typedef {Office & {
+ *   last_contact: string | null, version: string | null, undelivered: number | null, uncollected: number | null,
+ *   safe_plan: boolean | null, disk_free_bytes: number | null, disk_full: boolean | null,
+ *   disk_failing: boolean | null
+ * }} Report
  * @typedef {{ editor: string, count: number }} Version
  * @typedef {"inbox" | "drafts" | "sent" | "removed"} Folder
  * @typedef {{
@@ -55,6 +60,11 @@ function json(value) {
 /** @returns {Promise<Access>} */
 export function access() {
   return get("token");
+}
+
+/** @returns {Promise<Report[]>} */
+export async function fleet() {
+  return (await get("fleet")).offices;
 }
 
 /** @returns {Promise<Office[]>} */

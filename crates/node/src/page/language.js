@@ -92,3 +92,14 @@ export function someOf(names, total = names.length) {
 export function plainName(name) {
   return name.replace(/[\p{Cc}\p{Bidi_Control}]/gu, "_");
 }
+
+/**
+ * Ignores letter case, accents, spaces and punctuation.
+ * @param {string} text
+ */
+export function fold(text) {
+  return text
+    .normalize("NFKD")
+    .replace(/[^\p{L}\p{N}]|\p{Lm}/gu, "")
+    .toLowerCase();
+}

@@ -6,6 +6,7 @@ import * as api from "./api.js";
 import { closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
 import { Locked, Refusal, takeTokenFromLink, tryOfferedToken } from "./connection.js";
 import { byId, say } from "./dom.js";
+import { showFleet } from "./fleet.js";
 import { applyLanguage, count, words } from "./language.js";
 import * as list from "./list.js";
 import { dismiss, dismissAll, DONE, explain, notify } from "./notices.js";
@@ -16,8 +17,8 @@ import { current, go, on, refresh } from "./route.js";
 /** After an action the page looks again soon, and then less and less often. */
 const FIRST_REFRESH_MS = 250;
 const REFRESH_MS = 2000;
-/** A hidden tab still counts new mail in its title. */
-const HIDDEN_REFRESH_MS = 15_000;
+/** For a hidden tab, which still counts new mail in its title, and for the fleet, which is large. */
+const SLOW_REFRESH_MS = 15_000;
 
 const language = byId("language", HTMLSelectElement);
 const readiness = byId("readiness", HTMLElement);
@@ -26,6 +27,7 @@ const tabs = [...byId("tabs", HTMLElement).querySelectorAll("a")];
 
 /** @type {Access | null} */
 let access = null;
+let seesFleet = false;
 /** The open message, once it has been marked as read. @type {string | null} */
 let opened = null;
 /** Counts refreshes, so that a slow answer never replaces a later one. */
@@ -35,6 +37,7 @@ let timer;
 
 /** @param {string} view */
 function mayOpen(view) {
+  if (view === "fleet") return seesFleet;
   const needs = { inbox: ["read"], removed: ["read", "send"] }[view] ?? ["send"];
   return needs.some((right) => access?.can.includes(right));
 }
@@ -42,11 +45,11 @@ function mayOpen(view) {
 function showRoute() {
   if (!access) return;
   const { view, id } = current();
-  const first = /** @type {const} */ (["inbox", "sent"]).find(mayOpen);
+  const first = /** @type {const} */ (["inbox", "sent", "fleet"]).find(mayOpen);
   if (!first) return void (document.body.dataset.screen = "no-rights");
   if (!mayOpen(view)) return go(first, null, { replace: true });
   const before = document.body.dataset.screen;
-  document.body.dataset.screen = view === "write" ? "write" : id ? "item" : "list";
+  document.body.dataset.screen = view === "write" || view === "fleet" ? view : id ? "item" : "list";
   byId("write", HTMLElement).hidden = !mayOpen("write");
   for (const tab of tabs) {
     tab.hidden = !mayOpen(tab.hash.slice(1));
@@ -55,6 +58,7 @@ function showRoute() {
   opened = null;
   if (view === "write") return void openDraft(id);
   closeForm();
+  if (view === "fleet") return refresh();
   if (view !== list.query().folder) list.openFolder(view);
   list.draw();
   showItem(id ? words.loading : words.nothingOpen);
@@ -76,7 +80,7 @@ function showReadiness(label, tone, detail) {
 
 /**
  * @param {Access} access
- * @param {Listing} listing
+ * @param {Omit<Listing, "items" | "older" | "indexing">} listing
  */
 function showOffice({ office, can_send, why_not }, { unread, drafts, failed, revoked, disk_full }) {
   document.title = `${unread ? `(${count(unread)}) ` : ""}${office} · splitmesh`;
@@ -101,6 +105,7 @@ function clear() {
   showItem("");
   closeForm();
   setOffices([], "");
+  showFleet([]);
   dismissAll();
   list.openFolder("inbox");
 }
@@ -113,6 +118,17 @@ function fetchItem(id) {
   });
 }
 
+/** @returns {Promise<boolean>} Whether this office and this token may see the fleet. */
+async function fetchFleet() {
+  try {
+    showFleet(await api.fleet());
+    return true;
+  } catch (error) {
+    if (error instanceof Refusal) return false;
+    throw error;
+  }
+}
+
 /** @returns {Promise<boolean>} Whether the office has more to show at once. */
 async function update() {
   const ticket = latest;
@@ -121,14 +137,19 @@ async function update() {
   if (link === "wrong") notify("link", "problem", words.wrongLink);
   else if (link === "adopted") dismiss("link");
   if (!access) {
-    access = await api.access();
-    setAccess(access);
+    const rights = await api.access();
+    seesFleet = await fetchFleet();
+    setAccess((access = rights));
     recoverUnfinished();
     showRoute();
     return false;
   }
-  if (!mayOpen("removed")) return false;
   const { view, id } = current();
+  if (view === "fleet" && !(seesFleet = await fetchFleet())) showRoute();
+  if (!mayOpen("removed")) {
+    showOffice(await api.access(), { unread: 0, drafts: 0, failed: 0, revoked: false, disk_full: false });
+    return false;
+  }
   const query = mayOpen(list.query().folder)
     ? list.query()
     : { ...list.query(), folder: /** @type {const} */ ("sent") };
@@ -161,8 +182,8 @@ async function keepFresh(pause = FIRST_REFRESH_MS) {
     }
   });
   if (ticket !== latest) return;
-  const isSlow = document.hidden;
-  timer = setTimeout(keepFresh, hasMore ? 0 : isSlow ? HIDDEN_REFRESH_MS : pause, Math.min(2 * pause, REFRESH_MS));
+  const isSlow = document.hidden || document.body.dataset.screen === "fleet";
+  timer = setTimeout(keepFresh, hasMore ? 0 : isSlow ? SLOW_REFRESH_MS : pause, Math.min(2 * pause, REFRESH_MS));
 }
 
 function followAddress() {
@@ -174,6 +195,7 @@ function followAddress() {
 for (const tab of tabs) {
   tab.addEventListener("click", (event) => {
     event.preventDefault();
+    if (tab.hash === "#fleet") return go("fleet");
     const folder = /** @type {api.Folder} */ (tab.hash.slice(1));
     list.openFolder(folder);
     go(folder);

@@ -4,7 +4,7 @@
 /** @typedef {{ to: string[], bulletin: boolean }} Choice */
 /** @typedef {Choice & { label: string, hint: string, folded: string }} Option */
 import { button, byId, el, redraw, say } from "./dom.js";
-import { count, words } from "./language.js";
+import { count, fold, words } from "./language.js";
 
 const MOST_OFFICES = 8;
 const MOST_GROUPS = 2;
@@ -21,17 +21,6 @@ let active = -1;
 let isOpen = false;
 /** @type {(choice: Choice) => void} */
 let onChange = () => {};
-
-/**
- * Ignores letter case, accents, spaces and punctuation.
- * @param {string} text
- */
-function fold(text) {
-  return text
-    .normalize("NFKD")
-    .replace(/[^\p{L}\p{N}]|\p{Lm}/gu, "")
-    .toLowerCase();
-}
 
 /**
  * @param {Office[]} all

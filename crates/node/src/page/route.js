@@ -1,6 +1,6 @@
 // Which view is open. It lives in the browser's history, so that Back and a reload work.
 
-const VIEWS = /** @type {const} */ (["inbox", "drafts", "sent", "removed", "write"]);
+const VIEWS = /** @type {const} */ (["inbox", "drafts", "sent", "removed", "write", "fleet"]);
 
 /** @typedef {{ view: (typeof VIEWS)[number], id: string | null }} Route */
 

@@ -181,6 +181,19 @@ export default {
     superseded: "The other office passed over it, usually because this computer was put back to an older copy.",
   },
 
+  fleet: "Offices",
+  /** @type {Two} */ fleetSummary: (n, all) => `${n} of ${all} offices report that all is well`,
+  fleetColumns: ["Office", "Condition", "Last report", "Undelivered", "In its inbox", "Free disk", "Version"],
+  conditions: {
+    diskFull: "Disk full",
+    diskFailing: "Disk failing",
+    noPlan: "Too few relays",
+    silent: "Silent",
+    never: "No report yet",
+    well: "Well",
+    revoked: "Key withdrawn",
+  },
+
   secrecy: "How it is kept secret",
   /** @type {Two} */ sharesCaption: (safe, all) =>
     `This message travels as shares, through relays run by different operators. Any ${safe} shares reveal nothing about it, and it takes ${all} to rebuild it. The bars show the most that each operator can ever see.`,

@@ -178,6 +178,19 @@ export default {
     superseded: "La otra oficina lo omitió, por lo general porque este equipo volvió a una copia más antigua.",
   },
 
+  fleet: "Oficinas",
+  fleetSummary: (n, all) => `Oficinas sin problemas: ${n} de ${all}`,
+  fleetColumns: ["Oficina", "Estado", "Último informe", "Sin entregar", "En su bandeja", "Disco libre", "Versión"],
+  conditions: {
+    diskFull: "Disco lleno",
+    diskFailing: "Disco averiado",
+    noPlan: "Pocos repetidores",
+    silent: "En silencio",
+    never: "Aún sin informe",
+    well: "Bien",
+    revoked: "Clave retirada",
+  },
+
   secrecy: "Cómo se mantiene en secreto",
   sharesCaption: (safe, all) =>
     `Este mensaje viaja en fragmentos, por repetidores de distintos operadores. ${safe} fragmentos cualesquiera no revelan nada, y hacen falta ${all} para reconstruirlo. Las barras muestran lo máximo que puede ver cada operador.`,

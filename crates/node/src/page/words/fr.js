@@ -179,6 +179,19 @@ export default {
     superseded: "L’autre bureau l’a écarté, en général parce que cet ordinateur est revenu à une copie plus ancienne.",
   },
 
+  fleet: "Bureaux",
+  fleetSummary: (n, all) => `Bureaux où tout va bien : ${n} sur ${all}`,
+  fleetColumns: ["Bureau", "État", "Dernier rapport", "Non remis", "Dans sa boîte", "Disque libre", "Version"],
+  conditions: {
+    diskFull: "Disque plein",
+    diskFailing: "Disque défaillant",
+    noPlan: "Trop peu de relais",
+    silent: "Silencieux",
+    never: "Aucun rapport",
+    well: "Tout va bien",
+    revoked: "Clé retirée",
+  },
+
   secrecy: "Comment il reste secret",
   sharesCaption: (safe, all) =>
     `Ce message voyage en fragments, par des relais de différents opérateurs. ${safe} fragments quelconques n’en révèlent rien, et il en faut ${all} pour le reconstituer. Les barres montrent le maximum que chaque opérateur peut voir.`,

@@ -5,7 +5,7 @@ use crate::update::Kind;
 use crate::{Error, Roster, Update, Versions};
 use splitmesh_durable::Access;
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 /// A file is written afresh once it has grown by its own length and this much.
@@ -38,7 +38,13 @@ impl OwnFile {
             return Ok(());
         }
         let bytes = self.form.encode(&self.load()?.updates_since(&Versions::default()));
-        at(&self.path, || Ok(splitmesh_durable::replace_and_erase(&self.path, Access::Public, &bytes)?))
+        at(&self.path, || match splitmesh_durable::replace_and_erase(&self.path, Access::Public, &bytes) {
+            // A file that root left can be replaced, though not overwritten.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                Ok(splitmesh_durable::replace(&self.path, Access::Public, &bytes)?)
+            }
+            replaced => Ok(replaced?),
+        })
     }
 
     /// Replaces the file in one durable step.

@@ -1,7 +1,7 @@
 //! Settled messages, packed. Each *span* of consecutive acceptances has one [`Block`] in the table `history`.
 //!
-//! To find an id, `runs` gives the orders that its run used, and `history_index` has each recipient's first message
-//! in each block and run. Within a run, a recipient's numbers rise with the order, so the two allow a binary search.
+//! To find an id, `runs` gives the orders that its incarnation used, and `history_index` has each recipient's first message
+//! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
 
 mod block;
 mod coder;

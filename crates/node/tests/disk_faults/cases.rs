@@ -28,38 +28,35 @@ fn fail_once(disk: &Disk, is_target: impl Fn(&Call) -> bool + Send + 'static) {
     );
 }
 
-#[test]
-fn a_delivery_whose_sync_failed_keeps_its_body_across_a_crash() {
+/// The recipient is restarted after the sync of a delivery has failed. Its power is then cut, with no sender to help.
+fn a_delivery_outlives(verdict: Verdict) {
     let network = Network::start(SAFE_FLEET);
     let (sender, (mut recipient, disk)) = (network.office(0), on_faulty_disk(&network, 1));
-    fail_the_log_after_a_body(&disk, Verdict::FailWithEffect);
+    fail_the_log_after_a_body(&disk, verdict);
     let id = sender.send("office-1", &noise(1, 50_000));
+    let is_whole = |recipient: &Office| recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000);
     eventually("the sync has failed", || disk.failures() > 0);
     recipient.stop();
     disk.mend();
     recipient.start().unwrap();
-
     sender.await_state(&id, "delivered");
-    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+    drop(sender);
+    assert!(is_whole(&recipient));
+
+    recipient.stop();
+    disk.lose_power();
+    recipient.start().unwrap();
+    assert!(is_whole(&recipient));
+}
+
+#[test]
+fn a_delivery_whose_sync_failed_keeps_its_body_across_a_crash() {
+    a_delivery_outlives(Verdict::FailWithEffect);
 }
 
 #[test]
 fn a_commit_that_a_start_finds_only_in_the_kernels_cache_is_made_durable() {
-    let network = Network::start(SAFE_FLEET);
-    let (sender, (mut recipient, disk)) = (network.office(0), on_faulty_disk(&network, 1));
-    fail_the_log_after_a_body(&disk, Verdict::Fail);
-    let id = sender.send("office-1", &noise(1, 50_000));
-    eventually("the sync has failed", || disk.failures() > 0);
-    recipient.stop();
-    disk.mend();
-    recipient.start().unwrap();
-    sender.await_state(&id, "delivered");
-
-    drop(sender);
-    recipient.stop();
-    disk.lose_power();
-    recipient.start().unwrap();
-    assert!(recipient.get(&format!("/v1/inbox/{id}")).bytes(200) == noise(1, 50_000));
+    a_delivery_outlives(Verdict::Fail);
 }
 
 #[test]

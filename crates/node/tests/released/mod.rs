@@ -1,4 +1,4 @@
-//! Stores that the released versions wrote. The `make.py` beside each made it.
+//! Stores that the released versions wrote. The script beside each made it.
 
 use splitmesh_roster::NetworkId;
 use std::fs;

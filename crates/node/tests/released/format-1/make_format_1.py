@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes this fixture with a binary of version 0.1.0: make.py SPLITMESH SCRATCH_FOLDER. Needs `zstd`."""
+"""Makes this fixture with a binary of version 0.1.0: make_format_1.py SPLITMESH SCRATCH_FOLDER. Needs `zstd`."""
 
 import json
 import os

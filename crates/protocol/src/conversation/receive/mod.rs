@@ -53,6 +53,8 @@ pub(super) struct Receiver {
     full: Option<(Priority, u64)>,
     /// What the sender's transfers hold, kept up share by share between steps.
     holdings: Holdings,
+    /// The office knows that the sender could use more credit.
+    is_in_line: bool,
     pub ack_at: Option<Time>,
     /// Shares wait for an offer, which the sender is then asked for.
     pub ask_at: Option<Time>,
@@ -170,12 +172,17 @@ impl Receiver {
         if new.is_some_and(|manifest| !self.admit(cx, manifest, (frame, back))) {
             return Intake::NoRoom;
         }
-        let was_update_due = self.credit.is_update_due();
+
         let completes_stripe = self.transfers.add(cx, id, frame);
         self.credit.on_share(cx.now, frame.data.len(), is_first, cx.tuning);
         self.holdings.stored += frame.data.len();
-        let has_news =
-            is_first || completes_stripe || self.ack_at.is_none() || !was_update_due && self.credit.is_update_due();
+        self.holdings.to_come = self.holdings.to_come.saturating_sub(frame.data.len());
+        let wants_credit = || {
+            !self.is_in_line
+                && self.credit.is_update_due()
+                && self.credit.usage(cx.now, self.holdings, cx.tuning).wanted > 0
+        };
+        let has_news = is_first || completes_stripe || self.ack_at.is_none() || wants_credit();
         self.ack_by(cx.now + cx.tuning.heartbeat);
         if has_news { Intake::TakenWithNews } else { Intake::Taken }
     }
@@ -262,6 +269,7 @@ impl Receiver {
     pub fn usage(&mut self, cx: &Context) -> CreditUse {
         self.count_holdings(cx);
         let usage = self.credit.usage(cx.now, self.holdings, cx.tuning);
+        self.is_in_line = usage.wanted > 0;
         if self.full.is_some_and(|(from, _)| from == Priority::Urgent) {
             CreditUse { wanted: 0, ..usage }
         } else {
@@ -324,12 +332,16 @@ impl Receiver {
         let patience = if self.credit.is_awaited() { tuning.longest_poll } else { tuning.idle_transfer };
         self.evict(cx, |partial| now >= partial.progress_at + patience);
         self.count_holdings(cx);
-        // A sender whose room is full of what cannot be delivered yet must send again, and in order.
-        let is_stuck = self.holdings.stored + tuning.least_credit > self.holdings.limit && !cx.room.disk_is_behind;
-        if is_stuck && !self.credit.is_receiving(now, tuning) && self.transfers.iter().any(Partial::is_whole) {
-            self.evict(cx, Partial::is_whole);
-        } else if is_stuck {
-            self.evict_if_idle(cx);
+        // A sender whose room is full keeps only the transfer that is furthest on, which fits, and sends the rest again.
+        let is_full = self.holdings.stored + tuning.least_credit > self.holdings.limit && !cx.room.disk_is_behind;
+        if is_full && !self.credit.is_receiving(now, tuning) {
+            let furthest = self.transfers.iter().filter(|partial| !partial.is_whole()).map(Partial::stored).max();
+            self.evict(cx, |partial| partial.is_whole() || partial.is_arriving() && Some(partial.stored()) != furthest);
+            self.count_holdings(cx);
+            // Only a transfer whose stripes come out of order can be too large alone.
+            if self.holdings.stored + tuning.least_credit > self.holdings.limit {
+                self.evict_if_idle(cx);
+            }
         }
         self.count_holdings(cx);
         if self.cursors.has_news() && self.offer.is_some() {

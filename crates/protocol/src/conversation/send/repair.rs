@@ -8,7 +8,7 @@ use crate::pacer::time_to_send;
 use crate::store::Reason;
 use crate::wire::{Ack, TransferAck};
 use crate::{Time, Warning};
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Envelope, Priority, payload_len};
 
 impl Sender {
     /// `count` is that of the frame that brought it.
@@ -102,19 +102,18 @@ impl Sender {
                 if follows_others && transfer.was_keyed_before { tuning.stalled_after } else { tuning.stranded_after };
             transfer.stalled_since.is_some_and(|since| now >= since + patience)
         };
+        // Only time in which a new plan would work counts, so relays that come back get their full time to finish it.
+        let payload = payload_len(&Envelope::default(), 0);
+        if find_ledger(cx, path.links, (payload, self.kbit_s(cx)), self.rng.u64(..)).is_none() {
+            self.stranded_at = None;
+            return self.restart_stalls(now - tuning.stalled_after);
+        }
         let stranded = self.transfers.iter().filter(|transfer| is_stranded(transfer));
-        let stranded: Vec<_> = stranded
-            .map(|transfer| (transfer.queue, transfer.positions.clone(), transfer.manifest.train.clone()))
-            .collect();
-        for (queue, positions, train) in stranded {
-            let payload = usize::from(train.shape().k) * train.width();
-            if find_ledger(cx, path.links, (payload, self.kbit_s(cx)), self.rng.u64(..)).is_some() {
-                self.outbox.withdraw(cx, queue, positions.into_iter().collect(), Reason::Stranded);
-                self.stranded_at = Some(now);
-            } else {
-                // With no plan either, the relays that come back get their full time to finish it.
-                self.restart_stalls(now - tuning.stalled_after);
-            }
+        let stranded: Vec<_> =
+            stranded.map(|transfer| (transfer.queue, transfer.positions.iter().copied().collect())).collect();
+        for (queue, positions) in stranded {
+            self.outbox.withdraw(cx, queue, positions, Reason::Stranded);
+            self.stranded_at = Some(now);
         }
         self.land();
     }

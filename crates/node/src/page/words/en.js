@@ -89,6 +89,8 @@ export default {
   stillArriving: "Part of this message has not arrived yet.",
   save: "Save",
   saveText: "Save the text as a file",
+  noRoomToSave: "The browser or the disk has no room for it.",
+  /** @type {One} */ wasSaved: (name) => `${name} was saved.`,
   unnamedFile: "file",
   /** @type {One} */ fetching: (name) => `Fetching ${name}…`,
   /** @type {One} */ notFetched: (name) => `${name} was not saved.`,
@@ -177,6 +179,19 @@ export default {
     stranded: "Too many of the relays that it was to use are gone. A new message would use others.",
     policy_tightened: "The network's rules became stricter after it set out. A new message would meet them.",
     superseded: "The other office passed over it, usually because this computer was put back to an older copy.",
+  },
+
+  fleet: "Offices",
+  /** @type {Two} */ fleetSummary: (n, all) => `${n} of ${all} offices report that all is well`,
+  fleetColumns: ["Office", "Condition", "Last report", "Undelivered", "In its inbox", "Free disk", "Version"],
+  conditions: {
+    diskFull: "Disk full",
+    diskFailing: "Disk failing",
+    noPlan: "Too few relays",
+    silent: "Silent",
+    never: "No report yet",
+    well: "Well",
+    revoked: "Key withdrawn",
   },
 
   secrecy: "How it is kept secret",

@@ -75,7 +75,10 @@ pub struct OfficeTuning {
     // Key ahead.
     /// A recipient gets stock once it has had this many transfers lately, and up to one part in so many of their bytes.
     pub transfers_for_stock: u32,
+
     pub sent_parts_for_stock: usize,
+    /// On a faster path key shares take too little time to be worth the stock that is never spent.
+    pub fastest_for_stock_kbit_s: u32,
     /// What was sent counts for half after this long.
     pub sent_half_life: Time,
     /// The most columns for one recipient, which cover a message of about 2 MB.
@@ -178,11 +181,12 @@ impl Default for OfficeTuning {
             sending_percent: 25,
             stock_percent: [5, 15],
 
-            transfers_for_stock: 3,
-            sent_parts_for_stock: 10,
+            transfers_for_stock: 6,
+            sent_parts_for_stock: 4,
+            fastest_for_stock_kbit_s: 16_000,
             sent_half_life: seconds(1800),
             stock_columns: 12 * KIB,
-            stock_batch: KIB..=4 * KIB,
+            stock_batch: 2 * KIB..=4 * KIB,
             stock_life: seconds(3600),
             stock_pause: ms(500),
             stock_lead: ms(1),

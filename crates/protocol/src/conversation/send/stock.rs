@@ -85,7 +85,11 @@ impl OwnStock {
         let expires_at = self.batches.front().map_or(Time::MAX, |batch| batch.begun_at + tuning.stock_life);
         let is_wanted = self.sent.transfers.round() >= tuning.transfers_for_stock as f32
             && self.batches.back().is_none_or(|batch| matches!(batch.stage, Stage::Held(_)));
-        let Some((links, kbit_s)) = idle.filter(|(links, _)| is_wanted && links.basis == Basis::Report) else {
+        let Some((links, kbit_s)) = idle.filter(|(links, kbit_s)| {
+            is_wanted
+                && links.basis == Basis::Report
+                && kbit_s.is_some_and(|rate| rate <= tuning.fastest_for_stock_kbit_s)
+        }) else {
             return expires_at;
         };
         let due = self.sent.at + tuning.stock_pause;

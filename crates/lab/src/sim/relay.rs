@@ -69,5 +69,8 @@ impl RelayNode {
         while let Some(observation) = self.process.as_mut().and_then(Tap::poll_observation) {
             context.report(move |checker| checker.sighted(relay, slot, &observation));
         }
+        while let Some(event) = self.process.as_mut().and_then(Tap::poll_stock) {
+            context.report(move |checker| checker.observed.note_stock(relay, event));
+        }
     }
 }

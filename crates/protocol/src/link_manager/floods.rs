@@ -50,6 +50,13 @@ impl Tally {
     }
 }
 
+/// The bytes that have arrived in this half second and in the one before.
+#[derive(Default)]
+struct Arrivals {
+    half_second: u128,
+    bytes: [u64; 2],
+}
+
 /// What is counted afresh in each window.
 #[derive(Default)]
 struct Window {
@@ -57,6 +64,8 @@ struct Window {
     tallies: BTreeMap<OfficeId, Tally>,
     lanes: BTreeMap<(OfficeId, Slot, Option<Slot>), u64>,
     bad_tag_bytes: u64,
+    /// The most that has arrived in a second. Junk passes it only by lasting, however fast the link is.
+    peak_bytes: u64,
     /// By the relay that was asked.
     muted_lanes: BTreeMap<Slot, (BTreeSet<MuteTarget>, RateLimit)>,
 }
@@ -64,6 +73,7 @@ struct Window {
 #[derive(Default)]
 pub(super) struct Floods {
     window: Window,
+    arrivals: Arrivals,
     /// Until when, and how many times in a row.
     muted: BTreeMap<OfficeId, (Time, u32)>,
     relays: BTreeMap<Slot, LinkId>,
@@ -79,6 +89,16 @@ impl Floods {
 
     pub fn on_down(&mut self, link: LinkId) {
         self.relays.retain(|_, open| *open != link);
+    }
+
+    /// For every body, of use or not.
+    pub fn on_arrival(&mut self, now: Time, bytes: u64) {
+        let (arrivals, half_second) = (&mut self.arrivals, now.as_millis() / 500);
+        match half_second - std::mem::replace(&mut arrivals.half_second, half_second) {
+            0 => arrivals.bytes[0] += bytes,
+            1 => arrivals.bytes = [bytes, arrivals.bytes[0]],
+            _ => arrivals.bytes = [bytes, 0],
+        }
     }
 
     pub fn mute(&mut self, now: Time, links: &mut Links, office: OfficeId) {
@@ -104,7 +124,8 @@ impl Floods {
         if now < muted_until {
             return;
         }
-        let downlink = downlink_kbit_s.map_or(u64::MAX, |kbit_s| u64::from(kbit_s) * 125);
+        self.window.peak_bytes = self.window.peak_bytes.max(self.arrivals.bytes.iter().sum());
+        let downlink = downlink_kbit_s.map_or(self.window.peak_bytes, |kbit_s| u64::from(kbit_s) * 125);
         let flood = downlink.clamp(tuning.least_flood_bytes, tuning.most_flood_bytes);
         let is_lane_flooded = if junk.has_bad_tag {
             // An honest lane carries no bad tags, so in a flood of them one is enough.

@@ -33,7 +33,7 @@ impl Guards {
 impl LinkManager {
     /// Since the Unix epoch, once enough relays have told the time that jammers cannot move it.
     pub fn network_time(&self, now: Time) -> Option<Duration> {
-        self.guards.clock.read(now, self.links.tuning().clock.fresh_for, self.links.jammers())
+        self.guards.clock.read(now)
     }
 
     /// Another running copy of this office has proved itself. This one sends and gets no bodies meanwhile.
@@ -101,16 +101,17 @@ impl LinkManager {
     }
 
     pub(super) fn guard_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
-        let (Guards { clock, twins, .. }, links) = (&mut self.guards, &mut self.links);
+        let (Guards { clock, twins, floods, .. }, links) = (&mut self.guards, &mut self.links);
         let (fresh_for, jammers, served) = (links.tuning().clock.fresh_for, links.jammers(), twins.serves());
         match frame {
             Frame::Pong { clock_ms, .. } => {
-                clock_ms.iter().for_each(|ms| clock.note(now, slot, Duration::from_millis(*ms), jammers));
-                twins.on_heard(now, links, || clock.read(now, fresh_for, jammers));
+                clock_ms.iter().for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                twins.on_heard(now, links, || clock.read(now));
             }
+            Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
             Frame::Vacancy { after_ms } => twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into())),
             Frame::Twin { nonce, proof } => {
-                twins.on_heard(now, links, || clock.read(now, fresh_for, jammers));
+                twins.on_heard(now, links, || clock.read(now));
                 twins.on_twin_frame(now, links, link, *nonce, proof.as_deref());
             }
             _ => {}

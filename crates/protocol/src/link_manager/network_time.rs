@@ -2,37 +2,44 @@
 
 use crate::Time;
 use splitmesh_flow::Slot;
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+#[derive(Clone, Copy)]
 struct Reading {
-    relay: Slot,
+    /// How far the relay's clock is ahead of `Time`, in milliseconds.
+    offset: i64,
     taken_at: Time,
-    clock: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct NetworkTime {
-    /// One for each relay, oldest first.
-    readings: VecDeque<Reading>,
+    readings: BTreeMap<Slot, Reading>,
+    /// The median offset, and until when enough of its readings are fresh.
+    median: Option<(i64, Time)>,
 }
 
 impl NetworkTime {
-    pub fn note(&mut self, now: Time, relay: Slot, clock: Duration, jammers: usize) {
-        self.readings.retain(|reading| reading.relay != relay);
-        self.readings.push_back(Reading { relay, taken_at: now, clock });
-        // Twice the fewest, so that as many honest clocks may be wrong as there are jammers.
-        let spare = self.readings.len().saturating_sub(4 * jammers + 1);
-        self.readings.drain(..spare);
+    pub fn note(&mut self, now: Time, relay: Slot, clock_ms: u64, fresh_for: Time, jammers: usize) {
+        let offset = i64::try_from(clock_ms).unwrap_or(i64::MAX) - now.as_millis() as i64;
+        // A pong that waited in a queue reads early, so a relay's highest offset stands until it is getting old.
+        if self.readings.get(&relay).is_some_and(|held| held.offset >= offset && now < held.taken_at + fresh_for / 2) {
+            return;
+        }
+        self.readings.insert(relay, Reading { offset, taken_at: now });
+        self.readings.retain(|_, reading| now < reading.taken_at + fresh_for);
+        let mut readings: Vec<Reading> = self.readings.values().copied().collect();
+        let count = readings.len();
+        self.median = count.checked_sub(2 * jammers + 1).map(|spare| {
+            let until = readings.select_nth_unstable_by_key(spare, |reading| reading.taken_at).1.taken_at + fresh_for;
+            (readings.select_nth_unstable_by_key(count / 2, |reading| reading.offset).1.offset, until)
+        });
     }
 
     /// Since the Unix epoch.
-    pub fn read(&self, now: Time, fresh_for: Time, jammers: usize) -> Option<Duration> {
-        let aged = self.readings.iter().map(|reading| (reading.clock, now.saturating_sub(reading.taken_at)));
-        let mut clocks: Vec<Duration> =
-            aged.filter(|(_, age)| *age < fresh_for).map(|(clock, age)| clock + age).collect();
-        let middle = clocks.len() / 2;
-        (clocks.len() > 2 * jammers).then(|| *clocks.select_nth_unstable(middle).1)
+    pub fn read(&self, now: Time) -> Option<Duration> {
+        let (offset, _) = self.median.filter(|(_, until)| now < *until)?;
+        (now.as_millis() as u64).checked_add_signed(offset).map(Duration::from_millis)
     }
 }
 
@@ -42,10 +49,12 @@ mod tests {
     use splitmesh_flow::OperatorId;
 
     const TRUE: Duration = Duration::from_secs(1_800_000_000);
+    const MINUTE: Time = Time::from_secs(60);
     const HOUR: Time = Time::from_secs(3600);
 
     fn note(time: &mut NetworkTime, now: Time, relays: std::ops::Range<u16>, clock: Duration) {
-        relays.for_each(|index| time.note(now, Slot { operator: OperatorId(0), index }, clock, 6));
+        let slots = relays.map(|index| Slot { operator: OperatorId(0), index });
+        slots.for_each(|slot| time.note(now, slot, clock.as_millis() as u64, HOUR, 6));
     }
 
     #[test]
@@ -54,9 +63,9 @@ mod tests {
             let mut time = NetworkTime::default();
             note(&mut time, Time::ZERO, 6..12, TRUE);
             (0..100).for_each(|_| note(&mut time, Time::ZERO, 0..6, lie));
-            assert_eq!(time.read(Time::ZERO, HOUR, 6), None);
+            assert_eq!(time.read(Time::ZERO), None);
             note(&mut time, Time::ZERO, 12..13, TRUE);
-            assert_eq!(time.read(HOUR / 2, HOUR, 6), Some(TRUE + HOUR / 2));
+            assert_eq!(time.read(HOUR / 2), Some(TRUE + HOUR / 2));
         }
     }
 
@@ -64,7 +73,18 @@ mod tests {
     fn stale_readings_do_not_make_up_the_number() {
         let mut time = NetworkTime::default();
         note(&mut time, Time::ZERO, 6..30, TRUE);
+        assert_eq!(time.read(HOUR), None);
         note(&mut time, HOUR, 0..6, Duration::ZERO);
-        assert_eq!(time.read(HOUR, HOUR, 6), None);
+        assert_eq!(time.read(HOUR), None);
+    }
+
+    #[test]
+    fn pongs_that_were_queued_do_not_set_it_back_but_clocks_that_were_set_back_do_in_time() {
+        let (mut time, lag) = (NetworkTime::default(), Duration::from_secs(4));
+        note(&mut time, Time::ZERO, 0..30, TRUE);
+        note(&mut time, MINUTE, 0..30, TRUE + MINUTE - lag);
+        assert_eq!(time.read(MINUTE), Some(TRUE + MINUTE));
+        note(&mut time, HOUR / 2, 0..30, TRUE + HOUR / 2 - lag);
+        assert_eq!(time.read(HOUR / 2), Some(TRUE + HOUR / 2 - lag));
     }
 }

@@ -232,7 +232,7 @@ impl Default for FloodTuning {
     fn default() -> Self {
         Self {
             window: Time::from_secs(20),
-            least_flood_bytes: 128 << 10,
+            least_flood_bytes: 32 << 10,
             most_flood_bytes: 1 << 20,
             lane_fraction: 4,
             forged_names: 8,

@@ -3,7 +3,7 @@
 //! Any relay on a lane can invent or replay a frame in any office's name. So a frame counts only against its own
 //! lane, and an office is muted everywhere only for what no set of jammers can have sent.
 
-use crate::links::{Links, RateLimit, backoff};
+use crate::links::{Links, RateLimit};
 use crate::wire::{Frame, MuteTarget};
 use crate::{LinkId, OfficeName, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
@@ -106,7 +106,7 @@ impl Floods {
         self.muted.retain(|_, (until, _)| now < *until + tuning.longest_mute);
         let (until, times) = self.muted.entry(office).or_default();
         if now >= *until {
-            let length = backoff(tuning.first_mute, *times, tuning.longest_mute);
+            let length = (tuning.first_mute * tuning.mute_growth.pow((*times).min(4))).min(tuning.longest_mute);
             (*until, *times) = (now + length, *times + 1);
             let frame = mute_frame(MuteTarget::Office(office), length);
             self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));

@@ -217,8 +217,10 @@ pub struct FloodTuning {
     /// Counted at once.
     pub most_sources: usize,
     pub most_lanes: usize,
-    /// An office's first mute is short, since stale mail after a restart can look like a flood. It doubles each time.
+    /// An office's first mute is short, since stale mail after a restart can look like a flood, but outlasts the
+    /// queue that a flood has built. Each next one is far longer, since every gap lets that queue build again.
     pub first_mute: Time,
+    pub mute_growth: u32,
     pub longest_mute: Time,
     /// Mutes of lanes that an office asks of one relay.
     pub lane_mutes: Rate,
@@ -238,7 +240,8 @@ impl Default for FloodTuning {
             forged_names: 8,
             most_sources: 32,
             most_lanes: 4096,
-            first_mute: Time::from_secs(2),
+            first_mute: Time::from_secs(8),
+            mute_growth: 8,
             longest_mute: Time::from_secs(600),
             lane_mutes: Rate { burst: 16, interval: Time::from_secs(1) },
             mutes_an_office: 256,

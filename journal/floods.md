@@ -29,14 +29,20 @@ bytes by relay and discounting the six largest holds for both kinds, so one tall
 Counting by lane and forgetting when the table was full had a hole too. A source that sends tiny frames over 4,096 two-relay lanes empties the
 table before it reaches a flood. The tally is by relay, which the roster bounds.
 
-The first mute lasts only 2 s, because a recipient that has just restarted gets megabytes of honest but stale shares.
+The first mute is short, because a recipient that has just restarted gets honest but stale shares. The table was measured with 2 s, doubling. On
+400 kbit/s the simulator then showed a flood still arriving after 25 s: each mute ended before its queue had drained, and each gap built it again. It is now 8 s,
+and eight times longer each time. No honest office was muted in 750 of the explorer's seeds without a thief.
+
+With the downlink's rate unknown, a flood was 1 MiB in 20 s, which 400 kbit/s cannot deliver, so such a link was never protected. The measure is now the
+busiest second that the link has shown. A burst cannot pass that, and anything that fills the link for longer does.
 
 Passing a mute back to the lane's first relay would spare the relays' own links. It was left out: the last relay could then silence any sender at any
 first relay, and relays' links are not the thin ones.
 
 ## What remains
 
-- A source that keeps to six first relays is muted lane by lane. With good tags, each lane lets 256 KiB through in 20 s.
+- A source that keeps to six first relays is muted lane by lane. With good tags, each lane lets a quarter of a flood through in 20 s.
+- Junk is seen only when it arrives. Behind a first window of honest mail on 400 kbit/s that takes 8 s, and the queue that it has built by then must still drain.
 - A jammer can ignore a mute on its own link. Closing the link gains little, since it is dialled again within seconds, and the jammer knows the office's address.
 
 ## Blame

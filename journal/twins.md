@@ -69,4 +69,4 @@ another. A question is now returned only when it came without a proof.
 
 ## What remains
 
-A copy that served before it yielded may hold mail, and peers may have taken up with it. `was_displaced` tells the office's core so.
+A copy that served before it yielded may hold mail, and peers may have taken up with it. The original needs no restart, since a living incarnation retakes its place in the order.

@@ -7,7 +7,7 @@ use crate::links::{Links, RateLimit};
 use crate::wire::{Frame, MuteTarget};
 use crate::{LinkId, OfficeName, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, PublicKey};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A frame that this office had no use for.
@@ -70,19 +70,26 @@ struct Window {
     muted_lanes: BTreeMap<Slot, (BTreeSet<MuteTarget>, RateLimit)>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Muted {
+    until: Time,
+    /// In a row.
+    times: u32,
+    key: Option<PublicKey>,
+}
+
 #[derive(Default)]
 pub(super) struct Floods {
     window: Window,
     arrivals: Arrivals,
-    /// Until when, and how many times in a row.
-    muted: BTreeMap<OfficeId, (Time, u32)>,
+    muted: BTreeMap<OfficeId, Muted>,
     relays: BTreeMap<Slot, LinkId>,
 }
 
 impl Floods {
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
         self.relays.insert(slot, link);
-        for (&office, (until, _)) in self.muted.iter().filter(|(_, (until, _))| now < *until) {
+        for (&office, Muted { until, .. }) in self.muted.iter().filter(|(_, muted)| now < muted.until) {
             links.send_upkeep(link, &mute_frame(MuteTarget::Office(office), *until - now));
         }
     }
@@ -101,13 +108,25 @@ impl Floods {
         }
     }
 
-    pub fn mute(&mut self, now: Time, links: &mut Links, office: OfficeId) {
+    /// A stolen office's successor has its number, and has done nothing.
+    pub fn pardon_successors(&mut self, links: &mut Links) {
+        self.muted.retain(|&office, muted| {
+            let is_same = muted.key == key_of(links, office);
+            if !is_same {
+                let frame = mute_frame(MuteTarget::Office(office), Time::ZERO);
+                self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
+            }
+            is_same
+        });
+    }
+
+    fn mute(&mut self, now: Time, links: &mut Links, office: OfficeId) {
         let tuning = &links.tuning().floods;
-        self.muted.retain(|_, (until, _)| now < *until + tuning.longest_mute);
-        let (until, times) = self.muted.entry(office).or_default();
+        self.muted.retain(|_, muted| now < muted.until + tuning.longest_mute);
+        let Muted { until, times, key } = self.muted.entry(office).or_default();
         if now >= *until {
             let length = (tuning.first_mute * tuning.mute_growth.pow((*times).min(4))).min(tuning.longest_mute);
-            (*until, *times) = (now + length, *times + 1);
+            (*until, *times, *key) = (now + length, *times + 1, key_of(links, office));
             let frame = mute_frame(MuteTarget::Office(office), length);
             self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
             links.warn_sparingly(now, Warning::Muted(OfficeName::of(links.roster(), office), length.as_secs() as u16));
@@ -119,7 +138,7 @@ impl Floods {
         if now >= self.window.ends_at {
             self.window = Window { ends_at: now + tuning.window, ..Window::default() };
         }
-        let (muted_until, times) = self.muted.get(&junk.from).copied().unwrap_or_default();
+        let Muted { until: muted_until, times, .. } = self.muted.get(&junk.from).copied().unwrap_or_default();
         // It was on its way before the mute, or its relay is a jammer.
         if now < muted_until {
             return;
@@ -183,6 +202,10 @@ impl Window {
         }
         self.tallies.entry(source).or_default()
     }
+}
+
+fn key_of(links: &Links, office: OfficeId) -> Option<PublicKey> {
+    links.roster().office(office).map(|office| office.key)
 }
 
 fn mute_frame(target: MuteTarget, length: Time) -> Frame<'static> {

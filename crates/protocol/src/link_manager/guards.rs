@@ -41,17 +41,6 @@ impl LinkManager {
         self.guards.twins.is_standing_down()
     }
 
-    /// Whether it has ever stood down after it had served. Peers may since have taken up with its twin.
-    pub fn was_displaced(&self) -> bool {
-        self.guards.twins.was_displaced()
-    }
-
-    /// Has all this office's relays drop what `office` sends it, for longer each time. A jammer can replay an honest
-    /// office's frames, so call it only for frames that cannot be replays.
-    pub fn mute(&mut self, now: Time, office: OfficeId) {
-        self.guards.floods.mute(now, &mut self.links, office);
-    }
-
     pub fn note_good_tag(&mut self, now: Time, from: OfficeId) {
         self.guards.blame.note_good_tag(now, self.links.roster(), from, self.links.tuning().floods.key_change_time);
     }
@@ -105,7 +94,9 @@ impl LinkManager {
         let (fresh_for, jammers, served) = (links.tuning().clock.fresh_for, links.jammers(), twins.serves());
         match frame {
             Frame::Pong { clock_ms, .. } => {
-                clock_ms.iter().for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                let ping = self.slots.get(&slot).and_then(|entry| entry.ping);
+                let is_prompt = ping.is_some_and(|ping| now < ping.sent_at + links.tuning().clock.longest_round_trip);
+                clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
                 twins.on_heard(now, links, || clock.read(now));
             }
             Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
@@ -121,6 +112,7 @@ impl LinkManager {
 
     /// Returns when to be called again.
     pub(super) fn advance_guards(&mut self, now: Time) -> Time {
+        self.guards.floods.pardon_successors(&mut self.links);
         let served = self.serves();
         let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng, self.standing.is_usable());
         if !served && self.is_usable() {

@@ -33,7 +33,6 @@ pub(super) struct Twins {
     role: Role,
     /// It has stood down, and not served since.
     has_yielded: bool,
-    was_displaced: bool,
     relays: BTreeMap<LinkId, (Slot, RateLimit)>,
     /// With when each was drawn, oldest first.
     nonces: VecDeque<(u64, Time)>,
@@ -50,7 +49,6 @@ impl Twins {
             incarnation: secret_number(identity, seed, Time::MAX),
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
-            was_displaced: false,
             relays: BTreeMap::new(),
             nonces: VecDeque::new(),
             heard_at: Time::ZERO,
@@ -64,10 +62,6 @@ impl Twins {
 
     pub fn is_standing_down(&self) -> bool {
         self.has_yielded
-    }
-
-    pub fn was_displaced(&self) -> bool {
-        self.was_displaced
     }
 
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
@@ -188,7 +182,6 @@ impl Twins {
         let has_served = self.serves();
         self.role = Role::StandingDown { until: alive_until, ask_at };
         if has_served {
-            self.was_displaced = true;
             links.drop_queued();
             self.greet_all(now, links);
         }

@@ -32,8 +32,8 @@ impl Links {
             Ration::CardSignedBy(_) => tuning.cards_signed,
             Ration::EpochClaimedBy(_) => tuning.epoch_claims,
             Ration::RelaySignedBy(operator) => {
-                let slots = self.roster.charter().operator(operator).map_or(1, |operator| operator.slots.max(1));
-                let burst = tuning.updates_a_slot * u32::from(slots);
+                let slots = self.roster.charter().operator(operator).map_or(0, |operator| operator.slots);
+                let burst = tuning.updates_a_slot * u32::from(slots.max(tuning.fewest_slots));
                 Rate { burst, interval: tuning.operator_period / burst }
             }
         }

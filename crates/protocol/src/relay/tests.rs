@@ -39,7 +39,7 @@ fn an_operator_that_signs_a_slot_5000_times_is_rationed_and_holds_up_no_other_si
     let bearers = [1, 2, 3].map(|bearer| connect(&mut relay, &network.relays[bearer]));
     let updates: Vec<Update> = (1..=5000).map(|mbit_s| sign_slot_again(&mut network, 2, mbit_s)).collect();
     let offers = updates.iter().zip(bearers.iter().cycle());
-    assert_eq!(offers.filter(|(update, link)| offer(&mut relay, SECOND, **link, update)).count(), 20);
+    assert_eq!(offers.filter(|(update, link)| offer(&mut relay, SECOND, **link, update)).count(), 40);
 
     assert!(offer(&mut relay, SECOND, bearers[0], &sign_slot_again(&mut network, 3, 1)));
     assert!(offer(&mut relay, SECOND, bearers[0], &network.revoke(OFFICE).unwrap()));

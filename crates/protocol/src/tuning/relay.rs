@@ -132,8 +132,9 @@ pub struct GossipTuning {
     /// Claims of an epoch by one office. Its mail may wait for them, so they never queue behind its cards.
     pub epoch_claims: Rate,
     /// An operator may sign this many updates for each of its slots at once, and as many again in `operator_period`.
-    /// Two allow for a change of its key while its relays are replaced.
+    /// Two allow for a change of its key while its relays are replaced. A small operator counts as having more slots.
     pub updates_a_slot: u32,
+    pub fewest_slots: u16,
     pub operator_period: Time,
     /// Updates from one member that fail their check, since each costs a signature's verification.
     pub invalid_updates: Rate,
@@ -149,6 +150,7 @@ impl Default for GossipTuning {
             cards_signed: Rate { burst: 1, interval: Time::from_secs(10) },
             epoch_claims: Rate { burst: 4, interval: Time::from_secs(10) },
             updates_a_slot: 2,
+            fewest_slots: 20,
             operator_period: Time::from_secs(600),
             invalid_updates: Rate { burst: 64, interval: Time::from_secs(1) },
         }
@@ -160,11 +162,13 @@ impl Default for GossipTuning {
 pub struct ClockTuning {
     /// How long a relay's reading counts. An ordinary crystal drifts by under a second in this time.
     pub fresh_for: Time,
+    /// A slower pong is not read. Network time is behind by less than this.
+    pub longest_round_trip: Time,
 }
 
 impl Default for ClockTuning {
     fn default() -> Self {
-        Self { fresh_for: Time::from_secs(3600) }
+        Self { fresh_for: Time::from_secs(3600), longest_round_trip: Time::from_secs(2) }
     }
 }
 

@@ -63,7 +63,7 @@ fn a_copy_stands_down_without_taking_a_frame_and_both_say_why() {
         mesh.run_for(SECOND);
         let [original, copy] = [original, copy].map(|process| &mesh.processes[process]);
         assert_eq!((original.got.len(), copy.got.len()), (800 * RELAYS, 0));
-        assert!(copy.links.is_standing_down() && !copy.links.was_displaced() && original.links.is_settled());
+        assert!(copy.links.is_standing_down() && original.links.is_settled());
         assert_eq!(original.warnings, [Warning::TwinStarted]);
         assert_eq!(copy.warnings, [Warning::StandingDown]);
     }
@@ -154,7 +154,6 @@ fn an_original_that_was_cut_off_wins_its_place_back_unless_it_was_away_for_long(
         assert!(mesh.time_until(stands_down(loser)) < SECOND * 2);
         mesh.run_for(SECOND * 30);
         assert_eq!(frames_reaching(&mut mesh, friend, [winner, loser]), [RELAYS, 0]);
-        assert!(mesh.processes[loser].links.was_displaced() && !mesh.processes[winner].links.was_displaced());
     }
 }
 
@@ -190,15 +189,29 @@ fn a_stolen_office_gets_little_of_its_flood_through_by_any_lanes() {
 }
 
 #[test]
-fn a_mute_covers_links_that_come_later_and_ends() {
-    let mut mesh = Mesh::new();
-    let (friend, office) = (mesh.start_and_settle(FRIEND), mesh.start(OFFICE));
-    mesh.time_until(|mesh| mesh.processes[office].links.serves());
-    assert!(mesh.processes[office].links.ends().len() < RELAYS);
-    mesh.processes[office].links.mute(mesh.now, FRIEND);
-    assert_eq!(frames_reaching(&mut mesh, friend, [office]), [0]);
-    assert_eq!(frames_reaching(&mut mesh, friend, [office]), [RELAYS]);
-    assert!(mesh.processes[office].warnings[0].to_string().starts_with("office-1 floods"));
+fn a_mute_covers_links_that_come_later_and_ends_in_time_or_with_a_new_key() {
+    for is_succeeded in [false, true] {
+        let mut mesh = Mesh::new();
+        let (friend, office) = (mesh.start_and_settle(FRIEND), mesh.start(OFFICE));
+        mesh.time_until(|mesh| mesh.processes[office].links.serves());
+        assert!(mesh.processes[office].links.ends().len() < RELAYS);
+        for first in (0..RELAYS).map(|relay| mesh.slot(relay)).collect::<Vec<_>>() {
+            mesh.processes[office].links.note_useless(mesh.now, FRIEND, Lane { first, second: None }, 7_000);
+        }
+        assert_eq!(frames_reaching(&mut mesh, friend, [office]), [0]);
+        assert!(mesh.processes[office].warnings[0].to_string().starts_with("office-1 floods"));
+        let friend = if is_succeeded {
+            let (identity, succession) = mesh.network.succeed(FRIEND).unwrap();
+            mesh.network.offices[1] = identity;
+            mesh.relays.iter_mut().for_each(|relay| _ = relay.submit_update(mesh.now, &succession));
+            mesh.processes[office].links.submit_update(mesh.now, &succession).unwrap();
+            mesh.start_and_settle(FRIEND)
+        } else {
+            mesh.run_for(SECOND * 6);
+            friend
+        };
+        assert_eq!(frames_reaching(&mut mesh, friend, [office]), [RELAYS]);
+    }
 }
 
 #[test]

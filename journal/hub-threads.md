@@ -35,7 +35,7 @@ wrong guess was that the kernel was the whole obstacle. `218e5c1` gave a message
 | each of four threads of links | | 23 to 29% |
 | peak memory of headquarters, MB | 388, 385, 376 | 414, 375, 210 |
 
-With 300 offices the machine had room, and `6108e1d` gave a p99 of 462, 439 and 501 ms ([the manual](../docs/performance.md#against-earlier-versions)). The
+With 300 offices the machine had room, and `6108e1d` gave a p99 of 462, 439 and 501 ms ([the manual](figures-0.2.md#against-earlier-versions)). The
 threads are not free: one pair's CPU a message rose from about 7.8 to 9.0 ms at 556 a second, probably for their wake-ups.
 
 The lab's shaper had to follow: its threads share one uplink and one downlink. An arrival takes its place on the downlink when it comes,

@@ -129,7 +129,7 @@ The first four were taken up later, in [the outage](outage.md) and [recovery](re
 - Repeated power cuts leave some messages waiting for over 2 minutes (runs 5 and 26). In run 5 the worst were to
   headquarters. We did not find the cause.
 - The hour ran before the changes above. In it field offices grew from 17.7 to 26.3 MB, country offices from 20.0 to 54.3, and headquarters'
-  disk by 1.9 MB a minute. [A later hour](../docs/performance.md#one-hour) ran on one machine.
+  disk by 1.9 MB a minute. [A later hour](figures-0.2.md#one-hour) ran on one machine.
 
 [recovery.md](recovery.md) takes up most of these. Run 32 is the test of it: six power cuts gave a p99 of 13 s, where run 26 gave 109 s. Its
 machines were larger and its network ten times the size, so the two do not compare exactly.

@@ -97,6 +97,7 @@ impl Session {
         let Some(window) = self.windows.iter_mut().find(|window| window.newest.incarnation == serial.incarnation)
         else {
             self.windows.truncate(REMEMBERED - 1);
+            self.windows.reserve_exact(1);
             self.windows.push_front(ReplayWindow { newest: serial, recent: 1 });
             return true;
         };

@@ -56,5 +56,5 @@ fn unknown_fields_and_kinds_are_skipped_and_the_message_is_delivered() {
 
     assert_eq!(world.victim.inbox.iter().map(|(_, content)| content).collect::<Vec<_>>(), [&content(0, 100)]);
     let status = world.victim.office.status(world.now);
-    assert_eq!((status.counters.dropped_frames, status.links_up), (0, 120));
+    assert_eq!((status.counters.dropped_frames, status.links_up), (1, 120), "only the unknown body is dropped");
 }

@@ -148,14 +148,14 @@ fn a_sender_that_claims_few_links_gets_no_more_than_the_budget() {
 fn a_sender_with_credit_and_a_heap_of_other_shares_leaves_room_for_a_large_message() {
     let mut world = field_office();
     offer_living(&mut world, u32::MAX);
-    let shape = Shape::new(2000, 1000, 1000, 8 << 20).unwrap();
-    let mut places = (0..).flat_map(|seq| (0..1900).map(move |index| (seq, index)));
+    let shape = Shape::new(500, 250, 250, 4 << 20).unwrap();
+    let mut places = (0..).flat_map(|seq| (0..490).map(move |index| (seq, index)));
     let mut trickle = |world: &mut World| {
         let (seq, index) = places.next().unwrap();
         world.inject(&world.thief.noise(&manifest(LIVING, seq, shape), index, 0));
     };
-    (0..3 * 1900).for_each(|_| trickle(&mut world));
-    assert!(world.victim.office.status(world.now).memory_bytes > 0);
+    (0..4 * 490).for_each(|_| trickle(&mut world));
+    assert!(world.victim.office.status(world.now).memory_bytes > 8 << 20);
     world.send(FRIEND, VICTIM, 5 << 20);
     for _ in 0..20 {
         trickle(&mut world);

@@ -157,7 +157,7 @@ impl Cursors {
             let owed = offered.owed.first_from(next).filter(|position| *position < offered.end);
             let position = owed.unwrap_or(offered.end.max(next));
             is_past_latest |= latest == Some(key.1);
-            if is_new && (position > 0 || owed.is_some()) {
+            if is_new && (position > 0 || owed.is_some() || offered.ended.is_none()) {
                 self.make_room(cx, key, whole_offer, living)?;
             }
             if position > next {

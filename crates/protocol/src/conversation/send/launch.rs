@@ -111,7 +111,9 @@ impl Sender {
                 load_bytes
             };
             let reserved = if is_needed { bytes.max(queue.launch_bytes) } else { bytes };
-            if (is_needed || bytes <= cx.room.to_read_ahead) && self.take_memory(cx, priority, reserved).is_some() {
+            if (is_needed || bytes <= cx.room.to_read_ahead && !queue.was_unloaded)
+                && self.take_memory(cx, priority, reserved).is_some()
+            {
                 let queue = &mut self.outbox.queues_mut()[at];
                 queue.reserved = reserved;
                 queue.load(cx, bytes);

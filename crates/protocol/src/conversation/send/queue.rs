@@ -32,6 +32,8 @@ pub(super) struct Queue {
     /// The memory that its next launch lacked. It is taken before the next load, and is `reserved` until that launch.
     pub launch_bytes: usize,
     pub reserved: usize,
+    /// It has had to give messages back since its last launch, so reading ahead would only repeat that.
+    pub was_unloaded: bool,
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
@@ -74,6 +76,7 @@ impl Queue {
             next_len: 0,
             launch_bytes: 0,
             reserved: 0,
+            was_unloaded: false,
             audit_from: 0,
             doubt_below: 0,
             delivered_below,
@@ -187,7 +190,7 @@ impl Queue {
 
     pub fn take_ready(&mut self, count: usize) -> Vec<Message> {
         let messages: Vec<Message> = self.ready.drain(..count).collect();
-        (self.launch_bytes, self.reserved) = (0, 0);
+        (self.launch_bytes, self.reserved, self.was_unloaded) = (0, 0, false);
         self.ready_bytes -= messages.iter().map(memory_for).sum::<usize>();
         messages
     }
@@ -200,7 +203,7 @@ impl Queue {
             self.next_len = memory_for(&message);
             self.ready_bytes -= self.next_len;
             self.unloaded.insert(message.position..message.position + 1);
-            self.loading = None;
+            (self.loading, self.was_unloaded) = (None, true);
         }
     }
 
@@ -420,5 +423,9 @@ impl Queue {
 
     pub fn trim(&mut self) {
         self.ready.shrink_to_fit();
+        let StoredQueue { unsettled, offered, delivered, .. } = &mut self.rows;
+        let sets = [unsettled, offered, delivered, &mut self.unresolved, &mut self.unloaded, &mut self.damaged];
+        // An emptied B-tree keeps its root.
+        sets.into_iter().filter(|set| set.is_empty()).for_each(|set| *set = Ranges::default());
     }
 }

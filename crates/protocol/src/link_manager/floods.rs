@@ -3,11 +3,11 @@
 //! Any relay on a lane can invent or replay a frame in any office's name. So a frame counts only against its own
 //! lane, and an office is muted everywhere only for what no set of jammers can have sent.
 
-use crate::links::{Links, RateLimit, backoff};
+use crate::links::{Links, RateLimit};
 use crate::wire::{Frame, MuteTarget};
 use crate::{LinkId, OfficeName, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{OfficeId, PublicKey};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A frame that this office had no use for.
@@ -50,6 +50,13 @@ impl Tally {
     }
 }
 
+/// The bytes that have arrived in this half second and in the one before.
+#[derive(Default)]
+struct Arrivals {
+    half_second: u128,
+    bytes: [u64; 2],
+}
+
 /// What is counted afresh in each window.
 #[derive(Default)]
 struct Window {
@@ -57,22 +64,32 @@ struct Window {
     tallies: BTreeMap<OfficeId, Tally>,
     lanes: BTreeMap<(OfficeId, Slot, Option<Slot>), u64>,
     bad_tag_bytes: u64,
+    /// The most that has arrived in a second. Junk passes it only by lasting, however fast the link is.
+    peak_bytes: u64,
     /// By the relay that was asked.
     muted_lanes: BTreeMap<Slot, (BTreeSet<MuteTarget>, RateLimit)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Muted {
+    until: Time,
+    /// In a row.
+    times: u32,
+    key: Option<PublicKey>,
 }
 
 #[derive(Default)]
 pub(super) struct Floods {
     window: Window,
-    /// Until when, and how many times in a row.
-    muted: BTreeMap<OfficeId, (Time, u32)>,
+    arrivals: Arrivals,
+    muted: BTreeMap<OfficeId, Muted>,
     relays: BTreeMap<Slot, LinkId>,
 }
 
 impl Floods {
     pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
         self.relays.insert(slot, link);
-        for (&office, (until, _)) in self.muted.iter().filter(|(_, (until, _))| now < *until) {
+        for (&office, Muted { until, .. }) in self.muted.iter().filter(|(_, muted)| now < muted.until) {
             links.send_upkeep(link, &mute_frame(MuteTarget::Office(office), *until - now));
         }
     }
@@ -81,13 +98,35 @@ impl Floods {
         self.relays.retain(|_, open| *open != link);
     }
 
-    pub fn mute(&mut self, now: Time, links: &mut Links, office: OfficeId) {
+    /// For every body, of use or not.
+    pub fn on_arrival(&mut self, now: Time, bytes: u64) {
+        let (arrivals, half_second) = (&mut self.arrivals, now.as_millis() / 500);
+        match half_second - std::mem::replace(&mut arrivals.half_second, half_second) {
+            0 => arrivals.bytes[0] += bytes,
+            1 => arrivals.bytes = [bytes, arrivals.bytes[0]],
+            _ => arrivals.bytes = [bytes, 0],
+        }
+    }
+
+    /// A stolen office's successor has its number, and has done nothing.
+    pub fn pardon_successors(&mut self, links: &mut Links) {
+        self.muted.retain(|&office, muted| {
+            let is_same = muted.key == key_of(links, office);
+            if !is_same {
+                let frame = mute_frame(MuteTarget::Office(office), Time::ZERO);
+                self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
+            }
+            is_same
+        });
+    }
+
+    fn mute(&mut self, now: Time, links: &mut Links, office: OfficeId) {
         let tuning = &links.tuning().floods;
-        self.muted.retain(|_, (until, _)| now < *until + tuning.longest_mute);
-        let (until, times) = self.muted.entry(office).or_default();
+        self.muted.retain(|_, muted| now < muted.until + tuning.longest_mute);
+        let Muted { until, times, key } = self.muted.entry(office).or_default();
         if now >= *until {
-            let length = backoff(tuning.first_mute, *times, tuning.longest_mute);
-            (*until, *times) = (now + length, *times + 1);
+            let length = (tuning.first_mute * tuning.mute_growth.pow((*times).min(4))).min(tuning.longest_mute);
+            (*until, *times, *key) = (now + length, *times + 1, key_of(links, office));
             let frame = mute_frame(MuteTarget::Office(office), length);
             self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
             links.warn_sparingly(now, Warning::Muted(OfficeName::of(links.roster(), office), length.as_secs() as u16));
@@ -99,12 +138,13 @@ impl Floods {
         if now >= self.window.ends_at {
             self.window = Window { ends_at: now + tuning.window, ..Window::default() };
         }
-        let (muted_until, times) = self.muted.get(&junk.from).copied().unwrap_or_default();
+        let Muted { until: muted_until, times, .. } = self.muted.get(&junk.from).copied().unwrap_or_default();
         // It was on its way before the mute, or its relay is a jammer.
         if now < muted_until {
             return;
         }
-        let downlink = downlink_kbit_s.map_or(u64::MAX, |kbit_s| u64::from(kbit_s) * 125);
+        self.window.peak_bytes = self.window.peak_bytes.max(self.arrivals.bytes.iter().sum());
+        let downlink = downlink_kbit_s.map_or(self.window.peak_bytes, |kbit_s| u64::from(kbit_s) * 125);
         let flood = downlink.clamp(tuning.least_flood_bytes, tuning.most_flood_bytes);
         let is_lane_flooded = if junk.has_bad_tag {
             // An honest lane carries no bad tags, so in a flood of them one is enough.
@@ -162,6 +202,10 @@ impl Window {
         }
         self.tallies.entry(source).or_default()
     }
+}
+
+fn key_of(links: &Links, office: OfficeId) -> Option<PublicKey> {
+    links.roster().office(office).map(|office| office.key)
 }
 
 fn mute_frame(target: MuteTarget, length: Time) -> Frame<'static> {

@@ -33,23 +33,12 @@ impl Guards {
 impl LinkManager {
     /// Since the Unix epoch, once enough relays have told the time that jammers cannot move it.
     pub fn network_time(&self, now: Time) -> Option<Duration> {
-        self.guards.clock.read(now, self.links.tuning().clock.fresh_for, self.links.jammers())
+        self.guards.clock.read(now)
     }
 
     /// Another running copy of this office has proved itself. This one sends and gets no bodies meanwhile.
     pub fn is_standing_down(&self) -> bool {
         self.guards.twins.is_standing_down()
-    }
-
-    /// Whether it has ever stood down after it had served. Peers may since have taken up with its twin.
-    pub fn was_displaced(&self) -> bool {
-        self.guards.twins.was_displaced()
-    }
-
-    /// Has all this office's relays drop what `office` sends it, for longer each time. A jammer can replay an honest
-    /// office's frames, so call it only for frames that cannot be replays.
-    pub fn mute(&mut self, now: Time, office: OfficeId) {
-        self.guards.floods.mute(now, &mut self.links, office);
     }
 
     pub fn note_good_tag(&mut self, now: Time, from: OfficeId) {
@@ -101,16 +90,19 @@ impl LinkManager {
     }
 
     pub(super) fn guard_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
-        let (Guards { clock, twins, .. }, links) = (&mut self.guards, &mut self.links);
+        let (Guards { clock, twins, floods, .. }, links) = (&mut self.guards, &mut self.links);
         let (fresh_for, jammers, served) = (links.tuning().clock.fresh_for, links.jammers(), twins.serves());
         match frame {
             Frame::Pong { clock_ms, .. } => {
-                clock_ms.iter().for_each(|ms| clock.note(now, slot, Duration::from_millis(*ms), jammers));
-                twins.on_heard(now, links, || clock.read(now, fresh_for, jammers));
+                let ping = self.slots.get(&slot).and_then(|entry| entry.ping);
+                let is_prompt = ping.is_some_and(|ping| now < ping.sent_at + links.tuning().clock.longest_round_trip);
+                clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                twins.on_heard(now, links, || clock.read(now));
             }
+            Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
             Frame::Vacancy { after_ms } => twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into())),
             Frame::Twin { nonce, proof } => {
-                twins.on_heard(now, links, || clock.read(now, fresh_for, jammers));
+                twins.on_heard(now, links, || clock.read(now));
                 twins.on_twin_frame(now, links, link, *nonce, proof.as_deref());
             }
             _ => {}
@@ -120,6 +112,7 @@ impl LinkManager {
 
     /// Returns when to be called again.
     pub(super) fn advance_guards(&mut self, now: Time) -> Time {
+        self.guards.floods.pardon_successors(&mut self.links);
         let served = self.serves();
         let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng, self.standing.is_usable());
         if !served && self.is_usable() {

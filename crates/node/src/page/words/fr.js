@@ -87,6 +87,8 @@ export default {
   stillArriving: "Une partie de ce message n’est pas encore arrivée.",
   save: "Enregistrer",
   saveText: "Enregistrer le texte dans un fichier",
+  noRoomToSave: "Le navigateur ou le disque manque de place.",
+  wasSaved: (name) => `${name} a été enregistré.`,
   unnamedFile: "fichier",
   fetching: (name) => `Récupération de ${name}…`,
   notFetched: (name) => `${name} n’a pas été enregistré.`,
@@ -175,6 +177,19 @@ export default {
     stranded: "Trop de relais prévus pour lui ont disparu. Un nouveau message en emprunterait d’autres.",
     policy_tightened: "Les règles du réseau se sont durcies après son départ. Un nouveau message les respecterait.",
     superseded: "L’autre bureau l’a écarté, en général parce que cet ordinateur est revenu à une copie plus ancienne.",
+  },
+
+  fleet: "Bureaux",
+  fleetSummary: (n, all) => `Bureaux où tout va bien : ${n} sur ${all}`,
+  fleetColumns: ["Bureau", "État", "Dernier rapport", "Non remis", "Dans sa boîte", "Disque libre", "Version"],
+  conditions: {
+    diskFull: "Disque plein",
+    diskFailing: "Disque défaillant",
+    noPlan: "Trop peu de relais",
+    silent: "Silencieux",
+    never: "Aucun rapport",
+    well: "Tout va bien",
+    revoked: "Clé retirée",
   },
 
   secrecy: "Comment il reste secret",

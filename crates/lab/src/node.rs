@@ -32,6 +32,8 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let rig = Rig::open(&args.rig)?;
     let (spec, panel) = (rig.spec()?, rig.panel());
+    // Only a build for the tests has bugs to plant.
+    std::env::var("SPLITMESH_LAB_PLANT").into_iter().for_each(splitmesh_planted::plant_in_process);
     skew::follow(panel.clone());
     logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());

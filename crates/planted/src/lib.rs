@@ -34,8 +34,20 @@ pub fn plant(bug: Option<Bug>) {
 }
 
 #[cfg(feature = "armed")]
+static IN_PROCESS: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+
+/// Plants the bug of this name on every thread, for good.
+#[cfg(feature = "armed")]
+pub fn plant_in_process(name: String) {
+    IN_PROCESS.get_or_init(|| name);
+}
+
+#[cfg(not(feature = "armed"))]
+pub fn plant_in_process(_: String) {}
+
+#[cfg(feature = "armed")]
 pub fn is_planted(bug: Bug) -> bool {
-    PLANTED.get() == Some(bug)
+    PLANTED.get() == Some(bug) || IN_PROCESS.get().is_some_and(|name| *name == format!("{bug:?}"))
 }
 
 #[cfg(not(feature = "armed"))]

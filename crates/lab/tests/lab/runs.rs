@@ -5,7 +5,7 @@ use splitmesh_lab::workload::{Action, Claims, Fault, Jam, Message, Node, Priorit
 use std::collections::BTreeSet;
 
 const HQ: usize = 0;
-const COUNTRY: usize = 1;
+pub const COUNTRY: usize = 1;
 
 /// Headquarters and one country office, writing to each other by turns, `gap_ms` apart.
 fn two_offices(messages: u32, gap_ms: f64) -> Workload {
@@ -110,19 +110,19 @@ fn urgent_mail_passes_a_backlog_which_travels_in_trains_and_no_relay_reads_a_cha
     assert!(bench.report()["uplink_bytes_per_message_byte"].as_f64().unwrap() < 3.0, "alone, each costs over 4");
 }
 
+/// Large and small messages by turns, with time between for stock to go ahead.
+pub fn regular_mail() -> Workload {
+    let mut workload = two_offices(10, 1_200.0);
+    workload.offices[HQ].up_mbit_s = 40.0;
+    for (message, bytes) in workload.traffic.iter_mut().zip([600_000, 4_096].into_iter().cycle()) {
+        (message.from, message.to, message.bytes) = (HQ, COUNTRY, bytes);
+    }
+    workload
+}
+
 #[test]
 fn stock_is_spent_past_six_jammers_and_the_taps_account_for_every_share() {
-    let mut workload = two_offices(0, 0.0);
-    workload.faults = shipped("small-mission").faults;
-    workload.offices[HQ].up_mbit_s = 40.0;
-    let message = |i: u32| Message {
-        at_ms: f64::from(i) * 1_200.0,
-        from: HQ,
-        to: COUNTRY,
-        bytes: [600_000, 4_096][i as usize % 2],
-        ..Message::default()
-    };
-    workload.traffic = (0..10).map(message).collect();
+    let workload = Workload { faults: shipped("small-mission").faults, ..regular_mail() };
     let bench = Bench::new(&workload);
     let record = bench.run("");
     bench.assert_all_read();

@@ -132,8 +132,9 @@ pub struct GossipTuning {
     /// Claims of an epoch by one office. Its mail may wait for them, so they never queue behind its cards.
     pub epoch_claims: Rate,
     /// An operator may sign this many updates for each of its slots at once, and as many again in `operator_period`.
-    /// Two allow for a change of its key while its relays are replaced.
+    /// Two allow for a change of its key while its relays are replaced. A small operator counts as having more slots.
     pub updates_a_slot: u32,
+    pub fewest_slots: u16,
     pub operator_period: Time,
     /// Updates from one member that fail their check, since each costs a signature's verification.
     pub invalid_updates: Rate,
@@ -149,6 +150,7 @@ impl Default for GossipTuning {
             cards_signed: Rate { burst: 1, interval: Time::from_secs(10) },
             epoch_claims: Rate { burst: 4, interval: Time::from_secs(10) },
             updates_a_slot: 2,
+            fewest_slots: 20,
             operator_period: Time::from_secs(600),
             invalid_updates: Rate { burst: 64, interval: Time::from_secs(1) },
         }
@@ -160,11 +162,13 @@ impl Default for GossipTuning {
 pub struct ClockTuning {
     /// How long a relay's reading counts. An ordinary crystal drifts by under a second in this time.
     pub fresh_for: Time,
+    /// A slower pong is not read. Network time is behind by less than this.
+    pub longest_round_trip: Time,
 }
 
 impl Default for ClockTuning {
     fn default() -> Self {
-        Self { fresh_for: Time::from_secs(3600) }
+        Self { fresh_for: Time::from_secs(3600), longest_round_trip: Time::from_secs(2) }
     }
 }
 
@@ -217,8 +221,10 @@ pub struct FloodTuning {
     /// Counted at once.
     pub most_sources: usize,
     pub most_lanes: usize,
-    /// An office's first mute is short, since stale mail after a restart can look like a flood. It doubles each time.
+    /// An office's first mute is short, since stale mail after a restart can look like a flood, but outlasts the
+    /// queue that a flood has built. Each next one is far longer, since every gap lets that queue build again.
     pub first_mute: Time,
+    pub mute_growth: u32,
     pub longest_mute: Time,
     /// Mutes of lanes that an office asks of one relay.
     pub lane_mutes: Rate,
@@ -232,13 +238,14 @@ impl Default for FloodTuning {
     fn default() -> Self {
         Self {
             window: Time::from_secs(20),
-            least_flood_bytes: 128 << 10,
+            least_flood_bytes: 32 << 10,
             most_flood_bytes: 1 << 20,
             lane_fraction: 4,
             forged_names: 8,
             most_sources: 32,
             most_lanes: 4096,
-            first_mute: Time::from_secs(2),
+            first_mute: Time::from_secs(8),
+            mute_growth: 8,
             longest_mute: Time::from_secs(600),
             lane_mutes: Rate { burst: 16, interval: Time::from_secs(1) },
             mutes_an_office: 256,

@@ -214,5 +214,6 @@ test("a sender's markup stays text, and a sender's file is only ever saved", asy
 
   // Even a bug in the page could not turn a string into markup.
   await assert.rejects(tab.page.evaluate((html) => document.body.insertAdjacentHTML("beforeend", html), markup));
+  await until(() => complaints.length > 0);
   assert.ok(complaints.splice(0).every((complaint) => /Trusted|trusted-types/.test(complaint)));
 });

@@ -18,7 +18,7 @@ writes can run.
 2. The content policy allows only the page's own files, and requires Trusted Types while allowing no policy. The browser
    test checks that inserting markup throws, even from the page's own context.
 3. A file is never opened, only saved, and never under its sender's type. A blob URL shares the page's origin, so an
-   image preview opened in a tab would have run an SVG's script beside the token. That is why there are no previews.
+   image preview opened in a tab would have run an SVG's script beside the token. That is why pictures are not previewed.
 
 The token comes in the link's fragment, which no request carries. It moves to `sessionStorage`: `localStorage` would
 outlive the tab on a shared computer, and memory alone would lose it on a reload. Spell checking is off, since some
@@ -33,5 +33,7 @@ browsers send the text away for it.
   false. Each cause now has its own words, with the planner's sentence below for a technician.
 - At 360 pixels, dates broke across lines.
 
-The page polls every 2 seconds while it is visible. Long polls would need one for the inbox and one for each unsettled
-message, and a browser allows six connections to a host.
+The page polls every 2 seconds while it is visible, and sooner after an action. Long polls would need one for the inbox and
+one for each unsettled message, and a browser allows six connections to a host.
+
+How it became a mail program is in [mail.md](mail.md) and [search.md](search.md).

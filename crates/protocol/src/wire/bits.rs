@@ -24,6 +24,10 @@ impl Bits {
         (0..=u16::MAX).take(self.0.len() * 8).filter(|index| self.contains(*index))
     }
 
+    pub fn byte_len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn count(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }

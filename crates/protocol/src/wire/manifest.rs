@@ -119,6 +119,7 @@ impl Manifest {
         let train = Train::new(shapes).map_err(|_| Malformed)?;
         let fits = |spend: &Spend| {
             (1..=train.stock_columns()).contains(&spend.columns.into())
+                && spend.rows.byte_len() <= 32
                 && spend.rows.count() <= z.into()
                 && spend.start < u64::MAX / 2
         };

@@ -49,7 +49,7 @@ pub(super) struct Receiver {
     transfers: Transfers,
     credit: Credit,
     stock: HeldStock,
-    offer: Option<StandingOffer>,
+    offer: Option<Box<StandingOffer>>,
     /// The transfer that was last turned away. Its later shares could only begin one that cannot finish.
     refused: Option<TransferId>,
     /// The highest priority that has no disk, and the body that did not fit.
@@ -136,7 +136,7 @@ impl Receiver {
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let era = Era { key, epoch: offer.epoch.map_or(u32::MAX, |epoch| epoch.max(known)) };
-        (self.offer, self.ask_at) = (Some(StandingOffer { offer, serial, era }), None);
+        (self.offer, self.ask_at) = (Some(Box::new(StandingOffer { offer, serial, era })), None);
     }
 
     pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
@@ -217,7 +217,7 @@ impl Receiver {
 
     /// `None` without an offer.
     fn is_offered(&self, incarnation: Incarnation) -> Option<bool> {
-        let StandingOffer { offer, serial, .. } = self.offer.as_ref()?;
+        let StandingOffer { offer, serial, .. } = self.offer.as_deref()?;
         Some(incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation)))
     }
 
@@ -225,14 +225,6 @@ impl Receiver {
         // A transfer that comes on credit has its room already.
         let reserve = if self.credit.is_promised() { 0 } else { cx.tuning.first_window };
         let (id, mut partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
-        let is_of_living =
-            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == partial.manifest.sharing);
-        if let Some(spend) = partial.manifest.spends.as_ref().filter(|_| is_of_living) {
-            partial.add_stock(self.stock.take(spend));
-        }
-        if !partial.wants(frame) {
-            return false;
-        }
         let fits_office = self.credit.is_promised() || partial.held() <= cx.room.for_first_windows;
         if !(fits_office && self.has_room(cx, self.holdings.held + partial.held())) {
             let bytes = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
@@ -244,6 +236,14 @@ impl Receiver {
             self.refused = Some(id);
             self.ack_by(cx.now);
             cx.events.queue.extend((!fits_office).then_some(Event::Crowded));
+            return false;
+        }
+        let is_of_living =
+            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == partial.manifest.sharing);
+        if let Some(spend) = partial.manifest.spends.as_ref().filter(|_| is_of_living) {
+            partial.add_stock(self.stock.take(spend));
+        }
+        if !partial.wants(frame) {
             return false;
         }
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
@@ -434,7 +434,7 @@ impl Receiver {
     /// An answer lists every queue of the offer, and a receipt only the news.
     pub fn ack(&mut self, cx: &mut Context, is_answer: bool) -> Ack {
         let (now, tuning) = (cx.now, cx.tuning);
-        let queues = match &self.offer {
+        let queues = match self.offer.as_deref() {
             Some(StandingOffer { offer, serial, .. }) if is_answer => {
                 self.cursors.answer(&offer.queues, serial.incarnation)
             }

@@ -165,7 +165,7 @@ impl Sender {
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
         let (checked, spends, stock) = match messages[0].keying {
-            None => self.stock.spend(cx, &plan.train, plan.checked),
+            None => self.stock.spend(cx, path.links, &plan.train, plan.checked),
             Some(_) => (plan.checked, None, Vec::new()),
         };
         let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };

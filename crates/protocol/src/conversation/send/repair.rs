@@ -122,7 +122,7 @@ impl Sender {
     /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
     fn discount_waiting(&mut self, cx: &Context) {
         let waited = cx.now - self.window.heard_at;
-        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.has_unsent()) {
+        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.awaits_its_turn()) {
             transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(cx.now));
         }
     }

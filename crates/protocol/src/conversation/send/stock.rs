@@ -7,6 +7,7 @@ use super::planning::find_ledger;
 use crate::Time;
 use crate::conversation::context::Context;
 use crate::conversation::peer_links::{Basis, PeerLinks};
+use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
 use crate::wire::{Bits, Spend, StockAck, StockFrame, StockHeader};
 use splitmesh_flow::{Checked, Lane, Slot, StockPermit};
@@ -43,11 +44,13 @@ impl Batch {
     }
 }
 
-/// What the recipient has been sent lately. Both fade with time.
+/// What the recipient has been sent lately. All of it fades with time.
 #[derive(Default)]
 struct Sent {
     bytes: f32,
     transfers: f32,
+    /// Stock that was never spent. It counts against the allowance, so that no recipient can have it sent without end.
+    wasted: f32,
     at: Time,
 }
 
@@ -74,8 +77,13 @@ impl OwnStock {
     }
 
     pub fn discard(&mut self) {
+        self.waste_up_to(self.end);
         (self.permit, self.batches, self.their_room) = Default::default();
-        self.spent_below = self.end;
+    }
+
+    fn waste_up_to(&mut self, column: u64) {
+        self.sent.wasted += (column.saturating_sub(self.spent_below) as usize * self.rows()) as f32;
+        self.spent_below = self.spent_below.max(column);
     }
 
     /// `idle` is given while the pair has no mail: the recipient's links, and the path's rate. Returns when to look again.
@@ -98,7 +106,9 @@ impl OwnStock {
         }
         let policy = cx.links.roster().rules().policy;
         let rows = self.rows().max(policy.lanes_needed());
-        let target = (self.sent.bytes as usize / tuning.sent_parts_for_stock / rows).min(tuning.stock_columns);
+        let allowance =
+            (self.sent.bytes as usize / tuning.sent_parts_for_stock).saturating_sub(self.sent.wasted as usize);
+        let target = (allowance / rows).min(tuning.stock_columns);
         // A quarter more than is planned for leaves room for a ledger with more rows.
         let room = self.their_room.min(cx.room.for_own_stock / 2) / (rows + rows / 4);
         let width =
@@ -123,7 +133,7 @@ impl OwnStock {
 
     fn expire(&mut self, cx: &Context) {
         while let Some(batch) = self.batches.pop_front_if(|batch| cx.now >= batch.begun_at + cx.tuning.stock_life) {
-            self.spent_below = self.spent_below.max(batch.end());
+            self.waste_up_to(batch.end());
         }
         // A batch that the recipient has not acknowledged by now was lost, and no later column can follow on from it.
         let is_lost = |batch: &Batch| batch.stage == Stage::Sent && cx.now >= batch.begun_at + cx.tuning.idle_transfer;
@@ -168,27 +178,46 @@ impl OwnStock {
 
     /// For a train that is about to be keyed: its ledger, with the lanes of the stock that it spends first, and that
     /// stock. The columns are gone from here whatever becomes of the train.
-    pub fn spend(&mut self, cx: &Context, train: &Train, checked: Checked) -> (Checked, Option<Spend>, Stock) {
+    pub fn spend(
+        &mut self,
+        cx: &Context,
+        links: &PeerLinks,
+        train: &Train,
+        checked: Checked,
+    ) -> (Checked, Option<Spend>, Stock) {
         let fade = 0.5f32.powf((cx.now - self.sent.at).div_duration_f32(cx.tuning.sent_half_life));
         let payload = (usize::from(train.shape().k) * train.width()) as f32;
-        self.sent =
-            Sent { bytes: self.sent.bytes * fade + payload, transfers: self.sent.transfers * fade + 1.0, at: cx.now };
+        let Sent { bytes, transfers, wasted, .. } = self.sent;
+        self.sent = Sent {
+            bytes: bytes * fade + payload,
+            transfers: transfers * fade + 1.0,
+            wasted: wasted * fade,
+            at: cx.now,
+        };
         self.expire(cx);
-        match self.take(cx, train.stock_columns(), &checked) {
+        match self.take(cx, &Routes::new(cx, &links.report), train.stock_columns(), &checked) {
             Some((checked, spend, stock)) => (checked, Some(spend), stock),
             None => (checked, None, Vec::new()),
         }
     }
 
-    fn take(&mut self, cx: &Context, most_columns: usize, plan: &Checked) -> Option<(Checked, Spend, Stock)> {
+    fn take(
+        &mut self,
+        cx: &Context,
+        routes: &Routes,
+        most_columns: usize,
+        plan: &Checked,
+    ) -> Option<(Checked, Spend, Stock)> {
         let (start, lanes) = (self.spent_below, self.permit.as_ref()?.lanes());
         let wanted = self.batches.iter().take_while(|batch| batch.start < start + most_columns as u64);
         let held: Vec<(&Batch, &Bits)> = wanted
             .map_while(|batch| if let Stage::Held(rows) = &batch.stage { Some((batch, rows)) } else { None })
             .collect();
         let end = held.last()?.0.end().min(start + most_columns as u64);
-        let rows: Vec<u16> =
-            (0..lanes.len() as u16).filter(|row| held.iter().all(|(_, rows)| rows.contains(*row))).collect();
+        // The ledger is final, and the rest of the share may need its lane.
+        let is_usable =
+            |row: &u16| held.iter().all(|(_, rows)| rows.contains(*row)) && routes.is_open(lanes[usize::from(*row)]);
+        let rows: Vec<u16> = (0..lanes.len() as u16).filter(is_usable).collect();
         let row_lanes: Vec<Lane> = rows.iter().map(|row| lanes[usize::from(*row)]).collect();
         let (ledger, taken) = plan.ledger().starting_with(&row_lanes);
         let ledger = if is_planted(Bug::StockOffLedger) { plan.ledger().clone() } else { ledger };

@@ -177,6 +177,11 @@ impl Transfer {
         self.next().is_some()
     }
 
+    /// The first stripe that the recipient lacks has shares that wait to leave.
+    pub fn awaits_its_turn(&self) -> bool {
+        self.waves.iter().find(|wave| !wave.is_complete()).is_some_and(|wave| wave.upcoming().len() > 0)
+    }
+
     fn share(&self, (stripe, index): (usize, u16)) -> Option<&[u8]> {
         match &self.cache {
             Cache::Whole(shares) => Some(&shares.get(index)[self.manifest.train.columns(stripe)]),

@@ -101,7 +101,11 @@ places. The search for a revoked key, once for each row of a sheet and for each 
 | 30,000: longest wait of a message sent every 0.1 s meanwhile | 2,112 ms | 374 ms |
 
 Single runs on a machine that was compiling throughout (load 70 on 32 cores), where all 63 nodes check the same 625
-signatures at once. The indexes cost memory: 11.2 MB in place of 8.4 at 30,000 offices, with that of names, which relays
+signatures at once. Five later runs under loads of 75 to 180 gave longest waits of 0.6 to 1.8 s, against 4.8 and 5.0 s for
+0.2.0. To tell a stall from a lack of processors, the same was run with 8 relays and a policy to fit: 58, 90 and 102 ms,
+against 30 to 40 ms before the import and 2,365 ms for 0.2.0. It has not been run on an idle machine.
+
+The indexes cost memory: 11.2 MB in place of 8.4 at 30,000 offices, with that of names, which relays
 never build.
 
 ## Saving

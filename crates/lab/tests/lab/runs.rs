@@ -112,8 +112,8 @@ fn urgent_mail_passes_a_backlog_which_travels_in_trains_and_no_relay_reads_a_cha
 
 /// Large and small messages by turns, with time between for stock to go ahead.
 pub fn regular_mail() -> Workload {
-    let mut workload = two_offices(10, 1_200.0);
-    workload.offices[HQ].up_mbit_s = 40.0;
+    let mut workload = two_offices(12, 1_200.0);
+    workload.offices[HQ].up_mbit_s = 15.0;
     for (message, bytes) in workload.traffic.iter_mut().zip([600_000, 4_096].into_iter().cycle()) {
         (message.from, message.to, message.bytes) = (HQ, COUNTRY, bytes);
     }

@@ -1,12 +1,20 @@
 //! Key shares that are sent ahead. The checker finds them in later messages by their bytes.
 
 use crate::support::*;
-use splitmesh_lab::sim::Sim;
-use splitmesh_lab::workload::Action;
+use splitmesh_lab::sim::{Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Jam, Node, Target};
+
+/// Only a thin path is given stock.
+fn thin_network(relays: usize) -> Sim {
+    let mut workload = uniform_workload(12, relays, 2);
+    workload.offices[RECIPIENT].down_mbit_s = 12.0;
+    up(&workload)
+}
+
 
 fn stock_up(sim: &mut Sim) {
     let before = count_of(sim, "row of stock sent");
-    for _ in 0..4 {
+    for _ in 0..7 {
         sim.send(SENDER, RECIPIENT, 1_000_000);
         assert!(sim.settle(minutes(1)));
     }
@@ -26,7 +34,7 @@ fn stock_dies_with_either_offices_incarnation_and_no_restore_brings_it_back() {
         [vec![Action::Stop(office(which)), Action::Start(office(which))], vec![Action::Restore { office: which }]]
     });
     for ending in endings.into_iter().flatten() {
-        let mut sim = network(2);
+        let mut sim = thin_network(72);
         stock_up(&mut sim);
         act(&mut sim, [SENDER, RECIPIENT].map(|office| Action::Snapshot { office }));
         assert!(next_message_spends_stock(&mut sim));
@@ -43,7 +51,7 @@ fn stock_dies_with_either_offices_incarnation_and_no_restore_brings_it_back() {
 #[test]
 fn stock_is_not_spent_after_an_hour() {
     for pause in [50, 61, 125] {
-        let mut sim = network(2);
+        let mut sim = thin_network(72);
         stock_up(&mut sim);
         sim.run_for(minutes(pause));
         assert!(next_message_spends_stock(&mut sim) || pause > 60);
@@ -53,12 +61,52 @@ fn stock_is_not_spent_after_an_hour() {
 
 #[test]
 fn a_message_keyed_with_stock_that_its_recipient_lost_is_sent_whole() {
-    let mut sim = network(2);
+    let mut sim = thin_network(72);
     stock_up(&mut sim);
-    sim.cut_power(splitmesh_lab::workload::Node::Office(RECIPIENT));
+    sim.cut_power(Node::Office(RECIPIENT));
     sim.send(SENDER, RECIPIENT, 10_000);
     sim.run_for(ms(100));
     assert_eq!(count_of(&sim, "message keyed with stock"), 1);
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
     assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn a_pair_that_falls_silent_is_not_restocked_for_ever() {
+    let mut sim = thin_network(72);
+    stock_up(&mut sim);
+    sim.run_for(minutes(3 * 60));
+    let before = count_of(&sim, "row of stock sent");
+    sim.run_for(minutes(6 * 60));
+    assert_eq!(count_of(&sim, "row of stock sent"), before);
+}
+
+#[test]
+fn a_recipient_that_keeps_restarting_draws_a_bounded_stock() {
+    let mut sim = thin_network(72);
+    stock_up(&mut sim);
+    let [after_some, after_more] = [(); 2].map(|()| {
+        for _ in 0..15 {
+            restart(&mut sim, RECIPIENT);
+            sim.run_for(seconds(5));
+            sim.send(SENDER, RECIPIENT, 100);
+            sim.run_for(seconds(10));
+        }
+        count_of(&sim, "row of stock sent")
+    });
+    assert_eq!(after_more, after_some);
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn stock_on_relays_known_to_be_dead_does_not_weaken_a_first_wave() {
+    let mut sim = thin_network(120);
+    stock_up(&mut sim);
+    act(&mut sim, (0..36).map(|relay| Action::Kill(Target::Node(Node::Relay(relay)))));
+    act(&mut sim, (36..42).map(|relay| Action::Jam { relay, jam: Jam::Drop { fraction: 1.0 } }));
+    sim.run_for(minutes(2));
+    let repairs = |sim: &mut Sim| sim.status(SENDER).unwrap().counters.repairs;
+    let before = repairs(&mut sim);
+    assert!(next_message_spends_stock(&mut sim));
+    assert_eq!(repairs(&mut sim), before);
 }

@@ -95,7 +95,8 @@ impl Conversation {
         let uplink = cx.links.uplink().kbit_s().unwrap_or(tuning.nominal_kbit_s);
         self.control_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_control));
         self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
-        if let Some(Withheld { lanes, body, .. }) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
+        if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
+ let Withheld { lanes, body, .. } = *withheld;
             cx.emit(Event::Control(lanes, body));
         }
         while !self.unproven.is_empty() && now >= self.challenge_pacer.ready_at(tuning.burst) {
@@ -213,7 +214,7 @@ impl Conversation {
             cx.emit(Event::Probed(cost));
         }
         if command > cx.durable {
-            self.withheld = Some(Withheld { command, lanes, body });
+            self.withheld = Some(Box::new(Withheld { command, lanes, body }));
         } else {
             cx.emit(Event::Control(lanes, body));
         }

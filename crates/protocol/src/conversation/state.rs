@@ -89,7 +89,7 @@ pub(crate) struct Conversation {
     /// The peer has lately asked for answers on many lanes, so receipts take as many until then.
     pub(super) wide_until: Time,
     pub(super) unproven: Vec<Unproven>,
-    pub(super) withheld: Option<Withheld>,
+    pub(super) withheld: Option<Box<Withheld>>,
     /// The last routine frame's lanes, and what was known when they were picked. Picking walks the whole fleet.
     pub(super) usual_lanes: Option<([u64; 3], Vec<Lane>)>,
     /// Control frames go ahead of shares, so each kind is held to a part of the uplink.

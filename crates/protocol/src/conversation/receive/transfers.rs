@@ -26,7 +26,7 @@ pub(super) struct Transfers {
     partials: BTreeMap<TransferId, Box<Partial>>,
     whole: BTreeMap<Place, Whole>,
     /// By the numbers in their ids. It only saves work, so any of it may be forgotten.
-    finished: BTreeMap<Incarnation, Ranges>,
+    finished: Vec<(Incarnation, Ranges)>,
 }
 
 impl Transfers {
@@ -43,14 +43,17 @@ impl Transfers {
     }
 
     pub fn is_finished(&self, manifest: &Manifest) -> bool {
-        self.finished.get(&manifest.incarnation).is_some_and(|seqs| manifest.seqs.iter().all(|seq| seqs.contains(*seq)))
+        let covers = |seqs: &Ranges| manifest.seqs.iter().all(|seq| seqs.contains(*seq));
+ self.finished.iter().any(|(incarnation, seqs)| *incarnation == manifest.incarnation && covers(seqs))
     }
 
     pub fn note_finished(&mut self, incarnation: Incarnation, seqs: std::ops::Range<u64>) {
-        if self.finished.len() >= FINISHED_INCARNATIONS && !self.finished.contains_key(&incarnation) {
-            self.finished.clear();
-        }
-        let finished = self.finished.entry(incarnation).or_default();
+        let place = self.finished.iter().position(|(known, _)| *known == incarnation).unwrap_or_else(|| {
+            self.finished.truncate(FINISHED_INCARNATIONS - 1);
+            self.finished.insert(0, (incarnation, Ranges::default()));
+            0
+        });
+        let finished = &mut self.finished[place].1;
         finished.insert(seqs);
         finished.keep_highest(FINISHED_RANGES);
     }
@@ -154,6 +157,7 @@ impl Transfers {
 
     /// An emptied B-tree keeps its root.
     pub fn trim(&mut self) {
+        self.finished.shrink_to_fit();
         if self.is_empty() {
             (self.partials, self.whole) = Default::default();
         }

@@ -6,6 +6,7 @@ use common::{Network, http, run, seeded_bytes, splitmesh};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 #[test]
 fn ledgers_outlive_their_messages_and_are_checked_offline() {
@@ -79,15 +80,22 @@ fn a_running_office_is_backed_up_and_restored_with_its_inbox_and_outbox() {
     assert!(other.run(&["recv"]).ok().0.stdout == body);
 }
 
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
 #[test]
 fn the_pages_link_holds_the_token_in_its_fragment_and_every_file_is_served() {
     let network = Network::up(1, 0);
     let office = &network.offices[0];
     assert_eq!(office.run(&["page"]).ok().stdout(), format!("{}/#token={}", office.api, office.token));
-    for source in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/crates/node/src/page")).unwrap().flatten() {
-        let path = format!("/page/{}", source.file_name().display()).replace("/page/index.html", "/");
+    let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("crates/node/src/page");
+    for source in files_under(&sources) {
+        let path =
+            format!("/page/{}", source.strip_prefix(&sources).unwrap().display()).replace("/page/index.html", "/");
         let answer = http("GET", &format!("{}{path}", office.api), &[], b"").unwrap();
-        assert!(answer.body == fs::read(source.path()).unwrap(), "{path} is not served");
+        assert!(answer.body == fs::read(source).unwrap(), "{path} is not served");
         assert!(answer.headers["content-security-policy"].to_str().unwrap().starts_with("default-src 'none'"));
     }
 }

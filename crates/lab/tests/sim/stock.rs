@@ -11,7 +11,6 @@ fn thin_network(relays: usize) -> Sim {
     up(&workload)
 }
 
-
 fn stock_up(sim: &mut Sim) {
     let before = count_of(sim, "row of stock sent");
     for _ in 0..7 {

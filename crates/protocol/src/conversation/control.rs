@@ -96,7 +96,7 @@ impl Conversation {
         self.control_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_control));
         self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
         if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
- let Withheld { lanes, body, .. } = *withheld;
+            let Withheld { lanes, body, .. } = *withheld;
             cx.emit(Event::Control(lanes, body));
         }
         while !self.unproven.is_empty() && now >= self.challenge_pacer.ready_at(tuning.burst) {

@@ -460,6 +460,7 @@ impl Receiver {
     }
 
     pub fn trim(&mut self) {
+        self.offer.iter_mut().for_each(|standing| standing.offer.queues.shrink_to_fit());
         self.transfers.trim();
         self.cursors.trim();
     }

@@ -44,7 +44,7 @@ impl Transfers {
 
     pub fn is_finished(&self, manifest: &Manifest) -> bool {
         let covers = |seqs: &Ranges| manifest.seqs.iter().all(|seq| seqs.contains(*seq));
- self.finished.iter().any(|(incarnation, seqs)| *incarnation == manifest.incarnation && covers(seqs))
+        self.finished.iter().any(|(incarnation, seqs)| *incarnation == manifest.incarnation && covers(seqs))
     }
 
     pub fn note_finished(&mut self, incarnation: Incarnation, seqs: std::ops::Range<u64>) {

@@ -87,7 +87,9 @@ fn join(train: &Train, threads: Crew, stripes: Vec<Stripe>) -> Result<Vec<Conten
     };
     let decoded = stripes.into_iter().enumerate().map(decode).collect::<Result<_, _>>()?;
     let unpacked = train.unpack(threads, decoded).into_iter();
-    unpacked.map(|message| message.map(|(envelope, body)| Content { envelope, body: body.into() })).collect()
+    // A body's buffer still holds its padding, which a stolen sender can make as large as it likes.
+    let content = |(envelope, body): (_, Vec<u8>)| Content { envelope, body: body.into_boxed_slice().into() };
+    unpacked.map(|message| message.map(content)).collect()
 }
 
 impl std::fmt::Debug for Job {

@@ -317,6 +317,7 @@ impl Conversation {
     pub fn trim(&mut self, now: Time, tuning: &OfficeTuning) {
         if self.is_stranger(now, tuning) && !self.sender.has_transfers() {
             (self.their_links, self.usual_lanes) = Default::default();
+            self.receiver.forget_finished();
         }
         self.keys.iter_mut().for_each(Keys::trim);
         self.unproven.shrink_to_fit();

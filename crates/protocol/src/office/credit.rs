@@ -97,6 +97,7 @@ impl Credits {
     pub fn next_grant(&mut self, now: Time, downlink_bytes: usize, tuning: &OfficeTuning) -> Option<(OfficeId, usize)> {
         let (_, first) = self.line.first()?;
         let downlink_left = downlink_bytes.max(tuning.least_credit).saturating_sub(self.promised);
+        let least_useful = |usage: &CreditUse| usage.to_finish.max(usage.wanted.min(tuning.least_credit / 2));
         let offer = |peer: OfficeId| {
             let usage = self.accounts[&peer];
             // One transfer may always finish, however small the office's memory, if no other can free any.
@@ -104,14 +105,14 @@ impl Credits {
                 self.under_way.iter().filter(|other| **other != peer).map(|other| self.accounts[other]);
             let stuck = || {
                 others_waiting
-                    .filter(|other| other.to_finish > self.for_leases())
+                    .filter(|other| least_useful(other) > self.for_leases())
                     .map(|other| other.held)
                     .sum::<usize>()
             };
             let own = if usage.has_lease { usage.held + usage.promised } else { 0 };
             let is_alone = self.leased == own || peer == first && self.leased == own + stuck();
             let free = if is_alone && !self.is_disk_behind() {
-                self.for_leases().max(usage.to_finish)
+                self.for_leases().max(least_useful(&usage))
             } else {
                 self.for_leases()
             };

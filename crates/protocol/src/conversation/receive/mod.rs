@@ -424,9 +424,14 @@ impl Receiver {
         }
     }
 
+    pub fn forget_finished(&mut self) {
+        self.transfers.forget_finished();
+    }
+
     pub fn trim(&mut self) {
         self.transfers.trim();
         self.cursors.trim();
+        self.offer.iter_mut().for_each(|standing| standing.offer.queues.shrink_to_fit());
     }
 }
 

@@ -55,7 +55,7 @@ impl Transfers {
         finished.keep_highest(FINISHED_RANGES);
     }
 
-    /// Some finished message is needed again.
+    /// Some finished message is needed again, or the sender has long been quiet.
     pub fn forget_finished(&mut self) {
         self.finished.clear();
     }

@@ -44,6 +44,22 @@ def ten_files(world: World, sender: str, *settings: str) -> Figures:
     yield "percent resent", 100 * sent["repair"] / sent["first_wave"], 5
 
 
+def urgent_note(world: World, sender: str, kbit_s: int, limit_s: float) -> Figures:
+    """Notes follow fifty files, from the moment that those are accepted."""
+    world.link.kbit_s, world.link.round_trip_s = kbit_s, 0.06 if kbit_s > 1000 else 0.6
+    world.found()
+    link_up(world)
+    for _ in range(50):
+        world.send(sender, FILE)
+    waits = []
+    for _ in range(20):
+        waits.append(seconds_until(world.send(sender, NOTE, "--priority=urgent"), 60))
+        time.sleep(limit_s * 2)
+    yield "seconds for the first", waits[0], limit_s
+    yield "seconds for the slowest of the next 19", max(waits[1:]), limit_s
+    yield "median seconds", sorted(waits)[10], limit_s
+
+
 def thin_start(world: World) -> Figures:
     world.link.kbit_s, world.link.round_trip_s = 384, 0.15
     world.found()
@@ -142,5 +158,9 @@ SCENARIOS = QUICK | {
     "thin-uplink-overstated": lambda world: ten_files(world, "field", "uplink_kbit_s = 8000"),
     "thin-downlink": lambda world: ten_files(world, "hq"),
     "thin-downlink-declared": lambda world: ten_files(world, "hq", "downlink_kbit_s = 256"),
+    "urgent-up": lambda world: urgent_note(world, "field", 8000, 0.5),
+    "urgent-down": lambda world: urgent_note(world, "hq", 8000, 0.5),
+    "urgent-thin-up": lambda world: urgent_note(world, "field", 256, 4),
+    "urgent-thin-down": lambda world: urgent_note(world, "hq", 256, 4),
     "forgetful-translator": forgetful_translator,
 }

@@ -30,7 +30,7 @@ def seconds_until(is_done: Callable[[], bool], limit_s: float, since: float | No
     while not is_done():
         if time.monotonic() > since + limit_s:
             return float("inf")
-        time.sleep(0.1)
+        time.sleep(0.02)
     return time.monotonic() - since
 
 

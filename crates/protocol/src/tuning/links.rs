@@ -78,7 +78,7 @@ pub struct RateTuning {
     /// No measurement sets a rate below this.
     pub least_kbit_s: u32,
     /// A ping follows this much sending time: until the uplink's limit has been found, afterwards, and when a declared
-    /// rate has not been contradicted. The downlink uses the last until it has had a queue.
+    /// rate has not been contradicted. The downlink does not search.
     pub searching_interval: Time,
     pub tracking_interval: Time,
     pub declared_interval: Time,
@@ -92,8 +92,9 @@ pub struct RateTuning {
     pub idle_slack: Time,
     /// The first rise of a rate after a queue. Each rise that brings none doubles it, up to 100.
     pub first_rise_percent: u32,
-    /// Peers are told this share of a downlink that has a queue, so that it drains.
+    /// Peers are told this share of a downlink that has a queue, so that it drains, and less while the queue is long.
     pub drain_percent: u32,
+    pub quick_drain_percent: u32,
     /// What the downlink carries is measured over at least this much, so that frames which end together do not inflate it.
     pub peak_bytes: u64,
     pub peak_time: Time,
@@ -118,6 +119,7 @@ impl Default for RateTuning {
             idle_slack: ms(10),
             first_rise_percent: 3,
             drain_percent: 90,
+            quick_drain_percent: 50,
             peak_bytes: 128 << 10,
             peak_time: ms(300),
             peak_life: seconds(60),

@@ -48,7 +48,11 @@ impl Downlink {
     }
 
     fn interval(&self, tuning: &RateTuning) -> Time {
-        if self.measured.is_some() { tuning.tracking_interval } else { tuning.declared_interval }
+        if self.measured.is_none() && self.declared_kbit_s.is_some() {
+            tuning.declared_interval
+        } else {
+            tuning.tracking_interval
+        }
     }
 
     pub fn take_probe_turn(&mut self, tuning: &RateTuning, rng: &mut fastrand::Rng) -> bool {
@@ -64,24 +68,26 @@ impl Downlink {
     }
 
     pub fn on_round(&mut self, now: Time, delay: Time, seen_kbit_s: u32, is_to_blame: bool, tuning: &RateTuning) {
-        let has_delay = delay > tuning.queue_delay.max(self.interval(tuning) * 2);
+        let has_delay = delay > tuning.queue_delay * if self.measured.is_some() { 1 } else { 3 };
         // A first such round may only show that this office or its host stood still for a moment.
         let is_expected = std::mem::replace(&mut self.was_queued, has_delay && is_to_blame) || self.measured.is_some();
-        let is_queued = self.was_queued && is_expected;
-        if is_queued && now >= self.peak.1 + tuning.peak_life {
-            self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
-        }
+        let is_in_use =
+            self.measured.is_some_and(|(kbit_s, _)| seen_kbit_s >= percent_of(kbit_s, tuning.drain_percent));
         let declared_kbit_s = self.declared_kbit_s.unwrap_or(u32::MAX);
-        if is_queued {
+        if self.was_queued && is_expected {
+            if !is_in_use && now >= self.peak.1 + tuning.peak_life {
+                self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
+            }
             // Several senders can queue a link whose declared rate is right.
             let is_news = self.peak.0 < percent_of(declared_kbit_s, tuning.drain_percent);
-            let kbit_s = percent_of(self.peak.0, tuning.drain_percent).max(tuning.least_kbit_s);
+            let percent =
+                if delay > tuning.longest_delay / 2 { tuning.quick_drain_percent } else { tuning.drain_percent };
+            let kbit_s = percent_of(self.peak.0, percent).max(tuning.least_kbit_s);
             self.measured = is_news.then_some((kbit_s, Rise::cautious(tuning)));
-        } else if let Some((kbit_s, mut rise)) = self.measured
-            && delay <= tuning.queue_delay / 2
-            && seen_kbit_s >= percent_of(kbit_s, tuning.drain_percent)
-        {
-            self.measured = Some((rise.apply(kbit_s), rise)).filter(|(risen, _)| *risen < declared_kbit_s);
+        } else if let Some((kbit_s, mut rise)) = self.measured {
+            let risen = if is_in_use && delay <= tuning.queue_delay / 2 { rise.apply(kbit_s) } else { kbit_s };
+            let kbit_s = risen.max(percent_of(self.peak.0, tuning.drain_percent));
+            self.measured = (kbit_s < declared_kbit_s).then_some((kbit_s, rise));
         }
     }
 }

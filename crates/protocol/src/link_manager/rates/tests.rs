@@ -197,7 +197,7 @@ fn a_downlink_gets_a_rate_only_from_a_queue_and_jammers_cannot_fake_one() {
 
     for (kbit_s, declared) in [(256, None), (256, Some(8_000)), (8_000, None)] {
         let mut thin = Model::new(kbit_s, declared).after_handshakes(kbit_s);
-        thin.receive_for(120, kbit_s * 4);
+        thin.receive_for(if kbit_s < 1_000 { 90 } else { 20 }, kbit_s * 4);
         let (busy, queue) = thin.receive_for(120, kbit_s * 4);
         assert!(busy >= 90 && queue <= ms(if kbit_s < 1_000 { 2_000 } else { 450 }), "{kbit_s}: {busy}%, {queue:?}");
     }

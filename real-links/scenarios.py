@@ -64,6 +64,7 @@ def thin_start(world: World) -> Figures:
     world.link.kbit_s, world.link.round_trip_s = 384, 0.15
     world.found()
     yield "seconds until readable", start_with_note(world), 10
+    yield "KB of shares", world.status("field")["counters"]["sent_bytes"]["first_wave"] / 1000, 40
 
 
 def address_change(world: World) -> Figures:

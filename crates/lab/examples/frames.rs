@@ -201,7 +201,8 @@ struct Office<'a> {
 
 impl<'a> Office<'a> {
     fn new(job: &'a Job, index: u32, addresses: Vec<String>) -> Self {
-        let dial = |(link, address): (u64, &String)| LinkAction::Dial { link: LinkId(link), address: address.clone() };
+        let dial =
+            |(link, address): (u64, &String)| LinkAction::Dial { link: LinkId(link), addresses: vec![address.clone()] };
         let (actions, rng) = ((0..).zip(&addresses).map(dial).collect(), fastrand::Rng::with_seed(index.into()));
         let mut office =
             Self { job, index, addresses, rng, next_burst: job.start, actions, sent: 0, waits_us: Vec::new() };
@@ -235,7 +236,7 @@ impl Machine for Office<'_> {
     }
 
     fn on_closed(&mut self, _: Time, link: LinkId) {
-        self.actions.push_back(LinkAction::Dial { link, address: self.addresses[link.0 as usize].clone() });
+        self.actions.push_back(LinkAction::Dial { link, addresses: vec![self.addresses[link.0 as usize].clone()] });
     }
 
     fn on_pressure(&mut self, _: Time, _: LinkId, _: bool) {}

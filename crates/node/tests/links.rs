@@ -69,7 +69,7 @@ impl Node {
     }
 
     fn dial(&mut self, address: impl ToString) {
-        self.machine.actions.push_back(LinkAction::Dial { link: OUT, address: address.to_string() });
+        self.machine.actions.push_back(LinkAction::Dial { link: OUT, addresses: vec![address.to_string()] });
     }
 
     fn send(&mut self, frame: Vec<u8>) {
@@ -190,6 +190,17 @@ fn a_dial_that_is_refused_or_malformed_is_reported() {
 }
 
 #[test]
+fn a_second_address_is_used_when_the_first_is_dead() {
+    let dead = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (mut client, mut server) = (Node::new(1), Node::new(2));
+    let addresses = vec![dead.to_string(), server.address.to_string()];
+    client.machine.actions.push_back(LinkAction::Dial { link: OUT, addresses });
+    client.send(b"early".to_vec());
+    run_until([&mut client, &mut server], |[_, server]| !server.frames.is_empty());
+    assert!(client.machine.closed.is_empty());
+}
+
+#[test]
 fn what_is_not_tls_is_closed_and_counted() {
     let mut server = Node::new(2);
     let mut stranger = TcpStream::connect(server.address).unwrap();
@@ -234,8 +245,10 @@ impl Hub {
         let links = LinkThreads::start(&identity, Tcp::new(None).unwrap(), clock, 3, Duration::ZERO, &Proxy::default())
             .unwrap();
         let mut hub = Self { links, machine: Recorder::default() };
-        let dial =
-            |(link, server): (u64, &Node)| LinkAction::Dial { link: LinkId(link), address: server.address.to_string() };
+        let dial = |(link, server): (u64, &Node)| LinkAction::Dial {
+            link: LinkId(link),
+            addresses: vec![server.address.to_string()],
+        };
         hub.machine.actions.extend((0..).zip(&*servers).map(dial));
         hub.run_until(servers, |hub, servers| {
             hub.keys.len() == servers.len() && servers.iter().all(|server| !server.machine.keys.is_empty())

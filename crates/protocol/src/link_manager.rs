@@ -274,6 +274,7 @@ impl LinkManager {
             Some(slot) if member == Member::Relay(slot) => {
                 if let Some(entry) = self.slots.get(&slot).filter(|_| !self.standing.has_settled()) {
                     self.rates.on_handshake(now, entry.since);
+                    self.report_downlink();
                 }
                 self.guard_link(now, link, slot);
                 self.ping(now, slot);

@@ -151,9 +151,9 @@ impl Links {
         self.notices.push_back(Notice::Warning(warning));
     }
 
-    pub fn dial(&mut self, now: Time, address: &str) -> LinkId {
+    pub fn dial(&mut self, now: Time, addresses: Vec<String>) -> LinkId {
         let link = self.open(now, true);
-        self.actions.push_back(LinkAction::Dial { link, address: address.to_owned() });
+        self.actions.push_back(LinkAction::Dial { link, addresses });
         link
     }
 

@@ -16,7 +16,8 @@ pub struct LinkId(pub u64);
 pub enum LinkAction {
     Dial {
         link: LinkId,
-        address: String,
+        /// One or more, in order of preference. The first that connects is used.
+        addresses: Vec<String>,
     },
     Send {
         link: LinkId,

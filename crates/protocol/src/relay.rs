@@ -180,10 +180,11 @@ impl Relay {
         if let Some(link) = self.neighbours.get(&slot).and_then(Neighbour::link) {
             return Some(link);
         }
-        let address = self.roster().relay(slot).filter(|_| slot != self.slot)?.address.clone();
+        let addresses =
+            self.roster().relay(slot).filter(|_| slot != self.slot)?.addresses().map(str::to_owned).collect();
         let neighbour = self.neighbours.entry(slot).or_default();
         if neighbour.may_dial(now, self.links.tuning().mesh.redial_pause, longest_pause) {
-            let link = self.links.dial(now, &address);
+            let link = self.links.dial(now, addresses);
             (neighbour.dialled, neighbour.tried_at) = (Some(link), now);
             self.neighbour_on.insert(link, slot);
         }

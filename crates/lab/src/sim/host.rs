@@ -320,10 +320,11 @@ impl Host {
     fn carry_out(&mut self, network: &Network, action: LinkAction) {
         let context = &mut self.context;
         match action {
-            LinkAction::Dial { link, address } => match network.resolve(&address, &mut context.random) {
+            LinkAction::Dial { link, addresses } => match network.resolve(&addresses[0], &mut context.random) {
                 Some(to) => self.sockets.dial(context, network, link, to),
-                None => context
-                    .report(move |checker| checker.breach(Promise::WholeRecord, format_args!("nobody has {address}"))),
+                None => context.report(move |checker| {
+                    checker.breach(Promise::WholeRecord, format_args!("nobody has {addresses:?}"))
+                }),
             },
             LinkAction::Close { link } => {
                 self.sockets.connection(link).into_iter().for_each(|on| self.sockets.close(context, network, on));

@@ -149,7 +149,7 @@ impl<T: Transport> Links<T> {
         match action {
             LinkAction::Send { link, frame } => self.send(link, frame, machine),
             LinkAction::Close { link } => self.close(link),
-            LinkAction::Dial { link, address } => self.dialler.start(self.clock.now(), link, &[address]),
+            LinkAction::Dial { link, addresses } => self.dialler.start(self.clock.now(), link, &addresses),
         }
     }
 

@@ -218,13 +218,17 @@ impl LinkManager {
     /// Dials the slot, in place of any link that it has.
     fn dial_slot(&mut self, now: Time, slot: Slot) {
         let Some(relay) = self.links.roster().relay(slot) else { return };
-        let (entry, address) =
-            (self.slots.entry(slot).or_insert_with(|| SlotLink::new(now, relay.key)), relay.address.clone());
+        let mut addresses: Vec<String> = relay.addresses().map(str::to_owned).collect();
+        let entry = self.slots.entry(slot).or_insert_with(|| SlotLink::new(now, relay.key));
+        // A firewall may take the connection, and so win the race, only to drop what is sent on it.
+        if entry.lost_at.is_some() && self.rng.bool() {
+            addresses.reverse();
+        }
         if let Some(silent) = entry.link() {
             self.slot_on.remove(&silent);
             self.links.close(silent);
         }
-        let link = self.links.dial(now, &address);
+        let link = self.links.dial(now, addresses);
         entry.on_dial(now, link);
         self.slot_on.insert(link, slot);
     }
@@ -240,7 +244,7 @@ impl LinkManager {
             self.seed_link.take().into_iter().for_each(|link| self.links.close(link));
             let is_needed = (is_offline || round.is_eager) && self.slots.values().any(|entry| entry.lost_at.is_some());
             let seeds: Vec<String> = self.roster().seeds().filter(|_| is_needed).map(str::to_owned).collect();
-            self.seed_link = self.rng.choice(seeds).map(|seed| self.links.dial(now, &seed));
+            self.seed_link = self.rng.choice(seeds).map(|seed| self.links.dial(now, vec![seed]));
         }
     }
 }

@@ -68,7 +68,7 @@ impl Rates {
     pub fn on_handshake(&mut self, now: Time, dialled_at: Time) {
         if let Some(bound) = self.handshakes.note(now, dialled_at, &self.tuning) {
             self.uplink.on_handshakes(bound, &self.tuning);
-            self.downlink.on_handshakes(now, bound.kbit_s);
+            self.downlink.on_handshakes(now, bound, &self.tuning);
         }
     }
 

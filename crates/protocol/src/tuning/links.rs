@@ -92,6 +92,8 @@ pub struct RateTuning {
     pub idle_slack: Time,
     /// The first rise of a rate after a queue. Each rise that brings none doubles it, up to 100.
     pub first_rise_percent: u32,
+    /// The same for a downlink that starts at the rate of the handshakes, which may be the uplink's.
+    pub first_downlink_rise_percent: u32,
     /// Peers are told this share of a downlink that has a queue, so that it drains, and less while the queue is long.
     pub drain_percent: u32,
     pub quick_drain_percent: u32,
@@ -118,6 +120,7 @@ impl Default for RateTuning {
             longest_delay: seconds(1),
             idle_slack: ms(10),
             first_rise_percent: 3,
+            first_downlink_rise_percent: 25,
             drain_percent: 90,
             quick_drain_percent: 50,
             peak_bytes: 128 << 10,

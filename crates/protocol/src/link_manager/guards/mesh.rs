@@ -186,7 +186,7 @@ impl Mesh {
         };
         for action in actions {
             match action {
-                LinkAction::Dial { link, address } => self.connect((node, link), &address),
+                LinkAction::Dial { link, addresses } => self.connect((node, link), &addresses[0]),
                 LinkAction::Send { link, frame } => self.transmit((node, link), Packet::Frame(frame)),
                 LinkAction::Close { link } => self.transmit((node, link), Packet::Closed),
             }

@@ -1,6 +1,7 @@
-//! The rate that peers are asked to keep to. Until the downlink has had a queue there is none, since what has arrived
-//! so far is only a lower bound.
+//! The rate that peers are asked to keep to. A link that took its handshakes easily has none until it has had a
+//! queue, since what has arrived so far is only a lower bound.
 
+use super::handshakes::Bound;
 use super::{Rise, kbit_s, percent_of, probe_spacing};
 use crate::Time;
 use crate::tuning::RateTuning;
@@ -34,8 +35,13 @@ impl Downlink {
         self.measured.map(|(kbit_s, _)| kbit_s).or(self.declared_kbit_s)
     }
 
-    pub fn on_handshakes(&mut self, now: Time, kbit_s: u32) {
-        self.peak = (kbit_s.max(self.peak.0), now);
+    pub fn on_handshakes(&mut self, now: Time, bound: Bound, tuning: &RateTuning) {
+        self.peak = (bound.kbit_s.max(self.peak.0), now);
+        // It may be only the uplink that is thin. But a burst into a thin downlink costs more than a slow start.
+        if self.declared_kbit_s.is_none() && !self.was_queued {
+            let rise = Rise { percent: tuning.first_downlink_rise_percent };
+            self.measured = bound.is_tight.then_some((self.peak.0.max(tuning.least_kbit_s), rise));
+        }
     }
 
     pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {

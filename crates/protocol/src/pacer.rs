@@ -38,14 +38,18 @@ impl Pacer {
         self.free_at = self.free_at.max(now) + self.kbit_s.map_or(Time::ZERO, |rate| time_to_send(bytes, rate));
     }
 
-    /// Something else fills the link until then.
+    /// Corrects when the link will be free.
     pub fn hold_until(&mut self, time: Time) {
-        self.free_at = self.free_at.max(time);
+        self.free_at = time;
     }
 
-    /// Unlike a hold, a pause can be cut short by another call.
+    /// It is full until then, though nothing more is on the link.
     pub fn pause_until(&mut self, time: Time) {
         self.paused_until = time;
+    }
+
+    pub fn paused_until(&self) -> Time {
+        self.paused_until
     }
 
     pub fn is_full(&self, now: Time) -> bool {

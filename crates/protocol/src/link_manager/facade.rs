@@ -75,7 +75,7 @@ impl LinkManager {
         let Some(link) = self.live_link(first).filter(|_| self.serves()) else { return 0 };
         self.rates.on_sent(now, cost);
         self.links.send(link, (link, peer), frame);
-        self.measure(now, first, |manager| manager.rates.probe_uplink());
+        self.measure(now, first, |manager| manager.rates.probe_uplink(now));
         cost
     }
 

@@ -7,7 +7,7 @@ use super::LinkManager;
 use super::fleet::find_end;
 use super::lateness::Lateness;
 use super::rates::Probe;
-use super::slot_link::{Doubt, Ping};
+use super::slot_link::{Doubt, Ping, SlotLink};
 use super::standing::Standing;
 use crate::links::jitter;
 use crate::wire::Frame;
@@ -16,7 +16,7 @@ use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A link's round trip must fall by this much before the sites' delays are worked out again.
-const NOTABLY_QUICKER: Time = Time::from_millis(10);
+const NOTABLY_QUICKER: Time = Time::from_millis(4);
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -86,11 +86,17 @@ impl LinkManager {
     pub(super) fn hear(&mut self, now: Time, link: LinkId, slot: Slot, is_pong: bool) {
         let Some(entry) = self.slots.get_mut(&slot).filter(|entry| entry.link() == Some(link)) else { return };
         (entry.heard_at, self.watch.heard_at, self.watch.unanswered_since) = (now, now, None);
-        let answered = entry.ping.take_if(|_| is_pong);
+        let (answered, proven) = (entry.ping.take_if(|_| is_pong), entry.proven_round_trip());
+        entry.guesses |= is_pong && answered.is_none();
         if !entry.is_live() && (answered.is_some() || entry.round_trip.is_some()) {
             self.on_live(now, slot, link);
         }
         answered.into_iter().for_each(|ping| self.time_pong(now, slot, ping));
+        if is_pong {
+            let [before, after] = [proven, self.slots.get(&slot).and_then(SlotLink::proven_round_trip)]
+                .map(|time| time.unwrap_or(Time::MAX));
+            self.outdated |= before.abs_diff(after) > NOTABLY_QUICKER;
+        }
     }
 
     fn time_pong(&mut self, now: Time, slot: Slot, ping: Ping) {
@@ -198,7 +204,8 @@ impl LinkManager {
         self.watch.next = self.watch.next.min(self.watch.next_round).min(silence_ends);
     }
 
-    /// Times each site again, on as many of its quickest links as its delay rests on. Returns when to be called again.
+    /// Times each site again: on the link that sets its delay, and on the quicker ones too if they disagree with it.
+    /// Returns when to be called again.
     pub(super) fn survey(&mut self, now: Time) -> Time {
         let Standing::Settled { at } = self.standing else { return Time::MAX };
         let times = self.tuning.links.liveness.surveys.map(|after| at + after);
@@ -207,12 +214,18 @@ impl LinkManager {
             return due;
         }
         self.watch.surveyed_at = now;
-        let mut sites = BTreeMap::<u16, Vec<Slot>>::new();
-        self.ends.iter().for_each(|end| sites.entry(end.site).or_default().push(end.slot));
-        let quorum = self.jammers() + 1;
-        for mut slots in sites.into_values().filter(|slots| slots.len() >= quorum) {
-            slots.sort_by_key(|slot| self.slots.get(slot).and_then(|entry| entry.round_trip));
-            slots.into_iter().take(quorum).for_each(|slot| _ = self.ping(now, slot));
+        let mut sites = BTreeMap::<u16, Vec<(Time, Slot)>>::new();
+        for end in &self.ends {
+            let round_trip =
+                self.slots.get(&end.slot).filter(|entry| !entry.guesses).and_then(|entry| entry.round_trip);
+            sites.entry(end.site).or_default().extend(round_trip.map(|time| (time, end.slot)));
+        }
+        let jammers = self.jammers();
+        for mut links in sites.into_values().filter(|links| !links.is_empty()) {
+            links.sort_unstable();
+            let last = if links.len() > jammers { jammers } else { 0 };
+            let first = if links[0].0 + NOTABLY_QUICKER < links[last].0 { 0 } else { last };
+            links[first..=last].iter().for_each(|(_, slot)| _ = self.ping(now, *slot));
         }
         now
     }

@@ -19,7 +19,7 @@ use crate::pacer::Pacer;
 use crate::tuning::{LinkTuning, RateTuning};
 use downlink::Downlink;
 use handshakes::Handshakes;
-use round::Round;
+use round::{Round, Totals};
 use splitmesh_flow::Slot;
 use uplink::Uplink;
 
@@ -31,15 +31,7 @@ pub(super) struct Rates {
     uplink: Uplink,
     downlink: Downlink,
     round: Round,
-    last_round: Totals,
     rng: fastrand::Rng,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Totals {
-    at: Time,
-    sent: u64,
-    received: u64,
 }
 
 impl Rates {
@@ -51,7 +43,6 @@ impl Rates {
             uplink: Uplink::new(config.uplink_kbit_s, tuning.pace_ahead),
             downlink: Downlink::new(config.downlink_kbit_s),
             round: Round::default(),
-            last_round: Totals::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -66,7 +57,7 @@ impl Rates {
 
     /// Only for the burst of handshakes at a start.
     pub fn on_handshake(&mut self, now: Time, dialled_at: Time) {
-        if let Some(bound) = self.handshakes.note(now, dialled_at, &self.tuning) {
+        if let Some(bound) = self.handshakes.note(now, dialled_at, self.round_size * 3 / 2 + 1, &self.tuning) {
             self.uplink.on_handshakes(bound, &self.tuning);
             self.downlink.on_handshakes(now, bound, &self.tuning);
         }
@@ -83,7 +74,7 @@ impl Rates {
 
     /// A ping that followed `sent` bytes has been answered.
     pub fn on_through(&mut self, now: Time, sent: u64) {
-        self.uplink.on_through(sent);
+        self.uplink.on_through(now, sent, &self.tuning);
         self.uplink.pause_if_overdue(now, self.round_size, &self.tuning);
     }
 
@@ -96,20 +87,21 @@ impl Rates {
     }
 
     /// If one is due, the probe for a ping that follows a frame just sent.
-    pub fn probe_uplink(&mut self) -> Option<Probe> {
-        self.uplink.take_probe_turn(&self.tuning, &mut self.rng).then(|| self.probe())
+    pub fn probe_uplink(&mut self, now: Time) -> Option<Probe> {
+        self.uplink.take_probe_turn(&self.tuning, &mut self.rng).then(|| self.probe(now))
     }
 
     /// If one is due, the probe for a ping that answers a frame just received.
     pub fn probe_downlink(&mut self, now: Time) -> Option<Probe> {
         self.downlink.take_probe_turn(&self.tuning, &mut self.rng).then(|| {
             self.uplink.charge(now, 0);
-            self.probe()
+            self.probe(now)
         })
     }
 
-    fn probe(&self) -> Probe {
-        Probe { sent: self.uplink.sent, idle: self.uplink.idle, leaves_at: self.uplink.pacer.free_at() }
+    fn probe(&self, now: Time) -> Probe {
+        let start = Totals { at: now, up: self.uplink.through, down: self.downlink.received };
+        Probe { sent: self.uplink.sent, idle: self.uplink.idle, leaves_at: self.uplink.pacer.free_at(), start }
     }
 
     /// `round_trip` is what the pong would have taken with no queue.
@@ -117,16 +109,14 @@ impl Rates {
         if probe.sent < self.uplink.changed_at {
             return;
         }
-        self.round.add(slot, now, probe, round_trip);
+        let end = Totals { at: now, up: self.uplink.sent, down: self.downlink.received };
+        self.round.add(slot, probe, end, round_trip, self.tuning.queue_delay);
         let Some(summary) = self.round.close(self.round_size) else { return };
         // A round trip crosses both directions, so a queue is laid at the door of the one that is busy.
-        let totals = Totals { at: now, sent: self.uplink.sent, received: self.downlink.received };
-        let last = std::mem::replace(&mut self.last_round, totals);
-        let (sent, received) = (totals.sent - last.sent, totals.received - last.received);
-        let receiving_kbit_s = kbit_s(received, now - last.at);
-        let is_uplinks = received < sent / 4 || receiving_kbit_s < self.downlink.peak_kbit_s() / 2;
-        let is_downlinks = sent < received / 4;
-        self.downlink.on_round(now, summary.delay, receiving_kbit_s, is_downlinks, &self.tuning);
+        let (up, down) = (summary.up_kbit_s, summary.down_kbit_s);
+        let is_uplinks = down < up / 4 || down < self.downlink.peak_kbit_s() / 2;
+        let is_downlinks = up < down / 4;
+        self.downlink.on_round(now, summary.delay, down, is_downlinks, &self.tuning);
         self.uplink.on_round(summary, is_uplinks, &self.tuning);
     }
 }

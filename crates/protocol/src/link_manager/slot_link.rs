@@ -53,6 +53,10 @@ pub(super) struct SlotLink {
     pub ping: Option<Ping>,
     /// With no queue on the way.
     pub round_trip: Option<Time>,
+    /// The two shortest trips of pings that the relay could not foresee, which its first one it can.
+    unforeseen: [Time; 2],
+    /// It has sent a pong that no ping asked for, so any other may be a guess too.
+    pub guesses: bool,
     /// From its last pong.
     pub roster_digest: Option<u64>,
     /// When it first failed, unless it has been live since.
@@ -76,6 +80,8 @@ impl SlotLink {
             heard_at: now,
             ping: None,
             round_trip: None,
+            unforeseen: [Time::MAX; 2],
+            guesses: false,
             roster_digest: None,
             lost_at: None,
             was_live: false,
@@ -106,6 +112,7 @@ impl SlotLink {
     pub fn on_dial(&mut self, now: Time, link: LinkId) {
         self.state = if self.state == State::Down { State::Dialling(link) } else { State::Redialling(link) };
         (self.since, self.ping, self.round_trip, self.linked_at) = (now, None, None, None);
+        self.unforeseen = [Time::MAX; 2];
     }
 
     pub fn on_live(&mut self, now: Time, link: LinkId) {
@@ -133,9 +140,18 @@ impl SlotLink {
     /// Queues only ever add, so a shorter trip is believed at once and a longer one slowly. Returns the usual trip
     /// before this one.
     pub fn note_round_trip(&mut self, sample: Time) -> Time {
+        if self.round_trip.is_some() {
+            let [shortest, second] = self.unforeseen;
+            self.unforeseen = [shortest.min(sample), second.min(sample.max(shortest))];
+        }
         let usual = self.round_trip.unwrap_or(sample);
         self.round_trip = Some(if sample < usual { sample } else { usual + (sample.min(usual * 2) - usual) / 8 });
         usual
+    }
+
+    /// A round trip that the relay cannot have shortened, short of guessing right twice and never wrong.
+    pub fn proven_round_trip(&self) -> Option<Time> {
+        Some(self.unforeseen[1]).filter(|time| *time < Time::MAX && !self.guesses)
     }
 
     /// How long its pong may take.

@@ -2,6 +2,7 @@
 
 use super::LinkManager;
 use crate::Time;
+use crate::wire::LinkReport;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,8 +73,9 @@ impl LinkManager {
     }
 
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.
-    pub fn is_ready_for(&self, payload_len: usize) -> bool {
-        self.is_settled() || self.is_usable() && payload_len <= self.tuning.links.start.small_payload
+    pub fn is_ready_for(&self, payload_len: usize, theirs: &LinkReport) -> bool {
+        self.is_settled() && !theirs.is_partial
+            || self.is_usable() && payload_len <= self.tuning.links.start.small_payload
     }
 
     /// Returns how long until it should be called again.
@@ -88,6 +90,7 @@ impl LinkManager {
         };
         self.changes.back_online |= matches!(self.standing, Standing::Linking(_)) && next != self.standing;
         self.standing = next;
+        self.report_standing();
         if matches!(next, Standing::Linking(_)) { self.tuning.links.start.lull / 2 } else { Time::MAX }
     }
 

@@ -39,6 +39,13 @@ fn early_pongs_bring_no_site_nearer() {
     let slots: Vec<_> = JAMMERS.map(|relay| mesh.slot(relay)).collect();
     slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
     run_with_early_pongs(&mut mesh, SECOND, digest, |links| assert_eq!(links.report().site_delays, before));
+    let is_proven = |mesh: &Mesh, relay| links(mesh).slots[&mesh.slot(relay)].proven_round_trip().is_some();
+    for _ in 0..2 {
+        let slots: Vec<_> = (0..RELAYS).map(|relay| mesh.slot(relay)).collect();
+        slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
+        run_with_early_pongs(&mut mesh, SECOND, digest, |_| {});
+    }
+    assert!((0..RELAYS).all(|relay| is_proven(&mesh, relay) != JAMMERS.contains(&relay)));
 }
 
 #[test]

@@ -69,9 +69,7 @@ impl Backoff {
 pub struct RateTuning {
     /// What a handshake puts on the access link, each way.
     pub handshake_bytes: usize,
-    /// The rate at a start comes from the quickest run of this many handshakes.
-    pub handshake_run: usize,
-    /// A run shows the link's limit only if most of its dials lasted as long as this many handshakes take.
+    /// A run of handshakes shows the link's limit only if most of its dials lasted as long as this many handshakes take.
     pub handshakes_in_flight: u32,
     /// Handshakes that finish slower than this are taken to fill the link. Above it they give only a lower bound.
     pub thin_kbit_s: u32,
@@ -88,6 +86,8 @@ pub struct RateTuning {
     pub queue_delay: Time,
     /// Sending pauses while a whole round of pings is later than this, which bounds the queue after a sudden fall.
     pub longest_delay: Time,
+    /// One fall divides a rate by at most this, so that a wrong one is soon made good.
+    pub steepest_fall: u32,
     /// Sending counts as continuous across gaps that add up to no more than this.
     pub idle_slack: Time,
     /// The first rise of a rate after a queue. Each rise that brings none doubles it, up to 100.
@@ -108,16 +108,16 @@ impl Default for RateTuning {
     fn default() -> Self {
         Self {
             handshake_bytes: 1800,
-            handshake_run: 20,
             handshakes_in_flight: 4,
             thin_kbit_s: 1500,
             least_kbit_s: 16,
             searching_interval: ms(4),
             tracking_interval: ms(30),
-            declared_interval: ms(100),
+            declared_interval: ms(200),
             least_probe_bytes: 4096,
             queue_delay: ms(60),
             longest_delay: seconds(1),
+            steepest_fall: 4,
             idle_slack: ms(10),
             first_rise_percent: 3,
             first_downlink_rise_percent: 25,
@@ -262,7 +262,7 @@ pub struct LivenessTuning {
     pub recent: Time,
     pub sweep_pause: Time,
     /// A link's first ping queues behind handshakes, so each site is timed again this long after the office settles.
-    pub surveys: [Time; 3],
+    pub surveys: [Time; 7],
     /// Losses this close together are taken to have one cause.
     pub one_cause: Time,
     /// So many get every link probed. Jammers could fake as many, so that happens only once in `census_pause`.
@@ -295,7 +295,7 @@ impl Default for LivenessTuning {
             isolated: seconds(10),
             recent: ms(200),
             sweep_pause: seconds(2),
-            surveys: [ms(500), seconds(8), seconds(100)],
+            surveys: [ms(500), seconds(2), seconds(6), seconds(15), seconds(18), seconds(90), seconds(93)],
             one_cause: seconds(10),
             suspicious_losses: 3,
             census_pause: seconds(600),

@@ -19,6 +19,9 @@ pub struct LinkReport {
     pub site_delays: Vec<(u16, u16)>,
     #[n(3)]
     pub downlink_kbit_s: Option<u32>,
+    /// The office is still linking, and will send a fuller report.
+    #[cbor(n(4), default)]
+    pub is_partial: bool,
 }
 
 impl LinkReport {
@@ -77,7 +80,8 @@ mod tests {
         let slots = LinkReport::listing(
             [(1, 0), (1, 9), (4, 2)].map(|(id, index)| Slot { operator: OperatorId(id), index }).into_iter(),
         );
-        let report = LinkReport { version: 3, slots, site_delays: vec![(7, 40)], downlink_kbit_s: Some(256) };
+        let report =
+            LinkReport { version: 3, slots, site_delays: vec![(7, 40)], downlink_kbit_s: Some(256), is_partial: true };
         let mut bytes = minicbor::to_vec(&report).unwrap();
         assert_eq!(minicbor::decode::<LinkReport>(&bytes).unwrap(), report);
         bytes[0] += 1;

@@ -140,7 +140,7 @@ impl Planning {
         };
         let unkeyed = ready.iter().take(Manifest::MAX_MESSAGES).take_while(|message| message.keying.is_none());
         let lens: Vec<usize> = unkeyed.map(payload).take_while(joins).collect();
-        if !cx.links.is_ready_for(total) {
+        if !cx.links.is_ready_for(total, &theirs.report) {
             self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
             return None;
         }

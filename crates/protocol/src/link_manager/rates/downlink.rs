@@ -11,10 +11,11 @@ pub(super) struct Downlink {
     measured: Option<(u32, Rise)>,
     /// The most that it has been seen to carry, and when.
     peak: (u32, Time),
+    recent_kbit_s: u32,
     was_queued: bool,
     pub received: u64,
     next_probe: u64,
-    /// When the present measure of the peak began, and the bytes by then.
+    /// When the present measure of the rate began, and the bytes by then.
     window: (Time, u64),
 }
 
@@ -24,6 +25,7 @@ impl Downlink {
             declared_kbit_s,
             measured: None,
             peak: (0, Time::ZERO),
+            recent_kbit_s: 0,
             was_queued: false,
             received: 0,
             next_probe: 0,
@@ -49,7 +51,8 @@ impl Downlink {
         let (since, before) = self.window;
         if self.received - before >= tuning.peak_bytes && now >= since + tuning.peak_time {
             self.window = (now, self.received);
-            self.peak = self.peak.max((kbit_s(self.received - before, now - since), now));
+            self.recent_kbit_s = kbit_s(self.received - before, now - since);
+            self.peak = self.peak.max((self.recent_kbit_s, now));
         }
     }
 
@@ -78,9 +81,10 @@ impl Downlink {
         // A first such round may only show that this office or its host stood still for a moment.
         let is_expected = std::mem::replace(&mut self.was_queued, has_delay && is_to_blame) || self.measured.is_some();
         let is_in_use =
-            self.measured.is_some_and(|(kbit_s, _)| seen_kbit_s >= percent_of(kbit_s, tuning.drain_percent));
+            self.measured.is_some_and(|(kbit_s, _)| self.recent_kbit_s >= percent_of(kbit_s, tuning.drain_percent));
         let declared_kbit_s = self.declared_kbit_s.unwrap_or(u32::MAX);
         if self.was_queued && is_expected {
+            self.peak.0 = self.peak.0.max(seen_kbit_s);
             if !is_in_use && now >= self.peak.1 + tuning.peak_life {
                 self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
             }

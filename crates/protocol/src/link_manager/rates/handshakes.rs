@@ -5,6 +5,8 @@ use crate::Time;
 use crate::tuning::RateTuning;
 
 const MOST_NOTED: usize = 256;
+/// On a full link, paths of different lengths alone make a third of the gaps up to this much shorter than the mean.
+const BUNCHING: u32 = 3;
 
 /// The link carries at least this much, both ways.
 #[derive(Clone, Copy)]
@@ -19,18 +21,22 @@ pub(super) struct Bound {
 pub(super) struct Handshakes(Vec<(Time, Time)>);
 
 impl Handshakes {
-    /// Takes the quickest run, which slow or absent jammers cannot lower.
-    pub fn note(&mut self, now: Time, dialled_at: Time, tuning: &RateTuning) -> Option<Bound> {
+    /// Takes the quickest `run`, which slow or absent jammers cannot lower.
+    pub fn note(&mut self, now: Time, dialled_at: Time, run: usize, tuning: &RateTuning) -> Option<Bound> {
         if self.0.len() >= MOST_NOTED {
             return None;
         }
         self.0.push((now, now - dialled_at));
-        let quickest = self.quickest(tuning.handshake_run, tuning)?;
-        if quickest >= tuning.thin_kbit_s {
-            return Some(Bound { kbit_s: quickest, is_tight: false });
+        let quickest = self.quickest(run, tuning)?;
+        // Dials that wait for round trips, and not for the link, end in bunches. The gaps inside those show its rate.
+        let mut gaps: Vec<Time> = self.0.windows(2).map(|pair| pair[1].0 - pair[0].0).collect();
+        let gap = *gaps.select_nth_unstable(self.0.len() / 3).1;
+        let bunched = kbit_s(tuning.handshake_bytes as u64, gap) / BUNCHING;
+        if quickest >= tuning.thin_kbit_s || bunched > quickest {
+            return Some(Bound { kbit_s: quickest.max(bunched.min(tuning.thin_kbit_s)), is_tight: false });
         }
         // Paths of different lengths bunch a short run, so a longer one is more exact.
-        let kbit_s = self.quickest(tuning.handshake_run.max(self.0.len() / 2), tuning).unwrap_or(quickest);
+        let kbit_s = self.quickest(run.max(self.0.len() / 2), tuning).unwrap_or(quickest);
         Some(Bound { kbit_s, is_tight: true })
     }
 

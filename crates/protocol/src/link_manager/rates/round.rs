@@ -1,5 +1,6 @@
 //! Gathers pongs from enough relays that their median is an honest relay's, or lies between two that are.
 
+use super::kbit_s;
 use crate::Time;
 use splitmesh_flow::Slot;
 
@@ -11,6 +12,15 @@ pub(crate) struct Probe {
     pub(super) idle: Time,
     /// When the ping gets through, if the pacer's rate is right.
     pub(super) leaves_at: Time,
+    pub(super) start: Totals,
+}
+
+/// The bytes that had crossed the link by a time.
+#[derive(Clone, Copy)]
+pub(super) struct Totals {
+    pub at: Time,
+    pub up: u64,
+    pub down: u64,
 }
 
 impl Probe {
@@ -27,15 +37,31 @@ pub(super) struct Summary {
     pub leaves_at: Time,
     /// How much later than that it came through.
     pub delay: Time,
+    /// It waited for only a small part of what the pacer expected.
+    pub is_early: bool,
+    /// What was moving each way while the ping was out.
+    pub up_kbit_s: u32,
+    pub down_kbit_s: u32,
 }
 
 #[derive(Default)]
 pub(super) struct Round(Vec<(Slot, Summary)>);
 
 impl Round {
-    pub fn add(&mut self, slot: Slot, now: Time, Probe { sent, idle, leaves_at }: Probe, round_trip: Time) {
+    pub fn add(&mut self, slot: Slot, probe: Probe, end: Totals, round_trip: Time, noise: Time) {
+        let Probe { sent, idle, leaves_at, start } = probe;
+        let (flight, expected) = (end.at - start.at, leaves_at.saturating_sub(start.at));
+        let pong = Summary {
+            sent,
+            idle,
+            leaves_at,
+            delay: flight.saturating_sub(expected + round_trip),
+            is_early: expected > noise && flight < round_trip + expected / 4,
+            up_kbit_s: kbit_s(end.up - start.up, flight),
+            down_kbit_s: kbit_s(end.down - start.down, flight),
+        };
         self.0.retain(|(other, _)| *other != slot);
-        self.0.push((slot, Summary { sent, idle, leaves_at, delay: now.saturating_sub(leaves_at + round_trip) }));
+        self.0.push((slot, pong));
     }
 
     /// Starts afresh if it has `size` pongs.
@@ -48,6 +74,9 @@ impl Round {
             idle: self.median(|pong| pong.idle),
             leaves_at: self.median(|pong| pong.leaves_at),
             delay: self.median(|pong| pong.delay),
+            is_early: self.median(|pong| pong.is_early),
+            up_kbit_s: self.median(|pong| pong.up_kbit_s),
+            down_kbit_s: self.median(|pong| pong.down_kbit_s),
         };
         self.0.clear();
         Some(summary)

@@ -90,7 +90,7 @@ impl Model {
                 longest = longest.max(self.free_at.saturating_sub(self.now));
                 self.free_at = self.free_at.max(self.now) + time_to_send(FRAME, self.kbit_s);
                 let relay = self.next_relay();
-                self.rates.probe_uplink().into_iter().for_each(|probe| self.await_pong(relay, probe));
+                self.rates.probe_uplink(self.now).into_iter().for_each(|probe| self.await_pong(relay, probe));
             }
             busy += u64::from(self.free_at > self.now);
             self.now += ms(1);
@@ -147,6 +147,22 @@ fn a_fast_link_whose_handshakes_were_slow_is_soon_found() {
     let mut model = Model::new(200_000, None).after_handshakes(4_000);
     model.send_for(3);
     assert_full_with_short_queue(model.send_for(20), 200_000, "after a slow start");
+}
+
+#[test]
+fn handshakes_that_wait_for_round_trips_are_not_taken_for_a_thin_link() {
+    let mut model = Model::new(2_000, None);
+    for (wave, dial) in (1..12).flat_map(|wave| (0..5).map(move |dial| (wave, dial))) {
+        model.rates.on_handshake(ms(wave * 1_200) + time_to_send(1800, 2_000) * dial, ms((wave - 1) * 1_200));
+    }
+    assert!(model.rates.uplink().kbit_s() >= Some(1_000), "{:?}", model.rates.uplink().kbit_s());
+}
+
+#[test]
+fn a_link_that_was_taken_for_a_far_thinner_one_is_soon_filled() {
+    let mut model = Model::new(8_000, None).after_handshakes(200);
+    model.send_for(25);
+    assert_full_with_short_queue(model.send_for(20), 8_000, "after thin handshakes");
 }
 
 #[test]

@@ -27,6 +27,9 @@ pub(super) struct Uplink {
     /// The most that it has been seen to carry since the last queue.
     proven_kbit_s: u32,
     pub sent: u64,
+    /// Of those, how many a pong has shown to be through.
+    pub through: u64,
+    /// Pauses do not count.
     pub idle: Time,
     next_probe: u64,
     /// The probes since the last that was answered: the bytes before each, and when it should have left.
@@ -47,6 +50,7 @@ impl Uplink {
             knowledge: declared_kbit_s.map_or(Knowledge::Handshakes(Rise::DOUBLE), |_| Knowledge::Declared),
             proven_kbit_s: 0,
             sent: 0,
+            through: 0,
             idle: Time::ZERO,
             next_probe: 0,
             was_paused: false,
@@ -66,7 +70,7 @@ impl Uplink {
     }
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.idle += now.saturating_sub(self.pacer.free_at());
+        self.idle += now.saturating_sub(self.pacer.free_at().max(self.pacer.paused_until()));
         self.sent += bytes as u64;
         self.pacer.charge(now, bytes);
     }
@@ -90,7 +94,11 @@ impl Uplink {
         is_due
     }
 
-    pub fn on_through(&mut self, sent: u64) {
+    pub fn on_through(&mut self, now: Time, sent: u64, tuning: &RateTuning) {
+        self.through = self.through.max(sent);
+        // The queue that a long hold waits for may have gone sooner.
+        let rest = self.pacer.kbit_s().map_or(Time::ZERO, |kbit_s| time_to_send((self.sent - sent) as usize, kbit_s));
+        self.pacer.hold_until(self.pacer.free_at().min(now + rest.max(tuning.longest_delay)));
         while self.unanswered.pop_front_if(|(before, _)| *before <= sent).is_some() {}
     }
 
@@ -102,7 +110,11 @@ impl Uplink {
                 || time_to_send((self.sent - before) as usize, self.proven_kbit_s) > tuning.longest_delay * 2
         });
         self.was_paused |= is_overdue;
-        self.pacer.pause_until(if is_overdue { now + tuning.longest_delay } else { Time::ZERO });
+        self.pacer.pause_until(if is_overdue {
+            now + tuning.longest_delay
+        } else {
+            self.pacer.paused_until().min(now)
+        });
     }
 
     pub fn on_round(&mut self, round: Summary, is_to_blame: bool, tuning: &RateTuning) {
@@ -116,9 +128,10 @@ impl Uplink {
         let was_busy = idle <= anchor.delay + tuning.idle_slack;
         let stayed_queued = was_paused && round.delay.min(anchor.delay) > queue;
         self.proven_kbit_s = self.proven_kbit_s.max(carried_kbit_s);
-        if is_to_blame && (growth > queue && was_busy || stayed_queued) {
-            self.slow_to(carried_kbit_s.max(tuning.least_kbit_s), round, tuning);
-        } else if growth <= queue / 4 && idle * 4 <= span && self.speed_up() {
+        if is_to_blame && was_busy && (growth > queue || stayed_queued) {
+            let least_kbit_s = self.proven_kbit_s.min(self.pacer.kbit_s().unwrap_or(u32::MAX)) / tuning.steepest_fall;
+            self.slow_to(carried_kbit_s.max(least_kbit_s).max(tuning.least_kbit_s), round, tuning);
+        } else if growth <= queue / 4 && idle * 4 <= span && self.speed_up(round.is_early) {
             self.changed_at = self.sent;
         } else if !growth.is_zero() && was_busy && is_to_blame {
             self.anchor = Some(anchor);
@@ -129,19 +142,23 @@ impl Uplink {
     fn slow_to(&mut self, carried_kbit_s: u32, round: Summary, tuning: &RateTuning) {
         let kbit_s = carried_kbit_s.min(self.pacer.kbit_s().unwrap_or(u32::MAX));
         self.pacer.set_rate(Some(kbit_s));
-        self.pacer.hold_until(round.leaves_at + round.delay + time_to_send((self.sent - round.sent) as usize, kbit_s));
+        let drained_at = round.leaves_at + round.delay + time_to_send((self.sent - round.sent) as usize, kbit_s);
+        self.pacer.hold_until(self.pacer.free_at().max(drained_at));
         self.knowledge = Knowledge::Tracking(Rise::cautious(tuning));
         (self.proven_kbit_s, self.changed_at, self.anchor) = (kbit_s, self.sent, None);
     }
 
     /// Returns whether there was room to.
-    fn speed_up(&mut self) -> bool {
+    fn speed_up(&mut self, is_far_below: bool) -> bool {
         let Some(kbit_s) = self.pacer.kbit_s() else { return false };
         let (Knowledge::Handshakes(mut rise) | Knowledge::Searching(mut rise) | Knowledge::Tracking(mut rise)) =
             self.knowledge
         else {
             return false;
         };
+        if is_far_below {
+            rise = Rise::DOUBLE;
+        }
         let risen = rise.apply(kbit_s).min(self.declared_kbit_s.unwrap_or(u32::MAX));
         self.pacer.set_rate(Some(risen));
         self.knowledge = match self.knowledge {

@@ -85,6 +85,7 @@ impl<'a> Draw<'a> {
             slots: (0..5).map(|operator| (OperatorId(operator), self.bits())).collect(),
             site_delays: self.some(|draw| (draw.any(), draw.number() as u16)),
             downlink_kbit_s: self.maybe(|draw| draw.number() as u32),
+            is_partial: self.any(),
         }
     }
 

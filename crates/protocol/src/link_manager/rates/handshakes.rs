@@ -35,8 +35,8 @@ impl Handshakes {
         if quickest >= tuning.thin_kbit_s || bunched > quickest {
             return Some(Bound { kbit_s: quickest.max(bunched.min(tuning.thin_kbit_s)), is_tight: false });
         }
-        // Paths of different lengths bunch a short run, so a longer one is more exact.
-        let kbit_s = self.quickest(run.max(self.0.len() / 2), tuning).unwrap_or(quickest);
+        // Paths of different lengths bunch a short run, so a longer one is more exact, unless it has stragglers.
+        let kbit_s = self.quickest(run.max(self.0.len() / 2), tuning).unwrap_or(quickest).max(quickest / 4 * 3);
         Some(Bound { kbit_s, is_tight: true })
     }
 

@@ -128,3 +128,19 @@ In a profile without the lab's rig and with `SCHED_BATCH`, which cost 17.6 ms:
 So code that cost nothing would just miss the target here. The kernel would run a little warmer beside such code, but the cipher, the sharing and the
 tags cannot go. A share costs about 0.11 ms in all, so today's code would need about a third as many. That is the narrowest safe plan, whose 36 shares
 are each as long as the message. What would reach it is frames that meet at a relay: with 120 relays and 2,100 messages a second, a message costs 3.6 ms.
+
+## Another look, with protocol 2's frames
+
+The target had become 14 ms. A profile of `mission.py --seed 31 --offices 100 --relays 240 --seconds 20 --load 3 --churn 0`, unshaped, without LTO and on a shared machine,
+was as flat as before. Of a relay's 10.3 ms a message, 4.1 were the kernel's, no function of ours had over 0.3, and CBOR's parsing had about 0.15.
+
+The `frames` example then tested the guess about cold caches. Each pair ran at the same time, twice, with 40 offices and 60 relays:
+
+| variant | µs a frame at a relay | without it |
+| --- | --- | --- |
+| the heap on huge pages (`glibc.malloc.hugetlb=1`) | 101, 106 | 102, 99 |
+| all nodes on two processors | 79, 81, at three times the wait | 97, 105 |
+| 4 relays at 20,000 frames a second each (one run) | 17 | |
+
+So the same code costs a sixth as much when it stays warm, and the data's TLB misses are not the cause. Nothing was changed in the relay's loop. What is left to gain is
+fewer frames for each message, which trains and key ahead provide.

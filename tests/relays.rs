@@ -47,6 +47,8 @@ fn a_copy_of_a_running_office_stands_down_and_no_mail_suffers() {
     wait_for_warning(&copy, "standing_down");
     wait_for_warning(original, "twin_started");
     assert!(copy.wait_for_can_send(false)["why_not"].as_str().unwrap().contains("another copy"));
+    let refusal = copy.http("POST", &format!("/v1/messages?to={}", friend.name), &[], b"refused");
+    assert_eq!((refusal.status, &refusal.json()["error"]), (503, &"standing_down".into()));
     original.send(friend, b"while the copy runs", &["--wait"]);
 
     copy_process.stop(Signal::TERM);

@@ -121,19 +121,20 @@ export class Tab {
   }
 
   /**
-   * The bytes of the file that `action` saves. The driver hears of no download from Firefox, so this reads the folder.
+   * The file that `action` saves. The driver hears of no download from Firefox, so this reads the folder.
    * @param {() => Promise<unknown>} action
    * @param {number} length
    */
   async saved(action, length) {
-    await action();
+    // Chromium's driver gives the file in the folder a name of its own.
+    const [download] = await Promise.all([isFirefox ? undefined : this.page.waitForEvent("download"), action()]);
     return until(() => {
       const names = readdirSync(downloadsPath);
       if (names.length !== 1 || /\.(part|crdownload)$/.test(`${names}`)) return undefined;
       const bytes = readFileSync(join(downloadsPath, `${names}`));
       if (bytes.length < length) return undefined;
       rmSync(join(downloadsPath, `${names}`));
-      return bytes;
+      return { name: download?.suggestedFilename() ?? `${names}`, bytes };
     });
   }
 

@@ -13,6 +13,12 @@ const map = { name: "route map.pdf", mimeType: "application/pdf", buffer: Buffer
 
 beforeEach(() => emptyInbox(recipient()));
 
+/** @param {import("./browser.js").Tab} tab */
+async function savesMap(tab) {
+  const { name, bytes } = await tab.saved(() => tab.press(`Save ${map.name}`), map.buffer.length);
+  assert.deepEqual([name, map.buffer.equals(bytes)], [map.name, true]);
+}
+
 /** @param {number} count */
 async function deliverReports(count) {
   const body = new FormData();
@@ -49,7 +55,7 @@ test("a letter with files goes to two offices as one item, is answered, and its 
   assert.match(await tab.reader.locator("dl").innerText(), /Sent\s+\d+ \w+ \d{4}.*Received\s+\d+ \w+ \d{4}/s);
   await until(async () => (await tab.page.title()).startsWith("(3)"));
   await tab.inspect("inbox");
-  assert.ok(map.buffer.equals(await tab.saved(() => tab.press("Save route map.pdf"), map.buffer.length)));
+  await savesMap(tab);
 
   await tab.press("Reply");
   assert.equal(await tab.subject.inputValue(), "Re: Convoy on Tuesday");
@@ -72,7 +78,7 @@ test("a letter with files goes to two offices as one item, is answered, and its 
   await writer.sees("Picked up", writer.reader.getByRole("listitem").filter({ hasText: "office-2" }));
   await writer.sees("Delivered", writer.reader.getByRole("listitem").filter({ hasText: "office-3" }));
   assert.equal(await writer.reader.locator(".letter").textContent(), text);
-  assert.ok(map.buffer.equals(await writer.saved(() => writer.press("Save route map.pdf"), map.buffer.length)));
+  await savesMap(writer);
 
   await writer.reader.getByText("How it is kept secret").click();
   const { z, by_operator, worst_coalition } = (await list(sender(), "messages?state=collected"))[0]?.exposure ?? {};
@@ -209,7 +215,7 @@ test("a sender's markup stays text, and a sender's file is only ever saved", asy
   assert.equal(await tab.reader.locator(".letter").textContent(), markup);
   await tab.sees("<img src=x onerror=alert(4)>_fdp.html");
   assert.equal(await tab.page.locator("main :is(img, script, svg)").count(), 0);
-  assert.equal(`${await tab.saved(() => tab.press(/^Save <img/), markup.length)}`, markup);
+  assert.equal(`${(await tab.saved(() => tab.press(/^Save <img/), markup.length)).bytes}`, markup);
   assert.equal(tab.page.context().pages().length, 1);
 
   // Even a bug in the page could not turn a string into markup.

@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { truncateSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { beforeEach, test } from "node:test";
 import { network, open, setUp } from "./browser.js";
 import { call, deliver, emptyInbox, list, until } from "./network.js";
@@ -55,7 +57,7 @@ test("Remove during a slow Save that is cut loses nothing", async () => {
   await tab.press("Erase now");
   await tab.sees("still being saved");
   tab.proxy.heal();
-  assert.equal(`${await tab.saved(async () => download.release("cut answer"), 13)}`, "the whole map");
+  assert.equal(`${(await tab.saved(async () => download.release("cut answer"), 13)).bytes}`, "the whole map");
   assert.equal((await list(recipient(), "inbox")).length, 1);
 });
 
@@ -165,6 +167,8 @@ test("Enter chooses no office until one is left, and never sends", async () => {
     assert.deepEqual(await chosen(), []);
   }
   await tab.sees("No office has such a name");
+  await tab.to.fill("CE-2");
+  await tab.page.getByRole("option", { name: "office-2" }).waitFor();
   await tab.to.fill("ÓFFICE 2");
   await tab.to.press("Enter");
   await tab.subject.press("Enter");
@@ -179,6 +183,11 @@ test("text does not go without its file", async () => {
   const { tab, sent } = await write("With a file", "see the file");
   await tab.attach({ name: `${"n".repeat(300)}.pdf`, mimeType: "application/pdf", buffer: Buffer.from("x") });
   await tab.sees("name is too long");
+  const film = join(network.dir, "film.mp4");
+  writeFileSync(film, "");
+  truncateSync(film, 2 ** 31 + 1);
+  await tab.attach(film);
+  await tab.sees("film.mp4 was not attached: the most for one file is 2");
   await tab.attach({ name: "odd.bin", mimeType: `a/${"b".repeat(300)}`, buffer: Buffer.from("x") });
   await tab.press("Send");
   await tab.sees("Your message to office-2 has not been sent");
@@ -202,5 +211,5 @@ test("a letter with a file in pieces crosses slow proxies that drop, once and wh
   await reader.lists(["Survey"]);
   await reader.read("Survey");
   reader.proxy.degrade(50);
-  assert.ok(buffer.equals(await reader.saved(() => reader.press("Save survey.mp4"), buffer.length)));
+  assert.ok(buffer.equals((await reader.saved(() => reader.press("Save survey.mp4"), buffer.length)).bytes));
 });

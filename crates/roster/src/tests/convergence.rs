@@ -45,12 +45,12 @@ fn change(net: &mut Founded, rng: &mut fastrand::Rng) -> Vec<Update> {
     updates
 }
 
-/// A network after 40 changes, its roster at the start, and every update between, shuffled.
+/// A network after 50 changes, its roster at the start, and every update between, shuffled.
 fn history(seed: u64) -> (Founded, Roster, Vec<Update>) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut net = Founded::new(&Blueprint::uniform(3, 12, rng.u32(3..60)), Keys::Seeded(seed)).unwrap();
     let start = net.roster.clone();
-    let mut updates: Vec<_> = (0..40).flat_map(|_| change(&mut net, &mut rng)).collect();
+    let mut updates: Vec<_> = (0..50).flat_map(|_| change(&mut net, &mut rng)).collect();
     rng.shuffle(&mut updates);
     (net, start, updates)
 }

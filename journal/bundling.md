@@ -78,7 +78,7 @@ the first three rows both ways, with 50 messages in flight.
 
 | case | one each | several |
 | --- | --- | --- |
-| A message is settled, and a neighbour is not yet collected. | Its body and key are erased. | Both stay on the sender's disk, with no limit in time. Erasing them would break R11: a recipient that lost its disk could not get the neighbour back, nor may it be shared afresh. |
+| A message is settled, and a neighbour is not yet collected. | Its body and key are erased. | Both stay on the sender's disk, with no limit in time. Erasing them would break recovery: a recipient that lost its disk could not get the neighbour back, nor may it be shared afresh. |
 | A keyed message is cancelled, or passes its deadline. | No more of its shares are sent. | It is `failed` and never shown, but the sender goes on sending it, and the recipient's node decodes it. |
 | One keyed body is damaged. | That message fails. | All 50 fail. Before keying, the rest can still go alone. |
 | A ledger is stranded, or fails a tightened policy. | That message fails. | Every undelivered member fails. |

@@ -30,7 +30,7 @@ A sixth of the seeds do little but wipe, restore and cut power, so the figures r
 
 **The wall clock** would save the remaining honest mail whenever it is right. But a stand-in machine with a flat battery
 makes B look older than A, and the last row is what follows. Also comparing ages on the recipient's clock catches that, but not a clock that
-steps back and stays there. A wrong clock would then cost a silent reordering, which R10 forbids. So none is read.
+steps back and stays there. A wrong clock would then cost a silent reordering, which the promise of order forbids. So none is read.
 
 Argued through and not built:
 

@@ -51,6 +51,7 @@ pub(crate) struct Room {
     pub may_speculate: bool,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most events are tasks")]
 pub(crate) enum Event {
     Task(Task),
     /// A sealed control frame, for each of the lanes.

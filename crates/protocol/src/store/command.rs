@@ -136,6 +136,7 @@ pub struct RetryKey {
 }
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "most admissions are new")]
 pub enum Admission {
     New(Outgoing, Content),
     /// Its idempotency key belongs to this earlier message.

@@ -20,7 +20,7 @@ fn round_trip((n, z, k): (u16, u16, u16), lens: &[usize]) -> Train {
     let messages: Vec<_> = keys.iter().zip(&bodies).map(|(key, body)| (key, &envelope, &body[..])).collect();
     let shares = train.split(Crew::Alone, &messages).unwrap();
 
-    let alone = |(shape, (key, envelope, body)): (_, &(_, _, _))| split(shape, *key, *envelope, *body).unwrap();
+    let alone = |(shape, &(key, envelope, body))| split(shape, key, envelope, body).unwrap();
     let alone: Vec<_> = train.shapes().iter().zip(&messages).map(alone).collect();
     for index in 0..n {
         assert!(shares.get(index) == alone.iter().flat_map(|shares| shares.get(index).to_vec()).collect::<Vec<_>>());

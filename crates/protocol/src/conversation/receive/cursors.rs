@@ -215,12 +215,12 @@ impl Cursors {
             let mut per_stream = BTreeMap::<Stream, usize>::new();
             self.queues.keys().for_each(|(stream, _)| *per_stream.entry(*stream).or_default() += 1);
             // A stream's latest goes last, since it is what keeps the earlier ones closed.
-            let is_spent = |(old, queue): &(&Key, &Box<Queue>)| {
+            let is_spent = |old: &Key, queue: &Queue| {
                 let is_needed = self.latest.get(&old.0) == Some(&old.1) && (per_stream[&old.0] > 1 || old.0 == key.0);
                 queue.inbox.uncollected.is_empty() && !offered.contains(old) && !is_needed
             };
-            let (&(stream, incarnation), _) =
-                self.queues.iter().filter(is_spent).min_by_key(|(_, queue)| queue.cursor.rank)?;
+            let spent = self.queues.iter().filter(|(old, queue)| is_spent(old, queue));
+            let (&(stream, incarnation), _) = spent.min_by_key(|(_, queue)| queue.cursor.rank)?;
             self.queues.remove(&(stream, incarnation));
             self.news.remove(&(stream, incarnation));
             if self.latest.get(&stream) == Some(&incarnation) {

@@ -1,7 +1,7 @@
 //! Frames and bodies: whatever parses is written back to bytes that parse the same, and no tag is forged.
 #![no_main]
 
-use splitmesh_protocol::wire::{Body, Control, Frame, ShareFrame};
+use splitmesh_protocol::wire::{Body, Control, Frame, ShareFrame, StockFrame};
 use splitmesh_sharing::TagKey;
 use std::sync::LazyLock;
 
@@ -26,6 +26,13 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 assert_eq!((again.index, again.stripe, again.data), (shares.index, shares.stripe, shares.data));
                 assert_eq!(again.manifest(), Ok(manifest));
             }
+        }
+        Ok(Body::Stock(stock)) => {
+            assert!(!stock.is_tagged_by(&other_key));
+            let body = StockFrame::seal(&stock.header, stock.data, &KEY);
+            let Ok(Body::Stock(again)) = Body::parse(&body) else { panic!("the body changed its kind") };
+            assert!(again.is_tagged_by(&KEY));
+            assert_eq!((again.header, again.data), (stock.header, stock.data));
         }
         Ok(Body::Control(sealed)) => assert!(sealed.open(&other_key).is_none()),
         Ok(Body::Health(sealed)) => assert!(sealed.open(&other_key).is_none()),

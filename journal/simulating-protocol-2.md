@@ -44,7 +44,7 @@ The [bound](../docs/simulator.md#isolation) was written before the new office fi
 
 The seeds first gave a quarter of the offices 1 MiB of memory, as the other seeds do. That was a mistake in the test. On a tight fleet
 the pair's own 50 KB message makes 563 KB of shares, so it needs nearly all of the recipient's memory and must wait for other
-transfers. These seeds now give 8 MiB. With that change and the fix for pushed-out shares below, 16 of 200 seeds failed in place of 32.
+transfers. These seeds now give 8 MiB. With that change and the fixes made meanwhile, 16 of 200 seeds failed in place of 32.
 
 ## Bugs in the new office
 

@@ -1,7 +1,6 @@
 //! Setting up a network and changing who belongs to it.
 
 mod delegate;
-mod desk;
 mod draft;
 mod files;
 mod impact;
@@ -13,6 +12,7 @@ mod operator;
 mod review;
 mod root;
 mod roster;
+mod signatory;
 mod sites;
 
 pub use key::{UNLOCKED_ADVICE, UNLOCKED_RISK};

@@ -39,7 +39,7 @@ pub enum Error {
     Refused(ErrorBody),
     #[error(
         "what answers at {url} is not this folder's office, so it was told nothing. Another program has that port, \
-        or the file `token` has changed since the office started"
+        the office still runs an earlier version, or the file `token` has changed since it started"
     )]
     Stranger { url: String },
 }

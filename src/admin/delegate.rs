@@ -1,8 +1,8 @@
 //! `splitmesh delegate`: enrolling and revoking offices.
 
 use super::Report;
-use super::desk::{Desk, DeskArgs};
 use super::import::{self, Application, Links, Outcome};
+use super::signatory::{Signatory, SignatoryArgs};
 use super::sites::{NewSites, Sites};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -15,7 +15,7 @@ pub enum Command {
     /// Enrol one office, or change its details
     Enrol {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// What senders call it
         name: String,
         /// The public key that `splitmesh init office` printed
@@ -36,7 +36,7 @@ pub enum Command {
     /// Enrol the offices in a spreadsheet: all of them, or none if any row is bad. Safe to run again
     Import {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// With the columns name and key, and any of site, links and blocked
         csv: PathBuf,
         /// Only say what would change
@@ -48,13 +48,13 @@ pub enum Command {
     /// Void an office's key. Its name and its queued mail wait for a successor
     Revoke {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         name: String,
     },
     /// Give an office's name to a new key, and void the old one
     Succeed {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         name: String,
         /// The public key that `splitmesh init office` printed on the new machine
         #[arg(long)]
@@ -63,14 +63,14 @@ pub enum Command {
     /// Give an office another name. Its mail follows it
     Rename {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         name: String,
         new_name: String,
     },
     /// Let an office see the whole fleet: every other office then reports its health to it
     Observer {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         name: String,
         /// End that
         #[arg(long)]
@@ -79,7 +79,7 @@ pub enum Command {
     /// Sign the whole list of offices again, as a new delegate key must do first
     Reissue {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// Take the offices from this roster, made before the old key was stolen. Any enrolled since are revoked
         #[arg(long, value_name = "FILE")]
         as_in: Option<PathBuf>,
@@ -88,54 +88,60 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Enrol { desk, name, key, site, links, blocked, new_sites } => {
-            enrol(open(desk)?, &Application { name, key, site, links, blocked }, new_sites)
+        Command::Enrol { signatory, name, key, site, links, blocked, new_sites } => {
+            enrol(open(signatory)?, &Application { name, key, site, links, blocked }, new_sites)
         }
-        Command::Import { desk, csv, dry_run, new_sites } => import::run(open(desk)?, &csv, dry_run, new_sites),
-        Command::Revoke { desk, name } => {
-            change(open(desk)?, &name, "is revoked", |_, office| Ok(OfficeEntry { revoked: true, ..office.clone() }))
+        Command::Import { signatory, csv, dry_run, new_sites } => {
+            import::run(open(signatory)?, &csv, dry_run, new_sites)
         }
-        Command::Succeed { desk, name, key } => change(open(desk)?, &name, "has its new key", |roster, office| {
-            ensure!(!roster.was_revoked(&key), "that key was revoked: make a new one with `splitmesh init office`");
-            Ok(if office.key == key { office.clone() } else { office.succeeded_by(key) })
+        Command::Revoke { signatory, name } => change(open(signatory)?, &name, "is revoked", |_, office| {
+            Ok(OfficeEntry { revoked: true, ..office.clone() })
         }),
-        Command::Rename { desk, name, new_name } => change(open(desk)?, &name, "has its new name", |_, office| {
-            Ok(OfficeEntry { name: new_name, ..office.clone() })
-        }),
-        Command::Observer { desk, name, remove } => set_observer(open(desk)?, &name, !remove),
-        Command::Reissue { desk, as_in } => open(desk)?.reissue(as_in.as_deref()),
+        Command::Succeed { signatory, name, key } => {
+            change(open(signatory)?, &name, "has its new key", |roster, office| {
+                ensure!(!roster.was_revoked(&key), "that key was revoked: make a new one with `splitmesh init office`");
+                Ok(if office.key == key { office.clone() } else { office.succeeded_by(key) })
+            })
+        }
+        Command::Rename { signatory, name, new_name } => {
+            change(open(signatory)?, &name, "has its new name", |_, office| {
+                Ok(OfficeEntry { name: new_name, ..office.clone() })
+            })
+        }
+        Command::Observer { signatory, name, remove } => set_observer(open(signatory)?, &name, !remove),
+        Command::Reissue { signatory, as_in } => open(signatory)?.reissue(as_in.as_deref()),
     }
 }
 
-fn open(args: DeskArgs) -> Result<Desk> {
-    let desk = Desk::open(args)?;
-    ensure!(desk.signer == Signer::Delegate, "that folder holds an operator's key, not the delegate's");
-    Ok(desk)
+fn open(args: SignatoryArgs) -> Result<Signatory> {
+    let signatory = Signatory::open(args)?;
+    ensure!(signatory.signer == Signer::Delegate, "that folder holds an operator's key, not the delegate's");
+    Ok(signatory)
 }
 
-fn enrol(desk: Desk, application: &Application, new_sites: NewSites) -> Result<Report> {
+fn enrol(signatory: Signatory, application: &Application, new_sites: NewSites) -> Result<Report> {
     let name = &application.name;
-    let mut sites = Sites::new(&desk.roster, new_sites);
-    let (id, entry) = match import::assess(&desk.roster, application, &mut sites)? {
-        Outcome::New(entry) => (desk.roster.next_office_id(), entry),
+    let mut sites = Sites::new(&signatory.roster, new_sites);
+    let (id, entry) = match import::assess(&signatory.roster, application, &mut sites)? {
+        Outcome::New(entry) => (signatory.roster.next_office_id(), entry),
         Outcome::Changed(id, entry) => (id, entry),
-        Outcome::Unchanged => return change(desk, name, "is enrolled", |_, office| Ok(office.clone())),
+        Outcome::Unchanged => return change(signatory, name, "is enrolled", |_, office| Ok(office.clone())),
         Outcome::Revoked => anyhow::bail!("that key of {name:?} was revoked: use `splitmesh delegate succeed`"),
     };
-    let mut report = sign(desk, id, entry, "is enrolled")?;
+    let mut report = sign(signatory, id, entry, "is enrolled")?;
     report.lines.extend(sites.notes());
     Ok(report)
 }
 
 fn change(
-    desk: Desk,
+    signatory: Signatory,
     name: &str,
     outcome: &str,
     edit: impl FnOnce(&Roster, &OfficeEntry) -> Result<OfficeEntry>,
 ) -> Result<Report> {
-    let (id, office) = find(&desk.roster, name)?;
-    let entry = edit(&desk.roster, office)?;
-    sign(desk, id, entry, outcome)
+    let (id, office) = find(&signatory.roster, name)?;
+    let entry = edit(&signatory.roster, office)?;
+    sign(signatory, id, entry, outcome)
 }
 
 /// Twins can be hard to type, so an office also goes by `#` and the number that `roster show` gives it.
@@ -145,19 +151,19 @@ fn find<'a>(roster: &'a Roster, name: &str) -> Result<(OfficeId, &'a OfficeEntry
     Ok((id, roster.enrolled_office(id).with_context(|| format!("there is no office {name}"))?))
 }
 
-fn set_observer(mut desk: Desk, name: &str, observes: bool) -> Result<Report> {
-    let (id, office) = find(&desk.roster, name)?;
+fn set_observer(mut signatory: Signatory, name: &str, observes: bool) -> Result<Report> {
+    let (id, office) = find(&signatory.roster, name)?;
     let line = format!("Office {} is {} observer.", office.name, if observes { "an" } else { "no" });
     let report = Report::new(line, json!({ "id": id.0, "name": office.name, "observer": observes }));
-    desk.record(desk.roster.sign_observer(&desk.identity, id, observes))?;
-    desk.hand_out(report)
+    signatory.record(signatory.roster.sign_observer(&signatory.identity, id, observes))?;
+    signatory.hand_out(report)
 }
 
-fn sign(mut desk: Desk, id: OfficeId, entry: OfficeEntry, outcome: &str) -> Result<Report> {
-    let is_change = desk.roster.enrolled_office(id) != Some(&entry);
+fn sign(mut signatory: Signatory, id: OfficeId, entry: OfficeEntry, outcome: &str) -> Result<Report> {
+    let is_change = signatory.roster.enrolled_office(id) != Some(&entry);
     let json = json!({ "id": id.0, "name": entry.name, "key": entry.key.to_string(), "changed": is_change });
     let report = Report::new(format!("Office {} {outcome}.", entry.name), json);
     let entries: BTreeMap<_, _> = is_change.then_some((id, entry)).into_iter().collect();
-    desk.record(desk.roster.sign_offices(&desk.identity, entries))?;
-    desk.hand_out(report)
+    signatory.record(signatory.roster.sign_offices(&signatory.identity, entries))?;
+    signatory.hand_out(report)
 }

@@ -12,7 +12,7 @@ const MOST_GROUPS_PAIRED: usize = 40;
 const NAMES_SHOWN: usize = 8;
 
 /// Offices with the same links and the same blocked operators fare alike.
-type Reach = (Option<u16>, Vec<OperatorId>);
+type Connectivity = (Option<u16>, Vec<OperatorId>);
 
 #[derive(Serialize)]
 pub struct Impact {
@@ -45,14 +45,14 @@ impl Fleet {
     }
 
     /// As many of each operator's relays as an office links to. Which ones makes no plan safe or unsafe.
-    fn links(&self, (most, blocked): &Reach) -> Vec<End> {
+    fn links(&self, (most, blocked): &Connectivity) -> Vec<End> {
         let operators = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator);
         let reachable: Vec<_> = operators.filter(|ends| !blocked.contains(&ends[0].slot.operator)).collect();
         let each = links_per_operator(*most, &reachable.iter().map(|ends| ends.len()).collect::<Vec<_>>());
         reachable.into_iter().flat_map(|ends| ends.iter().copied().take(each)).collect()
     }
 
-    fn obstacle(&mut self, from: &Reach, to: &Reach) -> Option<NoPlan> {
+    fn obstacle(&mut self, from: &Connectivity, to: &Connectivity) -> Option<NoPlan> {
         let (sender, recipient) = (&self.links(from), &self.links(to));
         let request = Request { rules: &self.rules, sender, recipient, payload_len: 4096, kbit_s: None, seed: 0 };
         self.planner.plan(&request).err()
@@ -61,20 +61,21 @@ impl Fleet {
 
 pub fn assess(roster: &Roster, next: &Charter) -> Impact {
     let (mut before, mut after) = (Fleet::under(roster.charter(), roster), Fleet::under(next, roster));
-    let mut lost = |a: &Reach, b: &Reach| after.obstacle(a, b).filter(|_| before.obstacle(a, b).is_none());
+    let mut lost =
+        |a: &Connectivity, b: &Connectivity| after.obstacle(a, b).filter(|_| before.obstacle(a, b).is_none());
     let groups = groups(roster);
     let (mut losses, mut cut_off) = (Vec::new(), BTreeSet::new());
-    for (reach, offices) in &groups {
-        if let Some(why) = lost(reach, reach) {
-            cut_off.insert(reach);
+    for (connectivity, offices) in &groups {
+        if let Some(why) = lost(connectivity, connectivity) {
+            cut_off.insert(connectivity);
             losses.push(Loss { offices: offices.clone(), with: None, why: why.to_string() });
         }
     }
-    let others: Vec<_> = groups.iter().filter(|(reach, _)| !cut_off.contains(reach)).collect();
+    let others: Vec<_> = groups.iter().filter(|(connectivity, _)| !cut_off.contains(connectivity)).collect();
     let all_pairs_tried = others.len() <= MOST_GROUPS_PAIRED;
-    for (at, (reach, offices)) in others.iter().enumerate().take(if all_pairs_tried { usize::MAX } else { 1 }) {
-        for (peer_reach, peers) in &others[at + 1..] {
-            if let Some(why) = lost(reach, peer_reach) {
+    for (at, (connectivity, offices)) in others.iter().enumerate().take(if all_pairs_tried { usize::MAX } else { 1 }) {
+        for (peer_connectivity, peers) in &others[at + 1..] {
+            if let Some(why) = lost(connectivity, peer_connectivity) {
                 losses.push(Loss { offices: offices.clone(), with: Some(peers.clone()), why: why.to_string() });
             }
         }
@@ -83,11 +84,11 @@ pub fn assess(roster: &Roster, next: &Charter) -> Impact {
 }
 
 /// The largest first.
-fn groups(roster: &Roster) -> Vec<(Reach, Vec<String>)> {
-    let mut groups: BTreeMap<Reach, Vec<String>> = BTreeMap::new();
+fn groups(roster: &Roster) -> Vec<(Connectivity, Vec<String>)> {
+    let mut groups: BTreeMap<Connectivity, Vec<String>> = BTreeMap::new();
     for (_, office) in roster.offices().filter(|(_, office)| !office.revoked) {
-        let reach = (office.card.links, office.card.blocked.clone().unwrap_or_default());
-        groups.entry(reach).or_default().push(office.name.clone());
+        let connectivity = (office.card.links, office.card.blocked.clone().unwrap_or_default());
+        groups.entry(connectivity).or_default().push(office.name.clone());
     }
     let mut groups: Vec<_> = groups.into_iter().collect();
     groups.sort_by_key(|(_, offices)| std::cmp::Reverse(offices.len()));

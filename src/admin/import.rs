@@ -1,6 +1,6 @@
 //! Judging offices' applications to enrol, one at a time or a spreadsheet at once.
 
-use super::desk::Desk;
+use super::signatory::Signatory;
 use super::sites::{NewSites, Sites};
 use super::{Report, operator_named};
 use crate::spreadsheet::{self, Column, Row};
@@ -150,13 +150,13 @@ fn read(roster: &Roster, csv: &Path, sites: &mut Sites) -> Result<Vec<(String, O
     })
 }
 
-pub fn run(mut desk: Desk, csv: &Path, dry_run: bool, new_sites: NewSites) -> Result<Report> {
-    let (mut entries, mut sites) = (BTreeMap::new(), Sites::new(&desk.roster, new_sites));
+pub fn run(mut signatory: Signatory, csv: &Path, dry_run: bool, new_sites: NewSites) -> Result<Report> {
+    let (mut entries, mut sites) = (BTreeMap::new(), Sites::new(&signatory.roster, new_sites));
     let (mut new, mut changed, mut unchanged, mut revoked) = (0, 0, 0, Vec::new());
-    for (name, outcome) in read(&desk.roster, csv, &mut sites)? {
+    for (name, outcome) in read(&signatory.roster, csv, &mut sites)? {
         match outcome {
             Outcome::New(entry) => {
-                entries.insert(OfficeId(desk.roster.next_office_id().0 + new), entry);
+                entries.insert(OfficeId(signatory.roster.next_office_id().0 + new), entry);
                 new += 1;
             }
             Outcome::Changed(id, entry) => {
@@ -178,6 +178,6 @@ pub fn run(mut desk: Desk, csv: &Path, dry_run: bool, new_sites: NewSites) -> Re
         report.lines.push("A dry run: nothing was signed.".into());
         return Ok(report);
     }
-    desk.record(desk.roster.sign_offices(&desk.identity, entries))?;
-    desk.hand_out(report)
+    signatory.record(signatory.roster.sign_offices(&signatory.identity, entries))?;
+    signatory.hand_out(report)
 }

@@ -1,8 +1,8 @@
 //! `splitmesh operator`: putting relays in an operator's slots.
 
 use super::Report;
-use super::desk::{Desk, DeskArgs};
 use super::init::{Errand, RelayDetails, parse_request};
+use super::signatory::{Signatory, SignatoryArgs};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_flow::{OperatorId, Slot};
@@ -16,14 +16,14 @@ pub enum Command {
     /// Make a relay and enrol it in the first vacant slot
     Add {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         #[command(flatten)]
         relay: NewRelay,
     },
     /// Make a relay and enrol it in another's slot. It asks nothing, and is safe to run again
     Replace {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// The slot's number, or the name of the relay in it
         slot: String,
         #[command(flatten)]
@@ -32,7 +32,7 @@ pub enum Command {
     /// Enrol a relay that `splitmesh init relay` made on a host that you cannot run commands on
     Enrol {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// The line that it printed
         #[arg(value_parser = |text: &str| parse_request(text).map(Box::new))]
         request: Box<Enrolment>,
@@ -43,14 +43,14 @@ pub enum Command {
     /// Take a relay out of its slot, with none in its place
     Vacate {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// The slot's number, or the name of the relay in it
         slot: String,
     },
     /// Sign the whole list of relays again, as a new operator key must do first
     Reissue {
         #[command(flatten)]
-        desk: DeskArgs,
+        signatory: SignatoryArgs,
         /// Take the relays from this roster, made before the old key was stolen
         #[arg(long, value_name = "FILE")]
         as_in: Option<PathBuf>,
@@ -71,39 +71,47 @@ pub struct NewRelay {
 
 pub fn run(command: Command) -> Result<Report> {
     match command {
-        Command::Add { desk, relay } => {
-            let (desk, operator) = open(desk)?;
-            let vacant = slots(&desk.roster, operator).find(|slot| desk.roster.relay(*slot).is_none());
-            install(desk, vacant.context("every slot has a relay: `replace` one, or ask the root for more")?, relay)
+        Command::Add { signatory, relay } => {
+            let (signatory, operator) = open(signatory)?;
+            let vacant = slots(&signatory.roster, operator).find(|slot| signatory.roster.relay(*slot).is_none());
+            install(
+                signatory,
+                vacant.context("every slot has a relay: `replace` one, or ask the root for more")?,
+                relay,
+            )
         }
-        Command::Replace { desk, slot, relay } => {
-            let (desk, operator) = open(desk)?;
-            let slot = find_slot(&desk.roster, operator, &slot)?;
-            install(desk, slot, relay)
+        Command::Replace { signatory, slot, relay } => {
+            let (signatory, operator) = open(signatory)?;
+            let slot = find_slot(&signatory.roster, operator, &slot)?;
+            install(signatory, slot, relay)
         }
-        Command::Enrol { desk, request, replace } => {
-            let (mut desk, operator) = open(desk)?;
+        Command::Enrol { signatory, request, replace } => {
+            let (mut signatory, operator) = open(signatory)?;
             ensure!(request.slot.operator == operator, "the request is for another operator's slot");
-            if let Some(old) = desk.roster.relay(request.slot).filter(|old| !replace && old.key != request.entry.key) {
+            if let Some(old) =
+                signatory.roster.relay(request.slot).filter(|old| !replace && old.key != request.entry.key)
+            {
                 bail!("slot {} has the relay {:?}; add --replace to void it", request.slot.index, old.name);
             }
-            let report = enrol(&mut desk, *request)?;
-            desk.hand_out(report)
+            let report = enrol(&mut signatory, *request)?;
+            signatory.hand_out(report)
         }
-        Command::Vacate { desk, slot } => {
-            let (mut desk, operator) = open(desk)?;
-            let slot = find_slot(&desk.roster, operator, &slot)?;
-            desk.record(desk.roster.sign_vacancy(&desk.identity, slot).map(|update| vec![update]))?;
-            desk.hand_out(Report::new(format!("Slot {} is vacant.", slot.index), json!({ "slot": slot.index })))
+        Command::Vacate { signatory, slot } => {
+            let (mut signatory, operator) = open(signatory)?;
+            let slot = find_slot(&signatory.roster, operator, &slot)?;
+            signatory.record(signatory.roster.sign_vacancy(&signatory.identity, slot).map(|update| vec![update]))?;
+            signatory.hand_out(Report::new(format!("Slot {} is vacant.", slot.index), json!({ "slot": slot.index })))
         }
-        Command::Reissue { desk, as_in } => open(desk)?.0.reissue(as_in.as_deref()),
+        Command::Reissue { signatory, as_in } => open(signatory)?.0.reissue(as_in.as_deref()),
     }
 }
 
-fn open(args: DeskArgs) -> Result<(Desk, OperatorId)> {
-    let desk = Desk::open(args)?;
-    let Signer::Operator(id) = desk.signer else { bail!("that folder holds the delegate's key, not an operator's") };
-    Ok((desk, id))
+fn open(args: SignatoryArgs) -> Result<(Signatory, OperatorId)> {
+    let signatory = Signatory::open(args)?;
+    let Signer::Operator(id) = signatory.signer else {
+        bail!("that folder holds the delegate's key, not an operator's")
+    };
+    Ok((signatory, id))
 }
 
 fn slots(roster: &Roster, operator: OperatorId) -> impl Iterator<Item = Slot> {
@@ -120,30 +128,30 @@ fn find_slot(roster: &Roster, operator: OperatorId, wanted: &str) -> Result<Slot
     }
 }
 
-fn enrol(desk: &mut Desk, request: Enrolment) -> Result<Report> {
+fn enrol(signatory: &mut Signatory, request: Enrolment) -> Result<Report> {
     let (slot, entry) = (request.slot, &request.entry);
     let json =
         json!({ "slot": slot.index, "name": entry.name, "key": entry.key.to_string(), "address": entry.address });
     let report = Report::new(format!("Relay {} at {} holds slot {}.", entry.name, entry.address, slot.index), json);
-    if desk.roster.relay(slot) != Some(entry) {
-        desk.record(desk.roster.sign_relay(&desk.identity, request).map(|update| vec![update]))?;
+    if signatory.roster.relay(slot) != Some(entry) {
+        signatory.record(signatory.roster.sign_relay(&signatory.identity, request).map(|update| vec![update]))?;
     }
     Ok(report)
 }
 
 /// The relay's key is made on its host. Only its request comes here, and only the roster goes back.
-fn install(mut desk: Desk, slot: Slot, relay: NewRelay) -> Result<Report> {
+fn install(mut signatory: Signatory, slot: Slot, relay: NewRelay) -> Result<Report> {
     let NewRelay { relay_dir: dir, through, details } = relay;
-    let order = Box::new(details.order(&desk.roster, slot)?);
+    let order = Box::new(details.order(&signatory.roster, slot)?);
     let request = parse_request(&send(through.as_deref(), Errand::Create { dir: dir.clone(), order })?)?;
     ensure!(request.slot == slot, "the host asked for slot {}, not the one that it was offered", request.slot.index);
-    let mut report = enrol(&mut desk, request)?;
-    let roster = file::export(&desk.roster);
+    let mut report = enrol(&mut signatory, request)?;
+    let roster = file::export(&signatory.roster);
     send(through.as_deref(), Errand::Install { dir: dir.clone(), roster }).with_context(|| {
         format!("the relay is enrolled, but lacks the roster; to finish, run `replace` on slot {}", slot.index)
     })?;
     report.lines.push(format!("Start it with `splitmesh relay --dir {}`.", dir.display()));
-    desk.hand_out(report)
+    signatory.hand_out(report)
 }
 
 /// Runs an errand on the relay's host. All that varies goes by standard input, so no shell there sees it.

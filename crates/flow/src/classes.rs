@@ -1,12 +1,12 @@
 //! Collapses lanes into the program's classes, and expands its solution back into lanes.
 
-use crate::lot::lot;
+use crate::hash::hash;
 use crate::program::{Class, Flow, Program};
 use crate::routes::{Route, Routes};
 use crate::width::Width;
 use std::ops::Range;
 
-/// Within a class, a lane seems up to this much slower than it is, by lot. The weaker its relay, the more so.
+/// Within a class, a lane seems up to this much slower than it is, at random. The weaker its relay, the more so.
 const LOAD_SPREAD_MS: f32 = 8.0;
 
 /// Routes in order of class, with the program over those classes.
@@ -51,7 +51,7 @@ impl Classes {
     /// Draws each class's lanes, so that over many messages a relay's load follows its capacity.
     pub fn draw(&self, flow: &Flow, seed: u64) -> Vec<Route> {
         let mut drawn = Vec::with_capacity(flow.shares.iter().map(|&shares| usize::from(shares)).sum());
-        let mut lots = Vec::new();
+        let mut draws = Vec::new();
         for (members, &shares) in self.members.iter().zip(&flow.shares).filter(|&(_, &shares)| shares > 0) {
             let (members, shares) = (&self.routes[members.clone()], usize::from(shares));
             if shares >= members.len() {
@@ -59,13 +59,13 @@ impl Classes {
                 continue;
             }
             let strongest = members.iter().map(|route| route.mbit_s).max().unwrap_or(1) as f32;
-            lots.clear();
-            lots.extend(members.iter().zip(0_u32..).map(|(route, place)| {
-                let seeming_ms = route.delay_ms as f32 + LOAD_SPREAD_MS * strongest * route.lot(seed);
+            draws.clear();
+            draws.extend(members.iter().zip(0_u32..).map(|(route, place)| {
+                let seeming_ms = route.delay_ms as f32 + LOAD_SPREAD_MS * strongest * route.weighted_draw(seed);
                 (seeming_ms.to_bits(), place)
             }));
-            lots.select_nth_unstable(shares);
-            drawn.extend(lots[..shares].iter().map(|&(_, place)| members[place as usize]));
+            draws.select_nth_unstable(shares);
+            drawn.extend(draws[..shares].iter().map(|&(_, place)| members[place as usize]));
         }
         drawn
     }
@@ -84,16 +84,16 @@ fn drop_outdone(classes: &mut Vec<(Class, Range<usize>)>, cap: u16) {
     classes.retain(|(class, _)| class.lanes > 0);
 }
 
-/// The solver breaks ties by number, so owners that are alike are numbered by lot, and none is always left out.
-/// The program stays the same whichever way the lots fall.
+/// The solver breaks ties by number, so owners that are alike are numbered at random, and none is always left out.
+/// The program stays the same however they are numbered.
 fn number_owners_by_profile(classes: &mut [(Class, Range<usize>)], owners: usize, seed: u64) {
-    let mut order: Vec<_> = (0..owners as u32).map(|owner| ([0; 4], lot(!seed, owner), owner)).collect();
+    let mut order: Vec<_> = (0..owners as u32).map(|owner| ([0; 4], hash(!seed, owner), owner)).collect();
     for (class, _) in classes.iter() {
         let [first, last] = class.owners.map(usize::from);
         if first == last {
             order[first].0[usize::from(class.late) * 2 + usize::from(class.two_relays)] = class.lanes;
         } else {
-            // Joined by a lane, they are like no others, and take no part in the lot.
+            // Joined by a lane, they are like no others, and take no part in the draw.
             (order[first].1, order[last].1) = (u32::MAX, u32::MAX);
         }
     }

@@ -6,8 +6,8 @@
 
 mod check;
 mod classes;
+mod hash;
 mod ledger;
-mod lot;
 mod no_plan;
 mod permit;
 mod planner;

@@ -87,9 +87,9 @@ impl Planner {
 
 /// The nearest lanes, slowest first, so that the last share to leave has the shortest way. Then the rest, nearest first.
 fn in_sending_order(routes: &[Route], first_wave: usize, seed: u64) -> Option<Vec<Lane>> {
-    // Ties go by lot, which leaves weak relays in the reserve. Positive floats sort as their bits do.
+    // Ties are broken at random, which leaves weak relays in the reserve. Positive floats sort as their bits do.
     let key = |(route, place): (&Route, u16)| {
-        u64::from(route.delay_ms) << 44 | u64::from(route.lot(seed).to_bits() >> 4) << 16 | u64::from(place)
+        u64::from(route.delay_ms) << 44 | u64::from(route.weighted_draw(seed).to_bits() >> 4) << 16 | u64::from(place)
     };
     let mut order: Vec<u64> = routes.iter().zip(0..=u16::MAX).map(key).collect();
     order.sort_unstable();

@@ -4,7 +4,7 @@
 //! many as any choice of lanes under that cap could be: `min(Σ min(a, t), Σ min(b, t))`, where an owner has `a` of the
 //! sender's links and `b` of the recipient's. So if these lanes hold no safe plan, no others do.
 
-use crate::{End, Lane, OperatorId, Request, Rules, lot};
+use crate::{End, Lane, OperatorId, Request, Rules, hash};
 use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::cmp::Ordering;
@@ -28,8 +28,8 @@ pub struct Route {
 
 impl Route {
     /// From 0 to `1 / mbit_s`. Taking the lowest few takes each lane about in proportion to its capacity.
-    pub fn lot(&self, seed: u64) -> f32 {
-        lot::fraction(seed, self.lane.last().rank()) / self.mbit_s as f32
+    pub fn weighted_draw(&self, seed: u64) -> f32 {
+        hash::fraction(seed, self.lane.last().rank()) / self.mbit_s as f32
     }
 }
 

@@ -57,7 +57,7 @@ pub enum SampleKind {
 
 /// Whether this is among the one message in `observe` that every tap keeps.
 pub fn is_observed(id: &MessageId, observe: u64) -> bool {
-    let parts = [u64::from(id.from.0), u64::from(id.to.0), id.run.0, id.seq];
+    let parts = [u64::from(id.from.0), u64::from(id.to.0), id.incarnation.0, id.seq];
     observe <= 1 || parts.iter().fold(0, |hash, part| fastrand::Rng::with_seed(hash ^ part).u64(..)) % observe == 0
 }
 
@@ -151,7 +151,7 @@ impl<M: Machine + KnowsMembers> Tap<M> {
     ) -> impl Iterator<Item = (MessageId, Shape, usize)> + use<'a, M> {
         let (observe, mut end) = (self.observe, 0);
         manifest.seqs.iter().zip(manifest.train.shapes()).filter_map(move |(&seq, &shape)| {
-            let (id, column) = (MessageId { from, to, run: manifest.incarnation, seq }, end);
+            let (id, column) = (MessageId { from, to, incarnation: manifest.incarnation, seq }, end);
             end += shape.share_len as usize;
             is_observed(&id, observe).then_some((id, shape, column))
         })

@@ -77,7 +77,7 @@ impl Layout for Reused {
         self.commit([Command::Key { keyings: keyings.collect(), exposure }])?;
         let (in_doubt, rank, era) = (false, 1, Default::default());
         self.commit(messages().map(|(id, body)| Command::Deliver { id, content: content(body), in_doubt, rank, era }))?;
-        let queue = QueueId { peer: ids[0].to, stream: Stream::DEFAULT, incarnation: ids[0].run };
+        let queue = QueueId { peer: ids[0].to, stream: Stream::DEFAULT, incarnation: ids[0].incarnation };
         let settle =
             |verdict| Command::Settle { queue, positions: ids.iter().map(|id| id.seq).collect::<Ranges>(), verdict };
         self.commit([settle(Verdict::Delivered)])?;

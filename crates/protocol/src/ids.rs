@@ -46,14 +46,14 @@ pub struct MessageId {
     pub from: OfficeId,
     pub to: OfficeId,
     /// The sender's incarnation that accepted it.
-    pub run: Incarnation,
+    pub incarnation: Incarnation,
     /// Counts from 0 for each incarnation and recipient.
     pub seq: u64,
 }
 
 impl fmt::Display for MessageId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}-{:016x}-{}", self.from.0, self.to.0, self.run.0, self.seq)
+        write!(f, "{}-{}-{:016x}-{}", self.from.0, self.to.0, self.incarnation.0, self.seq)
     }
 }
 
@@ -70,7 +70,7 @@ impl FromStr for MessageId {
             Some(Self {
                 from: OfficeId(parts.next()?.parse().ok()?),
                 to: OfficeId(parts.next()?.parse().ok()?),
-                run: Incarnation(u64::from_str_radix(parts.next()?, 16).ok()?),
+                incarnation: Incarnation(u64::from_str_radix(parts.next()?, 16).ok()?),
                 seq: parts.next()?.parse().ok()?,
             })
         };
@@ -90,7 +90,7 @@ mod tests {
 
     #[test]
     fn an_id_has_exactly_one_spelling() {
-        let id = MessageId { from: OfficeId(3), to: OfficeId(17), run: Incarnation(0xab), seq: 9 };
+        let id = MessageId { from: OfficeId(3), to: OfficeId(17), incarnation: Incarnation(0xab), seq: 9 };
         assert_eq!("3-17-00000000000000ab-9".parse(), Ok(id));
         for other in ["", "3-17-ab-9", "+3-17-00000000000000ab-9", "3-17-00000000000000ab-9-1", "../x"] {
             assert_eq!(other.parse::<MessageId>(), Err(BadMessageId));

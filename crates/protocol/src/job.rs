@@ -6,7 +6,7 @@ pub(crate) use gathered::Gathered;
 
 use crate::store::Content;
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::{Crew, Entropy, Error, Key, Shares, Train};
+use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train};
 
 pub struct Job {
     pub(crate) peer: OfficeId,
@@ -57,10 +57,10 @@ impl Job {
     }
 
     pub fn run(self, entropy: &mut dyn Entropy) -> Done {
-        self.run_with(Crew::Alone, entropy)
+        self.run_with(Threads::Current, entropy)
     }
 
-    pub fn run_with(self, threads: Crew, entropy: &mut dyn Entropy) -> Done {
+    pub fn run_with(self, threads: Threads, entropy: &mut dyn Entropy) -> Done {
         let Self { peer, ticket, work } = self;
         let output = match work {
             Work::Split(train, messages, stock) => Output::Split(split(&train, threads, (messages, stock), entropy)),
@@ -77,7 +77,7 @@ impl Job {
 
 fn split(
     train: &Train,
-    threads: Crew,
+    threads: Threads,
     (messages, stock): (Vec<(Content, Option<Key>)>, Stock),
     entropy: &mut dyn Entropy,
 ) -> Result<(Vec<Key>, Shares), Error> {
@@ -93,7 +93,7 @@ fn split(
     Ok((keys, shares))
 }
 
-fn join(train: &Train, threads: Crew, stripes: Vec<Stripe>) -> Result<Vec<Content>, Error> {
+fn join(train: &Train, threads: Threads, stripes: Vec<Stripe>) -> Result<Vec<Content>, Error> {
     let decode = |(at, stripe)| match stripe {
         Stripe::Gathered(gathered) => train.decode(threads, at, &gathered.shares()),
         Stripe::Decoded(pieces) => Ok(pieces),

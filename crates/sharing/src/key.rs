@@ -1,6 +1,6 @@
 //! The random key pieces, on which all secrecy rests.
 
-use crate::{Crew, Error, Shape};
+use crate::{Error, Shape, Threads};
 use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
 
@@ -20,7 +20,7 @@ impl Entropy for OsEntropy {
 }
 
 /// The operating system's generator is the slowest part of a split, and each thread can draw from it at full speed.
-impl Entropy for Crew<'_> {
+impl Entropy for Threads<'_> {
     fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
         let part_len = bytes.len().div_ceil(self.parts(bytes.len() * 2)).max(1);
         self.map(bytes.chunks_mut(part_len).collect(), |part| OsEntropy.fill(part)).into_iter().collect()

@@ -17,7 +17,6 @@
 //! ```
 
 mod codec;
-mod crew;
 mod envelope;
 mod error;
 mod key;
@@ -25,9 +24,9 @@ mod payload;
 mod ramp;
 mod shape;
 mod tag;
+mod threads;
 mod train;
 
-pub use crew::Crew;
 pub use envelope::{Envelope, Part, Piece, Priority};
 pub use error::Error;
 pub use key::{Entropy, Key, OsEntropy};
@@ -35,4 +34,5 @@ pub use payload::{MAX_BODY, payload_len};
 pub use ramp::{Shares, join, split};
 pub use shape::{MAX_SHARES, Shape};
 pub use tag::{TAG_LEN, TagKey};
+pub use threads::Threads;
 pub use train::{STRIPE_LEN, Train};

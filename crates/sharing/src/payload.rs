@@ -6,7 +6,7 @@
 //!
 //! The digest is BLAKE3 of the two lengths, the envelope and the body.
 
-use crate::{Crew, Envelope, Error, Shape};
+use crate::{Envelope, Error, Shape, Threads};
 use splitmesh_planted::{Bug, is_planted};
 
 pub const MAX_BODY: usize = 8 << 20;
@@ -38,7 +38,12 @@ impl Packed<'_> {
     }
 }
 
-pub(crate) fn pack<'a>(crew: Crew, shape: &Shape, envelope: &Envelope, body: &'a [u8]) -> Result<Packed<'a>, Error> {
+pub(crate) fn pack<'a>(
+    threads: Threads,
+    shape: &Shape,
+    envelope: &Envelope,
+    body: &'a [u8],
+) -> Result<Packed<'a>, Error> {
     if body.len() > MAX_BODY {
         return Err(Error::BodyTooLarge(body.len()));
     }
@@ -50,14 +55,14 @@ pub(crate) fn pack<'a>(crew: Crew, shape: &Shape, envelope: &Envelope, body: &'a
     let described = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), &fields].concat();
     let body_start = DIGEST_LEN + described.len();
     let (first, rest) = body.split_at(body.len().min(body_start.next_multiple_of(shape.piece_len()) - body_start));
-    Ok(Packed { head: [crew.hash(&described, body).as_bytes(), &described[..], first].concat(), rest })
+    Ok(Packed { head: [threads.hash(&described, body).as_bytes(), &described[..], first].concat(), rest })
 }
 
 /// Checks a rebuilt payload, and turns its buffer into the body.
-pub(crate) fn unpack(crew: Crew, mut payload: Vec<u8>) -> Result<(Envelope, Vec<u8>), Error> {
+pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<(Envelope, Vec<u8>), Error> {
     // Lengths that point outside the payload can only be the noise of a wrong decoding.
     let (body_start, body_end) = body_bounds(&payload).ok_or(Error::DigestMismatch)?;
-    let intact = crew.hash(&[], &payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];
+    let intact = threads.hash(&[], &payload[DIGEST_LEN..body_end]) == payload[..DIGEST_LEN];
     if !intact && !is_planted(Bug::SkipTagsAndDigest) {
         return Err(Error::DigestMismatch);
     }

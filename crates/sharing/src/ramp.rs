@@ -1,7 +1,7 @@
 //! Splitting a message into shares, and joining shares into the message.
 
 use crate::codec::Share;
-use crate::{Crew, Envelope, Error, Key, Shape, payload};
+use crate::{Envelope, Error, Key, Shape, Threads, payload};
 use std::fmt;
 
 /// All `n` shares of one sharing.
@@ -27,15 +27,15 @@ impl fmt::Debug for Shares {
 
 /// Makes every share. The same arguments give the same bytes on every machine and in every version.
 pub fn split(shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
-    Crew::Alone.split(shape, key, envelope, body)
+    Threads::Current.split(shape, key, envelope, body)
 }
 
 /// Rebuilds a message from at least `z + k` shares, given with their indices in any order, and checks its digest.
 pub fn join(shape: &Shape, shares: &[(u16, &[u8])]) -> Result<(Envelope, Vec<u8>), Error> {
-    Crew::Alone.join(shape, shares)
+    Threads::Current.join(shape, shares)
 }
 
-impl Crew<'_> {
+impl Threads<'_> {
     /// [`split`], on these threads.
     pub fn split(self, shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
         let codec = shape.checked_codec()?;

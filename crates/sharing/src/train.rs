@@ -5,7 +5,7 @@
 
 use crate::codec::Codec;
 use crate::ramp::choose;
-use crate::{Crew, Envelope, Error, Key, Shape, Shares, payload};
+use crate::{Envelope, Error, Key, Shape, Shares, Threads, payload};
 use std::ops::Range;
 
 /// The columns in a stripe. One frame carries one share's part of one stripe.
@@ -66,12 +66,12 @@ impl Train {
     }
 
     /// Makes every share, from each message's key, envelope and body.
-    pub fn split(&self, crew: Crew, messages: &[(&Key, &Envelope, &[u8])]) -> Result<Shares, Error> {
+    pub fn split(&self, threads: Threads, messages: &[(&Key, &Envelope, &[u8])]) -> Result<Shares, Error> {
         if messages.len() != self.shapes.len() {
             return Err(Error::BadTrain);
         }
         if let [(key, envelope, body)] = messages {
-            return crew.split(self.shape(), key, envelope, body);
+            return threads.split(self.shape(), key, envelope, body);
         }
         let (mut matrix, mut column) = (vec![0; self.shape().needed() * self.width], 0);
         for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
@@ -79,14 +79,14 @@ impl Train {
             if key.len() != shape.key_len() {
                 return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
             }
-            let payload = payload::pack(Crew::Alone, shape, envelope, body)?;
+            let payload = payload::pack(Threads::Current, shape, envelope, body)?;
             for (row, piece) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.pieces(len))) {
                 row[column..][..piece.len()].copy_from_slice(piece);
             }
             column += len;
         }
         let pieces: Vec<&[u8]> = matrix.chunks(self.width).collect();
-        Ok(Shares { bytes: self.codec.encode(crew, &self.with_len(self.width), &pieces), share_len: self.width })
+        Ok(Shares { bytes: self.codec.encode(threads, &self.with_len(self.width), &pieces), share_len: self.width })
     }
 
     /// The most columns of its shares that can come from stock. Only the code whose columns can be moved takes any.
@@ -100,7 +100,7 @@ impl Train {
     /// once, the keys stay uniform, and the sharing is the same as any other.
     pub fn fit_to_stock(
         &self,
-        crew: Crew,
+        threads: Threads,
         keys: &mut [Key],
         shares: &mut Shares,
         stock: &[Vec<u8>],
@@ -117,9 +117,9 @@ impl Train {
         }
         // The key that gives those differences with no payload. The code is linear, so it can be added on.
         let known: Vec<(u16, &[u8])> = (0..).zip(differences.chunks(columns)).collect();
-        let key = self.codec.decode(crew, &Shape { z: 0, k: z, ..self.with_len(columns) }, &known);
+        let key = self.codec.decode(threads, &Shape { z: 0, k: z, ..self.with_len(columns) }, &known);
         let pieces: Vec<&[u8]> = key.chunks(columns).collect();
-        let added = self.codec.encode(crew, &self.with_len(columns), &pieces);
+        let added = self.codec.encode(threads, &self.with_len(columns), &pieces);
         shares.bytes.chunks_mut(self.width).zip(added.chunks(columns)).for_each(|(share, added)| add(share, added));
         let mut column = 0;
         for (key, shape) in keys.iter_mut().zip(&self.shapes) {
@@ -132,16 +132,16 @@ impl Train {
     }
 
     /// Turns at least `z + k` shares' parts of one stripe into that stripe of the `k` payload pieces.
-    pub fn decode(&self, crew: Crew, stripe: usize, shares: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
+    pub fn decode(&self, threads: Threads, stripe: usize, shares: &[(u16, &[u8])]) -> Result<Vec<u8>, Error> {
         if stripe >= self.stripes() {
             return Err(Error::BadTrain);
         }
         let shape = self.with_len(self.columns(stripe).len());
-        Ok(self.codec.decode(crew, &shape, &choose(&shape, shares)?))
+        Ok(self.codec.decode(threads, &shape, &choose(&shape, shares)?))
     }
 
     /// Rebuilds each message from all that [`Self::decode`] gave, in order, and checks its digest.
-    pub fn unpack(&self, crew: Crew, mut stripes: Vec<Vec<u8>>) -> Vec<Result<(Envelope, Vec<u8>), Error>> {
+    pub fn unpack(&self, threads: Threads, mut stripes: Vec<Vec<u8>>) -> Vec<Result<(Envelope, Vec<u8>), Error>> {
         let pieces = usize::from(self.shape().k);
         let mut column = 0;
         let payload_of = |shape: &Shape| {
@@ -159,7 +159,7 @@ impl Train {
             column += shape.piece_len();
             payload
         };
-        self.shapes.iter().map(payload_of).map(|payload| payload::unpack(crew, payload)).collect()
+        self.shapes.iter().map(payload_of).map(|payload| payload::unpack(threads, payload)).collect()
     }
 
     fn with_len(&self, len: usize) -> Shape {

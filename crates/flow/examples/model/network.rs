@@ -15,13 +15,13 @@ const JAMMING: [&str; 4] = ["drop", "alter", "hold", "misroute"];
 /// How an office picks its links within each operator.
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Pick {
-    /// Its own site first, then by a lot that the offices of one site share
+    /// Its own site first, then by a random order that the offices of one site share
     Site,
-    /// Its own site first, then by a lot that all offices share
+    /// Its own site first, then by a random order that all offices share
     SiteThenCommon,
     /// The nearest
     Nearest,
-    /// By a lot of its own
+    /// By a random order of its own
     Random,
 }
 
@@ -119,7 +119,7 @@ impl Network {
         let Office { region, up_mbit_s, delay_ms, .. } = self.offices[office];
         let each = if up_mbit_s >= HUB_MBIT_S { usize::MAX } else { links / self.relays.len() };
         let mut noise = fastrand::Rng::with_seed(!(office as u64));
-        let mut lots = fastrand::Rng::with_seed(match pick {
+        let mut draws = fastrand::Rng::with_seed(match pick {
             Pick::Site | Pick::Nearest => region as u64,
             Pick::SiteThenCommon => 0,
             Pick::Random => office as u64,
@@ -127,7 +127,7 @@ impl Network {
         let mut ends = Vec::new();
         for operator in &self.relays {
             let mut own: Vec<End> = operator.iter().map(|relay| relay.end).collect();
-            lots.shuffle(&mut own);
+            draws.shuffle(&mut own);
             match pick {
                 Pick::Site | Pick::SiteThenCommon => own.sort_by_key(|end| usize::from(end.site) != region),
                 Pick::Nearest => own.sort_by_key(|end| self.between_ms[region][usize::from(end.site)]),

@@ -28,7 +28,7 @@ fn key() -> TagKey {
 }
 
 fn id(seq: u64) -> MessageId {
-    MessageId { from: SENDER, to: RECIPIENT, run: Incarnation(5), seq }
+    MessageId { from: SENDER, to: RECIPIENT, incarnation: Incarnation(5), seq }
 }
 
 /// One lane's frame of a train. The bytes of each message's share follow from its number and the index.

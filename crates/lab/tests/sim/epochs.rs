@@ -179,7 +179,7 @@ fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_mayb
 
 /// Loses every ack in which `row`'s queue has got anywhere, and sends one more message.
 fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
-    let hidden = Some(sim.id(row).unwrap().run);
+    let hidden = Some(sim.id(row).unwrap().incarnation);
     filter_control(sim, RECIPIENT, SENDER, move |control| {
         !control.ack.iter().flat_map(|ack| &ack.queues).any(|queue| queue.ended == hidden && queue.next > 0)
     });

@@ -132,8 +132,8 @@ fn id_of(api: &Api, admissions: &[Admission]) -> Result<BulletinId> {
     let mut accepted = Vec::new();
     for admission in admissions {
         accepted.push(match admission {
-            Admission::New(message, _) => (true, message.order, message.id.run),
-            Admission::Repeat(id) => (false, messages::row(api, *id)?.order, id.run),
+            Admission::New(message, _) => (true, message.order, message.id.incarnation),
+            Admission::Repeat(id) => (false, messages::row(api, *id)?.order, id.incarnation),
         });
     }
     accepted.sort_unstable();
@@ -187,7 +187,7 @@ fn rows(api: &Api, access: &Access, text: &str) -> Result<Vec<SentRow>> {
     let filter = Filter { after: first.checked_sub(1), ..Filter::default() };
     let mut rows =
         api.office.reader().list_sent(filter, most.min(last.saturating_sub(first).saturating_add(1) as usize))?;
-    rows.retain(|row| row.order <= last && row.id.run == incarnation);
+    rows.retain(|row| row.order <= last && row.id.incarnation == incarnation);
     rows.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
     if rows.is_empty() { Err(unknown()) } else { Ok(rows) }
 }

@@ -70,7 +70,7 @@ impl News {
 
     /// Whether a client may be waiting on a message of this outgoing queue.
     pub fn is_watching(&self, queue: QueueId) -> bool {
-        self.watched.lock().keys().any(|id| (id.to, id.run) == (queue.peer, queue.incarnation))
+        self.watched.lock().keys().any(|id| (id.to, id.incarnation) == (queue.peer, queue.incarnation))
     }
 
     pub fn progressed(&self, ids: &[MessageId]) {

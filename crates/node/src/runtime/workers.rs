@@ -3,7 +3,7 @@
 use super::mailbox::{Event, Mailbox};
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use splitmesh_protocol::Job;
-use splitmesh_sharing::Crew;
+use splitmesh_sharing::Threads;
 use std::sync::Arc;
 
 /// The threads end when this is dropped and their jobs are done.
@@ -21,7 +21,8 @@ impl Workers {
     /// The queue is bounded by the protocol, which charges each job to its memory budget.
     pub fn submit(&self, job: Job) {
         let (pool, driver) = (self.pool.clone(), self.driver.clone());
-        self.pool
-            .spawn_fifo(move || driver.post([Event::Done(job.run_with(Crew::Pool(&pool), &mut Crew::Pool(&pool)))]));
+        self.pool.spawn_fifo(move || {
+            driver.post([Event::Done(job.run_with(Threads::Pool(&pool), &mut Threads::Pool(&pool)))])
+        });
     }
 }

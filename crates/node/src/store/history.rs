@@ -53,7 +53,7 @@ pub fn by_id(db: &Database, id: MessageId) -> Result<Option<SentRow>> {
 fn span_of(db: &Database, id: MessageId) -> Result<Option<u64>> {
     let pair = |row: &rusqlite::Row| Ok((row.get::<_, u64>(0)?, row.get::<_, u64>(1)?));
     let mut run = db.prepare_cached("SELECT first, last FROM runs WHERE run = ?")?;
-    let Some((mut low, mut high)) = run.query_row([id.run.0 as i64], pair).optional()? else { return Ok(None) };
+    let Some((mut low, mut high)) = run.query_row([id.incarnation.0 as i64], pair).optional()? else { return Ok(None) };
     let sql = "SELECT ord, seq FROM history_index WHERE recipient = ? AND ord BETWEEN ? AND ? ORDER BY ord LIMIT 1";
     let (mut probe, recipient, mut span) = (db.prepare_cached(sql)?, db.cipher.recipient_column(id.to), None);
     while low <= high {

@@ -256,7 +256,7 @@ impl Filed for Record {
 impl Cipher {
     /// Sorts by conversation and then by number, so that a run of messages touches few index pages.
     pub fn id_columns(&self, id: MessageId) -> [i64; 2] {
-        [self.blind("conversation", &(id.from, id.to, id.run)), id.seq as i64]
+        [self.blind("conversation", &(id.from, id.to, id.incarnation)), id.seq as i64]
     }
 
     pub fn recipient_column(&self, to: OfficeId) -> i64 {

@@ -102,7 +102,7 @@ fn verdict(id: MessageId, verdict: Verdict) -> Command {
 }
 
 fn queue(id: MessageId) -> QueueId {
-    QueueId { peer: id.to, stream: Stream::DEFAULT, incarnation: id.run }
+    QueueId { peer: id.to, stream: Stream::DEFAULT, incarnation: id.incarnation }
 }
 
 /// `None` if it is damaged or gone.
@@ -173,7 +173,7 @@ fn sharing(id: MessageId) -> Incarnation {
 }
 
 fn incoming(seq: u64) -> MessageId {
-    MessageId { from: PEER, to: ME, run: Incarnation(99), seq }
+    MessageId { from: PEER, to: ME, incarnation: Incarnation(99), seq }
 }
 
 fn deliver(seq: u64) -> Command {

@@ -74,7 +74,7 @@ impl Copy<'_> {
         let mut conversations = Conversations::default();
         scan(self.old, "outbox", counts.outbox_messages, |columns| {
             let row: released::SentRow = unchecksummed(blob(columns, 0)?, OutboxRow::WHAT)?;
-            conversations.note_outgoing(row.id.run);
+            conversations.note_outgoing(row.id.incarnation);
             self.sent(row).map(|()| true)
         })?;
         scan(self.old, "inbox", counts.inbox_messages, |columns| {

@@ -179,7 +179,7 @@ impl Conversation {
     pub(super) fn note_replaced_store(&mut self, cx: &mut Context) {
         let Some(last) = self.receiver.last_received() else { return };
         if self.reported_lost.replace(last.incarnation) != Some(last.incarnation) {
-            let last = MessageId { from: cx.peer, to: cx.lineage.office, run: last.incarnation, seq: last.seq };
+            let last = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: last.incarnation, seq: last.seq };
             cx.emit(Event::Warn(Warning::SenderReplaced { from: cx.peer_name(), last }));
         }
     }

@@ -253,7 +253,7 @@ impl Office {
             }
             Event::Answered => self.probes.refund(peer),
             Event::StoreIsBehind(latest) => {
-                let last = MessageId { from: self.id(), to: peer, run: latest.incarnation, seq: latest.seq };
+                let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
                 self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
             }

@@ -93,7 +93,7 @@ fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft) -> Resu
     let position = next_position.unwrap_or(seq);
     (backlog.next_seq, *next_position) = (seq + 1, Some(position + 1));
     let message = Outgoing {
-        id: MessageId { from: context.office, to: draft.to, run: context.incarnation, seq },
+        id: MessageId { from: context.office, to: draft.to, incarnation: context.incarnation, seq },
         order,
         stream,
         position,

@@ -23,7 +23,7 @@ pub fn deliver<T: Tables>(
     (rank, era): (u64, Era),
 ) -> Result<(), T::Error> {
     let (stream, position) = (Stream::of(&content.envelope), content.envelope.position.unwrap_or(id.seq));
-    let queue = QueueId { peer: id.from, stream, incarnation: id.run };
+    let queue = QueueId { peer: id.from, stream, incarnation: id.incarnation };
     let mut cursor = tables.cursor(queue)?.unwrap_or_default();
     if cursor.next != position && !is_planted(Bug::ReleaseOutOfOrder) {
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());

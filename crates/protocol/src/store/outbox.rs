@@ -51,7 +51,7 @@ fn give_up<T: Tables>(
     if message.progress != Progress::Pending {
         return Ok(None);
     }
-    let may_be_out = message.keyed || message.id.run != context.incarnation;
+    let may_be_out = message.keyed || message.id.incarnation != context.incarnation;
     let progress =
         if may_be_out { Progress::Overdue(reason) } else { Progress::Failed { reason, maybe_delivered: false } };
     set_progress(tables, row, progress)?;

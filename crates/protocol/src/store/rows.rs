@@ -97,7 +97,7 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn queue(&self) -> QueueId {
-        QueueId { peer: self.id.to, stream: self.stream, incarnation: self.id.run }
+        QueueId { peer: self.id.to, stream: self.stream, incarnation: self.id.incarnation }
     }
 }
 
@@ -252,7 +252,7 @@ pub struct Incoming {
 
 impl Incoming {
     pub fn queue(&self) -> QueueId {
-        QueueId { peer: self.id.from, stream: self.stream, incarnation: self.id.run }
+        QueueId { peer: self.id.from, stream: self.stream, incarnation: self.id.incarnation }
     }
 
     /// Whether an incarnation before `living` may have shown it.

@@ -176,5 +176,5 @@ fn nothing_overtakes_an_unproved_queue_until_its_sender_has_let_it_go() {
         [Incarnation(2), LIVING].into_iter().for_each(|incarnation| supply(&mut world, incarnation, 0, 4096));
         assert_eq!(world.victim.inbox.len(), delivered);
     }
-    assert_eq!(world.victim.inbox[1].0.run, LIVING);
+    assert_eq!(world.victim.inbox[1].0.incarnation, LIVING);
 }

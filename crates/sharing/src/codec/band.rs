@@ -1,6 +1,6 @@
 //! Both codes treat each column of bytes on its own, so each thread can take a band of columns.
 
-use crate::{Crew, Shape};
+use crate::{Shape, Threads};
 use std::ops::Range;
 
 /// Bands start at multiples of this, so that none cuts through a strip of the narrow code or a block of the wide one.
@@ -13,15 +13,15 @@ pub struct Band<'a> {
 }
 
 /// Makes `count` pieces, end to end, a band at a time.
-pub fn fill(crew: Crew, shape: &Shape, count: u16, write: impl Fn(Band) + Send + Sync) -> Vec<u8> {
+pub fn fill(threads: Threads, shape: &Shape, count: u16, write: impl Fn(Band) + Send + Sync) -> Vec<u8> {
     let (len, count) = (shape.piece_len(), usize::from(count));
-    let width = len.div_ceil(crew.parts(shape.needed() * len)).next_multiple_of(ALIGNMENT);
+    let width = len.div_ceil(threads.parts(shape.needed() * len)).next_multiple_of(ALIGNMENT);
     let mut bytes = vec![0; count * len];
     let band_at = |start| Band { columns: start..len.min(start + width), pieces: Vec::with_capacity(count) };
     let mut bands: Vec<_> = (0..len).step_by(width).map(band_at).collect();
     for piece in bytes.chunks_mut(len) {
         piece.chunks_mut(width).zip(&mut bands).for_each(|(part, band)| band.pieces.push(part));
     }
-    crew.map(bands, write);
+    threads.map(bands, write);
     bytes
 }

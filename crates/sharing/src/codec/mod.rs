@@ -8,7 +8,7 @@ mod narrow;
 mod strip;
 mod wide;
 
-use crate::{Crew, Error, MAX_SHARES, Shape};
+use crate::{Error, MAX_SHARES, Shape, Threads};
 use fearless_simd::Level;
 
 /// A share's index, and its bytes.
@@ -47,16 +47,16 @@ impl Codec {
     }
 
     /// Turns `z` pieces of key and then `k` of payload into `n` shares. A piece that is short ends in zeros.
-    pub fn encode(self, crew: Crew, shape: &Shape, pieces: &[&[u8]]) -> Vec<u8> {
-        band::fill(crew, shape, shape.n, |shares| match self {
+    pub fn encode(self, threads: Threads, shape: &Shape, pieces: &[&[u8]]) -> Vec<u8> {
+        band::fill(threads, shape, shape.n, |shares| match self {
             Codec::Wide => wide::encode(shape, pieces, shares),
             Codec::Narrow => narrow::encode(Level::new(), pieces, shares),
         })
     }
 
     /// Turns exactly `z + k` shares of the right length, with rising indices below `n`, into the payload.
-    pub fn decode(self, crew: Crew, shape: &Shape, shares: &[Share]) -> Vec<u8> {
-        band::fill(crew, shape, shape.k, |payload| match self {
+    pub fn decode(self, threads: Threads, shape: &Shape, shares: &[Share]) -> Vec<u8> {
+        band::fill(threads, shape, shape.k, |payload| match self {
             Codec::Wide => wide::decode(shape, shares, payload),
             Codec::Narrow => narrow::decode(Level::new(), shape, shares, payload),
         })

@@ -134,7 +134,7 @@ fn walsh_hadamard(values: &mut [i64]) {
 #[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
     use super::*;
-    use crate::Crew;
+    use crate::Threads;
     use crate::codec::band;
 
     #[test]
@@ -145,12 +145,13 @@ mod tests {
         let mut bytes = vec![0; shape.needed() * shape.piece_len()];
         blake3::Hasher::new().finalize_xof().fill(&mut bytes);
         let (pieces, payload) = (Vec::from_iter(bytes.chunks(shape.piece_len())), &bytes[shape.key_len()..]);
-        let encoded = |level| band::fill(Crew::Alone, &shape, shape.n, |shares| encode(level, &pieces, shares));
+        let encoded = |level| band::fill(Threads::Current, &shape, shape.n, |shares| encode(level, &pieces, shares));
         let shares = encoded(best);
         let arrived: Vec<_> = (0..).zip(shares.chunks(shape.piece_len())).skip(26).collect();
         for level in lesser.into_iter().flatten() {
             assert!(encoded(level) == shares, "{level:?}");
-            let decoded = band::fill(Crew::Alone, &shape, shape.k, |payload| decode(level, &shape, &arrived, payload));
+            let decoded =
+                band::fill(Threads::Current, &shape, shape.k, |payload| decode(level, &shape, &arrived, payload));
             assert!(decoded == payload, "{level:?}");
         }
     }

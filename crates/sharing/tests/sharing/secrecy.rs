@@ -4,7 +4,7 @@
 //! makes those shares uniform for every message. If some change of message lies outside its span, they leak.
 
 use crate::support::*;
-use splitmesh_sharing::{Crew, Entropy, Envelope, Error, Key, OsEntropy, Shape, Shares, Train, split};
+use splitmesh_sharing::{Entropy, Envelope, Error, Key, OsEntropy, Shape, Shares, Threads, Train, split};
 
 /// The linear span of some bit vectors.
 #[derive(Default)]
@@ -213,8 +213,8 @@ fn split_on_stock(train: &Train, random: &[u8], rows: usize, bodies: &[Vec<u8>])
     let stock: Vec<Vec<u8>> = rest.chunks(rest.len() / rows).map(<[u8]>::to_vec).collect();
     let envelope = Envelope::default();
     let messages: Vec<_> = keys.iter().zip(bodies).map(|(key, body)| (key, &envelope, &body[..])).collect();
-    let mut shares = train.split(Crew::Alone, &messages).unwrap();
-    train.fit_to_stock(Crew::Alone, &mut keys, &mut shares, &stock).unwrap();
+    let mut shares = train.split(Threads::Current, &messages).unwrap();
+    train.fit_to_stock(Threads::Current, &mut keys, &mut shares, &stock).unwrap();
     assert!((0..).zip(&stock).all(|(index, row)| shares.get(index).starts_with(row)));
     (keys, shares)
 }
@@ -232,7 +232,7 @@ fn any_z_shares_hide_a_train_that_spends_stock_in_stocked_and_fresh_columns_alik
         let (keys, base) = split_on_stock(&train, &bytes, rows, &bodies);
         let envelope = Envelope::default();
         let stored: Vec<_> = keys.iter().zip(&bodies).map(|(key, body)| (key, &envelope, &body[..])).collect();
-        let again = train.split(Crew::Alone, &stored).unwrap();
+        let again = train.split(Threads::Current, &stored).unwrap();
         assert!((0..n).all(|index| again.get(index) == base.get(index)), "the stored keys make other shares");
 
         for at in [len - 1, columns - 1, columns] {

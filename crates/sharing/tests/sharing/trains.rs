@@ -1,6 +1,6 @@
 //! A train changes how shares travel, and never what they are.
 
-use splitmesh_sharing::{Crew, Envelope, Error, Key, OsEntropy, Priority, Shape, Train, payload_len, split};
+use splitmesh_sharing::{Envelope, Error, Key, OsEntropy, Priority, Shape, Threads, Train, payload_len, split};
 
 /// Checks that each message has the shares that it would have alone, and comes back from the last `z + k`.
 fn round_trip((n, z, k): (u16, u16, u16), lens: &[usize]) -> Train {
@@ -18,7 +18,7 @@ fn round_trip((n, z, k): (u16, u16, u16), lens: &[usize]) -> Train {
     let train = Train::new(lens.iter().map(shape).collect()).unwrap();
     let keys: Vec<Key> = train.shapes().iter().map(|shape| Key::draw(shape, &mut OsEntropy).unwrap()).collect();
     let messages: Vec<_> = keys.iter().zip(&bodies).map(|(key, body)| (key, &envelope, &body[..])).collect();
-    let shares = train.split(Crew::Alone, &messages).unwrap();
+    let shares = train.split(Threads::Current, &messages).unwrap();
 
     let alone = |(shape, &(key, envelope, body))| split(shape, key, envelope, body).unwrap();
     let alone: Vec<_> = train.shapes().iter().zip(&messages).map(alone).collect();
@@ -27,9 +27,9 @@ fn round_trip((n, z, k): (u16, u16, u16), lens: &[usize]) -> Train {
     }
     let decode = |stripe| {
         let parts: Vec<_> = (n - z - k..n).map(|index| (index, &shares.get(index)[train.columns(stripe)])).collect();
-        train.decode(Crew::Alone, stripe, &parts).unwrap()
+        train.decode(Threads::Current, stripe, &parts).unwrap()
     };
-    let unpacked = train.unpack(Crew::Alone, (0..train.stripes()).map(decode).collect());
+    let unpacked = train.unpack(Threads::Current, (0..train.stripes()).map(decode).collect());
     assert!(unpacked == bodies.into_iter().map(|body| Ok((envelope.clone(), body))).collect::<Vec<_>>());
     train
 }

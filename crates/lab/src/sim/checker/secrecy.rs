@@ -73,7 +73,7 @@ fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: Sh
         let (own, stocked) = (shape.share_len as usize, left_out.min(shape.share_len as usize));
         let bytes;
         ((bytes, rest), left_out) = (rest.split_at(rest.len().min(own - stocked)), left_out - stocked);
-        let id = MessageId { from, to, run: manifest.incarnation, seq };
+        let id = MessageId { from, to, incarnation: manifest.incarnation, seq };
         (id, Part { index: shares.index, stripe: shares.stripe, stocked }, FxBuildHasher.hash_one(bytes))
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();

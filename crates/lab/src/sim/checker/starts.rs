@@ -58,7 +58,7 @@ impl Checker {
     fn started(&mut self, office: OfficeId, sent: &BTreeMap<MessageId, Progress>, incarnation: Incarnation) {
         let starts = &mut self.offices[office.0 as usize].starts;
         *starts += 1;
-        let ancestors = sent.keys().map(|id| id.run).collect();
+        let ancestors = sent.keys().map(|id| id.incarnation).collect();
         self.incarnations.insert(incarnation, IncarnationFacts { number: *starts, era: Era::default(), ancestors });
         self.pending.retain(|((from, ..), _)| *from != office);
         for (id, _) in sent.iter().filter(|(_, progress)| **progress == Progress::Pending) {
@@ -74,9 +74,10 @@ impl Checker {
     /// Its incarnation has ended, and its channel has had mail from one that neither its disk nor its epoch puts
     /// before it.
     pub(super) fn has_no_proof_of_order(&self, id: MessageId) -> bool {
-        let own = &self.incarnations[&id.run];
+        let own = &self.incarnations[&id.incarnation];
         let is_rival = |other: MessageId, era: Era| {
-            let is_unknown = self.incarnations[&other.run].number < own.number && !own.ancestors.contains(&other.run);
+            let is_unknown = self.incarnations[&other.incarnation].number < own.number
+                && !own.ancestors.contains(&other.incarnation);
             is_unknown
                 && era.key == own.era.key
                 && era.epoch >= own.era.epoch

@@ -59,7 +59,7 @@ impl OfficeNode {
             process.issue(Issuer::Sender(row, context.now()), Command::Accept(vec![request.draft(row)]));
             if is_planted(Bug::AcceptBeforeSync) && !self.disk.has_accepted(&request.draft(row)) {
                 let next_seq = process.cursors.handed_over.entry(request.to).or_default();
-                let id = MessageId { from: self.id, to: request.to, run: process.incarnation, seq: *next_seq };
+                let id = MessageId { from: self.id, to: request.to, incarnation: process.incarnation, seq: *next_seq };
                 *next_seq += 1;
                 self.answer(context, row, Some(id));
             }

@@ -57,7 +57,7 @@ impl<K, S> Block<K, S> {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Kind {
     pub from: OfficeId,
-    pub run: Incarnation,
+    pub incarnation: Incarnation,
     pub progress: Progress,
     pub codec: u8,
     pub channel: Option<String>,
@@ -87,9 +87,10 @@ impl Block {
                 uncoded.push(message.clone());
                 continue;
             };
-            let MessageId { from, run, .. } = head.row.id;
+            let MessageId { from, incarnation, .. } = head.row.id;
             let SentRow { progress, priority, ref channel, .. } = head.row;
-            let kind = Kind { from, run, progress, codec: head.shape.codec, channel: channel.clone(), priority };
+            let kind =
+                Kind { from, incarnation, progress, codec: head.shape.codec, channel: channel.clone(), priority };
             let place = kinds.iter().position(|known| *known == kind).unwrap_or(kinds.len());
             kinds.extend((place == kinds.len()).then_some(kind));
             head_model.write(&mut heads, &head, place);
@@ -217,13 +218,13 @@ impl HeadModel {
             Some(guess.wrapping_add((folded >> 1) ^ (folded & 1).wrapping_neg()))
         })?;
         let value = |field: Field| self.last[field as usize];
-        let Kind { from, run, progress, codec, channel, priority } =
+        let Kind { from, incarnation, progress, codec, channel, priority } =
             block.kinds.get(value(Field::Kind) as usize)?.clone();
         let [n, z, k, first_wave, worst] =
             [Field::N, Field::Z, Field::K, Field::FirstWave, Field::WorstCoalition].map(|field| value(field) as u16);
         let shape = Shape { codec, n, z, k, share_len: value(Field::ShareLen) as u32 };
         let row = SentRow {
-            id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), run, seq: value(Field::Seq) },
+            id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), incarnation, seq: value(Field::Seq) },
             order: value(Field::Order),
             progress,
             exposure: Some(exposure_of(shape, worst, &block.fleet, &counts)),

@@ -102,9 +102,9 @@ impl Commit<'_> {
     fn note_runs(&mut self, messages: &[Settled]) -> Result<()> {
         let sql = "INSERT INTO runs VALUES (?1, ?2, ?3)
                    ON CONFLICT DO UPDATE SET first = min(first, ?2), last = max(last, ?3)";
-        for run in messages.chunk_by(|a, b| a.row.id.run == b.row.id.run) {
+        for run in messages.chunk_by(|a, b| a.row.id.incarnation == b.row.id.incarnation) {
             let (first, last) = (&run[0].row, &run[run.len() - 1].row);
-            self.execute(sql, params![first.id.run.0 as i64, first.order, last.order])?;
+            self.execute(sql, params![first.id.incarnation.0 as i64, first.order, last.order])?;
         }
         Ok(())
     }
@@ -146,7 +146,7 @@ fn index(messages: &[Settled]) -> Index {
 pub fn index_rows<'a>(rows: impl IntoIterator<Item = &'a SentRow>) -> Index {
     let mut firsts = BTreeMap::new();
     for SentRow { id, order, .. } in rows {
-        firsts.entry((id.to, id.run)).or_insert((id.to, *order, id.seq));
+        firsts.entry((id.to, id.incarnation)).or_insert((id.to, *order, id.seq));
     }
     firsts.into_values().collect()
 }

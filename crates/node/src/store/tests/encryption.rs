@@ -13,7 +13,7 @@ fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
     let secret = Content { envelope, ..content(1) };
     let sent = accept_all(&mut store, vec![Draft { to: peer, content: secret.clone(), ..draft(1) }; 1]).remove(0);
     let packed = accept_all(&mut store, vec![Draft { to: peer, ..draft(2) }]).remove(0).id;
-    let received = MessageId { from: peer, run: Incarnation(0x1122_3344_5566_7788), ..incoming(0) };
+    let received = MessageId { from: peer, incarnation: Incarnation(0x1122_3344_5566_7788), ..incoming(0) };
     apply(&mut store, [key(sent.id), key(packed), settle(packed), delivery(received, secret.clone())]);
     pass(&mut store, 13 * HOUR);
     assert_eq!(count(&store, "history_index"), 1);
@@ -25,8 +25,8 @@ fn no_content_key_channel_or_correspondent_is_on_the_disk_or_in_a_backup() {
     let names = [
         peer.0.to_be_bytes().into(),
         cipher::encode(&peer),
-        cipher::encode(&received.run),
-        received.run.0.to_be_bytes().into(),
+        cipher::encode(&received.incarnation),
+        received.incarnation.0.to_be_bytes().into(),
     ];
     for needle in [body, &key[..16], b"secret", &retry.key, &retry.fingerprint, &OWNER.0.0]
         .into_iter()

@@ -24,7 +24,7 @@ fn a_restart_finds_everything_in_order_and_the_clock_running_on() {
     assert_eq!((uncollected(&stored), stored.cursors[0].1.next), (vec![0, 1, 2], 3));
     assert!(stopped_at > Duration::ZERO && store.clock().now() >= stopped_at);
     let next = &accept_new(&mut store, [30])[0];
-    assert_eq!((next.id.run, next.id.seq, next.order), (Incarnation(2), 0, 31));
+    assert_eq!((next.id.incarnation, next.id.seq, next.order), (Incarnation(2), 0, 31));
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Fixture {
             );
         }
         let starts: Vec<_> = stored.starts.iter().chain(&stored.header.start).filter(|start| start.had_mail).collect();
-        let mut runs: Vec<_> = kept.iter().map(|message| message.row.id.run).collect();
+        let mut runs: Vec<_> = kept.iter().map(|message| message.row.id.incarnation).collect();
         runs.dedup();
         assert!(starts.len() == self.starts && starts.iter().map(|start| start.incarnation).eq(runs));
 

@@ -98,7 +98,7 @@ impl Cursors {
     }
 
     pub fn on_collected(&mut self, message: &Incoming) {
-        self.change((message.stream, message.id.run, message.position), |queue, position| {
+        self.change((message.stream, message.id.incarnation, message.position), |queue, position| {
             queue.inbox.uncollected.remove(position.clone());
             queue.inbox.damaged.remove(position.clone());
             if message.damaged {
@@ -109,7 +109,7 @@ impl Cursors {
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
-        self.change((message.stream, message.id.run, message.position), |queue, position| {
+        self.change((message.stream, message.id.incarnation, message.position), |queue, position| {
             queue.inbox.damaged.insert(position)
         });
     }
@@ -136,7 +136,7 @@ impl Cursors {
             queue.inbox.uncollected.insert(position);
         });
         self.rebook(place.0, |bytes| bytes + StoredInbox::disk_for(len));
-        self.last_received = Some(Latest { incarnation: id.run, seq: id.seq, era });
+        self.last_received = Some(Latest { incarnation: id.incarnation, seq: id.seq, era });
         self.last_command = cx.apply(Command::Deliver { id, content, in_doubt, rank, era });
     }
 

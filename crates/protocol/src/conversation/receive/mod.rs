@@ -472,7 +472,7 @@ impl Receiver {
 }
 
 fn incoming_id(cx: &Context, place: Place, seq: u64) -> MessageId {
-    MessageId { from: cx.peer, to: cx.lineage.office, run: place.1, seq }
+    MessageId { from: cx.peer, to: cx.lineage.office, incarnation: place.1, seq }
 }
 
 fn places_of(stream: Stream) -> std::ops::RangeInclusive<Place> {

@@ -102,7 +102,7 @@ impl Transfers {
             }
             _ => {
                 let first =
-                    MessageId { from: cx.peer, to: cx.lineage.office, run: incarnation, seq: partial.manifest.seqs[0] };
+                    MessageId { from: cx.peer, to: cx.lineage.office, incarnation, seq: partial.manifest.seqs[0] };
                 cx.emit(Event::WarnSparingly(Warning::Undecodable(first)));
             }
         }

@@ -89,7 +89,7 @@ impl Queue {
     }
 
     pub fn message_id(&self, cx: &Context, seq: u64) -> MessageId {
-        MessageId { from: cx.lineage.office, to: self.id.peer, run: self.id.incarnation, seq }
+        MessageId { from: cx.lineage.office, to: self.id.peer, incarnation: self.id.incarnation, seq }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -165,7 +165,7 @@ impl Sender {
 
     pub fn is_sending(&self, id: MessageId, now: Time, tuning: &OfficeTuning) -> bool {
         let carries = |transfer: &&Transfer| {
-            transfer.queue.incarnation == id.run && transfer.manifest.seqs.binary_search(&id.seq).is_ok()
+            transfer.queue.incarnation == id.incarnation && transfer.manifest.seqs.binary_search(&id.seq).is_ok()
         };
         self.transfers.iter().filter(carries).any(|transfer| !transfer.is_stalled(now, tuning))
     }

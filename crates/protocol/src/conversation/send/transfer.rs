@@ -115,7 +115,7 @@ impl Transfer {
         self.manifest.seqs.iter().map(move |&seq| MessageId {
             from,
             to: self.queue.peer,
-            run: self.queue.incarnation,
+            incarnation: self.queue.incarnation,
             seq,
         })
     }

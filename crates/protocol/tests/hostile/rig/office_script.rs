@@ -128,7 +128,12 @@ impl Play<'_> {
         match self.draw.below(3) {
             0 => victim.disk_stalled ^= true,
             1 => {
-                let id = MessageId { from: VICTIM, to: STOLEN, run: self.draw.incarnation(), seq: self.draw.number() };
+                let id = MessageId {
+                    from: VICTIM,
+                    to: STOLEN,
+                    incarnation: self.draw.incarnation(),
+                    seq: self.draw.number(),
+                };
                 victim.apply(now, &Command::Cancel(id));
             }
             _ => {

@@ -150,7 +150,8 @@ impl World {
                     let manifest = shares.manifest().unwrap();
                     for seq in manifest.seqs {
                         // A train may still be on its way when the first of its messages has settled.
-                        let sent = self.driver(from).sent(MessageId { from, to, run: manifest.incarnation, seq });
+                        let sent =
+                            self.driver(from).sent(MessageId { from, to, incarnation: manifest.incarnation, seq });
                         assert!(sent.message.keyed, "a share left before its ledger was durable");
                         let is_allowed =
                             |slot| sent.keying.iter().all(|keying| keying.ledger.share_at(slot) == Some(shares.index));

@@ -10,7 +10,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
-pub struct DeskArgs {
+pub struct SignatoryArgs {
     /// The folder with the signing key
     #[arg(long)]
     dir: PathBuf,
@@ -22,17 +22,17 @@ pub struct DeskArgs {
     out: Option<PathBuf>,
 }
 
-pub struct Desk {
+pub struct Signatory {
     pub identity: Identity,
     pub roster: Roster,
     pub signer: Signer,
-    args: DeskArgs,
+    args: SignatoryArgs,
     /// Two commands at once would sign two lists with one version.
     _turn: File,
 }
 
-impl Desk {
-    pub fn open(args: DeskArgs) -> Result<Self> {
+impl Signatory {
+    pub fn open(args: SignatoryArgs) -> Result<Self> {
         let (folder, dir) = (Folder::at(&args.dir), args.dir.display());
         let identity = folder.identity()?;
         ensure!(!folder.settings_path().exists(), "{dir} is a node's folder: --dir needs the one with the signing key");

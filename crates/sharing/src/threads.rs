@@ -9,24 +9,24 @@ const LEAST_FOR_A_THREAD: usize = 256 << 10;
 const HASH_STRIDE: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Crew<'a> {
+pub enum Threads<'a> {
     /// The calling thread does it all.
-    Alone,
+    Current,
     Pool(&'a ThreadPool),
 }
 
-impl Crew<'_> {
+impl Threads<'_> {
     /// Into how many parts to cut work on this many bytes.
     pub(crate) fn parts(self, bytes: usize) -> usize {
         match self {
-            Crew::Alone => 1,
-            Crew::Pool(pool) => (bytes / LEAST_FOR_A_THREAD).clamp(1, pool.current_num_threads()),
+            Threads::Current => 1,
+            Threads::Pool(pool) => (bytes / LEAST_FOR_A_THREAD).clamp(1, pool.current_num_threads()),
         }
     }
 
     pub(crate) fn map<T: Send, R: Send>(self, parts: Vec<T>, work: impl Fn(T) -> R + Send + Sync) -> Vec<R> {
         match self {
-            Crew::Pool(pool) if parts.len() > 1 => pool.install(|| parts.into_par_iter().map(work).collect()),
+            Threads::Pool(pool) if parts.len() > 1 => pool.install(|| parts.into_par_iter().map(work).collect()),
             _ => parts.into_iter().map(work).collect(),
         }
     }
@@ -37,7 +37,7 @@ impl Crew<'_> {
         let (first, rest) = rest.split_at(rest.len().min(head.len().next_multiple_of(HASH_STRIDE) - head.len()));
         hasher.update(&[head, first].concat());
         match self {
-            Crew::Pool(pool) if self.parts(rest.len() / 2) > 1 => pool.install(|| hasher.update_rayon(rest)),
+            Threads::Pool(pool) if self.parts(rest.len() / 2) > 1 => pool.install(|| hasher.update_rayon(rest)),
             _ => hasher.update(rest),
         };
         hasher.finalize()

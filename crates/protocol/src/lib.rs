@@ -25,9 +25,12 @@ pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, Stream};
 pub use job::{Done, Job};
 pub use link_manager::{OperatorStatus, links_per_operator};
-pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, Time};
+pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError};
 pub use office::{BytesByPurpose, Office, OfficeCounters, OfficeStatus};
 pub use ranges::Ranges;
 pub use relay::{Relay, RelayStats};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
 pub use warning::{OfficeName, Warning};
+
+/// Monotonic. For an office it is running time, which goes on from where the last run stopped.
+pub type Time = std::time::Duration;

@@ -1,10 +1,8 @@
 //! What a link driver sees of an office or a relay.
 
+use crate::Time;
 use crate::warning::Warning;
 use splitmesh_roster::{PublicKey, Update};
-
-/// Monotonic. For an office it is running time, which goes on from where the last run stopped.
-pub type Time = std::time::Duration;
 
 pub const MAX_FRAME: usize = 65_535;
 

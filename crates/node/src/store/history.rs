@@ -4,11 +4,9 @@
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
 
 mod block;
-mod coder;
-mod lanes;
 mod pack;
 
-pub use block::{Block, Kind, Settled};
+pub use block::{Block, Settled};
 pub use pack::index_rows;
 
 use super::database::Database;

@@ -1,6 +1,7 @@
 //! From the released formats, 1 and 2, which were not encrypted. The store is rebuilt, and the old files are erased.
 
 mod conversations;
+mod range_coded;
 mod released;
 
 pub use released::schema as released_schema;
@@ -198,7 +199,8 @@ impl Copy<'_> {
             self.key(order, released::retry_key(order, row), row.first_chunk().copied().unwrap_or_default())
         })?;
         for_each(self.old, ("SELECT row, span, uncollected FROM history", []), |columns| {
-            let block = unchecksummed(blob(columns, 0)?, "").map(|block| cipher.seal(&released::upgrade_block(block)));
+            let block = unchecksummed(blob(columns, 0)?, "").ok().and_then(range_coded::Block::repack);
+            let block = block.map(|block| cipher.seal(&block));
             let values = (columns.get::<_, i64>(1)?, columns.get::<_, Value>(2)?, block.unwrap_or_default());
             self.new.db.change("INSERT INTO history VALUES (?, ?, ?)", values).map(drop)
         })?;

@@ -3,8 +3,7 @@
 use crate::store::bodies::read_at;
 use crate::store::cipher::{TAG_LEN, encode};
 use crate::store::database::{HISTORY_TABLES, Schema};
-use crate::store::history::{Block, Kind, Settled};
-use crate::store::{Error, LedgerRow, Result};
+use crate::store::{Error, Result};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{Content, Progress, RetryKey};
@@ -104,29 +103,12 @@ pub fn retry_key(order: u64, row: &[u8]) -> Option<RetryKey> {
     is_sound.then_some(RetryKey { key, fingerprint })
 }
 
-pub type HistoryBlock = Block<(OfficeId, Incarnation, Progress, u8), (SentRow, Option<LedgerRow>)>;
-
-pub fn upgrade_block(block: HistoryBlock) -> Block {
-    let (channel, priority) = (None, Priority::default());
-    block.convert(
-        |(from, run, progress, codec)| Kind { from, run, progress, codec, channel: channel.clone(), priority },
-        |(SentRow { id, order, progress, exposure, accepted_at, changed, content, .. }, ledger)| {
-            let (channel, bytes, content) = (channel.clone(), content.body.len, None);
-            let row = crate::store::SentRow {
-                id,
-                order,
-                progress,
-                exposure,
-                accepted_at,
-                channel,
-                priority,
-                bytes,
-                changed,
-                content,
-            };
-            Settled { row, ledger }
-        },
-    )
+impl SentRow {
+    pub fn settled(self) -> crate::store::SentRow {
+        let Self { id, order, progress, exposure, accepted_at, changed, content, .. } = self;
+        let (channel, priority, bytes, content) = (None, Priority::default(), content.body.len, None);
+        crate::store::SentRow { id, order, progress, exposure, accepted_at, channel, priority, bytes, changed, content }
+    }
 }
 
 /// `len` bytes, and their checksum after them.

@@ -28,6 +28,7 @@ mod rows;
 mod shared_bodies;
 mod tables;
 mod upgrade;
+mod write_behind;
 
 #[cfg(test)]
 mod tests;

@@ -4,7 +4,8 @@
 //! space is in use is written nowhere but in the database's rows, so a crash cannot leak any.
 
 use super::cipher::{Cipher, TAG_LEN, random};
-use super::disk::{Disk, start_writing};
+use super::disk::Disk;
+use super::write_behind::WriteBehind;
 use super::{Error, Result, database};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
 use std::fmt;
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -27,7 +28,6 @@ const BLOCK: u64 = 4096;
 const CHUNK: usize = (128 << 10) - TAG_LEN;
 /// Commits wait while this much is zeroed.
 const ERASE_STEP: u64 = 1 << 20;
-const WRITE_AHEAD: usize = 256 << 10;
 /// An envelope is sealed under its body's key, as a chunk that no body reaches.
 const ENVELOPE_NUMBER: u64 = 1 << 32;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
@@ -160,8 +160,7 @@ pub struct Bodies {
     to_erase: RangeSet<u64>,
     freed_while_pinned: Vec<Range<u64>>,
     pins: Pins,
-    /// Bytes written that the disk has not been asked to take.
-    unstarted: usize,
+    writes: WriteBehind,
 }
 
 impl Bodies {
@@ -170,6 +169,7 @@ impl Bodies {
         let file = BodyFile::open(dir, cipher)?;
         let len = file.file.metadata()?.len();
         Ok(Self {
+            writes: WriteBehind::start(file.file.try_clone()?)?,
             file,
             len,
             free: used.gaps(&(0..u64::MAX)).collect(),
@@ -178,7 +178,6 @@ impl Bodies {
             to_erase: RangeSet::new(),
             freed_while_pinned: Vec::new(),
             pins: Pins::default(),
-            unstarted: 0,
         })
     }
 
@@ -194,6 +193,7 @@ impl Bodies {
         self.free.last().map_or(self.len, |tail| tail.start)
     }
 
+    /// The bytes can be read only after a sync. An error also undoes the writes since the last one.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<Extent> {
         self.write_with(bytes, None)
     }
@@ -211,8 +211,8 @@ impl Bodies {
         let (salt, blocks) = (random()?, self.allocate((len as u64).next_multiple_of(BLOCK)));
         let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt };
         if let Err(error) = self.check_growth(blocks.end).and_then(|()| self.write_chunks(extent, bytes, envelope)) {
+            self.abandon_writes();
             self.reclaim(blocks);
-            self.len = self.file.file.metadata()?.len();
             return Err(error);
         }
         self.len = self.len.max(blocks.end);
@@ -221,30 +221,33 @@ impl Bodies {
 
     /// It writes whole blocks only, which spares the kernel a read and leaves nothing of the last owner.
     fn write_chunks(&mut self, extent: Extent, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<()> {
-        let (file, key) = (&self.file.file, self.file.cipher.content_key(extent.salt));
-        let (mut sealed, mut offset) = (Vec::with_capacity(bytes.len().min(CHUNK) + 2 * BLOCK as usize), extent.offset);
+        let (key, mut offset) = (self.file.cipher.content_key(extent.salt), extent.offset);
         for (index, start) in (0..).zip((0..=bytes.len()).step_by(CHUNK)) {
             let chunk = &bytes[start..bytes.len().min(start + CHUNK)];
-            sealed.clear();
-            key.append_sealed(index, chunk, &mut sealed);
-            if let Some(envelope) = envelope.filter(|_| chunk.len() < CHUNK) {
-                key.append_sealed(ENVELOPE_NUMBER, envelope, &mut sealed);
-            }
-            sealed.resize(sealed.len().next_multiple_of(BLOCK as usize), 0);
-            file.write_all_at(&sealed, offset)?;
-            offset += sealed.len() as u64;
-            // The disk is set going as bytes pile up, so that the sync has only the last of them to wait for.
-            self.unstarted += sealed.len();
-            if self.unstarted >= WRITE_AHEAD {
-                self.unstarted = 0;
-                start_writing(file);
-            }
+            offset += self.writes.write(offset, |sealed| {
+                key.append_sealed(index, chunk, sealed);
+                if let Some(envelope) = envelope.filter(|_| chunk.len() < CHUNK) {
+                    key.append_sealed(ENVELOPE_NUMBER, envelope, sealed);
+                }
+                sealed.resize(sealed.len().next_multiple_of(BLOCK as usize), 0);
+            })? as u64;
         }
         Ok(())
     }
 
+    /// Call when a write or its sync has failed, or is not wanted, and before releasing its space.
+    pub fn abandon_writes(&mut self) {
+        self.writes.abandon();
+        self.len = self.file.file.metadata().map_or(self.len, |file| file.len());
+    }
+
     fn check_growth(&self, to: u64) -> io::Result<()> {
-        let fits = to <= self.len || self.file.disk(self.len)?.can_grow_bodies_by(to - self.len);
+        if to <= self.len {
+            return Ok(());
+        }
+        // Writes that are still on their way have yet to take their share of the free disk.
+        let growth = to.saturating_sub((&self.file.file).seek(SeekFrom::End(0))?);
+        let fits = self.file.disk(self.len)?.can_grow_bodies_by(growth);
         if fits { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
@@ -258,7 +261,7 @@ impl Bodies {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.unstarted = 0;
+        self.writes.finish(&self.file.file)?;
         self.file.file.sync_data()
     }
 

@@ -199,6 +199,9 @@ impl Drop for Commit<'_> {
             // If this fails, the next commit tries again.
             let _ = self.execute("ROLLBACK", []);
         }
+        if !self.written.is_empty() {
+            self.store.bodies.abandon_writes();
+        }
         self.written.drain(..).for_each(|bytes| self.store.bodies.release(bytes));
     }
 }

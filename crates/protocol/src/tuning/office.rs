@@ -98,6 +98,8 @@ pub struct OfficeTuning {
     pub key_lead: Time,
     /// Transfers that are being split or keyed at once, for one peer and priority. What comes meanwhile joins a train.
     pub preparing: usize,
+    /// Full trains may go past those two limits, up to what the path has delivered in this long: a few commits of a busy disk.
+    pub pipeline_time: Time,
     /// For one peer, with a few more for each higher priority.
     pub transfers: usize,
     /// None of a train decodes before most of it has come, so its length is bounded in time and in bytes.
@@ -194,7 +196,8 @@ impl Default for OfficeTuning {
             nominal_kbit_s: 100_000,
             key_lead: ms(50),
             preparing: 2,
-            transfers: 40,
+            pipeline_time: ms(200),
+            transfers: 56,
             train_time: seconds(1),
             train_bytes: 1024 * KIB,
             small_message: 64 * KIB,

@@ -31,7 +31,8 @@ impl Sender {
         self.outbox.queues_mut().iter_mut().filter(|queue| !queue.is_loading()).for_each(|queue| queue.reserved = 0);
         // What could not leave yet stays in memory only while that is idle, and its turn is near.
         let is_near = may_launch && !self.planning.has_no_plan();
-        let keep = if is_near { cx.room.to_read_ahead.min(2 * cx.tuning.train_bytes) } else { 0 };
+        let near_bytes = self.pipeline_bytes(cx).max(2 * cx.tuning.train_bytes);
+        let keep = if is_near { cx.room.to_read_ahead.min(near_bytes) } else { 0 };
         let wanted = self.wanted.map_or(0, |(_, bytes)| bytes.min(cx.tuning.small_message));
         for queue in self.outbox.queues_mut().iter_mut().filter(|queue| queue.ready.len() > 1 || keep == 0) {
             queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
@@ -92,14 +93,20 @@ impl Sender {
         let (tuning, rate) = (cx.tuning, self.assumed_kbit_s(cx));
         let own = || self.transfers.iter().filter(|transfer| transfer.priority() == priority);
         let unsent: usize = own().map(Transfer::unsent_bytes).sum();
-        let is_due = unsent <= bytes_in(tuning.key_lead, rate)
-            && own().filter(|transfer| transfer.permit().is_none()).count() < tuning.preparing
+        let (queue, train_bytes) = (&self.outbox.queues()[at], train_limit(cx, rate));
+        let is_link_short = unsent <= bytes_in(tuning.key_lead, rate)
+            && own().filter(|transfer| transfer.permit().is_none()).count() < tuning.preparing;
+        // A full train gains nothing by waiting for company.
+        let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
+        let fills_pipeline =
+            pipeline_room >= tuning.train_bytes && (queue.ready_bytes() >= train_bytes || queue.has_unloaded());
+        let is_due = (is_link_short || fills_pipeline)
             && self.transfers.len()
                 < tuning.transfers + tuning.preparing * (Priority::Bulk as usize - priority as usize);
-        let queue = &self.outbox.queues()[at];
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
-        let (train_bytes, is_empty) = (train_limit(cx, rate), queue.ready.is_empty());
-        let load_bytes = train_bytes.max(queue.next_len);
+        let is_empty = queue.ready.is_empty();
+        // Shares take more memory than their messages, so a load leaves room for them.
+        let load_bytes = (pipeline_room.min(cx.room.to_send) / 2).max(train_bytes).max(queue.next_len);
         if queue.has_unloaded()
             && !queue.is_loading()
             && queue.ready_bytes() < train_bytes

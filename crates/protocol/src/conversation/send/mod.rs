@@ -7,6 +7,7 @@ mod queue;
 mod repair;
 mod sender;
 mod stock;
+mod throughput;
 mod transfer;
 mod wave;
 

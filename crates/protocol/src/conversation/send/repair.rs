@@ -24,7 +24,10 @@ impl Sender {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
         }
+        let bytes = |transfers: &[Transfer]| transfers.iter().map(Transfer::whole_bytes).sum::<usize>();
+        let before = bytes(&self.transfers);
         self.land();
+        self.delivered.add(cx.now, cx.tuning.pipeline_time, before - bytes(&self.transfers));
         self.full_from =
             ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
         if let Some(from) = self.full_from {

@@ -4,6 +4,7 @@ use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;
 use super::stock::OwnStock;
+use super::throughput::Throughput;
 use super::transfer::{ShareOut, Transfer};
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
@@ -60,6 +61,7 @@ pub(crate) struct Sender {
     pub(super) stock: OwnStock,
     pub(super) window: Window,
     pub(super) downlink: Pacer,
+    pub(super) delivered: Throughput,
     /// The count of the first control frame whose answer tells what the recipient holds. `None` once that has come.
     pub(super) awaits_answer_to: Option<u64>,
     has_met: bool,
@@ -92,6 +94,7 @@ impl Sender {
             stock: OwnStock::default(),
             window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
             downlink: Pacer::new(None, pace_ahead),
+            delivered: Throughput::default(),
             awaits_answer_to: Some(0),
             has_met: false,
             newest_ack: 0,
@@ -276,6 +279,13 @@ impl Sender {
         self.window.left -= (assumed - self.first_window(cx)).max(0);
         let routes = Routes::new(cx, &links.report);
         self.transfers.iter_mut().for_each(|transfer| transfer.top_up(&routes));
+    }
+
+    /// How much may be in the making on a path so fast that the disk, and not the link, would keep it waiting.
+    pub(super) fn pipeline_bytes(&self, cx: &Context) -> usize {
+        let span = cx.tuning.pipeline_time;
+        // On a thin link, one large message is delivered all at once.
+        self.delivered.bytes(cx.now, span).min(self.kbit_s(cx).map_or(usize::MAX, |rate| bytes_in(span, rate)))
     }
 
     fn first_window(&self, cx: &Context) -> isize {

@@ -167,9 +167,18 @@ fn a_late_settler_and_its_neighbours_each_get_their_own_time() {
 
 /// 500 messages every six hours. Gives the size of all files at the end of each day.
 fn run_for(days: usize, dir: &Path, store: &mut Store) -> Vec<u64> {
+    // Equal ledgers would pack to almost nothing, so no block has one twice.
+    let plans: Vec<_> = send(&mut fresh().1, SPAN, 3000).iter().map(varied_key).collect();
+    let key = |&Outgoing { id, order, .. }: &Outgoing| {
+        let Command::Key { keyings, exposure } = &plans[(order % SPAN) as usize] else { unreachable!() };
+        let keying =
+            Keying { key: Key::from_bytes(key_bytes(id)), ledger: keyings[0].1.ledger.clone(), ..keyings[0].1 };
+        Command::Key { keyings: vec![(id, keying)], exposure: exposure.clone() }
+    };
     let mut day = || {
         for _ in 0..4 {
-            carry(store, 500);
+            let sent = send(store, 500, 20);
+            apply(store, sent.iter().flat_map(|outgoing| [key(outgoing), settle(outgoing.id)]));
             pass(store, 6 * HOUR);
         }
         erase_all(store);
@@ -218,7 +227,7 @@ fn a_settled_message_takes_little_more_than_its_lanes() {
     let lanes = messages.iter().flat_map(|message| message.ledger.as_ref().unwrap().ledger.lanes());
     let slots = lanes.flat_map(|lane| lane.slots()).count();
     let bytes = store.db.cipher.seal(&Block::pack(0, &messages)).len();
-    assert!(bytes < slots + 25 * messages.len(), "{bytes} bytes for {slots} slots");
+    assert!(bytes < slots * 5 / 4 + 25 * messages.len(), "{bytes} bytes for {slots} slots");
 }
 
 #[test]

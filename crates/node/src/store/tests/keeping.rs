@@ -31,7 +31,7 @@ fn a_restart_finds_everything_in_order_and_the_clock_running_on() {
 fn a_commit_that_is_dropped_leaves_no_gap_in_the_numbers_and_no_bytes() {
     let (dir, mut store) = fresh();
     let is_blank = || fs::read(dir.path().join(bodies::FILE)).unwrap().iter().all(|&byte| byte == 0);
-    store.begin().unwrap().apply(&Command::Accept(vec![draft(5)])).unwrap();
+    store.begin().unwrap().apply(&Command::Accept((5..105).map(draft).collect())).unwrap();
     assert!(!is_blank());
     erase_all(&mut store);
     assert!(is_blank());

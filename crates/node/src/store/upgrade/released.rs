@@ -3,8 +3,7 @@
 use crate::store::bodies::read_at;
 use crate::store::cipher::{TAG_LEN, encode};
 use crate::store::database::{HISTORY_TABLES, Schema};
-use crate::store::history::{Block, Kind, Settled};
-use crate::store::{Error, LedgerRow, Result};
+use crate::store::{Error, Result};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{Content, Progress, RetryKey};
@@ -104,36 +103,12 @@ pub fn retry_key(order: u64, row: &[u8]) -> Option<RetryKey> {
     is_sound.then_some(RetryKey { key, fingerprint })
 }
 
-pub type HistoryBlock = Block<(OfficeId, Incarnation, Progress, u8), (SentRow, Option<LedgerRow>)>;
-
-pub fn upgrade_block(block: HistoryBlock) -> Block {
-    let (channel, priority) = (None, Priority::default());
-    block.convert(
-        |(from, incarnation, progress, codec)| Kind {
-            from,
-            incarnation,
-            progress,
-            codec,
-            channel: channel.clone(),
-            priority,
-        },
-        |(SentRow { id, order, progress, exposure, accepted_at, changed, content, .. }, ledger)| {
-            let (channel, bytes, content) = (channel.clone(), content.body.len, None);
-            let row = crate::store::SentRow {
-                id,
-                order,
-                progress,
-                exposure,
-                accepted_at,
-                channel,
-                priority,
-                bytes,
-                changed,
-                content,
-            };
-            Settled { row, ledger }
-        },
-    )
+impl SentRow {
+    pub fn settled(self) -> crate::store::SentRow {
+        let Self { id, order, progress, exposure, accepted_at, changed, content, .. } = self;
+        let (channel, priority, bytes, content) = (None, Priority::default(), content.body.len, None);
+        crate::store::SentRow { id, order, progress, exposure, accepted_at, channel, priority, bytes, changed, content }
+    }
 }
 
 /// `len` bytes, and their checksum after them.
@@ -187,12 +162,11 @@ impl BodyFile {
 }
 
 fn id_column(id: MessageId) -> Vec<u8> {
-    [&id.from.0.to_be_bytes()[..], &id.to.0.to_be_bytes(), &id.incarnation.0.to_be_bytes(), &id.seq.to_be_bytes()]
-        .concat()
+    [&id.from.0.to_be_bytes()[..], &id.to.0.to_be_bytes(), &id.run.0.to_be_bytes(), &id.seq.to_be_bytes()].concat()
 }
 
 pub fn id_from_column(column: [u8; 24]) -> MessageId {
     let number = |at: std::ops::Range<usize>| column[at].iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
     let office = |at| OfficeId(number(at) as u32);
-    MessageId { from: office(0..4), to: office(4..8), incarnation: Incarnation(number(8..16)), seq: number(16..24) }
+    MessageId { from: office(0..4), to: office(4..8), run: Incarnation(number(8..16)), seq: number(16..24) }
 }

@@ -16,6 +16,7 @@ mod leases;
 mod listing;
 mod mail;
 mod messages;
+mod multipart;
 mod params;
 mod piece;
 pub mod proof;

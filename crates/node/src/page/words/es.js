@@ -87,6 +87,8 @@ export default {
   stillArriving: "Parte de este mensaje aún no ha llegado.",
   save: "Guardar",
   saveText: "Guardar el texto en un archivo",
+  noRoomToSave: "No hay espacio en el navegador o en el disco.",
+  wasSaved: (name) => `Se guardó ${name}.`,
   unnamedFile: "archivo",
   fetching: (name) => `Obteniendo ${name}…`,
   notFetched: (name) => `No se guardó ${name}.`,
@@ -174,6 +176,19 @@ export default {
     stranded: "Han desaparecido demasiados de los repetidores que iba a usar. Un mensaje nuevo usaría otros.",
     policy_tightened: "Las reglas de la red se endurecieron después de su salida. Un mensaje nuevo las cumpliría.",
     superseded: "La otra oficina lo omitió, por lo general porque este equipo volvió a una copia más antigua.",
+  },
+
+  fleet: "Oficinas",
+  fleetSummary: (n, all) => `Oficinas sin problemas: ${n} de ${all}`,
+  fleetColumns: ["Oficina", "Estado", "Último informe", "Sin entregar", "En su bandeja", "Disco libre", "Versión"],
+  conditions: {
+    diskFull: "Disco lleno",
+    diskFailing: "Disco averiado",
+    noPlan: "Pocos repetidores",
+    silent: "En silencio",
+    never: "Aún sin informe",
+    well: "Bien",
+    revoked: "Clave retirada",
   },
 
   secrecy: "Cómo se mantiene en secreto",

@@ -32,6 +32,11 @@ roster carries none, which counts as the highest possible.
 reaching the same office's relays between two starts. It is the one place where order depends on something other than the two disks, and
 it matters only after two disk replacements.
 
+**Mail must wait for the claim.** At first a store accepted mail at once. The outside check wiped a sender and killed it 1.15 s after its start,
+with its relays up and the claim not yet confirmed, and 27 honest messages failed as `superseded`; uptime had ordered those. Reporting the claim in the
+status would have left the fault with the user. So a send now waits for it. The wait is bounded, since an offline office must accept mail, and is longer
+once relays answer, since a thin link needs 5 s for its first links alone.
+
 **A copy can be noticed.** A folder that was copied back by hand is no `restore`, but its files have new inodes. The store compares them,
 and claims an epoch if they differ. That proves only that a disk may be stale, never that it is fresh.
 

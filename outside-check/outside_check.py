@@ -14,7 +14,7 @@ from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, audit, list_outbox, sample_ledgers
+from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, audit, call, list_outbox, sample_ledgers
 from facts import Facts
 from faults import RelayFaults
 from history import History, Report
@@ -72,7 +72,12 @@ def settle(network: Network, drain_s: float) -> list[Report]:
         if None in outboxes:
             raise RuntimeError("an office does not list its outbox: see its log")
         reports = [replace(report, final=True) for outbox in outboxes for report in outbox or []]
-        if all(map(is_settled, reports)) or monotonic() > give_up:
+        if all(map(is_settled, reports)):
+            return reports
+        if monotonic() > give_up:
+            for office in network.offices:
+                _, status = call(office, "GET", "/v1/status")
+                (office.folder.parent / "logs" / f"{office.name}.status").write_bytes(status)
             return reports
         sleep(1)
 

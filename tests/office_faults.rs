@@ -92,9 +92,8 @@ fn mail_from_a_replaced_disk_arrives_though_its_sender_restarts_first_and_both_o
     std::fs::remove_dir_all(sender.dir.join("data")).unwrap();
 
     let mut running = sender.start();
-    sender.wait_for_can_send(true);
-    sender.wait_for_warning("store_replaced");
     let new = sender.send(recipient, b"from the new disk", &[]);
+    sender.wait_for_warning("store_replaced");
     running.stop(Signal::KILL);
     let _running = (sender.start(), recipient.start());
 
@@ -102,6 +101,37 @@ fn mail_from_a_replaced_disk_arrives_though_its_sender_restarts_first_and_both_o
     assert!(sender.wait_for_warning("outbox_lost").contains(&last_to_arrive));
     assert!(recipient.wait_for_warning("sender_replaced").contains(&last_to_arrive));
     assert_eq!(recipient.inbox_ids(), [last_to_arrive, new]);
+}
+
+#[test]
+fn a_replaced_disk_accepts_mail_once_the_relays_know_of_it_or_prove_to_be_out_of_reach() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    sender.send(recipient, b"from the old disk", &["--wait"]);
+    sender.kill();
+    recipient.stop();
+    let start_with_relays_paused = || {
+        std::fs::remove_dir_all(sender.dir.join("data")).unwrap();
+        network.relays.iter().for_each(|relay| signal(relay.pid, Signal::STOP));
+        sender.start()
+    };
+    let resume_relays = || network.relays.iter().for_each(|relay| signal(relay.pid, Signal::CONT));
+    let mut offline = start_with_relays_paused();
+    sender.send(recipient, b"accepted with no relay", &[]);
+    offline.stop(Signal::KILL);
+
+    let mut running = start_with_relays_paused();
+    let new = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(1));
+            resume_relays();
+        });
+        let new = sender.send(recipient, b"accepted just before a crash", &[]);
+        running.stop(Signal::KILL);
+        new
+    });
+    let _running = (sender.start(), recipient.start());
+    sender.assert_delivered(&new);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
-use splitmesh_lab::workload::{Action, Node};
+use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::store::{Progress, Reason};
 
 const MANY_STARTS: usize = 16;
@@ -28,6 +28,21 @@ fn resume(sim: &mut Sim) -> usize {
 
 fn is_superseded(sim: &Sim, row: usize) -> bool {
     matches!(sim.progress(row), Some(Progress::Failed { reason: Reason::Superseded, .. }))
+}
+
+#[test]
+fn a_replaced_disk_claims_its_epoch_at_once_though_an_operator_is_down() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    act(
+        &mut sim,
+        [Action::Kill(office(RECIPIENT)), Action::Kill(Target::Operator(0)), Action::Wipe { office: SENDER }],
+    );
+    sim.send(SENDER, RECIPIENT, 2_000);
+    sim.run_for(seconds(1));
+    reboot(&mut sim);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert_all_delivered(&mut sim, minutes(1));
 }
 
 #[test]

@@ -179,6 +179,7 @@ pub fn check_can_send(api: &Api) -> Result<()> {
 }
 
 pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
+    api.office.wait_for_epoch().await;
     check_can_send(api)?;
     let admissions =
         api.office.accept(drafts, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;

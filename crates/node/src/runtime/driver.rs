@@ -99,6 +99,8 @@ impl Driver {
     fn publish(&self) {
         self.news.is_revoked.store(self.office.is_revoked(), Relaxed);
         self.news.is_standing_down.store(self.office.is_standing_down(), Relaxed);
+        let awaits_epoch = self.office.awaits_epoch();
+        self.news.awaits_epoch.send_if_modified(|did| std::mem::replace(did, awaits_epoch) != awaits_epoch);
         let roster = self.office.roster();
         if self.news.roster.borrow().digest() != roster.digest() {
             self.news.roster.send_replace(roster.clone());

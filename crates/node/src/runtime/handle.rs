@@ -54,6 +54,12 @@ impl Handle {
         self.roster().office(id).map_or_else(|| format!("#{}", id.0), |office| office.name.clone())
     }
 
+    /// Returns at once, except in the first seconds on a new or restored store.
+    pub async fn wait_for_epoch(&self) {
+        // The sender lives as long as `self` does.
+        let _ = self.news.awaits_epoch.subscribe().wait_for(|awaits| !awaits).await;
+    }
+
     /// `memory` is held until the office has taken the content.
     pub async fn accept(&self, drafts: Vec<Draft>, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
         self.request(Wish::Apply(Command::Accept(drafts).into()), memory).await

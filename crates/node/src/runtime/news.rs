@@ -30,6 +30,8 @@ pub struct News {
     /// While either holds, no mail is accepted.
     pub is_revoked: AtomicBool,
     pub is_standing_down: AtomicBool,
+    /// While this holds, new mail waits.
+    pub awaits_epoch: watch::Sender<bool>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
     pub stall: watch::Sender<Option<Stall>>,
@@ -45,6 +47,7 @@ impl News {
             roster: watch::Sender::new(roster),
             is_revoked: AtomicBool::new(false),
             is_standing_down: AtomicBool::new(false),
+            awaits_epoch: watch::Sender::new(false),
             inbox: watch::Sender::new(()),
             stall: watch::Sender::new(None),
             disk_refusal: Mutex::default(),

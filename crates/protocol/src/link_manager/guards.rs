@@ -68,6 +68,11 @@ impl LinkManager {
         self.links.on_old_protocol(now, key);
     }
 
+    /// Whether enough relays are in reach to hold a roster update past the jammers. That can be long before mail can go.
+    pub fn can_reach_roster(&self) -> bool {
+        self.serves() && self.ends().len() > usize::from(self.roster().rules().policy.jammers)
+    }
+
     /// False until the relays have been asked for a twin, and while one is alive.
     pub(super) fn serves(&self) -> bool {
         self.guards.twins.serves()

@@ -3,12 +3,12 @@
 //! An incarnation counts an epoch as its own only once the relays hold the claim. Any later one then hears of it from
 //! them, whatever store it starts on.
 
-use crate::Time;
 use crate::conversation::Events;
 use crate::lineage::Lineage;
 use crate::link_manager::LinkManager;
 use crate::store::{Command, Epoch, Standing};
 use crate::wire::Latest;
+use crate::{OfficeTuning, Time};
 use splitmesh_roster::Identity;
 
 pub(super) struct Claims {
@@ -17,11 +17,20 @@ pub(super) struct Claims {
     has_claimed: bool,
     /// The id for its next claim.
     next_id: u64,
+    started_at: Time,
 }
 
 impl Claims {
-    pub fn new(standing: Standing, seed: u64) -> Self {
-        Self { standing, has_claimed: false, next_id: seed }
+    pub fn new(now: Time, standing: Standing, seed: u64) -> Self {
+        Self { standing, has_claimed: false, next_id: seed, started_at: now }
+    }
+
+    /// Until when new mail waits for the claim, if it does. Mail that was accepted without one could not be shown to
+    /// be the later after a restart. An office that reaches no relay must still accept, so the wait is bounded.
+    pub fn awaited_until(&self, now: Time, links: &LinkManager, tuning: &OfficeTuning) -> Option<Time> {
+        let patience = if links.can_reach_roster() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
+        let is_unclaimed = matches!(self.standing, Standing::New | Standing::Old | Standing::Claiming(_));
+        Some(self.started_at + patience).filter(|until| is_unclaimed && now < *until)
     }
 
     /// A peer has had mail from an incarnation that this store does not know.
@@ -55,7 +64,7 @@ impl Claims {
             Standing::New | Standing::Old | Standing::Claiming(_) => false,
         };
         lineage.highest_epoch = lineage.highest_epoch.map(|known| known.max(highest));
-        if is_current && lineage.highest_epoch.is_some() || !links.is_usable() || !links.is_member() {
+        if is_current && lineage.highest_epoch.is_some() || !links.can_reach_roster() || !links.is_member() {
             return;
         }
         if !links.roster_is_confirmed() {

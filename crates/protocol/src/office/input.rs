@@ -94,6 +94,11 @@ impl Office {
         self.links.is_standing_down()
     }
 
+    /// Its store is new or restored, and new mail should wait a moment for the relays to hold its epoch.
+    pub fn awaits_epoch(&self) -> bool {
+        self.claims.awaited_until(self.now, &self.links, &self.tuning.office).is_some()
+    }
+
     /// By its own roster, or on the word of more relays than there are jammers.
     pub fn is_revoked(&self) -> bool {
         !self.links.is_member() || self.links.refused() == Some(Refusal::Revoked)
@@ -117,7 +122,8 @@ impl Office {
         } else if !links.is_settled() && !links.ends().is_empty() {
             Some("still linking to relays".to_owned())
         } else {
-            self.why_no_plan()
+            let claiming = || "telling the relays that this office's store is new or restored".to_owned();
+            self.why_no_plan().or_else(|| self.awaits_epoch().then(claiming))
         };
         let mut counters = self.counters.clone();
         counters.sent_bytes.upkeep = links.counters().upkeep_bytes;

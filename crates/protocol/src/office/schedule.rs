@@ -15,6 +15,8 @@ impl Office {
         self.apply_link_changes();
         self.claims.advance(now, &self.identity, &mut self.links, &mut self.lineage, &mut self.events);
         let deadline = self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office);
+        let deadline =
+            deadline.min(self.claims.awaited_until(now, &self.links, &self.tuning.office).unwrap_or(Time::MAX));
         self.handle_events(self.id());
         // It needs no timer of its own, since pings wake the office every few seconds.
         if now >= self.next_trim {

@@ -97,7 +97,7 @@ impl Office {
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, &stored, incarnation, (former_keys, key)),
-            claims: Claims::new(stored.header.standing, rng.u64(..)),
+            claims: Claims::new(now, stored.header.standing, rng.u64(..)),
             health: HealthReports::new(identity, id, incarnation.0),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),

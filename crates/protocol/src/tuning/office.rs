@@ -118,6 +118,9 @@ pub struct OfficeTuning {
     pub retry_pause: Time,
 
     // Upkeep.
+    /// How long after its start an office with a new or restored store keeps new mail waiting for its epoch.
+    pub claim_wait_offline: Time,
+    pub claim_wait_online: Time,
     /// Network time is stored again once it has moved this far against running time.
     pub clock_step: Time,
     /// Between walks of all conversations: to free memory that others wait for, and to trim quiet ones.
@@ -203,6 +206,8 @@ impl Default for OfficeTuning {
             stalled_after: seconds(10),
             retry_pause: seconds(1),
 
+            claim_wait_offline: seconds(5),
+            claim_wait_online: seconds(20),
             clock_step: seconds(1),
             reclaim_pause: ms(20),
             trim_pause: seconds(60),

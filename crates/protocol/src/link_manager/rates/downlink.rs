@@ -1,6 +1,7 @@
-//! The rate that peers are asked to keep to. Until the downlink has had a queue there is none, since what has arrived
-//! so far is only a lower bound.
+//! The rate that peers are asked to keep to. A link that took its handshakes easily has none until it has had a
+//! queue, since what has arrived so far is only a lower bound.
 
+use super::handshakes::Bound;
 use super::{Rise, kbit_s, percent_of, probe_spacing};
 use crate::Time;
 use crate::tuning::RateTuning;
@@ -10,10 +11,11 @@ pub(super) struct Downlink {
     measured: Option<(u32, Rise)>,
     /// The most that it has been seen to carry, and when.
     peak: (u32, Time),
+    recent_kbit_s: u32,
     was_queued: bool,
     pub received: u64,
     next_probe: u64,
-    /// When the present measure of the peak began, and the bytes by then.
+    /// When the present measure of the rate began, and the bytes by then.
     window: (Time, u64),
 }
 
@@ -23,6 +25,7 @@ impl Downlink {
             declared_kbit_s,
             measured: None,
             peak: (0, Time::ZERO),
+            recent_kbit_s: 0,
             was_queued: false,
             received: 0,
             next_probe: 0,
@@ -34,8 +37,13 @@ impl Downlink {
         self.measured.map(|(kbit_s, _)| kbit_s).or(self.declared_kbit_s)
     }
 
-    pub fn on_handshakes(&mut self, now: Time, kbit_s: u32) {
-        self.peak = (kbit_s.max(self.peak.0), now);
+    pub fn on_handshakes(&mut self, now: Time, bound: Bound, tuning: &RateTuning) {
+        self.peak = (bound.kbit_s.max(self.peak.0), now);
+        // It may be only the uplink that is thin. But a burst into a thin downlink costs more than a slow start.
+        if self.declared_kbit_s.is_none() && !self.was_queued {
+            let rise = Rise { percent: tuning.first_downlink_rise_percent };
+            self.measured = bound.is_tight.then_some((self.peak.0.max(tuning.least_kbit_s), rise));
+        }
     }
 
     pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
@@ -43,12 +51,17 @@ impl Downlink {
         let (since, before) = self.window;
         if self.received - before >= tuning.peak_bytes && now >= since + tuning.peak_time {
             self.window = (now, self.received);
-            self.peak = self.peak.max((kbit_s(self.received - before, now - since), now));
+            self.recent_kbit_s = kbit_s(self.received - before, now - since);
+            self.peak = self.peak.max((self.recent_kbit_s, now));
         }
     }
 
     fn interval(&self, tuning: &RateTuning) -> Time {
-        if self.measured.is_some() { tuning.tracking_interval } else { tuning.declared_interval }
+        if self.measured.is_none() && self.declared_kbit_s.is_some() {
+            tuning.declared_interval
+        } else {
+            tuning.tracking_interval
+        }
     }
 
     pub fn take_probe_turn(&mut self, tuning: &RateTuning, rng: &mut fastrand::Rng) -> bool {
@@ -64,24 +77,27 @@ impl Downlink {
     }
 
     pub fn on_round(&mut self, now: Time, delay: Time, seen_kbit_s: u32, is_to_blame: bool, tuning: &RateTuning) {
-        let has_delay = delay > tuning.queue_delay.max(self.interval(tuning) * 2);
+        let has_delay = delay > tuning.queue_delay * if self.measured.is_some() { 1 } else { 3 };
         // A first such round may only show that this office or its host stood still for a moment.
         let is_expected = std::mem::replace(&mut self.was_queued, has_delay && is_to_blame) || self.measured.is_some();
-        let is_queued = self.was_queued && is_expected;
-        if is_queued && now >= self.peak.1 + tuning.peak_life {
-            self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
-        }
+        let is_in_use =
+            self.measured.is_some_and(|(kbit_s, _)| self.recent_kbit_s >= percent_of(kbit_s, tuning.drain_percent));
         let declared_kbit_s = self.declared_kbit_s.unwrap_or(u32::MAX);
-        if is_queued {
+        if self.was_queued && is_expected {
+            self.peak.0 = self.peak.0.max(seen_kbit_s);
+            if !is_in_use && now >= self.peak.1 + tuning.peak_life {
+                self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
+            }
             // Several senders can queue a link whose declared rate is right.
             let is_news = self.peak.0 < percent_of(declared_kbit_s, tuning.drain_percent);
-            let kbit_s = percent_of(self.peak.0, tuning.drain_percent).max(tuning.least_kbit_s);
+            let percent =
+                if delay > tuning.longest_delay / 2 { tuning.quick_drain_percent } else { tuning.drain_percent };
+            let kbit_s = percent_of(self.peak.0, percent).max(tuning.least_kbit_s);
             self.measured = is_news.then_some((kbit_s, Rise::cautious(tuning)));
-        } else if let Some((kbit_s, mut rise)) = self.measured
-            && delay <= tuning.queue_delay / 2
-            && seen_kbit_s >= percent_of(kbit_s, tuning.drain_percent)
-        {
-            self.measured = Some((rise.apply(kbit_s), rise)).filter(|(risen, _)| *risen < declared_kbit_s);
+        } else if let Some((kbit_s, mut rise)) = self.measured {
+            let risen = if is_in_use && delay <= tuning.queue_delay / 2 { rise.apply(kbit_s) } else { kbit_s };
+            let kbit_s = risen.max(percent_of(self.peak.0, tuning.drain_percent));
+            self.measured = (kbit_s < declared_kbit_s).then_some((kbit_s, rise));
         }
     }
 }

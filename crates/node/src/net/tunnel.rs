@@ -125,11 +125,13 @@ fn read_http_response(answer: &[u8]) -> Result<Step, TunnelError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::Proxy;
+    use hyper_util::client::proxy::matcher::Matcher;
 
     /// Feeds the answers a byte at a time, and returns all that was sent and how it ended.
     fn converse(url: &str, target: &str, answers: &[u8]) -> (Vec<u8>, Result<Step, TunnelError>) {
-        let mut tunnel = Proxy::from_setting(url).unwrap().route(target).1.unwrap();
+        let target: hyper::Uri = format!("https://{target}").parse().unwrap();
+        let proxy = Matcher::builder().all(url).build_lossy().intercept(&target).unwrap();
+        let mut tunnel = Tunnel::new(&proxy, target.host().unwrap(), target.port_u16().unwrap());
         let (mut sent, mut last) = (tunnel.opening.clone(), Ok(Step::Wait));
         for byte in answers {
             assert_ne!(last, Ok(Step::Open), "it opened before the answer ended");

@@ -97,6 +97,8 @@ pub struct RateTuning {
     /// Peers are told this share of a downlink that has a queue, so that it drains, and less while the queue is long.
     pub drain_percent: u32,
     pub quick_drain_percent: u32,
+    /// With this share of the reported rate arriving, it is the report that limits peers.
+    pub in_use_percent: u32,
     /// What the downlink carries is measured over at least this much, so that frames which end together do not inflate it.
     pub peak_bytes: u64,
     pub peak_time: Time,
@@ -123,7 +125,8 @@ impl Default for RateTuning {
             first_downlink_rise_percent: 25,
             drain_percent: 90,
             quick_drain_percent: 50,
-            peak_bytes: 128 << 10,
+            in_use_percent: 95,
+            peak_bytes: 192 << 10,
             peak_time: ms(300),
             peak_life: seconds(60),
         }

@@ -12,6 +12,7 @@ pub(super) struct Downlink {
     /// The most that it has been seen to carry, and when.
     peak: (u32, Time),
     recent_kbit_s: u32,
+    risen_at: Time,
     was_queued: bool,
     pub received: u64,
     next_probe: u64,
@@ -26,6 +27,7 @@ impl Downlink {
             measured: None,
             peak: (0, Time::ZERO),
             recent_kbit_s: 0,
+            risen_at: Time::ZERO,
             was_queued: false,
             received: 0,
             next_probe: 0,
@@ -81,12 +83,17 @@ impl Downlink {
         // A first such round may only show that this office or its host stood still for a moment.
         let is_expected = std::mem::replace(&mut self.was_queued, has_delay && is_to_blame) || self.measured.is_some();
         let is_in_use =
-            self.measured.is_some_and(|(kbit_s, _)| self.recent_kbit_s >= percent_of(kbit_s, tuning.drain_percent));
+            self.measured.is_some_and(|(kbit_s, _)| self.recent_kbit_s >= percent_of(kbit_s, tuning.in_use_percent));
         let declared_kbit_s = self.declared_kbit_s.unwrap_or(u32::MAX);
         if self.was_queued && is_expected {
-            self.peak.0 = self.peak.0.max(seen_kbit_s);
-            if !is_in_use && now >= self.peak.1 + tuning.peak_life {
-                self.peak = (seen_kbit_s.max(self.peak.0 / 4), now);
+            // With a queue, what arrives is all that the link carries, unless peers were asked for no more. A great
+            // fall must have lasted, since the delay may be another's while peers have little to send.
+            let carried = self.recent_kbit_s;
+            let is_near = carried >= self.peak.0 / 3 * 2;
+            if self.peak.0 == 0 {
+                self.peak = (seen_kbit_s, now);
+            } else if !is_in_use && (is_near || now >= self.peak.1 + tuning.peak_life) {
+                self.peak = (carried.max(self.peak.0 / 4), now);
             }
             // Several senders can queue a link whose declared rate is right.
             let is_news = self.peak.0 < percent_of(declared_kbit_s, tuning.drain_percent);
@@ -95,7 +102,10 @@ impl Downlink {
             let kbit_s = percent_of(self.peak.0, percent).max(tuning.least_kbit_s);
             self.measured = is_news.then_some((kbit_s, Rise::cautious(tuning)));
         } else if let Some((kbit_s, mut rise)) = self.measured {
-            let risen = if is_in_use && delay <= tuning.queue_delay / 2 { rise.apply(kbit_s) } else { kbit_s };
+            // Each rise waits for a new measure, since peers take a while to hear of it.
+            let may_rise = is_in_use && delay <= tuning.queue_delay / 2 && self.window.0 > self.risen_at;
+            self.risen_at = if may_rise { now } else { self.risen_at };
+            let risen = if may_rise { rise.apply(kbit_s) } else { kbit_s };
             let kbit_s = risen.max(percent_of(self.peak.0, tuning.drain_percent));
             self.measured = (kbit_s < declared_kbit_s).then_some((kbit_s, rise));
         }

@@ -96,7 +96,7 @@ fn mail_accepted_on_a_new_or_restored_disk_outlives_a_restart_before_its_recipie
         reboot(&mut sim);
         let last = resume(&mut sim);
         assert_eq!(rows_read(&sim), [first, waiting, last]);
-        assert_no_breach(&mut sim);
+        assert!(sim.breaches().is_empty());
     }
 }
 

@@ -4,10 +4,12 @@ import hashlib
 import json
 from contextlib import closing
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from http.client import HTTPConnection, HTTPException
+from io import BytesIO
 from random import Random
 from threading import Event
-from time import monotonic, sleep
+from time import monotonic, sleep, time
 from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
@@ -31,12 +33,17 @@ from processes import Node
 MAX_BODY = 8 << 20
 ANSWER_S = 120
 BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
+CANARY = "plain-text-canary"  # In subjects and bodies, to be looked for on disks.
+JOBS, FILES = "jobs", "files"  # The channels that workers and `recv` collect.
+BULLETIN = "bulletin."
+UNIX_AT_ZERO = time() - monotonic()
 
 Outcome = tuple[float, float, str, int]
 Draft = tuple[Part, bytes]
 T = TypeVar("T")
 DEFAULT_STREAM = {("default", "normal"): 6}
 STREAMS = DEFAULT_STREAM | {("default", "urgent"): 1, ("payroll", "normal"): 2, ("payroll", "bulk"): 1}
+STREAMS |= {(JOBS, "normal"): 2, (JOBS, "urgent"): 1}
 
 
 @dataclass
@@ -46,6 +53,7 @@ class Load:
     parts: dict[int, int]
     sizes: dict[int, int]
     streams: dict[tuple[str, str], int] = field(default_factory=STREAMS.copy)
+    released: bool = False  # Version 0.2.0 has no subjects, bulletins or `/v1/inbox/bodies`.
 
 
 USUAL = Load({1: 80, 2: 10, 5: 8, 30: 2}, {0: 10, 64: 30, 8 << 10: 220, 400 << 10: 34, 2 << 20: 5, MAX_BODY: 1})
@@ -86,10 +94,13 @@ def report_of(outcome: Outcome, message: dict[str, Any]) -> Report:
     return Report(*outcome, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])
 
 
-def entry_of(row: dict[str, Any]) -> Entry:
-    stream = {name: row[name] for name in ("channel", "priority") if name in row}  # The release has neither.
-    size, mark = row["bytes"], row["redelivered"]
-    return Entry(row["id"], row["from"], row["filename"], size, row["content_type"], mark, **stream)
+def entry_of(office: Node, row: dict[str, Any]) -> Entry:
+    later: dict[str, Any] = {name: row[name] for name in row.keys() & {"channel", "priority", "subject"}}
+    for name in filter(row.get, ("sent_at", "received_at")):
+        later[name] = datetime.fromisoformat(row[name]).timestamp() - UNIX_AT_ZERO
+    later["alarm"] = bool(row.get("damaged") or row.get("sender_revoked"))
+    name = f"{row['filename']}@{office.name}" if row["filename"].startswith(BULLETIN) else row["filename"]
+    return Entry(row["id"], row["from"], name, row["bytes"], row["content_type"], row["redelivered"], **later)
 
 
 def list_outbox(office: Node, query: str = "") -> list[Report] | None:
@@ -112,16 +123,16 @@ def sample_ledgers(office: Node, history: History, stop: Event) -> None:
             history.audits.append(audit(office, f"?after={rows[-1]['cursor']}&limit=20"))
 
 
-def stream_of(part: Part) -> dict[str, str]:
-    """Its channel and priority, where they are not the default."""
-    named = {"channel": part.channel, "priority": part.priority}
-    return {name: value for name, value in named.items() if value != getattr(Part, name)}
+def labels_of(part: Part) -> dict[str, str]:
+    """Its channel, priority and subject, where they are not the default."""
+    named = {"channel": part.channel, "priority": part.priority, "subject": part.subject}
+    return {name: value for name, value in named.items() if value and value != getattr(Part, name)}
 
 
 def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
     if len(drafts) == 1:
         part, body = drafts[0]
-        query = {"to": part.to, "filename": part.name, "deadline_s": part.deadline_s} | stream_of(part)
+        query = {"to": part.to, "filename": part.name, "deadline_s": part.deadline_s} | labels_of(part)
         path = "/v1/messages?" + urlencode({name: value for name, value in query.items() if value})
         return path, body, {"Content-Type": part.content_type}
     pieces = []
@@ -129,7 +140,7 @@ def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
         head = f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{part.to}"; filename="{part.name}"\r\n'
         head += f"Content-Type: {part.content_type}\r\n"
         head += f"Deadline-S: {part.deadline_s}\r\n" if part.deadline_s else ""
-        head += "".join(f"{name.title()}: {value}\r\n" for name, value in stream_of(part).items())
+        head += "".join(f"{name.title()}: {value}\r\n" for name, value in labels_of(part).items())
         pieces += [head.encode(), b"\r\n", body, b"\r\n"]
     pieces.append(f"--{BOUNDARY}--\r\n".encode())
     return "/v1/batch", b"".join(pieces), {"Content-Type": f"multipart/form-data; boundary={BOUNDARY}"}
@@ -147,8 +158,9 @@ class Writer:
 
     def run(self, stop: Event) -> None:
         actions = [self.send_new, self.repeat_old, self.send_bad, self.hang_up, self.cancel, self.follow]
+        actions.append(self.follow if self.load.released else self.send_bulletin)
         while not stop.wait(self.random.uniform(0, 0.1)):
-            self.random.choices(actions, [10, 2, 1, 1, 1, 6])[0]()
+            self.random.choices(actions, [10, 2, 1, 1, 1, 6, 0.5])[0]()
 
     def greet_everyone(self) -> None:
         for peer in self.peers:
@@ -156,10 +168,12 @@ class Writer:
 
     def draft(self, to: str, size: int, deadline_s: int | None = None) -> Draft:
         self.count += 1
-        body = self.random.randbytes(size)
+        head = CANARY.encode() * (size >= 64)
+        body = head + self.random.randbytes(size - len(head))
         kind = self.random.choice(["text/csv", "image/png", "application/octet-stream"])
         name, digest = f"{self.name}.{self.count}", hashlib.sha256(body).hexdigest()
-        return Part(name, to, digest, size, kind, deadline_s, *self.pick(self.load.streams)), body
+        subject = None if self.load.released else self.random.choice([None, f"{CANARY} é {name}"])
+        return Part(name, to, digest, size, kind, deadline_s, *self.pick(self.load.streams), subject), body
 
     def pick(self, weights: dict[T, int]) -> T:
         return self.random.choices(list(weights), list(weights.values()))[0]
@@ -204,6 +218,31 @@ class Writer:
         if self.random.random() < 0.1:
             self.cancel(among=1)
 
+    def send_bulletin(self) -> None:
+        """Noted as one part for each recipient, under the ids that the bulletin's report gives."""
+        part, body = self.draft("", self.random.randint(0, 200 << 10))
+        name = BULLETIN + part.name
+        others = [peer for peer in self.peers if peer != self.office.name]
+        parts = [replace(part, name=f"{name}@{to}", to=to) for to in others]
+        path = "/v1/bulletins?" + urlencode({"filename": name, "priority": part.priority} | labels_of(part))
+        while True:
+            headers = {"Content-Type": part.content_type, "Idempotency-Key": name}
+            outcome, answer = call(self.office, "POST", path, body, headers)
+            send = Send(*outcome, parts, name, [], bulletin=True)
+            self.history.sends.append(send)
+            if send.status not in (NO_ANSWER, 503) or self.office.gone:
+                break
+        if send.status == 202:
+            ids = self.recipients_of(json.loads(answer)["id"])
+            send.ids = [ids[to] for to in others if to in ids]
+            self.ids += send.ids
+
+    def recipients_of(self, bulletin: str) -> dict[str, str]:
+        while True:
+            (*_, status), answer = call(self.office, "GET", f"/v1/bulletins/{bulletin}")
+            if status not in (NO_ANSWER, 503) or self.office.gone:
+                return {row["to"]: row["id"] for row in json.loads(answer)["recipients"]} if status == 200 else {}
+
     def repeat_old(self) -> None:
         if self.keyed:
             self.post(*self.random.choice(self.keyed))
@@ -216,7 +255,7 @@ class Writer:
             self.insist(drafts, key)
 
     def send_bad(self) -> None:
-        """A batch spoilt by its last part, or a key used again for other bytes or another recipient."""
+        """A batch spoilt by its last part, or a key used again for other bytes, recipient or channel."""
         to, other = self.random.sample(self.peers, 2)
         choice = self.random.random()
         if choice < 0.4:
@@ -225,9 +264,11 @@ class Writer:
             self.post([*self.drafts(), self.draft(to, MAX_BODY + 1)], None, must_refuse=413)
         else:
             part, body = self.draft(to, 100)
-            moved = (replace(part, name=f"{part.name}.moved", to=other), body)
+            moved = replace(part, name=f"{part.name}.moved")
+            clashes = [(replace(moved, to=other), body), self.draft(to, 100)]
+            clashes += [] if self.load.released else [(replace(moved, channel="other"), body)]
             if self.post([(part, body)], part.name).status == 202:
-                self.post([self.random.choice([moved, self.draft(to, 100)])], part.name, must_refuse=409)
+                self.post([self.random.choice(clashes)], part.name, must_refuse=409)
 
     def cancel(self, among: int = 20) -> None:
         if self.ids:
@@ -248,10 +289,11 @@ class Writer:
 
 
 class Reader:
-    """Lists by cursor, reads, and collects late and out of order, until told to hurry."""
+    """Lists by cursor, reads, and collects late and out of order, until told to hurry. It leaves jobs and files."""
 
-    def __init__(self, office: Node, history: History, seed: int) -> None:
-        self.office, self.history = office, history
+    def __init__(self, office: Node, history: History, seed: int, load: Load) -> None:
+        self.office, self.history, self.load = office, history, load
+        self.jobs_seen: set[str] = set()
         self.random = Random(f"{seed} reader {office.name}")
         self.cursor: str | None = None
         self.in_hand: list[str] = []
@@ -259,6 +301,8 @@ class Reader:
     def run(self, hurry: Event, stop: Event) -> None:
         while not stop.wait(0.05):
             self.list_inbox(from_start=self.random.random() < 0.05, limit=self.random.choice([3, 50, 500]))
+            if self.random.random() < 0.1 and not self.load.released:
+                self.read_many()
             self.take(1 if hurry.is_set() else self.random.choice([0, 0, 0.1, 0.3]))
             if self.random.random() < 0.02:
                 hurry.wait(self.random.uniform(0, 4))
@@ -270,9 +314,23 @@ class Reader:
         query = urlencode({"limit": limit, "wait_s": self.random.randint(0, 1)} | ({"after": cursor} if cursor else {}))
         outcome, answer = call(self.office, "GET", f"/v1/inbox?{query}")
         rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
-        entries = [entry_of(row) for row in rows]
-        self.history.listings.append(Listing(*outcome, entries, cursor is not None, len(rows) < limit))
-        self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries]))
+        self.note(outcome, rows, cursor is not None, len(rows) < limit)
+
+    def read_many(self) -> None:
+        query = urlencode({"limit": 20} | ({"after": self.cursor} if self.cursor else {}))
+        outcome, answer = call(self.office, "GET", f"/v1/inbox/bodies?{query}")
+        rows, stream = [], BytesIO(answer if outcome[3] == 200 else b"")
+        while line := stream.readline():
+            rows.append(row := json.loads(line))
+            digest = hashlib.sha256(stream.read(row["bytes"])).hexdigest()
+            self.history.reads.append(Read(*outcome, row["id"], digest))
+        self.note(outcome, rows, self.cursor is not None, len(rows) < 20)
+
+    def note(self, outcome: Outcome, rows: list[dict[str, Any]], after_cursor: bool, to_the_end: bool) -> None:
+        entries = [entry_of(self.office, row) for row in rows if row.get("channel") != FILES]
+        self.history.listings.append(Listing(*outcome, entries, after_cursor, to_the_end))
+        self.jobs_seen.update(entry.id for entry in entries if entry.channel == JOBS)
+        self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries if entry.channel != JOBS]))
         if rows:
             self.cursor = rows[-1]["cursor"]
 

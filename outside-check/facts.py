@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
-from history import Audit, Cancel, Collect, Entry, History, Listing, Part, Read, Report, Send
+from history import Audit, Call, Cancel, Claim, Collect, Entry, History, Listing, Part, Read, Report, Send
 
 
 @dataclass
@@ -19,6 +19,7 @@ class Message:
     reports: list[Report] = field(default_factory=list)
     cancels: list[Cancel] = field(default_factory=list)
     shown: list[tuple[Listing, Entry]] = field(default_factory=list)
+    claims: list[tuple[Claim, Entry]] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     collects: list[Collect] = field(default_factory=list)
     audits: list[Audit] = field(default_factory=list)
@@ -40,6 +41,9 @@ class Message:
 
     def collect_began_by(self, time: float) -> bool:
         return any(collect.start < time for collect in self.collects)
+
+    def claim_began_by(self, time: float) -> bool:
+        return any(claim.start < time for claim, _ in self.claims)
 
     def cancel_began_by(self, time: float) -> bool:
         return any(cancel.start < time for cancel in self.cancels)
@@ -84,6 +88,9 @@ class Facts:
         for listing, entry in self.entries():
             if entry.name in self.attempts:
                 self._message(entry.id, entry.name).shown.append((listing, entry))
+        for claim in sorted(self.history.claims, key=lambda claim: claim.end):
+            for entry in (entry for entry in claim.entries if entry.name in self.attempts):
+                self._message(entry.id, entry.name).claims.append((claim, entry))
         for report in sorted(self.history.reports, key=lambda report: report.end):
             if report.id in self.by_id and report.status in (200, 404):
                 self.by_id[report.id].reports.append(report)
@@ -112,7 +119,7 @@ class Facts:
     def recipient_forgot(self, message: Message, had_it_by: float = inf, now: float = inf) -> bool:
         return self.forgot(message.part.to, message.first_tried, had_it_by, now)
 
-    def both_forgot(self, message: Message, listing: Listing, now: float) -> bool:
+    def both_forgot(self, message: Message, listing: Call, now: float) -> bool:
         """By `now`, both its offices have gone back to before this listing of it."""
         ends = (message.sender, message.part.to)
         return all(self.forgot(office, message.first_tried, listing.end, now) for office in ends)

@@ -28,6 +28,7 @@ class Part:
     deadline_s: int | None
     channel: str = "default"
     priority: str = "normal"
+    subject: str | None = None
 
 
 @dataclass
@@ -36,6 +37,7 @@ class Send(Call):
     key: str | None
     ids: list[str]
     must_refuse: int | None = None  # The status that a deliberately bad request has earned.
+    bulletin: bool = False  # Its ids come from its report, and are empty if the sender then knew of none.
 
 
 @dataclass
@@ -74,6 +76,10 @@ class Entry:
     redelivered: bool
     channel: str = "default"
     priority: str = "normal"
+    subject: str | None = None
+    sent_at: float | None = None
+    received_at: float | None = None
+    alarm: bool = False  # `damaged` or `sender_revoked`
 
 
 @dataclass
@@ -81,6 +87,21 @@ class Listing(Call):
     entries: list[Entry]
     after_cursor: bool
     to_the_end: bool  # No limit cut it short.
+
+
+@dataclass
+class Claim(Call):
+    entries: list[Entry]
+    lease_s: int
+
+
+@dataclass
+class File(Call):
+    """A large file, from the first `send` to the one that ended with `status`; or as `recv` saved it."""
+
+    name: str
+    to: str
+    sha256: str
 
 
 @dataclass
@@ -99,6 +120,7 @@ class Fault:
     """`clean_stop`, `restart`, `rollback`, `revival` and `crash` happen at `end`. A rollback undoes all since `start`.
 
     A `revival` is a rollback that also brings back what an earlier one undid, as it was by `start`.
+    `plain_text` is mail that was found in the clear on a disk or in a backup.
     An office runs the released binary from `start` to `end` of a `release`.
     """
 
@@ -118,6 +140,10 @@ class History:
     collects: list[Collect] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     audits: list[Audit] = field(default_factory=list)
+    claims: list[Claim] = field(default_factory=list)
+    out_of_scope: list[Call] = field(default_factory=list)
+    files_sent: list[File] = field(default_factory=list)
+    files_saved: list[File] = field(default_factory=list)
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))
@@ -127,7 +153,7 @@ class History:
         raw: dict[str, list[dict[str, Any]]] = json.loads(path.read_text())
         for send in raw["sends"]:
             send["parts"] = [Part(**part) for part in send["parts"]]
-        for listing in raw["listings"]:
+        for listing in raw["listings"] + raw["claims"]:
             listing["entries"] = [Entry(**entry) for entry in listing["entries"]]
         return History(
             [Send(**row) for row in raw["sends"]],
@@ -138,4 +164,8 @@ class History:
             [Collect(**row) for row in raw["collects"]],
             [Fault(**row) for row in raw["faults"]],
             [Audit(**row) for row in raw["audits"]],
+            [Claim(**row) for row in raw["claims"]],
+            [Call(**row) for row in raw["out_of_scope"]],
+            [File(**row) for row in raw["files_sent"]],
+            [File(**row) for row in raw["files_saved"]],
         )

@@ -2,16 +2,17 @@
 
 import shutil
 import signal
+import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import call
+from clients import CANARY, call
 from faults import Faults
 from history import History
-from processes import START_S, Node
+from processes import START_S, Node, change_setting
 
 
 @dataclass
@@ -28,7 +29,7 @@ class OfficeFaults(Faults):
 
     def __init__(self, nodes: list[Node], history: History, seed: int, shelf: Path, forks: bool) -> None:
         super().__init__(nodes, history, seed)
-        self.shelf, self.forks = shelf, forks
+        self.shelf, self.forks, self.twins = shelf, forks, False
         # Oldest first: the copies in each disk's own past, and all that were ever made.
         self.past: dict[str, list[Copy]] = {node.name: [] for node in nodes}
         self.copies: dict[str, list[Copy]] = {node.name: [] for node in nodes}
@@ -49,6 +50,10 @@ class OfficeFaults(Faults):
         ]
         if self.forks:
             deck += [self.wipe_and_revive, self.wipe_and_restart, self.restore_any]
+        if any(node.proxy for node in self.nodes):
+            deck += [self.cut_off, self.cut_off]
+        if self.twins:
+            deck += [self.run_twin, self.run_twin]
         self.back_up(self.nodes[2:])
         self.play(deck, 3, stop)
 
@@ -66,11 +71,46 @@ class OfficeFaults(Faults):
     def restart(self, nodes: list[Node], number: signal.Signals) -> None:
         self.take_down(nodes, number)
         for node in nodes:
-            if number == signal.SIGTERM and self.notes_clean_stops(node):
+            if number == signal.SIGTERM and self.is_current(node):
                 self.note("clean_stop", node.name, monotonic())
         self.resume(nodes)
 
-    def notes_clean_stops(self, node: Node) -> bool:
+    def cut_off(self) -> None:
+        """The office runs on, and its links fall silent. They then go on, or are all reset with what they held."""
+        name, proxy = self.random.choice([(node.name, node.proxy) for node in self.nodes if node.proxy])
+        start = monotonic()
+        proxy.process.send_signal(signal.SIGSTOP)
+        sleep(self.random.uniform(0.5, 8))
+        if self.random.random() < 0.5:
+            proxy.stop()
+            proxy.start()
+        proxy.process.send_signal(signal.SIGCONT)
+        self.note("cut", name, start)
+
+    def run_twin(self) -> None:
+        """A copy of the whole folder runs beside the office, with no clients. That excuses nothing."""
+        node, folder = self.random.choice(self.nodes[1:]), self.shelf / "twin"
+        self.take_down([node])
+        shutil.copytree(node.folder, folder)
+        self.resume([node])
+        sleep(2)
+        change_setting(folder, "api", "127.0.0.1:0")
+        start = monotonic()
+        with (node.folder.parent / "logs" / f"{node.name}.twin.log").open("ab") as log:
+            with subprocess.Popen([node.binary, "office", "--dir", folder], stdout=log, stderr=log) as twin:
+                sleep(self.random.uniform(1, 6))
+                self.note("twin" if twin.poll() is None else "crash", node.name, start)
+                twin.kill()
+        shutil.rmtree(folder)
+
+    def look_for_plain_text(self, node: Node, path: Path) -> None:
+        files = filter(Path.is_file, [path, *path.rglob("*")])
+        words = [CANARY.encode(), b"payroll", *(office.name.encode() for office in self.nodes)]
+        if any(word in held for held in map(Path.read_bytes, files) for word in words):
+            self.note("plain_text", node.name, monotonic())
+
+    def is_current(self, node: Node) -> bool:
+        """Version 0.2.0 neither notes a clean stop nor encrypts its disk."""
         return True
 
     def kill_during_recovery(self, node: Node, most_life_s: float) -> None:
@@ -85,6 +125,8 @@ class OfficeFaults(Faults):
         path = self.shelf / f"{node.name}-{begun}"
         make(path)
         copy = Copy(path, begun, monotonic())
+        if self.is_current(node):
+            self.look_for_plain_text(node, path)
         self.past[node.name].append(copy)
         self.copies[node.name].append(copy)
         return copy

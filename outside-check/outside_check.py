@@ -18,13 +18,15 @@ from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, audit, list_ou
 from facts import Facts
 from faults import RelayFaults
 from history import History, Report
+from large_files import save_files, send_files
 from office_faults import OfficeFaults
-from processes import Network, running_network
+from processes import Network, Proxy, change_setting, running_network
 from promises import is_breach, is_settled, judge
 from upgrades import Rollout, Upgrades
+from workers import workers_of
 
 BUILT = Path(__file__).resolve().parent.parent / "target/release/splitmesh"
-WRITERS_PER_OFFICE = 2
+WRITERS_PER_OFFICE = WORKERS_PER_OFFICE = 2
 DRAIN_S = 660  # The longest documented back-off, and a minute.
 
 
@@ -38,6 +40,8 @@ class Options:
     threads: int
     large: bool
     forks: bool
+    cuts: bool
+    twins: bool
 
 
 def prepare(network: Network, options: Options) -> None:
@@ -51,7 +55,12 @@ def prepare(network: Network, options: Options) -> None:
             changed.add(node)
     if options.threads:
         for node in network.offices[:-1]:
-            node.set_threads(options.threads)
+            change_setting(node.folder, "threads", options.threads)
+            changed.add(node)
+    if options.cuts:
+        for node in network.offices[1:3]:
+            node.proxy = Proxy()
+            change_setting(node.folder, "proxy", node.proxy.url)
             changed.add(node)
     for node in changed:
         node.stop(signal.SIGTERM)
@@ -80,21 +89,27 @@ def settle(network: Network, drain_s: float) -> list[Report]:
 def play(network: Network, history: History, shelf: Path, options: Options) -> None:
     seed, names = options.seed, [office.name for office in network.offices]
     load = LARGE if options.large else USUAL
-    load = replace(load, streams=DEFAULT_STREAM) if options.released else load
+    load = replace(load, streams=DEFAULT_STREAM, released=True) if options.released else load
     writers = [
         Writer(f"{office.name}.{number}", office, names, history, seed, load)
         for office in network.offices
         for number in range(WRITERS_PER_OFFICE)
     ]
     offices = office_faults(network, history, shelf, options)
+    offices.twins = options.twins
     offices.await_api(network.offices)
+    readers = [Reader(office, history, seed, load) for office in network.offices]
+    current = [] if options.released else readers
+    workers = [worker for reader in current for worker in workers_of(reader, WORKERS_PER_OFFICE, seed)]
     relays = RelayFaults(network.relays, history, seed, network.offices)
     calm, done = Event(), Event()
-    with ThreadPoolExecutor(len(writers) + 2 * len(names) + 2) as pool:
+    with ThreadPoolExecutor(len(writers) + len(workers) + 4 * len(names) + 2) as pool:
         try:
-            reading = [pool.submit(Reader(office, history, seed).run, calm, done) for office in network.offices]
+            reading = [pool.submit(run, calm, done) for run in [r.run for r in readers] + [w.run for w in workers]]
+            reading += [pool.submit(save_files, reader.office, history, shelf, done) for reader in current]
             storm = [pool.submit(run, calm) for run in (offices.run, relays.run, *(writer.run for writer in writers))]
             storm += [pool.submit(sample_ledgers, office, history, calm) for office in network.offices]
+            storm += [pool.submit(send_files, r.office, names, history, shelf, seed, calm) for r in current[:2]]
             wait(reading + storm, options.seconds, FIRST_EXCEPTION)
             calm.set()
             for task in storm:
@@ -111,9 +126,12 @@ def play(network: Network, history: History, shelf: Path, options: Options) -> N
             for office in network.offices:
                 history.audits.append(replace(audit(office), final=True))
                 office.check_ledgers(shelf / f"{office.name}.ledgers")
+                offices.look_for_plain_text(office, office.folder / "data")
         finally:
             calm.set()
             done.set()
+            for office in network.offices:
+                office.gone = True
             offices.note_crashes(network.offices + network.relays)
         for task in reading:
             task.result()
@@ -130,6 +148,8 @@ def describe(history: History) -> None:
     )
     print(f"{len(messages)} messages, {sum(message.part.size for message in messages) >> 20} MiB: {dict(ends)}")
     print(f"marked redelivered: {sum(any(entry.redelivered for _, entry in m.shown) for m in messages)}")
+    claimed, bulletins = sum(bool(m.claims) for m in messages), sum(bool(s.ids) for s in history.sends if s.bulletin)
+    print(f"claimed: {claimed}, bulletins: {bulletins}, large files saved: {len(history.files_saved)}")
     print("faults:", dict(Counter(f"{fault.node.split('-')[0]} {fault.kind}" for fault in history.faults)))
 
 
@@ -159,6 +179,8 @@ def main() -> int:
     parser.add_argument("--threads", type=int, default=0, help="the setting `threads`, for all offices but the last")
     parser.add_argument("--large", action="store_true", help="send many more large messages")
     parser.add_argument("--forks", action="store_true", help="also restore copies that a wipe or restore left behind")
+    parser.add_argument("--cuts", action="store_true", help="put two offices behind proxies, and cut them off")
+    parser.add_argument("--twins", action="store_true", help="also run a copy of an office beside it")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs after a pass too")
     parser.add_argument("--record", type=Path, help="run nothing, and judge this record.json")
     arguments = parser.parse_args()
@@ -168,6 +190,8 @@ def main() -> int:
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or give --binary")
     if arguments.released and not arguments.released.is_file():
         parser.error(f"{arguments.released} is missing")
+    if arguments.released and (arguments.cuts or arguments.twins):
+        parser.error("version 0.2.0 knows neither proxies nor twins")
     options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.

@@ -5,7 +5,9 @@ import os
 import re
 import select
 import signal
+import socket
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -15,6 +17,30 @@ from typing import Any
 
 OFFICES, RELAYS, OPERATORS = 4, 72, 12
 START_S = 180
+
+
+def change_setting(folder: Path, name: str, value: int | str) -> None:
+    """Takes effect at the next start."""
+    path = folder / "settings.toml"
+    others = re.sub(rf"(?m)^{name}\b.*\n", "", path.read_text())
+    path.write_text(f"{name} = {json.dumps(value)}\n{others}")
+
+
+class Proxy:
+    """The listening socket outlives each process, so the port stays the same."""
+
+    def __init__(self) -> None:
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
+        self.start()
+
+    def start(self) -> None:
+        descriptor, script = self._listener.fileno(), Path(__file__).with_name("proxy.py")
+        self.process = subprocess.Popen([sys.executable, script, str(descriptor)], pass_fds=[descriptor])
+
+    def stop(self) -> None:
+        self.process.kill()
+        self.process.wait()
 
 
 class Node:
@@ -27,6 +53,8 @@ class Node:
         self.operator: str = entry.get("operator", "")
         self.api: str = entry.get("api", "")
         self.token: str = entry.get("token", "")
+        self.proxy: Proxy | None = None
+        self.gone = False  # It will not be started again, so clients must stop retrying.
         self._pidfd = os.pidfd_open(entry["pid"])
         self._child: subprocess.Popen[bytes] | None = None
 
@@ -50,16 +78,14 @@ class Node:
         old, self._pidfd = self._pidfd, os.pidfd_open(self._child.pid)
         os.close(old)
 
-    def set_threads(self, threads: int) -> None:
-        """Takes effect at the next start."""
-        path = self.folder / "settings.toml"
-        others = re.sub(r"(?m)^threads\b.*\n", "", path.read_text())
-        path.write_text(f"threads = {threads}\n{others}")
+    def attempt(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self.binary, *arguments], capture_output=True, text=True)
 
-    def run(self, *arguments: str | Path) -> None:
-        result = subprocess.run([self.binary, *arguments], capture_output=True, text=True)
+    def run(self, *arguments: str | Path) -> str:
+        result = self.attempt(*arguments)
         if result.returncode:
             raise RuntimeError(f"{result.args} gave {result.returncode}: {result.stdout}{result.stderr}")
+        return result.stdout
 
     def command(self, verb: str, *arguments: str | Path) -> None:
         self.run(verb, "--dir", self.folder, *arguments)
@@ -95,5 +121,7 @@ def running_network(binary: Path, out: Path) -> Iterator[Network]:
     finally:
         for node in network.offices + network.relays:
             node.stop()
+            if node.proxy:
+                node.proxy.stop()
         up.terminate()
         up.wait()

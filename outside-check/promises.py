@@ -2,11 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import combinations, pairwise
 from math import inf
 
+from clients import JOBS
 from facts import Facts, Message
-from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, Fault, History, Report
+from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, Claim, Fault, History, Report
 
 Breaches = Iterator[str]
 ARRIVED = ("delivered", "collected")
@@ -22,6 +23,7 @@ MAY_FOLLOW = {
 }
 ADMITTED = "admitted in docs/promises.md: "
 NOTICE_S = 1  # A running office must know of closed links by then.
+CLOCK_S = 1  # An office's times are those of its relays, which it reads over the network.
 
 
 def is_breach(finding: str) -> bool:
@@ -81,7 +83,7 @@ def once(facts: Facts) -> Breaches:
         for collect in (collect for collect in message.collects if collect.status == 204):
             # A rollback since the last listing may have left nothing to collect.
             listed = max((listing.start for listing, _ in message.shown if listing.end <= collect.start), default=0)
-            for listing, _ in message.shown:
+            for listing, _ in [*message.shown, *message.claims]:
                 if listing.start > collect.end and not facts.forgot(collect.office, listed, collect.end, listing.end):
                     yield f"{message} was collected at {collect.end:.2f} and listed at {listing.end:.2f}"
     for listing in facts.listings:
@@ -90,7 +92,8 @@ def once(facts: Facts) -> Breaches:
 
 
 def same_bytes(facts: Facts) -> Breaches:
-    for listing, entry in facts.entries():
+    claimed = [(claim, entry) for claim in facts.history.claims for entry in claim.entries]
+    for listing, entry in [*facts.entries(), *claimed]:
         message = facts.by_id.get(entry.id)
         got = (entry.sender, listing.office, entry.name, entry.size, entry.content_type)
         if message is None:
@@ -99,9 +102,24 @@ def same_bytes(facts: Facts) -> Breaches:
             yield f"{message} was listed as {got}"
         elif (entry.channel, entry.priority) != (message.part.channel, message.part.priority):
             yield f"{message} was listed in {entry.channel}, as {entry.priority}"
+        elif entry.subject != message.part.subject or entry.alarm:
+            yield f"{message} was listed with the subject {entry.subject}, or as damaged or revoked"
     for message in facts.messages:
         if any(read.status == 200 and read.sha256 != message.part.sha256 for read in message.reads):
             yield f"{message} was read with other bytes"
+
+
+def times(facts: Facts) -> Breaches:
+    for message in facts.messages:
+        earliest = message.first_tried - CLOCK_S
+        for listing, entry in message.shown:
+            if entry.sent_at is None or entry.received_at is None:
+                if facts.on_release_until(message, listing.end) < message.first_tried:
+                    yield f"{message} was listed without its times"
+            elif not earliest <= entry.sent_at <= min(message.accepted_by, listing.end) + CLOCK_S:
+                yield f"{message} was sent at {message.first_tried:.2f}, not at {entry.sent_at:.2f}"
+            elif not earliest <= entry.received_at <= listing.end + CLOCK_S:
+                yield f"{message} was listed at {listing.end:.2f} as received at {entry.received_at:.2f}"
 
 
 def cap(facts: Facts) -> Breaches:
@@ -189,7 +207,8 @@ def was_given_up(message: Message, time: float) -> bool:
 def must_know_by(facts: Facts, office: str, starved: Fault) -> float:
     """A plan is judged on what its sender knows: from when it says that it cannot send, or has had time to notice."""
     own = [fault for fault in facts.history.faults if fault.node == office and starved.start <= fault.end]
-    awake = max((f.end for f in own if f.kind == "pause" and f.start < starved.start + NOTICE_S), default=starved.start)
+    deaf = (fault for fault in own if fault.kind in ("pause", "cut") and fault.start < starved.start + NOTICE_S)
+    awake = max((fault.end for fault in deaf), default=starved.start)
     return min([awake + NOTICE_S, *(fault.end for fault in own if fault.kind == "cannot_send")])
 
 
@@ -205,7 +224,7 @@ def never_weaker(facts: Facts) -> Breaches:
 def failed_excludes_delivered(facts: Facts) -> Breaches:
     for message in facts.messages:
         for report in (report for report in message.reports if report.state == "failed"):
-            for listing, _ in message.shown:
+            for listing, _ in [*message.shown, *message.claims]:
                 if facts.forgot(message.sender, report.start, report.end, listing.end):
                     continue
                 if not report.maybe_delivered or listing.start > report.end:
@@ -271,7 +290,7 @@ def inbox_keeps(facts: Facts) -> Breaches:
         misses: list[Call] = [read for read in message.reads if read.status == 404]
         misses += [x for x in whole if x.office == first.office and x.start > first.end and id(x) not in showing]
         for miss in (miss for miss in misses if not message.collect_began_by(miss.end)):
-            last = max((listing for listing, _ in message.shown if listing.start < miss.start), key=lambda x: x.start)
+            last = max((listing for listing, _ in message.shown if listing.end <= miss.start), key=lambda x: x.start)
             if not facts.forgot(miss.office, last.start, last.end, miss.end):
                 yield f"{message} had left the inbox uncollected at {miss.end:.2f}"
 
@@ -282,8 +301,87 @@ def redelivered(facts: Facts) -> Breaches:
             if not entry.redelivered and facts.restarted(listing.office, message.shown[0][0].end, listing.start):
                 admitted = facts.both_forgot(message, message.shown[0][0], listing.end)
                 yield f"{ADMITTED * admitted}{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
-            if entry.redelivered and not may_have_outlived_a_run(facts, message, listing.end):
-                yield from needless_mark(facts, message, "redelivered", listing.end)
+            if entry.redelivered and not message.claim_began_by(listing.end):
+                yield from needless_redelivered(facts, message, listing.end)
+        for claim, entry in message.claims:
+            others = [other for other, _ in message.claims if other is not claim]
+            if not entry.redelivered and (earlier := next((x for x in others if x.end < claim.start), None)):
+                admitted = facts.both_forgot(message, earlier, claim.end)
+                yield f"{ADMITTED * admitted}{message} was claimed again at {claim.end:.2f}, and unmarked"
+            if entry.redelivered and not any(other.start < claim.end for other in others):
+                yield from needless_redelivered(facts, message, claim.end)
+
+
+def needless_redelivered(facts: Facts, message: Message, time: float) -> Breaches:
+    if not may_have_outlived_a_run(facts, message, time):
+        yield from needless_mark(facts, message, "redelivered", time)
+
+
+def may_follow(facts: Facts, first: Claim, second: Claim, sender: str) -> bool:
+    """`first` can have come first, and let go of the sender's channel in time."""
+    held = (facts.by_id[entry.id] for entry in first.entries if entry.sender == sender and entry.id in facts.by_id)
+    return first.start < second.end and (
+        first.start + first.lease_s <= second.end
+        or facts.restarted(first.office, first.start, second.end)
+        or all(message.collect_began_by(second.end) for message in held)
+    )
+
+
+def claims(facts: Facts) -> Breaches:
+    """One claim at a time holds a sender's channel, and takes it in the inbox's order."""
+    holders: dict[tuple[str, str], list[Claim]] = defaultdict(list)
+    for claim in facts.history.claims:
+        for sender in {entry.sender for entry in claim.entries}:
+            holders[claim.office, sender].append(claim)
+    for (office, sender), held in holders.items():
+        for one, other in combinations(held, 2):
+            if not may_follow(facts, one, other, sender) and not may_follow(facts, other, one, sender):
+                yield f"{office} gave mail of {sender} to two claims, at {one.end:.2f} and {other.end:.2f}"
+    for listing in facts.listings:
+        last: dict[tuple[str, str, str], Message] = {}
+        for entry in (entry for entry in listing.entries if entry.id in facts.by_id):
+            stream, message = (entry.sender, entry.channel, entry.priority), facts.by_id[entry.id]
+            before, last[stream] = last.get(stream), message
+            for claim, mine in message.claims:
+                span = (min(listing.start, claim.start), max(listing.end, claim.end))
+                if before and not before.collect_began_by(claim.end) and not facts.restarted(claim.office, *span):
+                    if before.id not in (each.id for each in claim.entries[: claim.entries.index(mine)]):
+                        yield f"{message} was claimed at {claim.end:.2f}, ahead of {before}"
+
+
+def scopes(facts: Facts) -> Breaches:
+    for claim in facts.history.claims:
+        if any(entry.channel != JOBS for entry in claim.entries):
+            yield f"{claim.office} let a token claim another channel at {claim.end:.2f}"
+    for call in facts.history.out_of_scope:
+        # Collecting is safe to repeat, so a message that has gone may give 204. `inbox_keeps` sees one that had not.
+        if call.status not in (NO_ANSWER, 204, 403, 404, 503):
+            yield f"{call.office} gave {call.status} to a token for another channel at {call.end:.2f}"
+
+
+def large_files(facts: Facts) -> Breaches:
+    sent = {file.name: file for file in facts.history.files_sent}
+    first_saved: dict[str, float] = {}
+    newest: dict[tuple[str, str], float] = {}
+    for saved in facts.history.files_saved:
+        file = sent.get(saved.name)
+        if file is None or (file.to, file.sha256) != (saved.to, saved.sha256):
+            yield f"{saved.office} saved {saved.name}, which nobody sent it with those bytes"
+        elif file.name in first_saved:
+            if not facts.restarted(file.to, first_saved[file.name], saved.end):
+                yield f"{file.name} was saved twice"
+        else:
+            if file.start < newest.get((file.office, file.to), 0):
+                yield f"{file.name} was saved after a later file"
+            first_saved[file.name], newest[file.office, file.to] = saved.start, file.start
+    for file in sent.values():
+        if file.status or file.name not in first_saved:
+            yield f"{file.name} was sent to {file.to} with exit code {file.status}, or never saved"
+
+
+def encrypted(facts: Facts) -> Breaches:
+    for fault in (fault for fault in facts.history.faults if fault.kind == "plain_text"):
+        yield f"{fault.node} had plain text on its disk or in a backup at {fault.end:.2f}"
 
 
 def cursors(facts: Facts) -> Breaches:
@@ -329,7 +427,8 @@ def refusals(facts: Facts) -> Breaches:
 def batches(facts: Facts) -> Breaches:
     known = {message.part.name for message in facts.messages}
     for send in facts.sends:
-        if send.status == 202 and len(set(send.ids)) != len(send.parts):
+        unreported = send.bulletin and not send.ids and facts.forgot(send.office, send.start, send.end)
+        if send.status == 202 and len(set(send.ids)) != len(send.parts) and not unreported:
             yield f"the batch of {send.parts[0].name} got {len(set(send.ids))} ids for {len(send.parts)} parts"
         missing = [part.name for part in send.parts if part.name not in known and not part.deadline_s]
         begun = any(part.name in known for part in send.parts)
@@ -364,7 +463,7 @@ def service(facts: Facts) -> Breaches:
         ([send for send in history.sends if not send.must_refuse], {202, CUT_SHORT}),
         ([*history.reports, *history.reads], {200, 404}),
         ([*history.cancels], {200, 404, 409}),
-        ([*history.listings, *history.audits], {200}),
+        ([*history.listings, *history.audits, *history.claims], {200}),
         ([*history.collects], {204}),
     ]
     for calls, statuses in expected:
@@ -381,6 +480,7 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     nothing_lost,
     once,
     same_bytes,
+    times,
     cap,
     history_keeps,
     order,
@@ -391,6 +491,10 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     states_are_true,
     inbox_keeps,
     redelivered,
+    claims,
+    scopes,
+    large_files,
+    encrypted,
     cursors,
     idempotency,
     refusals,

@@ -6,7 +6,23 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
-from history import CUT_SHORT, Audit, Cancel, Collect, Entry, Fault, History, Listing, Part, Read, Report, Send
+from history import (
+    CUT_SHORT,
+    Audit,
+    Call,
+    Cancel,
+    Claim,
+    Collect,
+    Entry,
+    Fault,
+    File,
+    History,
+    Listing,
+    Part,
+    Read,
+    Report,
+    Send,
+)
 from promises import CHECKS, is_breach, judge
 
 Doctor = Callable[[History], object]
@@ -17,7 +33,8 @@ def part(name: str) -> Part:
 
 
 def entry(name: str) -> Entry:
-    return Entry(f"id-{name}", "a", name, 3, "text/csv", False)
+    sent_at = {"x": 1, "y": 2, "z": 2}.get(name, 3)
+    return Entry(f"id-{name}", "a", name, 3, "text/csv", False, sent_at=sent_at, received_at=4)
 
 
 def report(at: float, name: str, state: str, reason: str | None = None, final: bool = False) -> Report:
@@ -182,6 +199,25 @@ def supersede_new_mail(history: History) -> None:
     history.reports.append(report(14, "v", "failed", "superseded"))
 
 
+def claim(at: float, names: str, marked: bool = False) -> Doctor:
+    entries = [replace(entry(name), redelivered=marked) for name in names]
+    return lambda h: h.claims.append(Claim(at, at + 0.1, "b", 200, entries, lease_s=1))
+
+
+def send_files(*saved: str, sha256: str = "sha") -> Doctor:
+    """Sends `f` and then `g`, and saves those named."""
+
+    def doctor(history: History) -> None:
+        history.files_sent = [File(at, at + 0.1, "a", 0, name, "b", "sha") for at, name in enumerate("fg", 1)]
+        history.files_saved = [File(at, at + 0.1, "b", 0, name, "b", sha256) for at, name in enumerate(saved, 5)]
+
+    return doctor
+
+
+def lose_a_bulletin(history: History) -> None:
+    history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, [], bulletin=True))
+
+
 LOST_THEN_LATER = [(10, "u"), (12, "v")]
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
@@ -199,6 +235,23 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "sender", "c")),
     ("same_bytes", lambda h: h.listings[0].entries.append(entry("forged"))),
     ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "priority", "urgent")),
+    ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "subject", "other")),
+    ("same_bytes", lambda h: setattr(h.listings[0].entries[0], "alarm", True)),
+    ("once", claim(11, "x")),
+    ("failed_excludes_delivered", claim(7, "w")),
+    ("times", lambda h: setattr(h.listings[0].entries[0], "sent_at", None)),
+    ("times", lambda h: setattr(h.listings[0].entries[0], "sent_at", 3)),
+    ("times", lambda h: setattr(h.listings[0].entries[0], "received_at", 9)),
+    ("claims", claim(7, "y")),
+    ("claims", claim(7, "yx")),
+    ("redelivered", both(claim(6, "x"), claim(8, "x"))),
+    ("redelivered", claim(8, "x", marked=True)),
+    ("scopes", claim(7, "x")),
+    ("scopes", lambda h: h.out_of_scope.append(Call(7, 7.1, "b", 200))),
+    ("large_files", send_files("f")),
+    ("large_files", send_files("g", "f")),
+    ("large_files", send_files("f", "g", sha256="other")),
+    ("encrypted", fault("plain_text", "a", 5, 5)),
     ("cap", lambda h: setattr(h.reports[2], "exposure", [30, 10, 31])),
     ("cap", lambda h: setattr(h.reports[0], "exposure", [31, 10, 30])),
     ("cap", change_the_ledger_of_x),
@@ -249,6 +302,12 @@ DOCTORED: list[tuple[str, Doctor]] = [
 # A breach, the fault that excuses it, and a like fault that does not.
 EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("nothing_lost", forget_y, fault("rollback", "a", 1.5, 10), fault("rollback", "a", 2.5, 10)),
+    ("claims", claim(7, "x"), claim(8.5, "xy"), claim(7.5, "xy")),
+    ("claims", both(claim(7, "x"), claim(7.5, "x")), fault("restart", "b", 7.3, 7.3), fault("restart", "b", 6, 6)),
+    ("redelivered", mark_x, claim(5, "x"), claim(7, "x")),
+    ("large_files", send_files("f", "g", "g"), fault("restart", "b", 6.5, 6.5), fault("restart", "a", 6.5, 6.5)),
+    ("batches", lose_a_bulletin, fault("rollback", "a", 11, 13), fault("rollback", "a", 12.5, 13)),
+    ("never_weaker", fault("starved", "relays", 0.5, 7), fault("cut", "a", 0, 1.5), fault("cut", "b", 0, 1.5)),
     ("once", show_x_again, fault("rollback", "b", 8, 10), fault("rollback", "b", 9.5, 10)),
     ("once", show_x_again, fault("rollback", "b", 8, 10), fault("restart", "b", 10, 10)),
     ("idempotency", give_x_a_second_id, fault("rollback", "a", 0, 10), fault("rollback", "b", 0, 10)),

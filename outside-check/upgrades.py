@@ -43,7 +43,7 @@ class Upgrades(OfficeFaults):
             if node.name in self.released_since:
                 self.upgrade(node)
 
-    def notes_clean_stops(self, node: Node) -> bool:
+    def is_current(self, node: Node) -> bool:
         return node.binary != self.rollout.released
 
     def strike(self, fault: Callable[[], None]) -> None:

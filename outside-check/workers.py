@@ -1,0 +1,53 @@
+"""Workers that share one channel of an inbox by claims, under a token that opens only that channel."""
+
+import hashlib
+import json
+from random import Random
+from threading import Event
+
+from clients import JOBS, Outcome, Reader, call, entry_of
+from history import Call, Claim, Collect, Read
+
+
+class Worker:
+    """Collects only what the office's reader has listed, so that every check of listings holds for jobs too."""
+
+    def __init__(self, name: str, reader: Reader, token: str, seed: int) -> None:
+        self.reader, self.office, self.history, self.token = reader, reader.office, reader.history, token
+        self.random = Random(f"{seed} worker {name}")
+
+    def call(self, method: str, path: str) -> tuple[Outcome, bytes]:
+        return call(self.office, method, path, headers={"Authorization": f"Bearer {self.token}"})
+
+    def run(self, hurry: Event, stop: Event) -> None:
+        while not stop.wait(0.05):
+            lease_s, limit = self.random.randint(1, 3), self.random.choice([1, 5, 100])
+            outcome, answer = self.call("POST", f"/v1/inbox/claim?limit={limit}&lease_s={lease_s}&wait_s=1")
+            rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
+            self.history.claims.append(Claim(*outcome, [entry_of(self.office, row) for row in rows], lease_s))
+            for row in rows:
+                dies = not hurry.is_set() and self.random.random() < 0.03
+                if dies or not self.handle(row["id"], stop):
+                    break
+            if self.random.random() < 0.1 and (others := self.reader.in_hand):
+                outcome, _ = self.call(self.random.choice(["GET", "DELETE"]), f"/v1/inbox/{others[0]}")
+                self.history.out_of_scope.append(Call(*outcome))
+
+    def handle(self, message: str, stop: Event) -> bool:
+        for _ in range(50):
+            if message in self.reader.jobs_seen or stop.wait(0.02):
+                break
+        if message not in self.reader.jobs_seen:
+            return False
+        outcome, body = self.call("GET", f"/v1/inbox/{message}")
+        self.history.reads.append(Read(*outcome, message, hashlib.sha256(body).hexdigest()))
+        if outcome[3] == 200:
+            outcome, _ = self.call("DELETE", f"/v1/inbox/{message}")
+            self.history.collects.append(Collect(*outcome, [message]))
+        return outcome[3] == 204
+
+
+def workers_of(reader: Reader, count: int, seed: int) -> list[Worker]:
+    office = reader.office
+    token = office.run("token", "create", "--dir", office.folder, "workers", "--can", "read", "--channel", JOBS)
+    return [Worker(f"{office.name}.{number}", reader, token.strip(), seed) for number in range(count)]

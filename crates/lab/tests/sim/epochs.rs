@@ -210,7 +210,7 @@ fn a_sender_takes_no_receipt_for_a_later_incarnation_before_it_knows_the_fate_of
     hide_fate_of(&mut sim, first);
     // This one's receipt has no news of the first queue, and so it gets through.
     let last = hide_fate_of(&mut sim, first);
-    assert!(rows_read(&sim).contains(&first));
+    assert_eq!(rows_read(&sim), [first, last]);
     assert_eq!([first, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
     sim.set_filter(None);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);

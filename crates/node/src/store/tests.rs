@@ -108,11 +108,7 @@ fn queue(id: MessageId) -> QueueId {
 /// `None` if it is damaged or gone.
 fn load(store: &mut Store, id: MessageId) -> Option<store::Message> {
     let request = Load { ticket: 0, queue: queue(id), positions: Ranges::from(id.seq..id.seq + 1), bytes: usize::MAX };
-    match store.load(&request) {
-        Ok(mut loaded) => loaded.messages.pop(),
-        Err(Error::Unreadable(_)) => None,
-        Err(error) => panic!("{error}"),
-    }
+    store.load(&request).unwrap().messages.pop()
 }
 
 fn unsettled(stored: &Stored) -> Vec<u64> {

@@ -47,7 +47,7 @@ fn an_offer_of_invented_queues_is_written_only_once_and_few_are_kept() {
     world.introduce_thief();
     assert_eq!(world.victim.durable_commands, commands);
     let kept = world.victim.tables.open().cursors.len();
-    assert!((1..5_000).contains(&kept), "{kept} cursors are kept");
+    assert!((1..=1024).contains(&kept), "{kept} cursors are kept");
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn queues_with_uncollected_mail_are_limited_too_and_go_on_once_it_is_collected()
     };
     (0..5_000).for_each(|incarnation| start_afresh_and_send(&mut world, incarnation));
     let held = world.victim.inbox.len();
-    assert!((1_000..5_000).contains(&held), "{held}");
+    assert_eq!(held, 1024);
     world.victim.apply(world.now, &Command::Collect(world.victim.inbox.iter().map(|(id, _)| *id).collect()));
     start_afresh_and_send(&mut world, 5_000);
     assert!(world.victim.inbox.len() > held);

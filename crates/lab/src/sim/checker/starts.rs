@@ -38,7 +38,7 @@ impl Checker {
             facts.recipient_went_back |= id.to.0 as usize == office && facts.delivered.is_some();
             if id.from.0 as usize == office {
                 let was = to.progress(*id);
-                facts.sender_went_back = true;
+                facts.sender_went_back |= !matches!(was, Some(Progress::Delivered));
                 facts.forgotten |= was.is_none();
                 facts.resurrected |= (facts.forgotten || facts.let_go) && was.is_some_and(|was| !was.is_settled());
                 facts.failed &= matches!(was, Some(Progress::Failed { .. }));

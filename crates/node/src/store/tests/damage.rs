@@ -80,7 +80,9 @@ fn a_cut_database_or_log_is_refused() {
         let len = files[file].len();
         for keep in [0, 1, 100, 4096, len / 2, len - 4096] {
             let error = reopen(&files, &sent, file, |bytes| bytes.truncate(keep)).unwrap_err();
-            assert!(matches!(error, Error::Damaged(_) | Error::Unreadable(_)), "{file} cut to {keep}: {error}");
+            // SQLite gives one error for a short database and for a read that failed.
+            let may_be_a_failed_read = file == database::FILE && matches!(error, Error::Unreadable(_));
+            assert!(matches!(error, Error::Damaged(_)) || may_be_a_failed_read, "{file} cut to {keep}: {error}");
         }
     }
 }

@@ -212,3 +212,39 @@ fn a_damaged_body_stays_damaged_and_a_foreign_or_cut_store_is_left_as_it_was() {
     );
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), FILES.len());
 }
+
+/// Packing writes only to the log, so a crash leaves some first part of that.
+#[test]
+fn a_crash_at_any_point_of_packing_loses_nothing() {
+    let (fixture, dir) = (&FIXTURES[0], FIXTURES[0].store());
+    let read = |file| fs::read(dir.path().join(file)).unwrap();
+    let mut store = fixture.open(&dir).unwrap().0;
+    store.db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let before = FILES.map(read);
+    pass(&mut store, 13 * HOUR);
+    assert!(read(database::FILE) == before[0]);
+    let log = read(database::LOG_FILE);
+
+    let mut stages = Vec::new();
+    for cut in (0..log.len()).step_by(6000).chain([log.len()]) {
+        let crashed = tempfile::tempdir().unwrap();
+        FILES.iter().zip(&before).for_each(|(file, bytes)| fs::write(crashed.path().join(file), bytes).unwrap());
+        fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
+        let (mut store, stored) = fixture.open(&crashed).unwrap();
+        stages.push(count(&store, UNPACKED));
+        fixture.assert_is_whole(&mut store, &stored);
+        pass(&mut store, 13 * HOUR);
+        assert_eq!((count(&store, UNPACKED), everything(&store).len()), (0, 141));
+    }
+    stages.dedup();
+    assert_eq!(stages, [139, 12, 0]);
+}
+
+/// If this fails, stored blocks may no longer decode: the coder or its library has changed.
+#[test]
+fn the_coding_of_a_block_is_fixed() {
+    let dir = FIXTURES[0].store();
+    let messages = everything(&FIXTURES[0].open(&dir).unwrap().0);
+    let block = cipher::encode(&crate::store::history::Block::pack(0, &messages[..127]));
+    assert_eq!((block.len(), &blake3::hash(&block).to_hex()[..16]), (5704, "5043ca9ecea99233"));
+}

@@ -32,6 +32,8 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let rig = Rig::open(&args.rig)?;
     let (spec, panel) = (rig.spec()?, rig.panel());
+    // Only a build for the tests has bugs to plant.
+    std::env::var("SPLITMESH_LAB_PLANT").into_iter().for_each(splitmesh_planted::plant_in_process);
     skew::follow(panel.clone());
     logging::init()?;
     let shape = |tcp| Shaper::new(tcp, spec.clone(), panel.clone());
@@ -67,6 +69,9 @@ impl Relaying for Rigged {
     fn before_advance(&mut self) -> Result<()> {
         while let Some(observation) = self.machine.poll_observation() {
             self.file.append(&Entry::Share(observation))?;
+        }
+        while let Some(event) = self.machine.poll_stock() {
+            self.file.append(&Entry::Stock(event))?;
         }
         while let Some(sample) = self.machine.poll_sample() {
             self.file.append(&Entry::Sample(sample))?;

@@ -9,8 +9,8 @@ use splitmesh_protocol::{Relay, StartError, Time};
 use splitmesh_roster::{Identity, Roster};
 
 pub struct RelayNode {
-    slot: Slot,
-    in_record: RelayRef,
+    pub slot: Slot,
+    pub in_record: RelayRef,
     observe: u32,
     pub present: bool,
     pub jamming: Jamming,
@@ -68,6 +68,9 @@ impl RelayNode {
         let (relay, slot) = (self.in_record, self.slot);
         while let Some(observation) = self.process.as_mut().and_then(Tap::poll_observation) {
             context.report(move |checker| checker.sighted(relay, slot, &observation));
+        }
+        while let Some(event) = self.process.as_mut().and_then(Tap::poll_stock) {
+            context.report(move |checker| checker.observed.note_stock(relay, event));
         }
     }
 }

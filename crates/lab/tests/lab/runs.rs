@@ -5,7 +5,7 @@ use splitmesh_lab::workload::{Action, Claims, Fault, Jam, Message, Node, Priorit
 use std::collections::BTreeSet;
 
 const HQ: usize = 0;
-const COUNTRY: usize = 1;
+pub const COUNTRY: usize = 1;
 
 /// Headquarters and one country office, writing to each other by turns, `gap_ms` apart.
 fn two_offices(messages: u32, gap_ms: f64) -> Workload {
@@ -108,6 +108,27 @@ fn urgent_mail_passes_a_backlog_which_travels_in_trains_and_no_relay_reads_a_cha
     assert_ne!(record.received[600].id, record.sent[600].id, "it waited for the backlog");
     assert_eq!(record.observed.sharings().len(), 601);
     assert!(bench.report()["uplink_bytes_per_message_byte"].as_f64().unwrap() < 3.0, "alone, each costs over 4");
+}
+
+/// Large and small messages by turns, with time between for stock to go ahead.
+pub fn regular_mail() -> Workload {
+    let mut workload = two_offices(12, 1_200.0);
+    workload.offices[HQ].up_mbit_s = 15.0;
+    for (message, bytes) in workload.traffic.iter_mut().zip([600_000, 4_096].into_iter().cycle()) {
+        (message.from, message.to, message.bytes) = (HQ, COUNTRY, bytes);
+    }
+    workload
+}
+
+#[test]
+fn stock_is_spent_past_six_jammers_and_the_taps_account_for_every_share() {
+    let workload = Workload { faults: shipped("small-mission").faults, ..regular_mail() };
+    let bench = Bench::new(&workload);
+    let record = bench.run("");
+    bench.assert_all_read();
+    let spenders: BTreeSet<_> = record.observed.stock().spendings.iter().map(|spending| spending.id).collect();
+    assert!(!spenders.is_empty(), "no stock was spent");
+    bench.expect(0, "check workload out");
 }
 
 #[test]

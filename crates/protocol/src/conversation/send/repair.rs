@@ -18,6 +18,7 @@ impl Sender {
         }
         self.newest_ack = count;
         self.discount_waiting(cx);
+        self.stock.on_ack(ack.stock.take().unwrap_or_default());
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
         if self.outbox.on_ack(cx, &ack) {
             self.note_progress(cx.now);
@@ -121,7 +122,7 @@ impl Sender {
     /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
     fn discount_waiting(&mut self, cx: &Context) {
         let waited = cx.now - self.window.heard_at;
-        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.has_unsent()) {
+        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.awaits_its_turn()) {
             transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(cx.now));
         }
     }

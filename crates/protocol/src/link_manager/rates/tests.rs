@@ -90,7 +90,7 @@ impl Model {
                 longest = longest.max(self.free_at.saturating_sub(self.now));
                 self.free_at = self.free_at.max(self.now) + time_to_send(FRAME, self.kbit_s);
                 let relay = self.next_relay();
-                self.rates.probe_uplink().into_iter().for_each(|probe| self.await_pong(relay, probe));
+                self.rates.probe_uplink(self.now).into_iter().for_each(|probe| self.await_pong(relay, probe));
             }
             busy += u64::from(self.free_at > self.now);
             self.now += ms(1);
@@ -150,6 +150,22 @@ fn a_fast_link_whose_handshakes_were_slow_is_soon_found() {
 }
 
 #[test]
+fn handshakes_that_wait_for_round_trips_are_not_taken_for_a_thin_link() {
+    let mut model = Model::new(2_000, None);
+    for (wave, dial) in (1..12).flat_map(|wave| (0..5).map(move |dial| (wave, dial))) {
+        model.rates.on_handshake(ms(wave * 1_200) + time_to_send(1800, 2_000) * dial, ms((wave - 1) * 1_200));
+    }
+    assert!(model.rates.uplink().kbit_s() >= Some(1_000), "{:?}", model.rates.uplink().kbit_s());
+}
+
+#[test]
+fn a_link_that_was_taken_for_a_far_thinner_one_is_soon_filled() {
+    let mut model = Model::new(8_000, None).after_handshakes(200);
+    model.send_for(25);
+    assert_full_with_short_queue(model.send_for(20), 8_000, "after thin handshakes");
+}
+
+#[test]
 fn handshakes_that_trickle_in_set_no_rate() {
     let mut model = Model::new(200_000, None);
     (1..200).for_each(|turn| model.rates.on_handshake(ms(turn * 500), ms(turn * 500 - 100)));
@@ -197,7 +213,7 @@ fn a_downlink_gets_a_rate_only_from_a_queue_and_jammers_cannot_fake_one() {
 
     for (kbit_s, declared) in [(256, None), (256, Some(8_000)), (8_000, None)] {
         let mut thin = Model::new(kbit_s, declared).after_handshakes(kbit_s);
-        thin.receive_for(120, kbit_s * 4);
+        thin.receive_for(if kbit_s < 1_000 { 90 } else { 20 }, kbit_s * 4);
         let (busy, queue) = thin.receive_for(120, kbit_s * 4);
         assert!(busy >= 90 && queue <= ms(if kbit_s < 1_000 { 2_000 } else { 450 }), "{kbit_s}: {busy}%, {queue:?}");
     }

@@ -20,7 +20,13 @@ pub struct Thief {
 
 /// Of one message.
 pub fn manifest(incarnation: Incarnation, seq: u64, shape: Shape) -> Manifest {
-    Manifest { incarnation, sharing: incarnation, seqs: vec![seq], train: Train::new(vec![shape]).unwrap() }
+    Manifest {
+        incarnation,
+        sharing: incarnation,
+        seqs: vec![seq],
+        train: Train::new(vec![shape]).unwrap(),
+        spends: None,
+    }
 }
 
 /// Of the default stream.
@@ -80,7 +86,8 @@ impl Thief {
 
     /// One stripe of a share, of the right length and with no meaning.
     pub fn noise(&self, manifest: &Manifest, index: u16, stripe: u16) -> Vec<u8> {
-        let data = vec![7; manifest.train.columns(stripe.into()).len()];
+        let len = manifest.train.columns(stripe.into()).len();
+        let data = vec![7; len.saturating_sub(manifest.stocked(index, stripe))];
         ShareFrame::seal(&manifest.encode(), (index, stripe), &data, &self.key)
     }
 

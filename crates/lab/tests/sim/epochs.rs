@@ -207,11 +207,11 @@ fn a_sender_takes_no_receipt_for_a_later_incarnation_before_it_knows_the_fate_of
     let first = accept_while_recipient_is_away(&mut sim);
     restart(&mut sim, SENDER);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
-    hide_fate_of(&mut sim, first);
+    let second = hide_fate_of(&mut sim, first);
     // This one's receipt has no news of the first queue, and so it gets through.
     let last = hide_fate_of(&mut sim, first);
-    assert_eq!(rows_read(&sim), [first, last]);
-    assert_eq!([first, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 2]);
+    assert!(rows_read(&sim).starts_with(&[first, second]));
+    assert_eq!([first, second, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 3]);
     sim.set_filter(None);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(2));

@@ -179,12 +179,18 @@ pub fn blob<'a>(columns: &'a Row, at: usize) -> Result<&'a [u8]> {
     Ok(columns.get_ref(at)?.as_blob().unwrap_or_default())
 }
 
-/// Checks a table's structure and indexes, and that `visit` counts as many rows as expected. `row` is its first column.
-pub fn scan(db: &Connection, table: &str, expected: u64, mut visit: impl FnMut(&Row) -> Result<bool>) -> Result<()> {
+/// Checks a table's pages and indexes. Damage to those, if it were met later, would pass for a read to try again.
+pub fn check_structure(db: &Connection, table: &str) -> Result<()> {
     let verdict: String = db.query_row(&format!("PRAGMA integrity_check({table})"), [], |row| row.get(0))?;
     if verdict != "ok" {
         return Err(Error::Unreadable(format!("in the table `{table}`: {}", verdict.replace('\n', " "))));
     }
+    Ok(())
+}
+
+/// Checks a table's structure, and that `visit` counts as many rows as expected. `row` is its first column.
+pub fn scan(db: &Connection, table: &str, expected: u64, mut visit: impl FnMut(&Row) -> Result<bool>) -> Result<()> {
+    check_structure(db, table)?;
     let (sql, mut found) = (format!("SELECT row, * FROM {table} ORDER BY 2"), 0);
     for_each(db, (&sql, []), |columns| visit(columns).map(|counts| found += u64::from(counts)))?;
     if found != expected {

@@ -97,6 +97,7 @@ pub(super) fn read_live_rows(
 ) -> Result<(Stored, BTreeMap<u64, u64>)> {
     let mut sharers = BTreeMap::new();
     let mut stored = Stored { header: totals.header, ..Stored::default() };
+    database::check_structure(db, "ledgers")?;
     database::scan(db, OutboxRow::TABLE, totals.header.outbox_messages, |columns| {
         let is_queued = columns.get_ref("queue")? != ValueRef::Null;
         if is_queued {

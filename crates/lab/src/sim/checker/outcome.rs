@@ -44,7 +44,8 @@ impl Checker {
     fn check_known_order(&mut self, id: MessageId, progress: Progress) {
         let place = (self.channel(id), self.messages[&id].serial);
         self.pending.remove(&place);
-        let tells_of_delivery = matches!(progress, Progress::Delivered | Progress::Collected | Progress::DeliveredButLost);
+        let tells_of_delivery =
+            matches!(progress, Progress::Delivered | Progress::Collected | Progress::DeliveredButLost);
         if tells_of_delivery && self.pending.range((place.0, 0)..place).next().is_some() {
             self.breach(Promise::Order, format_args!("{id} became {progress:?} while an earlier message was pending"));
         }

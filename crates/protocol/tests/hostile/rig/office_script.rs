@@ -154,7 +154,11 @@ impl Play<'_> {
             assert_eq!(world.driver(to).received_from(from), sent);
         }
         let stolen = world.victim.received_from(STOLEN);
-        assert_eq!(stolen.iter().map(|(id, _)| id).collect::<std::collections::BTreeSet<_>>().len(), stolen.len(), "a duplicate");
+        assert_eq!(
+            stolen.iter().map(|(id, _)| id).collect::<std::collections::BTreeSet<_>>().len(),
+            stolen.len(),
+            "a duplicate"
+        );
 
         let status = world.victim.office.status(world.now);
         let heap = heap_of(world.victim.office);

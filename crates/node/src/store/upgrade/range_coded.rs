@@ -116,12 +116,12 @@ impl Heads {
     /// The message that was read last.
     fn row(&self, block: &Block, counts: &[u32]) -> Option<(SentRow, Shape)> {
         let value = |field: Field| self.last[field as usize];
-        let &(from, run, progress, codec) = block.kinds.get(value(Field::Kind) as usize)?;
+        let &(from, incarnation, progress, codec) = block.kinds.get(value(Field::Kind) as usize)?;
         let [n, z, k, worst_coalition] =
             [Field::N, Field::Z, Field::K, Field::WorstCoalition].map(|field| value(field) as u16);
         let seen = block.fleet.iter().zip(counts).map(|(&(operator, _), &count)| (operator, count as u16));
         let row = SentRow {
-            id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), run, seq: value(Field::Seq) },
+            id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), incarnation, seq: value(Field::Seq) },
             order: value(Field::Order),
             progress,
             exposure: Some(Exposure { z, k, worst_coalition, by_operator: seen.filter(|each| each.1 > 0).collect() }),

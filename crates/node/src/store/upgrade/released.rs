@@ -162,11 +162,12 @@ impl BodyFile {
 }
 
 fn id_column(id: MessageId) -> Vec<u8> {
-    [&id.from.0.to_be_bytes()[..], &id.to.0.to_be_bytes(), &id.run.0.to_be_bytes(), &id.seq.to_be_bytes()].concat()
+    [&id.from.0.to_be_bytes()[..], &id.to.0.to_be_bytes(), &id.incarnation.0.to_be_bytes(), &id.seq.to_be_bytes()]
+        .concat()
 }
 
 pub fn id_from_column(column: [u8; 24]) -> MessageId {
     let number = |at: std::ops::Range<usize>| column[at].iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
     let office = |at| OfficeId(number(at) as u32);
-    MessageId { from: office(0..4), to: office(4..8), run: Incarnation(number(8..16)), seq: number(16..24) }
+    MessageId { from: office(0..4), to: office(4..8), incarnation: Incarnation(number(8..16)), seq: number(16..24) }
 }

@@ -1,6 +1,7 @@
 //! A client of one office's HTTP API.
 
 mod connector;
+mod tls;
 
 use crate::output::plain;
 use crate::parallel::SYNCS_AT_ONCE;
@@ -39,7 +40,7 @@ pub enum Error {
     Refused(ErrorBody),
     #[error(
         "what answers at {url} is not this folder's office, so it was told nothing. Another program has that port, \
-        the office still runs an earlier version, or the file `token` has changed since it started"
+        the office still runs an earlier version, or its TLS settings or the file `token` have changed since it started"
     )]
     Stranger { url: String },
 }
@@ -96,9 +97,11 @@ impl Client {
             .timeout_send_body(Some(2 * LONGEST_WAIT))
             .timeout_recv_response(Some(4 * LONGEST_WAIT));
         let address = local_address(settings.api);
-        let connector = ProvenConnector { address, token: token.clone() };
+        let tls = settings.tls_certificate.is_some().then(tls::config).transpose()?;
+        let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
+        let connector = ProvenConnector { address, token: token.clone(), tls };
         let agent = Agent::with_parts(config.build(), connector, DefaultResolver::default());
-        Ok(Self { agent, dir: dir.to_owned(), url: format!("http://{address}"), token })
+        Ok(Self { agent, dir: dir.to_owned(), url, token })
     }
 
     /// Hands a message over, and returns the answer once it is durable.

@@ -111,6 +111,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         roster::fleet(&roster),
         prober.examine(&roster, true),
     ];
+    findings.extend(machine::tls(folder, &settings));
     findings.extend(roster::names(&roster));
     if let Some(status) = status {
         findings.extend(office::twin(status));

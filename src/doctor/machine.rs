@@ -6,9 +6,9 @@ use crate::admin::{UNLOCKED_ADVICE, UNLOCKED_RISK};
 use crate::client::local_address;
 use anyhow::Result;
 use indicatif::HumanBytes;
-use splitmesh_node::api::{Status, StoreStatus};
+use splitmesh_node::api::{Status, StoreStatus, tls_config};
 use splitmesh_node::folder::{Folder, KeyPlace};
-use splitmesh_node::settings::RelaySettings;
+use splitmesh_node::settings::{OfficeSettings, RelaySettings};
 use splitmesh_roster::{PublicKey, Roster};
 use std::io::{self, ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -45,6 +45,21 @@ pub fn encryption(folder: &Folder) -> Result<Finding> {
             }
         }
     })
+}
+
+pub fn tls(folder: &Folder, settings: &OfficeSettings) -> Option<Finding> {
+    match tls_config(folder, settings) {
+        Ok(Some(_)) => Some(Finding::good("api", "its certificate and its key can be read, and match")),
+        Ok(None) if settings.api.ip().is_loopback() => None,
+        Ok(None) => {
+            let detail = format!("the API listens on {} without TLS, so tokens and mail cross the network in clear", settings.api);
+            Some(Finding::warning("api", "api_in_clear", detail, "Set `tls_certificate` and `tls_key` in settings.toml."))
+        }
+        Err(error) => {
+            let advice = "Correct that file or setting: the office cannot start with it.";
+            Some(Finding::bad("api", "bad_certificate", format!("{error:#}"), advice))
+        }
+    }
 }
 
 pub fn disk(folder: &Folder, store: Option<&StoreStatus>) -> Result<Finding> {

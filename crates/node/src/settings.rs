@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 
 pub trait Settings: Serialize + DeserializeOwned {
     /// Refuses values that parse but cannot work.
@@ -46,6 +47,9 @@ impl Settings for RelaySettings {
 pub struct OfficeSettings {
     /// Where the HTTP API listens.
     pub api: SocketAddr,
+    /// PEM files, found from the office's folder. With them the API speaks only HTTPS.
+    pub tls_certificate: Option<PathBuf>,
+    pub tls_key: Option<PathBuf>,
     /// How many relays to stay linked to. `None`, written `"all"`, is for hubs.
     #[serde(with = "count_or_all")]
     pub links: Option<u16>,
@@ -73,6 +77,8 @@ impl Default for OfficeSettings {
     fn default() -> Self {
         Self {
             api: (Ipv4Addr::LOCALHOST, 7480).into(),
+            tls_certificate: None,
+            tls_key: None,
             links: Some(240),
             uplink_kbit_s: None,
             downlink_kbit_s: None,
@@ -91,6 +97,7 @@ impl Default for OfficeSettings {
 
 impl Settings for OfficeSettings {
     fn validate(&self) -> Result<()> {
+        ensure!(self.tls_certificate.is_some() == self.tls_key.is_some(), "`tls_certificate` and `tls_key` go together");
         ensure!(self.links != Some(0), "`links` must be at least 1, or \"all\"");
         ensure!(self.uplink_kbit_s != Some(0), "`uplink_kbit_s` must be at least 1; leave it out if it is unknown");
         ensure!(self.downlink_kbit_s != Some(0), "`downlink_kbit_s` must be at least 1; leave it out if it is unknown");
@@ -151,6 +158,7 @@ mod tests {
             "links = \"many\"",
             "api = \"here\"",
             "memory_mb = -1",
+            "tls_key = \"api.key\"",
             "proxy = \"ftp://gate\"",
         ] {
             let error = OfficeSettings::parse(text).unwrap_err().to_string();

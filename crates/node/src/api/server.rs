@@ -5,6 +5,7 @@ use super::connections::{Connection, Connections, Holder};
 use super::health;
 use super::routes::router;
 use super::state::Api;
+use super::tls::tls_config;
 use super::tokens::{Digest, TokenFiles};
 use crate::folder::Folder;
 use crate::runtime::Handle;
@@ -22,9 +23,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 
 const MAX_CONNECTIONS: u64 = 4096;
 const BACKLOG: u32 = 1024;
@@ -47,6 +50,7 @@ pub struct Server {
 
 impl Server {
     pub fn start(office: Handle, traffic: Arc<Traffic>, folder: &Folder, settings: &OfficeSettings) -> Result<Self> {
+        let tls = tls_config(folder, settings)?.map(TlsAcceptor::from);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime
             .block_on(async { listen(settings.api) })
@@ -73,7 +77,7 @@ impl Server {
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".into()).spawn(move || {
-            runtime.spawn(accept(listener, router, connections));
+            runtime.spawn(accept(listener, tls, router, connections));
             let _ = runtime.block_on(stopped);
         })?;
         Ok(Self { address, stop, thread })
@@ -109,13 +113,13 @@ fn tune(socket: &socket2::Socket, address: SocketAddr) -> std::io::Result<()> {
     socket.set_tcp_user_timeout(Some(LONGEST_UNREAD))
 }
 
-async fn accept(listener: TcpListener, router: Router, connections: Connections) {
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router, connections: Connections) {
     loop {
         match listener.accept().await.and_then(|(stream, client)| Ok((stream.local_addr()?, stream, client))) {
             Ok((office, stream, client)) => {
-                let (router, (connection, evicted)) = (router.clone(), connections.open(client, office));
+                let (tls, router, (connection, evicted)) = (tls.clone(), router.clone(), connections.open(client, office));
                 tokio::spawn(async move {
-                    select(evicted, pin!(serve_once_it_speaks(stream, router, &connection))).await;
+                    select(evicted, pin!(serve_once_it_speaks(stream, tls, router, &connection))).await;
                     connection.closed();
                 });
                 // Those who have just come may then show their tokens before a crowd pushes them out.
@@ -129,15 +133,26 @@ async fn accept(listener: TcpListener, router: Router, connections: Connections)
     }
 }
 
-async fn serve_once_it_speaks(stream: TcpStream, router: Router, connection: &Connection) {
-    if timeout(IDLE_CONNECTION, stream.readable()).await.is_ok() {
-        // Boxed, so that a silent connection takes no memory for it.
-        Box::pin(serve(stream, router, connection)).await;
+async fn serve_once_it_speaks(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, connection: &Connection) {
+    if timeout(IDLE_CONNECTION, stream.readable()).await.is_err() {
+        return;
+    }
+    connection.belongs_to(Holder::Stranger);
+    // Boxed, so that a silent connection takes no memory for it.
+    match tls {
+        None => Box::pin(serve(stream, router, connection)).await,
+        Some(tls) => Box::pin(serve_over_tls(tls, stream, router, connection)).await,
     }
 }
 
-async fn serve(mut stream: TcpStream, router: Router, connection: &Connection) {
-    connection.belongs_to(Holder::Stranger);
+async fn serve_over_tls(tls: TlsAcceptor, stream: TcpStream, router: Router, connection: &Connection) {
+    match timeout(IDLE_CONNECTION, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(stream) => serve(stream, router, connection).await,
+        Err(error) => tracing::debug!(%error, "an API connection did not finish its TLS handshake"),
+    }
+}
+
+async fn serve(mut stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, connection: &Connection) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(connection.clone());

@@ -1,0 +1,59 @@
+//! What a member is started with.
+
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Never reused within a group.
+pub type MemberId = u16;
+
+/// A member's place in its group: the content of `member.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Random, so that two groups with one key never mix.
+    #[serde(with = "hex_u64")]
+    pub group: u64,
+    pub member: MemberId,
+    /// `host:port`, as the others dial it.
+    pub address: String,
+    /// By default, `address`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listen: Option<SocketAddr>,
+    /// Where to find the group while this disk knows no membership.
+    #[serde(default)]
+    pub peers: Vec<String>,
+}
+
+#[derive(Clone)]
+pub struct Config {
+    pub seat: Seat,
+    /// Holds the log and the spool, and nothing else.
+    pub dir: PathBuf,
+    pub tls: Tls,
+    /// Encrypts the log and the spool.
+    pub disk_key: [u8; 32],
+}
+
+/// Whether the other end of a finished handshake has proved the office's own key.
+pub type PeerCheck = Arc<dyn Fn(&rustls::CommonState) -> bool + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Tls {
+    pub client: Arc<rustls::ClientConfig>,
+    pub server: Arc<rustls::ServerConfig>,
+    pub is_member: PeerCheck,
+}
+
+/// TOML's integers are signed.
+mod hex_u64 {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&format!("{value:016x}"))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        u64::from_str_radix(&String::deserialize(deserializer)?, 16).map_err(D::Error::custom)
+    }
+}

@@ -18,7 +18,8 @@ fn an_office_with_a_certificate_speaks_only_https() {
     hq.kill();
     let [own, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed([NAME.to_owned()]).unwrap());
     let settings = fs::read_to_string(hq.dir.join("settings.toml")).unwrap();
-    fs::write(hq.dir.join("settings.toml"), settings + "tls_certificate = \"api.crt\"\ntls_key = \"api.key\"\n").unwrap();
+    fs::write(hq.dir.join("settings.toml"), settings + "tls_certificate = \"api.crt\"\ntls_key = \"api.key\"\n")
+        .unwrap();
 
     hq.run(&["office"]).fails_with("`tls_certificate`: cannot read a PEM certificate from");
     fs::write(hq.dir.join("api.crt"), own.cert.pem()).unwrap();
@@ -41,7 +42,9 @@ fn an_office_with_a_certificate_speaks_only_https() {
 
     let mut roots = RootCertStore::empty();
     roots.add(own.cert.der().clone()).unwrap();
-    let config = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
     let socket = TcpStream::connect(hq.api.strip_prefix("http://").unwrap()).unwrap();
     let mut stream = StreamOwned::new(ClientConnection::new(config, NAME.try_into().unwrap()).unwrap(), socket);
     write!(stream, "GET /v1/inbox HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", hq.token).unwrap();

@@ -52,8 +52,16 @@ pub fn tls(folder: &Folder, settings: &OfficeSettings) -> Option<Finding> {
         Ok(Some(_)) => Some(Finding::good("api", "its certificate and its key can be read, and match")),
         Ok(None) if settings.api.ip().is_loopback() => None,
         Ok(None) => {
-            let detail = format!("the API listens on {} without TLS, so tokens and mail cross the network in clear", settings.api);
-            Some(Finding::warning("api", "api_in_clear", detail, "Set `tls_certificate` and `tls_key` in settings.toml."))
+            let detail = format!(
+                "the API listens on {} without TLS, so tokens and mail cross the network in clear",
+                settings.api
+            );
+            Some(Finding::warning(
+                "api",
+                "api_in_clear",
+                detail,
+                "Set `tls_certificate` and `tls_key` in settings.toml.",
+            ))
         }
         Err(error) => {
             let advice = "Correct that file or setting: the office cannot start with it.";

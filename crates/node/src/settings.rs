@@ -97,7 +97,10 @@ impl Default for OfficeSettings {
 
 impl Settings for OfficeSettings {
     fn validate(&self) -> Result<()> {
-        ensure!(self.tls_certificate.is_some() == self.tls_key.is_some(), "`tls_certificate` and `tls_key` go together");
+        ensure!(
+            self.tls_certificate.is_some() == self.tls_key.is_some(),
+            "`tls_certificate` and `tls_key` go together"
+        );
         ensure!(self.links != Some(0), "`links` must be at least 1, or \"all\"");
         ensure!(self.uplink_kbit_s != Some(0), "`uplink_kbit_s` must be at least 1; leave it out if it is unknown");
         ensure!(self.downlink_kbit_s != Some(0), "`downlink_kbit_s` must be at least 1; leave it out if it is unknown");

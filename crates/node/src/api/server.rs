@@ -117,7 +117,8 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router,
     loop {
         match listener.accept().await.and_then(|(stream, client)| Ok((stream.local_addr()?, stream, client))) {
             Ok((office, stream, client)) => {
-                let (tls, router, (connection, evicted)) = (tls.clone(), router.clone(), connections.open(client, office));
+                let (tls, router, (connection, evicted)) =
+                    (tls.clone(), router.clone(), connections.open(client, office));
                 tokio::spawn(async move {
                     select(evicted, pin!(serve_once_it_speaks(stream, tls, router, &connection))).await;
                     connection.closed();

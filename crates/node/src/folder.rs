@@ -1,4 +1,4 @@
-//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`.
+//! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`, and for a member `member.toml`.
 
 mod key_file;
 
@@ -8,6 +8,7 @@ use crate::settings::{OfficeSettings, RelaySettings, Settings};
 use crate::store::{self, DiskKey};
 use anyhow::{Context, Result, bail, ensure};
 use splitmesh_durable::Access;
+use splitmesh_group::Seat;
 use splitmesh_roster::{Identity, OwnFile, Roster};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
@@ -61,6 +62,22 @@ impl Folder {
 
     pub fn data_path(&self) -> PathBuf {
         self.path.join("data")
+    }
+
+    pub fn seat_path(&self) -> PathBuf {
+        self.path.join("member.toml")
+    }
+
+    /// `None` for a plain office.
+    pub fn seat(&self) -> Result<Option<Seat>> {
+        let path = self.seat_path();
+        let read =
+            || toml::from_str(&read_text(&path)?).with_context(|| format!("{} needs correcting", path.display()));
+        path.try_exists()?.then(read).transpose()
+    }
+
+    pub fn create_seat(&self, seat: &Seat) -> Result<()> {
+        create_private(&self.seat_path(), &toml::to_string(seat)?)
     }
 
     pub fn create_relay(&self, identity: &Identity, roster: &Roster, settings: &RelaySettings) -> Result<()> {

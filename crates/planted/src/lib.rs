@@ -20,6 +20,8 @@ pub enum Bug {
     StockSpentTwice,
     /// A message spends stock whose lanes its ledger does not list.
     StockOffLedger,
+    /// A member's commands still count after their conversation has gone to another.
+    DeposedOwnerCarriesOn,
 }
 
 #[cfg(feature = "armed")]

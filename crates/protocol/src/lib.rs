@@ -3,6 +3,7 @@
 //! Time and frames go in, and actions are polled out. Real nodes and the simulator drive the same code.
 
 mod conversation;
+mod deal;
 mod driver;
 mod fair_queue;
 mod health;
@@ -21,6 +22,7 @@ mod tuning;
 mod warning;
 pub mod wire;
 
+pub use deal::{Deal, Hand, Holder, MAX_MEMBERS};
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, Stream};
 pub use job::{Done, Job};

@@ -17,15 +17,12 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    pub fn new(
-        office: OfficeId,
-        stored: &Stored,
-        incarnation: Incarnation,
-        (former_keys, key): (Vec<u64>, u64),
-    ) -> Self {
-        let keys = former_keys.into_iter().chain([key]).collect();
-        let ended = stored.starts.iter().chain(&stored.header.start).map(|start| (start.incarnation, *start)).collect();
-        Self { office, living: Start::after(stored.header.start, incarnation, key), highest_epoch: None, ended, keys }
+    pub fn new(office: OfficeId, stored: &Stored, living: Start, former_keys: Vec<u64>) -> Self {
+        let keys = former_keys.into_iter().chain([living.era.key]).collect();
+        let ended =
+            stored.starts.iter().chain(&stored.header.start).filter(|start| start.incarnation != living.incarnation);
+        let ended = ended.map(|start| (start.incarnation, *start)).collect();
+        Self { office, living, highest_epoch: None, ended, keys }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -71,8 +68,7 @@ mod tests {
             stopped_cleanly: false,
         };
         let stored = Stored { starts: vec![start(0, 1, 5), start(1, 2, 0), start(2, 2, 1)], ..Stored::default() };
-        let mut lineage = Lineage::new(OfficeId(0), &stored, Incarnation(3), (vec![7, 1], 2));
-        lineage.living.number = 3;
+        let lineage = Lineage::new(OfficeId(0), &stored, start(3, 2, 0), vec![7, 1]);
         let later_than = |incarnation, key, epoch| {
             let latest = Latest { incarnation: Incarnation(incarnation), seq: 0, era: Era { key, epoch } };
             [0, 1, 2, 3].map(|own| lineage.is_later(Incarnation(own), latest))

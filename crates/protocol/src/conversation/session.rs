@@ -1,6 +1,7 @@
 //! Which incarnation of a peer is the living one, decided by challenge and response alone.
 //!
 //! Incarnations of one office never overlap. So one that echoes a frame made after another was adopted is the later.
+//! A later term of one incarnation is adopted in the same way, and the replay window then shuts the earlier one out.
 
 use crate::Incarnation;
 use crate::wire::{Control, Serial};
@@ -44,6 +45,10 @@ pub(super) struct Session {
 }
 
 impl Session {
+    pub fn new(term: u32) -> Self {
+        Self { count: Serial::start_of(term), count_at_adoption: Serial::start_of(term), ..Self::default() }
+    }
+
     pub fn count(&self) -> u64 {
         self.count
     }
@@ -75,12 +80,13 @@ impl Session {
         if !self.is_first_hearing(frame.serial) {
             return Heard::Repeat;
         }
-        let Some(echo) = frame.echo.filter(|echo| echo.incarnation == own && echo.count <= self.count) else {
+        let own = Serial { incarnation: own, count: self.count };
+        let Some(echo) = frame.echo.filter(|echo| echo.speaker() == own.speaker() && echo.count <= own.count) else {
             return Heard::Unproven;
         };
         let is_new_echo = echo.count > self.count_at_adoption;
         match self.adopted() {
-            Some(adopted) if adopted.incarnation == frame.serial.incarnation => {
+            Some(adopted) if adopted.speaker() == frame.serial.speaker() => {
                 let newest = Serial { count: adopted.count.max(frame.serial.count), ..adopted };
                 self.state = if is_new_echo || self.is_open() { State::Open(newest) } else { State::Opening(newest) };
                 Heard::Fresh
@@ -131,6 +137,25 @@ mod tests {
         assert_eq!(session.hear(OWN, &frame(10, 9, challenge)), Heard::Unproven);
         let later = Some(session.next_serial(OWN));
         assert_eq!(session.hear(OWN, &frame(30, 1, later)), Heard::Adopted);
+    }
+
+    #[test]
+    fn a_later_term_is_adopted_and_the_earlier_one_is_never_heard_again() {
+        let (mut session, term) = (Session::default(), Serial::start_of);
+        let challenge = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(20, term(1) + 9, challenge)), Heard::Adopted);
+        let later = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(20, term(2) + 1, later)), Heard::Adopted);
+        let latest = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(20, term(1) + 10, latest)), Heard::Repeat);
+    }
+
+    #[test]
+    fn an_answer_to_an_earlier_term_proves_nothing() {
+        let (mut session, earlier) = (Session::new(2), Some(Session::new(1).next_serial(OWN)));
+        let challenge = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(20, 2, challenge)), Heard::Adopted);
+        assert_eq!(session.hear(OWN, &frame(20, 1, earlier)), Heard::Unproven);
     }
 
     #[test]

@@ -100,13 +100,19 @@ pub(crate) struct Conversation {
 }
 
 impl Conversation {
-    pub fn new(now: Time, keys: Option<Keys>, their_epoch: Option<u32>, tuning: &Tuning, seed: u64) -> Self {
+    pub fn new(
+        now: Time,
+        keys: Option<Keys>,
+        (their_epoch, term): (Option<u32>, u32),
+        tuning: &Tuning,
+        seed: u64,
+    ) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
         Self {
             keys,
-            session: Session::default(),
+            session: Session::new(term),
             asking: Asking::default(),
-            sender: Sender::new(now, tuning.links.pace_ahead, &tuning.office, rng.u64(..)),
+            sender: Sender::new(now, tuning.links.pace_ahead, &tuning.office, term, rng.u64(..)),
             receiver: Receiver::default(),
             their_links: PeerLinks::default(),
             heard_at: None,

@@ -41,6 +41,11 @@ impl LinkManager {
         self.guards.twins.is_standing_down()
     }
 
+    /// Tells the relays which senders' frames this member is to get.
+    pub fn take_post(&mut self, now: Time, incarnation: crate::Incarnation, post: crate::wire::Post) {
+        self.guards.twins.take_post(now, &mut self.links, incarnation, post);
+    }
+
     pub fn note_good_tag(&mut self, now: Time, from: OfficeId) {
         self.guards.blame.note_good_tag(now, self.links.roster(), from, self.links.tuning().floods.key_change_time);
     }
@@ -86,7 +91,8 @@ impl LinkManager {
 
     /// For a link that carries only the roster. It speaks as another incarnation, so that it displaces no link.
     pub(super) fn stand_by_on(&mut self, link: LinkId) {
-        self.links.send_upkeep(link, &Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None });
+        self.links
+            .send_upkeep(link, &Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None, post: None });
     }
 
     pub(super) fn unguard_link(&mut self, link: LinkId) {

@@ -6,8 +6,8 @@
 mod inquiry;
 
 use crate::links::{Links, RateLimit};
-use crate::wire::Frame;
-use crate::{LinkId, Time, Warning};
+use crate::wire::{Frame, Post};
+use crate::{Incarnation, LinkId, Time, Warning};
 use inquiry::Inquiry;
 use splitmesh_flow::Slot;
 use splitmesh_roster::{Identity, Presence, SignedPresence};
@@ -30,6 +30,9 @@ enum Role {
 pub(super) struct Twins {
     identity: Identity,
     incarnation: u64,
+    /// Its own even among members, and so the source of its nonces.
+    seed: u64,
+    post: Option<Post>,
     role: Role,
     /// It has stood down, and not served since.
     has_yielded: bool,
@@ -47,12 +50,24 @@ impl Twins {
         Self {
             identity: identity.clone(),
             incarnation: secret_number(identity, seed, Time::MAX),
+            seed,
+            post: None,
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
             relays: BTreeMap::new(),
             nonces: VecDeque::new(),
             heard_at: Time::ZERO,
             junior_until: Time::ZERO,
+        }
+    }
+
+    /// Members share an incarnation, so they are not each other's twins.
+    pub fn take_post(&mut self, now: Time, links: &mut Links, incarnation: Incarnation, post: Post) {
+        self.incarnation = secret_number(&self.identity, incarnation.0, Time::MAX);
+        if self.post.replace(post).is_none_or(|old| old.shards != post.shards) {
+            for link in self.relays.keys().copied().collect::<Vec<_>>() {
+                self.greet(now, links, link, false);
+            }
         }
     }
 
@@ -80,7 +95,8 @@ impl Twins {
 
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
         let nonce = asks.then(|| self.nonce(now, links));
-        links.send_upkeep(link, &Frame::Hello { incarnation: self.incarnation, serves: self.serves(), nonce });
+        let (incarnation, serves, post) = (self.incarnation, self.serves(), self.post);
+        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, post });
     }
 
     fn greet_all(&mut self, now: Time, links: &mut Links) {
@@ -95,7 +111,7 @@ impl Twins {
         if let Some(&(nonce, _)) = self.nonces.back().filter(|(_, drawn_at)| now < *drawn_at + tuning.ask_pause / 2) {
             return nonce;
         }
-        let nonce = secret_number(&self.identity, self.incarnation, now);
+        let nonce = secret_number(&self.identity, self.seed, now);
         self.nonces.push_back((nonce, now));
         nonce
     }

@@ -16,6 +16,8 @@ pub(super) struct Deadlines {
     expiring: usize,
     /// Mail may have expired while the office was off, and the store is still working through it.
     is_catching_up: bool,
+    /// A reading of the office's clock, and one of the store's at the same moment. They differ only for a member.
+    clocks: (Time, Time),
 }
 
 impl Deadlines {
@@ -28,7 +30,21 @@ impl Deadlines {
             network: None,
             expiring: 0,
             is_catching_up: has_mail,
+            clocks: Default::default(),
         }
+    }
+
+    /// A member's conversations have changed, and its last commands may never be applied.
+    pub fn look_again(&mut self, header: &Header) {
+        *self = Self { offset: header.clock_offset, clocks: self.clocks, ..Self::new(header) };
+    }
+
+    pub fn set_store_time(&mut self, now: Time, store_time: Time) {
+        self.clocks = (now, store_time);
+    }
+
+    fn store_time(&self, now: Time) -> Time {
+        self.clocks.1 + now.saturating_sub(self.clocks.0)
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -45,8 +61,8 @@ impl Deadlines {
 
     pub fn on_expired(&mut self, now: Time, earliest: Vec<Deadline>) {
         earliest.into_iter().for_each(|deadline| self.note(deadline));
-        self.expiring -= 1;
-        self.is_catching_up &= self.expiring > 0 || self.due() <= now;
+        self.expiring = self.expiring.saturating_sub(1);
+        self.is_catching_up &= self.expiring > 0 || self.due() <= self.store_time(now);
     }
 
     /// In running time. Once network time is known, deadlines of the other kind are due to be converted.
@@ -58,10 +74,11 @@ impl Deadlines {
     }
 
     /// Returns when to be called again.
-    pub fn advance(&mut self, now: Time, links: &LinkManager, events: &mut Events, tuning: &OfficeTuning) -> Time {
+    pub fn advance(&mut self, own_now: Time, links: &LinkManager, events: &mut Events, tuning: &OfficeTuning) -> Time {
+        let now = self.store_time(own_now);
         let stored = self.offset.and_then(|(offset, is_fresh)| is_fresh.then_some(offset));
         if (stored.is_none() || now >= self.next_clock_check)
-            && let Some(offset) = links.network_time(now).map(|time| time.saturating_sub(now))
+            && let Some(offset) = links.network_time(own_now).map(|time| time.saturating_sub(now))
         {
             self.next_clock_check = now + tuning.clock_step;
             if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step) {
@@ -77,6 +94,6 @@ impl Deadlines {
             events.apply(Command::Expire { revoked });
             (self.running, self.network, self.expiring) = (None, None, 1);
         }
-        if self.expiring > 0 { Time::MAX } else { self.due() }
+        if self.expiring > 0 { Time::MAX } else { own_now.saturating_add(self.due().saturating_sub(now)) }
     }
 }

@@ -43,15 +43,25 @@ impl Claims {
         }
     }
 
+    /// Takes the standing that another member has stored.
+    pub fn adopt(&mut self, standing: Standing, lineage: &mut Lineage) {
+        self.standing = standing;
+        self.has_claimed |= matches!(standing, Standing::Claiming(_));
+        if let Standing::Holding(epoch) = standing {
+            lineage.living.era.epoch = epoch.number;
+        }
+    }
+
     fn set(&mut self, standing: Standing, events: &mut Events) {
         self.standing = standing;
         events.apply(Command::SetStanding(standing));
     }
 
+    /// Of an office's members, only the one with `signer` claims.
     pub fn advance(
         &mut self,
         now: Time,
-        identity: &Identity,
+        signer: Option<&Identity>,
         links: &mut LinkManager,
         lineage: &mut Lineage,
         events: &mut Events,
@@ -71,6 +81,7 @@ impl Claims {
             return links.confirm_roster(now);
         }
         lineage.highest_epoch = Some(highest);
+        let Some(identity) = signer else { return };
         match self.standing {
             _ if is_current => {}
             Standing::Claiming(epoch) if in_roster == Some(epoch) => {

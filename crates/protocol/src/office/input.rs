@@ -23,6 +23,9 @@ impl Office {
             Change::Accepted(admissions) => {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
+                    if !self.hand.holds(row.id.to) {
+                        continue;
+                    }
                     self.deadlines.note(row.deadline);
                     self.waiting.woken.insert(row.id.to);
                     self.call(row.id.to, |it, cx| it.on_accepted(cx, &row, content));
@@ -41,13 +44,15 @@ impl Office {
             Change::Withdrawn(row) => row.id.to,
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };
-        self.waiting.woken.insert(peer);
-        self.call(peer, |it, cx| it.on_change(cx, &change));
+        if self.hand.holds(peer) {
+            self.waiting.woken.insert(peer);
+            self.call(peer, |it, cx| it.on_change(cx, &change));
+        }
     }
 
     /// So many of the office's own commands are durable.
     pub fn on_durable(&mut self, now: Time, commands: u64) {
-        (self.now, self.durable) = (now, commands);
+        (self.now, self.durable) = (now, commands.max(self.durable));
         self.credits.on_durable(commands);
         self.waiting.woken.append(&mut self.waiting.for_disk);
     }
@@ -55,12 +60,16 @@ impl Office {
     /// `None` if the read failed. The office asks again later.
     pub fn on_loaded(&mut self, now: Time, request: &Load, loaded: Option<Loaded>) {
         self.now = now;
-        self.wake(request.queue.peer, |it, cx| it.on_loaded(cx, request, loaded));
+        if self.hand.holds(request.queue.peer) {
+            self.wake(request.queue.peer, |it, cx| it.on_loaded(cx, request, loaded));
+        }
     }
 
     pub fn on_done(&mut self, now: Time, Done { peer, ticket, output }: Done) {
         self.now = now;
-        self.wake(peer, |it, cx| it.on_done(cx, ticket, output));
+        if self.hand.holds(peer) {
+            self.wake(peer, |it, cx| it.on_done(cx, ticket, output));
+        }
     }
 
     /// The free disk that the inbox may still take, after what is kept for the office's own mail.
@@ -80,9 +89,9 @@ impl Office {
     /// The live view of a pending message.
     pub fn activity(&self, id: MessageId) -> Activity {
         let activity = self.conversations.get(&id.to).map(|it| it.activity(self.now, id, &self.tuning.office));
-        let can_plan = || *self.can_plan.get_or_init(|| self.why_no_plan().is_none());
+
         match activity.unwrap_or(Activity::Waiting(Reason::Queued)) {
-            Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !can_plan() => {
+            Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !self.can_plan() => {
                 Activity::Waiting(Reason::NoSafePlan)
             }
             activity => activity,
@@ -102,6 +111,10 @@ impl Office {
     /// By its own roster, or on the word of more relays than there are jammers.
     pub fn is_revoked(&self) -> bool {
         !self.links.is_member() || self.links.refused() == Some(Refusal::Revoked)
+    }
+
+    pub(super) fn can_plan(&self) -> bool {
+        *self.can_plan.get_or_init(|| self.why_no_plan().is_none())
     }
 
     /// Why this office could not send even to one with the same links.
@@ -152,6 +165,8 @@ impl Office {
         let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
             _ if !is_enrolled => Intake::Useless,
+            // Relays hear of a new deal a moment after the members.
+            _ if !self.hand.holds(from) => Intake::NoRoom,
             Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame, back)),
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),

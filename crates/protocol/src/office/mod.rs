@@ -6,6 +6,7 @@ mod epoch;
 mod fleet;
 mod input;
 mod line;
+mod member;
 mod probes;
 mod schedule;
 mod send_memory;

@@ -13,8 +13,13 @@ impl Office {
         let now = self.now;
         self.links.advance(now);
         self.apply_link_changes();
-        self.claims.advance(now, &self.identity, &mut self.links, &mut self.lineage, &mut self.events);
-        let deadline = self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office);
+        let signer = self.hand.keeper_since().map(|_| &self.identity);
+        self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
+        let deadline = if self.hand.is_empty() {
+            Time::MAX
+        } else {
+            self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)
+        };
         let deadline =
             deadline.min(self.claims.awaited_until(now, &self.links, &self.tuning.office).unwrap_or(Time::MAX));
         self.handle_events(self.id());

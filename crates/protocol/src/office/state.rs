@@ -15,9 +15,9 @@ use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::pacer::time_to_send;
-use crate::store::{Command, Standing, Stored, StoredInbox};
+use crate::store::{Command, Standing, Start, Stored, StoredInbox};
 use crate::wire::forward_header;
-use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
+use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{Planner, Rules};
 use splitmesh_roster::{Identity, OfficeId, Roster};
@@ -37,7 +37,20 @@ pub(super) struct Waiting {
     pub for_idle_uplink: BTreeSet<OfficeId>,
 }
 
+impl Waiting {
+    pub fn remove(&mut self, peer: OfficeId) {
+        let Self { woken, timers, for_disk, for_inbox_room, for_links, for_idle_uplink } = self;
+        timers.set(peer, None);
+        for set in [woken, for_disk, for_inbox_room, for_links, for_idle_uplink] {
+            set.remove(&peer);
+        }
+    }
+}
+
 pub struct Office {
+    /// `None` for an office that is one process.
+    pub(super) member: Option<u16>,
+    pub(super) hand: Hand,
     pub(super) identity: Identity,
     pub(super) tuning: Arc<Tuning>,
     pub(super) memory_bytes: usize,
@@ -59,7 +72,7 @@ pub struct Office {
     pub(super) events: Events,
     pub(super) tasks: VecDeque<Task>,
     /// How many commands have been handed to `tasks`, and how many are durable.
-    issued: u64,
+    pub(super) issued: u64,
     pub(super) durable: u64,
     /// What the ledgers under way were checked against.
     pub(super) rules: Rules,
@@ -81,24 +94,59 @@ impl Office {
         stored: Stored,
         now: Time,
     ) -> Result<Self, StartError> {
+        let key = short_hash(&identity.public().0);
+        let living = Start::after(stored.header.start, incarnation, key);
+        let mut office = Self::empty(identity, roster, config, (living, incarnation.0), &stored, now)?;
+        office.events.apply(Command::Start { key });
+        office.handle_events(office.id());
+        office.restore(stored);
+        Ok(office)
+    }
+
+    /// One member of an office, whose store has been through [`Command::Start`] for the `living` incarnation. It holds
+    /// no conversation before [`Self::take_hand`]. `seed` must differ for every process.
+    pub fn new_member(
+        identity: &Identity,
+        roster: Roster,
+        config: OfficeConfig,
+        (living, member, seed): (Start, u16, u64),
+        stored: &Stored,
+        now: Time,
+    ) -> Result<Self, StartError> {
+        let office = Self::empty(identity, roster, config, (living, seed), stored, now)?;
+        let mut office = Self { member: Some(member), hand: Hand::default(), ..office };
+        office.announce_post();
+        Ok(office)
+    }
+
+    fn empty(
+        identity: &Identity,
+        roster: Roster,
+        config: OfficeConfig,
+        (living, seed): (Start, u64),
+        stored: &Stored,
+        now: Time,
+    ) -> Result<Self, StartError> {
         // A revoked office still starts, so that it can say so.
         let own = roster.offices().find(|(_, office)| office.key == identity.public());
         let (id, entry) = own.ok_or(StartError::NotEnrolled("an office"))?;
         let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
-        let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(incarnation.0));
-        let (key, rules) = (short_hash(&identity.public().0), roster.rules().clone());
+        let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(seed));
+        let rules = roster.rules().clone();
         let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes } = config;
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
         let sending = memory_bytes / 100 * tuning.office.sending_percent;
         let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
         let mut office = Self {
+            member: None,
+            hand: Hand::all(),
             identity: identity.clone(),
             memory_bytes,
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
-            lineage: Lineage::new(id, &stored, incarnation, (former_keys, key)),
+            lineage: Lineage::new(id, stored, living, former_keys),
             claims: Claims::new(now, stored.header.standing, rng.u64(..)),
-            health: HealthReports::new(identity, id, incarnation.0),
+            health: HealthReports::new(identity, id, seed),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),
             waiting: Waiting::default(),
@@ -121,16 +169,13 @@ impl Office {
             tuning,
             rng,
         };
-        office.events.apply(Command::Start { key });
-        office.handle_events(id);
-        office.restore(stored);
+        if stored.header.standing == Standing::New {
+            office.links.warn(Warning::StoreReplaced);
+        }
         Ok(office)
     }
 
-    fn restore(&mut self, mut stored: Stored) {
-        if stored.header.standing == Standing::New {
-            self.links.warn(Warning::StoreReplaced);
-        }
+    pub(super) fn restore(&mut self, mut stored: Stored) {
         stored.contacts.into_iter().for_each(|(peer, contact)| self.wake(peer, |it, _| it.restore_contact(contact)));
         stored.outbox.into_iter().for_each(|(id, rows)| self.wake(id.peer, |it, _| it.restore_queue(id, rows)));
         stored.cursors.sort_by_key(|(_, cursor)| cursor.rank);
@@ -179,7 +224,7 @@ impl Office {
             Box::new(Conversation::new(
                 self.now,
                 keys,
-                roster.epoch(peer).map(|epoch| epoch.number),
+                (roster.epoch(peer).map(|epoch| epoch.number), self.hand.term_of(peer).unwrap_or_default()),
                 &self.tuning,
                 self.rng.u64(..),
             ))

@@ -2,9 +2,11 @@
 //!
 //! An office has several links here while a copy of it runs, or while a link of its last start is dead and not yet
 //! closed. The relay only lets them speak to each other. Which of them serves is their own word.
+//! An office of several members has a link for each, and each member says which senders it serves.
 
+use crate::deal::{MAX_MEMBERS, shard_of};
 use crate::links::Links;
-use crate::wire::{Frame, MuteTarget};
+use crate::wire::{Frame, MuteTarget, Post};
 use crate::{LinkId, Time};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
@@ -23,6 +25,7 @@ struct OfficeLink {
     id: LinkId,
     incarnation: Option<u64>,
     claim: Claim,
+    post: Option<Post>,
 }
 
 #[derive(Default)]
@@ -31,7 +34,9 @@ struct LinkedOffice {
     links: Vec<OfficeLink>,
     /// The last of `links`, unless it stands by. Kept here, because every forwarded frame asks for it.
     route: Option<LinkId>,
-    /// Asked for on `route`, each with its end.
+    /// That link is a member's, so the sender decides which of its office's links a frame takes.
+    has_members: bool,
+    /// Asked for on a link that serves, each with its end.
     mutes: BTreeMap<MuteTarget, Time>,
 }
 
@@ -42,10 +47,30 @@ impl LinkedOffice {
         self.links.reserve_exact(claimant.iter().len());
         self.links.extend(claimant);
         self.links.sort_by_key(|link| link.claim);
-        let route = self.links.last().filter(|link| link.claim != Claim::StandsBy).map(|link| link.id);
+        let last = self.links.last().filter(|link| link.claim != Claim::StandsBy);
+        let route = last.map(|link| link.id);
+        self.has_members = last.is_some_and(|link| link.post.is_some());
         if std::mem::replace(&mut self.route, route) != route {
             self.mutes.clear();
         }
+    }
+
+    /// The link that is the route, and those of its fellow members.
+    fn serving(&self) -> impl Iterator<Item = &OfficeLink> {
+        let last = self.links.last().filter(|_| self.route.is_some());
+        let serves_with = move |link: &OfficeLink, last: &OfficeLink| {
+            link.id == last.id || link.claim == Claim::Serves && link.incarnation == last.incarnation
+        };
+        self.links.iter().filter(move |link| last.is_some_and(|last| serves_with(link, last)))
+    }
+
+    fn route_from(&self, sender: OfficeId) -> Option<LinkId> {
+        if !self.has_members {
+            return self.route;
+        }
+        let posts = self.serving().filter_map(|link| Some((link.post?, link.id)));
+        let owners = posts.filter(|(post, _)| post.shards >> shard_of(sender) & 1 == 1);
+        owners.max_by_key(|(post, _)| post.deal).map(|(_, link)| link)
     }
 
     fn others(&self, id: LinkId) -> impl Iterator<Item = &OfficeLink> {
@@ -74,16 +99,18 @@ impl Offices {
         if MuteTarget::covering(from, via).any(|target| office.mutes.get(&target).is_some_and(|until| now < *until)) {
             return Err(NoRoute::Muted);
         }
-        office.route.ok_or(NoRoute::NotLinked)
+        office.route_from(from).ok_or(NoRoute::NotLinked)
     }
 
     pub fn on_up(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {
         let office = self.linked.entry(id).or_default();
-        if office.links.len() >= links.tuning().twins.links_an_office {
-            let spare = office.links.iter().map(|link| link.id).filter(|id| Some(*id) != office.route).min();
+        let members = office.links.iter().filter(|link| link.post.is_some()).count().min(MAX_MEMBERS);
+        if office.links.len() >= links.tuning().twins.links_an_office + members {
+            let serves = |id: LinkId| office.serving().any(|link| link.id == id);
+            let spare = office.links.iter().map(|link| link.id).min_by_key(|id| (serves(*id), *id));
             spare.into_iter().for_each(|oldest| links.close(oldest));
         }
-        office.replace(link, Some(OfficeLink { id: link, incarnation: None, claim: Claim::Unspoken }));
+        office.replace(link, Some(OfficeLink { id: link, incarnation: None, claim: Claim::Unspoken, post: None }));
     }
 
     pub fn on_down(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {
@@ -102,19 +129,21 @@ impl Offices {
         now: Time,
         links: &mut Links,
         (id, link): (OfficeId, LinkId),
-        incarnation: u64,
+        (incarnation, post): (u64, Option<Post>),
         serves: bool,
         nonce: Option<u64>,
     ) {
         let Some(office) = self.linked.get_mut(&id) else { return };
         let (incarnation, claim) = (Some(incarnation), if serves { Claim::Serves } else { Claim::StandsBy });
-        office.replace(link, Some(OfficeLink { id: link, incarnation, claim }));
+        office.replace(link, Some(OfficeLink { id: link, incarnation, claim, post }));
 
         let mut wait = Time::ZERO;
         for other in office.others(link) {
             if other.incarnation == incarnation {
-                // An office dials again only when it has given a link up.
-                links.close(other.id.min(link));
+                // An office or a member dials again only when it has given a link up.
+                if other.post.map(|post| post.member) == post.map(|post| post.member) {
+                    links.close(other.id.min(link));
+                }
                 continue;
             }
             if nonce.is_some() {
@@ -135,9 +164,10 @@ impl Offices {
         }
     }
 
-    /// Returns whether it is kept, which it is only from the link that serves.
+    /// Returns whether it is kept, which it is only from a link that serves.
     pub fn mute(&mut self, links: &Links, now: Time, (id, link): (OfficeId, LinkId), mute: (MuteTarget, Time)) -> bool {
-        let Some(office) = self.linked.get_mut(&id).filter(|office| office.route == Some(link)) else { return false };
+        let serves = |office: &&mut LinkedOffice| office.serving().any(|serving| serving.id == link);
+        let Some(office) = self.linked.get_mut(&id).filter(serves) else { return false };
         let ((target, length), tuning) = (mute, &links.tuning().floods);
         office.mutes.retain(|_, until| now < *until);
         office.mutes.insert(target, now + length.min(tuning.longest_mute));

@@ -1,7 +1,9 @@
 //! Takes new messages into the outbox: idempotency keys, limits and numbering.
 
-use super::{Admission, Change, Context, Deadline, Draft, MAX_CHANNELS, Outgoing, Progress, Refusal, Tables};
-use crate::{MessageId, Stream};
+use super::{
+    Admission, Backlog, Change, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing, Progress, Refusal, Tables,
+};
+use crate::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,13 +68,29 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[&Draft]) -> Resu
         {
             return Ok(Some(Refusal::RecipientFull(to)));
         }
-        streams.extend(backlog.streams.iter().filter(|(_, (messages, _))| *messages > 0).map(|(stream, _)| *stream));
+        streams.extend(backlog.streams.keys());
         let channels = |priority| streams.iter().filter(|stream| stream.priority() == priority).count();
         if Priority::ALL.into_iter().any(|priority| channels(priority) > MAX_CHANNELS) {
             return Ok(Some(Refusal::TooManyChannels(to)));
         }
     }
     Ok(tables.lacks_room(all_bytes)?.map(Refusal::NoRoom))
+}
+
+/// The next message's number, and its position in `stream`.
+fn take_numbers(Backlog { numbering, streams, .. }: &mut Backlog, living: Incarnation, stream: Stream) -> (u64, u64) {
+    if numbering.incarnation != Some(living) {
+        *numbering = Numbering { incarnation: Some(living), ..Numbering::default() };
+    }
+    let (seq, positions) = (numbering.next_seq, &mut numbering.next_positions);
+    if positions.len() > MAX_CHANNELS && !positions.contains_key(&stream) {
+        positions.retain(|stream, _| streams.contains_key(stream));
+    }
+    // No position is above its message's number, so a stream that has been forgotten can safely go on from there.
+    let position = positions.get(&stream).copied().unwrap_or(seq);
+    positions.insert(stream, position + 1);
+    numbering.next_seq += 1;
+    (seq, position)
 }
 
 fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft) -> Result<Admission, T::Error> {
@@ -85,13 +103,7 @@ fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft) -> Resu
     let (order, network_time) = (header.accepted, header.network_time(context.now));
 
     let (stream, backlog) = (Stream::of(&draft.content.envelope), tables.backlog(draft.to));
-    if backlog.streams.len() > MAX_CHANNELS && !backlog.streams.contains_key(&stream) {
-        backlog.streams.retain(|_, (messages, _)| *messages > 0);
-    }
-    let (seq, (_, next_position)) = (backlog.next_seq, backlog.streams.entry(stream).or_default());
-    // No position is above its message's number, so a stream that has been forgotten can safely go on from there.
-    let position = next_position.unwrap_or(seq);
-    (backlog.next_seq, *next_position) = (seq + 1, Some(position + 1));
+    let (seq, position) = take_numbers(backlog, context.incarnation, stream);
     let message = Outgoing {
         id: MessageId { from: context.office, to: draft.to, incarnation: context.incarnation, seq },
         order,

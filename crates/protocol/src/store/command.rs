@@ -69,6 +69,21 @@ pub enum Command {
     ForgetCursor(QueueId),
 }
 
+impl Command {
+    /// The peer whose conversation issues it. Among members, only that conversation's owner may.
+    pub fn conversation(&self) -> Option<OfficeId> {
+        match self {
+            Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
+            Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
+            Self::Skip(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
+            Self::SetContact(peer, _) => Some(*peer),
+            Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
+            Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
+            Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Delivered,

@@ -21,8 +21,8 @@ pub use command::{Admission, Change, Command, Context, Draft, Limits, MAX_CHANNE
 pub use load::{Load, Loaded, Message, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use rows::{
-    Backlog, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Outgoing, Progress, Reason,
-    Standing, Start,
+    Backlog, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing, Progress,
+    Reason, Standing, Start,
 };
 pub use stored::{Stored, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

@@ -197,25 +197,35 @@ pub struct Keying {
     pub key: Key,
 }
 
-/// What one recipient has in the outbox. It is not stored: a start works it out from the rows.
+/// What one recipient has in the outbox. A start works it out from the rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
     pub messages: u64,
     pub bytes: u64,
+    pub numbering: Numbering,
+    /// The streams that have unsettled messages, and how many.
+    pub(super) streams: BTreeMap<Stream, u64>,
+}
+
+/// The next numbers for one recipient. Only members store it, since their incarnation outlives a process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Numbering {
+    pub(super) incarnation: Option<Incarnation>,
     pub(super) next_seq: u64,
-    /// Each stream's unsettled messages, and its next position if this incarnation has used it.
-    pub(super) streams: BTreeMap<Stream, (u64, Option<u64>)>,
+    pub(super) next_positions: BTreeMap<Stream, u64>,
 }
 
 impl Backlog {
     pub(super) fn add(&mut self, message: &Outgoing) {
         (self.messages, self.bytes) = (self.messages + 1, self.bytes + u64::from(message.body_len));
-        self.streams.entry(message.stream).or_default().0 += 1;
+        *self.streams.entry(message.stream).or_default() += 1;
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
         (self.messages, self.bytes) = (self.messages - 1, self.bytes - u64::from(message.body_len));
-        self.streams.entry(message.stream).and_modify(|(messages, _)| *messages -= 1);
+        if *self.streams.entry(message.stream).and_modify(|messages| *messages -= 1).or_default() == 0 {
+            self.streams.remove(&message.stream);
+        }
     }
 }
 

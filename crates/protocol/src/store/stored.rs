@@ -47,6 +47,13 @@ impl Stored {
         self.outbox.entry(message.queue()).or_default().add(message);
     }
 
+    /// Keeps the conversations with some peers, and drops the rest.
+    pub(crate) fn retain(&mut self, keeps: impl Fn(OfficeId) -> bool) {
+        self.contacts.retain(|(peer, _)| keeps(*peer));
+        self.cursors.retain(|(queue, _)| keeps(queue.peer));
+        self.outbox.retain(|queue, _| keeps(queue.peer));
+    }
+
     /// For each message in the inbox, in any order.
     pub fn add_incoming(&mut self, message: &Incoming) {
         let inbox = self.inbox.entry(message.queue()).or_default();

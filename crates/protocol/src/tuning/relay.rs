@@ -188,7 +188,7 @@ pub struct TwinTuning {
     pub seniority_lapse: Time,
     /// Questions and proofs taken from one relay. Each costs a signature or its check.
     pub frames: Rate,
-    /// What a relay keeps for one office: those of copies, and dead ones of earlier starts.
+    /// What a relay keeps for one office, besides one for each member: those of copies, and dead ones of earlier starts.
     pub links_an_office: usize,
 }
 

@@ -12,9 +12,26 @@ use std::collections::BTreeSet;
 pub struct Serial {
     #[n(0)]
     pub incarnation: Incarnation,
-    /// Rises with each frame that the incarnation sends to this peer.
+    /// Rises with each frame that the incarnation sends to this peer. Its high half is the term.
     #[n(1)]
     pub count: u64,
+}
+
+impl Serial {
+    /// Where a term's counts begin, and its columns of stock.
+    pub(crate) fn start_of(term: u32) -> u64 {
+        u64::from(term) << 32
+    }
+
+    /// Rises when the conversation moves to another member of the speaker's office.
+    pub(crate) fn term(self) -> u32 {
+        (self.count >> 32) as u32
+    }
+
+    /// The one process that spoke, for as long as it held the conversation.
+    pub(crate) fn speaker(self) -> (Incarnation, u32) {
+        (self.incarnation, self.term())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

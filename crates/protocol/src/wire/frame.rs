@@ -93,6 +93,9 @@ pub enum Frame<'a> {
         /// A question for any twin on this relay.
         #[n(2)]
         nonce: Option<u64>,
+        /// Left out by an office that is one process.
+        #[n(3)]
+        post: Option<Post>,
     },
     /// The answer to a `Hello` that does not serve: no twin serves here, unless it answers in this time.
     #[n(11)]
@@ -108,6 +111,19 @@ pub enum Frame<'a> {
         #[cbor(n(1), with = "postcard_bytes")]
         proof: Option<Box<SignedPresence>>,
     },
+}
+
+/// The part of an office that one of its members serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Post {
+    #[n(0)]
+    pub member: u16,
+    /// Of two members that claim a shard, the one with the later deal has it.
+    #[n(1)]
+    pub deal: u32,
+    /// A bit for each remainder of a sender's id by 64.
+    #[n(2)]
+    pub shards: u64,
 }
 
 /// A relay that holds too many forgets the greatest.

@@ -15,7 +15,7 @@ pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, StockAck, TransferAck,
 };
 pub(crate) use frame::cost_on_link;
-pub use frame::{Frame, FrameError, Malformed, MuteTarget, Refusal, forward_header};
+pub use frame::{Frame, FrameError, Malformed, MuteTarget, Post, Refusal, forward_header};
 pub use health::Health;
 pub use manifest::{Manifest, Spend, TransferId};
 pub use report::LinkReport;

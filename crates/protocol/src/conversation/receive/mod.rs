@@ -254,8 +254,8 @@ impl Receiver {
     }
 
     pub fn on_stock(&mut self, cx: &Context, frame: &StockFrame, key: &TagKey) -> Intake {
-        let is_of_living =
-            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == frame.header.incarnation);
+        let speaker = Serial { incarnation: frame.header.incarnation, count: frame.header.start }.speaker();
+        let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
         if !is_of_living || !self.stock.wants(cx, frame) {
             return if self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) {
                 Intake::Spare

@@ -86,12 +86,12 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(now: Time, pace_ahead: Time, tuning: &OfficeTuning, seed: u64) -> Self {
+    pub fn new(now: Time, pace_ahead: Time, tuning: &OfficeTuning, term: u32, seed: u64) -> Self {
         Self {
             outbox: Outbox::default(),
             transfers: Vec::new(),
             planning: Planning::default(),
-            stock: OwnStock::default(),
+            stock: OwnStock::new(term),
             window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),

@@ -9,7 +9,7 @@ use crate::conversation::context::Context;
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
-use crate::wire::{Bits, Spend, StockAck, StockFrame, StockHeader};
+use crate::wire::{Bits, Serial, Spend, StockAck, StockFrame, StockHeader};
 use splitmesh_flow::{Checked, Lane, Slot, StockPermit};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Envelope, TagKey, Train, payload_len};
@@ -68,6 +68,11 @@ pub(super) struct OwnStock {
 }
 
 impl OwnStock {
+    /// Each term has columns of its own, so that no replayed stock passes for a later owner's.
+    pub fn new(term: u32) -> Self {
+        Self { spent_below: Serial::start_of(term), end: Serial::start_of(term), ..Self::default() }
+    }
+
     pub fn bytes(&self) -> usize {
         self.batches.iter().map(|batch| batch.width * self.rows()).sum()
     }

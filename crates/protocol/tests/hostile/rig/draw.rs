@@ -5,7 +5,7 @@ use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Era;
 use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
 use splitmesh_protocol::wire::{
-    MuteTarget, QueueOffer, Refusal, Spend, StockAck, StockHeader, TransferAck, TransferId,
+    MuteTarget, Post, QueueOffer, Refusal, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
 use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
 use splitmesh_roster::{OfficeId, Update, Versions};
@@ -205,7 +205,16 @@ impl<'a> Draw<'a> {
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),
             11 => Frame::Space { millis: self.number() as u8 },
-            12 => Frame::Hello { incarnation: self.number(), serves: self.any(), nonce: self.maybe(Self::number) },
+            12 => Frame::Hello {
+                incarnation: self.number(),
+                serves: self.any(),
+                nonce: self.maybe(Self::number),
+                post: self.maybe(|draw| Post {
+                    member: draw.number() as u16,
+                    deal: draw.number() as u32,
+                    shards: draw.number(),
+                }),
+            },
             13 => Frame::Vacancy { after_ms: self.any() },
             14 => Frame::Twin { nonce: self.maybe(Self::number), proof: None },
             15 => Frame::Mute { target: MuteTarget::Lane(self.office(), Some(self.slot())), seconds: self.any() },

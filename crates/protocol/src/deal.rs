@@ -1,0 +1,181 @@
+//! Which member of an office holds each of its conversations.
+//!
+//! Peers fall into shards by their ids. Every member works out the same deal from the same log, and a shard's *term*
+//! is the number of the deal in which its owner took it.
+
+use crate::store::Command;
+use serde::{Deserialize, Serialize};
+use splitmesh_planted::{Bug, is_planted};
+use splitmesh_roster::OfficeId;
+
+pub const MAX_MEMBERS: usize = 12;
+const SHARDS: usize = u64::BITS as usize;
+
+pub(crate) fn shard_of(peer: OfficeId) -> usize {
+    peer.0 as usize % SHARDS
+}
+
+/// One process of a member: the member's id, and the view in which it entered.
+pub type Holder = (u16, u32);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deal {
+    number: u32,
+    /// Those whose commands the log takes.
+    serving: Vec<Holder>,
+    /// For each shard, its owner and its term. Empty while nobody serves.
+    owners: Vec<(Holder, u32)>,
+}
+
+impl Deal {
+    /// The shards of those who have left go to the other owners. One who has come gets none until it says that it is fit.
+    pub fn on_view(&mut self, serving: &[Holder]) {
+        self.serving = serving.to_vec();
+        let staying = self.serving.iter().copied().filter(|holder| self.load_of(*holder) > 0).collect();
+        self.deal_to(staying);
+    }
+
+    /// A member is fit while it has the links for a safe plan. The last owner keeps all, fit or not.
+    pub fn on_fitness(&mut self, member: u16, is_fit: bool) {
+        let takes_part = |holder: &Holder| if holder.0 == member { is_fit } else { self.load_of(*holder) > 0 };
+        let holders: Vec<_> = self.serving.iter().copied().filter(takes_part).collect();
+        if !holders.is_empty() {
+            self.deal_to(holders);
+        }
+    }
+
+    fn load_of(&self, holder: Holder) -> usize {
+        self.owners.iter().filter(|(owner, _)| *owner == holder).count()
+    }
+
+    /// Deals evenly, and moves as few shards as it can.
+    fn deal_to(&mut self, mut holders: Vec<Holder>) {
+        self.number += 1;
+        let number = self.number;
+        if holders.is_empty() {
+            holders.extend(self.serving.first());
+        }
+        holders.sort_by_key(|holder| (std::cmp::Reverse(self.load_of(*holder)), *holder));
+        let mut places: Vec<Holder> = holders.into_iter().cycle().take(SHARDS).collect();
+        let mut keep = |shard: usize| {
+            let owner = *self.owners.get(shard)?;
+            places.iter().position(|holder| *holder == owner.0).map(|place| (places.remove(place), owner.1))
+        };
+        let kept: Vec<_> = (0..SHARDS).map(&mut keep).collect();
+        self.owners = kept.into_iter().filter_map(|kept| kept.or_else(|| Some((places.pop()?, number)))).collect();
+    }
+
+    pub fn owner_of(&self, peer: OfficeId) -> Option<u16> {
+        self.owners.get(shard_of(peer)).map(|((member, _), _)| *member)
+    }
+
+    /// The member that does what only one may do, such as claiming an epoch.
+    pub fn keeper(&self) -> Option<u16> {
+        self.owner_of(Hand::KEEPERS_PEER)
+    }
+
+    pub fn hand_of(&self, member: u16) -> Hand {
+        let term = |shard| self.owners.get(shard).filter(|((owner, _), _)| *owner == member).map(|(_, term)| *term);
+        Hand { number: self.number, terms: Box::new(std::array::from_fn(term)) }
+    }
+
+    /// Whether a command that a member's office issued under deal `number` still counts: its shard has not moved since.
+    pub fn admits(&self, member: u16, number: u32, command: &Command) -> bool {
+        let owns = |peer| {
+            self.owners.get(shard_of(peer)).is_some_and(|((owner, _), term)| *owner == member && *term <= number)
+        };
+        command.conversation().is_none_or(owns) || is_planted(Bug::DeposedOwnerCarriesOn)
+    }
+}
+
+/// The shards that one member holds, each with its term.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hand {
+    number: u32,
+    terms: Box<[Option<u32>; SHARDS]>,
+}
+
+impl Default for Hand {
+    fn default() -> Self {
+        Self { number: 0, terms: Box::new([None; SHARDS]) }
+    }
+}
+
+impl Hand {
+    const KEEPERS_PEER: OfficeId = OfficeId(0);
+
+    /// For an office that is one process.
+    pub fn all() -> Self {
+        Self { number: 0, terms: Box::new([Some(0); SHARDS]) }
+    }
+
+    /// Of its deal.
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    pub fn term_of(&self, peer: OfficeId) -> Option<u32> {
+        self.terms[shard_of(peer)]
+    }
+
+    pub fn holds(&self, peer: OfficeId) -> bool {
+        self.term_of(peer).is_some()
+    }
+
+    /// The term in which it has been the [keeper](Deal::keeper), if it is.
+    pub fn keeper_since(&self) -> Option<u32> {
+        self.term_of(Self::KEEPERS_PEER)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.terms.iter().all(Option::is_none)
+    }
+
+    /// A bit for each shard.
+    pub fn shards(&self) -> u64 {
+        self.terms.iter().enumerate().map(|(shard, term)| u64::from(term.is_some()) << shard).sum()
+    }
+
+    /// Whether it holds a shard that `before` did not, or not in the same term.
+    pub fn gains_on(&self, before: &Self) -> bool {
+        self.terms.iter().zip(before.terms.iter()).any(|(now, before)| now.is_some() && now != before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_are_dealt_evenly_and_move_only_from_those_who_leave_or_to_those_who_come() {
+        let (mut rng, mut deal, mut serving) = (fastrand::Rng::with_seed(1), Deal::default(), Vec::<Holder>::new());
+        for view in 1..2000 {
+            let (member, before) = (rng.u16(..MAX_MEMBERS as u16), deal.clone());
+            serving.retain(|(other, _)| *other != member);
+            serving.extend(rng.bool().then_some((member, view)));
+            deal.on_view(&serving);
+            let is_from_leaver = |(old, new): (&(Holder, u32), _)| old == new || old.0.0 == member;
+            assert!(before.owners.iter().zip(&deal.owners).all(is_from_leaver));
+            let before = deal.clone();
+            deal.on_fitness(member, true);
+            let loads: Vec<_> = serving.iter().map(|(member, _)| deal.hand_of(*member).shards().count_ones()).collect();
+            assert_eq!(loads.iter().sum::<u32>(), if serving.is_empty() { 0 } else { 64 });
+            assert!(loads.iter().max().zip(loads.iter().min()).is_none_or(|(most, least)| most - least <= 1));
+            for (old, new) in before.owners.iter().zip(&deal.owners).filter(|(old, new)| old != new) {
+                assert!(new.1 > before.number && new.0.0 == member, "{old:?} to {new:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_command_counts_only_if_its_shard_has_stayed_with_its_issuer() {
+        let mut deal = Deal::default();
+        deal.on_view(&[(0, 1), (1, 1)]);
+        deal.on_fitness(1, true);
+        let peer_of = |member| (0..64).map(OfficeId).find(|peer| deal.owner_of(*peer) == Some(member)).unwrap();
+        let [stays, moves] = [0, 1].map(|member| Command::SetContact(peer_of(member), Default::default()));
+        assert_eq!([&stays, &moves].map(|command| deal.admits(0, 1, command)), [true, false]);
+        deal.on_fitness(1, false);
+        assert_eq!([1, 3].map(|number| deal.admits(0, number, &moves)), [false, true]);
+    }
+}

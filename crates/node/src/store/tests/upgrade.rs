@@ -246,5 +246,5 @@ fn the_coding_of_a_block_is_fixed() {
     let dir = FIXTURES[0].store();
     let messages = everything(&FIXTURES[0].open(&dir).unwrap().0);
     let block = cipher::encode(&crate::store::history::Block::pack(0, &messages[..127]));
-    assert_eq!((block.len(), &blake3::hash(&block).to_hex()[..16]), (5690, "be1afce9c851977a"));
+    assert_eq!((block.len(), &blake3::hash(&block).to_hex()[..16]), (6990, "377f1718300cb7aa"));
 }

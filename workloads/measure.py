@@ -31,7 +31,10 @@ class Run:
         self.traffic = floor.table(workload, "traffic")
         self.due = [float(row["at_ms"]) for row in self.traffic]
         first_read = {row["id"]: float(row["at_ms"]) for row in reversed(floor.table(record, "received"))}
-        self.read = [first_read.get(row["id"], inf) for row in floor.table(record, "sent")]
+        sent = floor.table(record, "sent")
+        self.read = [first_read.get(row["id"], inf) for row in sent]
+        self.accepted = [float(row["accepted_ms"] or inf) for row in sent]
+        self.faults = floor.table(workload, "faults")
         self.waits = [read - due for read, due in zip(self.read, self.due, strict=True)]
         self.floor = floor.floor_waits(workload)
         self.nodes = {row["name"]: row for row in floor.table(record, "nodes")}
@@ -46,8 +49,15 @@ class Run:
             figures[f"{label}{name}_over_floor"] = wait / floor.percentile(list(floors), fraction)
         return figures
 
+    def of_hub(self, row: int) -> bool:
+        return self.offices[0] in (self.traffic[row]["from"], self.traffic[row]["to"])
+
+    def wait(self, rows: Iterable[int], fraction: float) -> float:
+        return floor.percentile([self.waits[row] for row in rows], fraction)
+
     def costs(self) -> Figures:
-        up_bytes = sum(int(self.nodes[office]["up_bytes"]) for office in self.offices)
+        offices = set(self.offices)
+        up_bytes = sum(int(node["up_bytes"]) for name, node in self.nodes.items() if name.partition("#")[0] in offices)
         return {
             "unread": self.read.count(inf),
             "cpu_ms_a_message": 1e3 * sum(float(node["cpu_s"]) for node in self.nodes.values()) / len(self.rows),
@@ -63,8 +73,11 @@ class Bench:
     scratch: Path
     variant: list[str]
     options: list[str]
+    played: list[Path] | None
 
     def play(self, *more: str) -> Run:
+        if self.played:
+            return Run(*self.played)
         with tempfile.TemporaryDirectory(dir=self.scratch, prefix="measure-") as folder:
             workload, record = Path(folder, "workload"), Path(folder, "record")
             kind, *options = self.variant
@@ -145,6 +158,47 @@ def overload(bench: Bench) -> Figures:
     return figures | {"peak_rss_mb": max(twice_mb, five_mb), "worst_over_limit": min(twice, five) / best}
 
 
+def hub_load(bench: Bench) -> Figures:
+    """A backlog that grows shows as a longer median in the last fifth than in the second."""
+    run = bench.play()
+    hub, end = list(filter(run.of_hub, run.rows)), run.due[-1]
+    second, last = (run.wait((row for row in hub if n <= 5 * run.due[row] / end <= n + 1), 0.5) for n in (1, 4))
+    hub_p99, other_p99 = run.wait(hub, 0.99), run.wait((row for row in run.rows if not run.of_hub(row)), 0.99)
+    figures = {"million_an_hour": 3.6 * len(run.rows) / end, "hub_p50_late_over_early": last / second}
+    figures |= {"hub_p99_ms": hub_p99, "other_p99_ms": other_p99, "hub_over_other": hub_p99 / other_p99}
+    return run.costs() | figures
+
+
+def hub_rate(bench: Bench) -> Figures:
+    """Headquarters' messages, both ways, after the first third of the traffic."""
+    run = bench.play()
+    hub, begin, end = list(filter(run.of_hub, run.rows)), run.due[-1] / 3, run.due[-1]
+
+    def rate(times: list[float]) -> float:
+        return 1e3 * sum(begin <= times[row] < end for row in hub) / (end - begin)
+
+    return {"hub_p99_ms": run.wait(hub, 0.99), "offered_a_second": rate(run.due), "read_a_second": rate(run.read)}
+
+
+def member_dies(bench: Bench) -> Figures:
+    """The longest wait beyond the floor, among headquarters' mail that was read before the death, and after it."""
+    run = bench.play()
+    death = next(float(fault["at_ms"]) for fault in run.faults if "#" in fault["target"])
+    hub = [row for row in run.rows if run.of_hub(row) and run.due[row] >= death / 2]
+    before, after = (
+        max(run.waits[row] - run.floor[row] for row in hub if (run.read[row] >= death) == is_after)
+        for is_after in (False, True)
+    )
+    return {"unread": run.read.count(inf), "before_ms": before, "after_ms": after, "added_ms": after - before}
+
+
+def accepting(bench: Bench) -> Figures:
+    run = bench.play()
+    times = [run.accepted[row] - run.due[row] for row in run.rows if run.traffic[row]["from"] == run.offices[0]]
+    return {"accepted_p50_ms": floor.percentile(times, 0.5), "accepted_p99_ms": floor.percentile(times, 0.99)}
+
+
+TENFOLD = "--load 10 --links 10 --members 3"
 LARGE = "--observe 10"
 # What to compute, the arguments of variants.py, and those of `splitmesh-lab run`.
 CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
@@ -166,6 +220,10 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
     "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
+    "hub-load": (hub_load, f"plain {TENFOLD} --seconds 300", "--observe 100"),
+    "hub-rate": (hub_rate, "hub-part --load 25 --links 25 --members 3 --seconds 30", "--observe 100 --drain-s 0"),
+    "member-dies": (member_dies, f"hub-part {TENFOLD} --seconds 60 --kill-member 1", "--observe 100"),
+    "accepting": (accepting, "hub-part --members 3 --seconds 60", LARGE),
     "overload-link": (overload, "fan-in --offices 41 --seconds 24 --mbit-s 100 --rate=150", f"{LARGE} --drain-s 0"),
     "overload-cpu": (
         overload,
@@ -185,14 +243,16 @@ def main() -> None:
     parser.add_argument("--scratch", type=Path, default=Path(tempfile.gettempdir()), help="a folder on a real disk")
     parser.add_argument("--drain-s", type=int, help="how long to wait for the last messages, in place of the case's")
     parser.add_argument("--simulate", action="store_true", help="under virtual time, which measures no CPU or memory")
+    parser.add_argument("--played", type=Path, nargs=2, metavar=("WORKLOAD", "RECORD"), help="use a run already made")
     args, overrides = parser.parse_known_args()
-    if not args.lab.is_file():
+    if not args.played and not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
     compute, variant, options = CASES[args.case]
     if args.drain_s is not None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
-    figures = compute(Bench(args.lab, verb, args.seed, args.scratch, variant.split() + overrides, options.split()))
+    bench = Bench(args.lab, verb, args.seed, args.scratch, variant.split() + overrides, options.split(), args.played)
+    figures = compute(bench)
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")
 

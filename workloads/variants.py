@@ -304,6 +304,8 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--bytes", type=int, default=32_768, help="default: %(default)s")
     parser.add_argument("--rate", type=float, default=556, help="default: %(default)s")
     parser.add_argument("--mbit-s", type=float, default=8, help="default: %(default)s")
+    parser.add_argument("--members", type=int, default=1, help="of headquarters")
+    parser.add_argument("--kill-member", type=int, metavar="N", help="it dies halfway; the first leads at the start")
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")
     args = parser.parse_args()
@@ -311,6 +313,8 @@ def parse_args() -> argparse.Namespace:
         parser.error("--seconds, --load, --rate, --links and --mbit-s must be above 0")
     if min(args.bytes, args.churn) < 0 or args.relays < 12:
         parser.error("--bytes and --churn must be 0 or more, and --relays 12 or more")
+    if not 1 <= (args.kill_member or 1) <= args.members:
+        parser.error("--members must be 1 or more, and --kill-member one of them")
     return args
 
 
@@ -330,15 +334,18 @@ def main() -> None:
     VARIANTS[args.variant](draft)
     if args.no_faults:
         draft.faults = [draft.last_action()]
+    if args.kill_member:
+        draft.faults.append((draft.end_ms // 2, "kill", f"{draft.offices[0].name}#{args.kill_member}", ""))
 
     relays = [(*relay[:3], relay[3] * args.links, *relay[4:]) for relay in draft.relays]
     args.out.mkdir(parents=True, exist_ok=True)
     mission.write(args.out / "regions.csv", "a,b,delay_ms", mission.make_regions())
     write_padded(args.out / "relays.csv", "name,operator,region,mbit_s,claimed_site,claimed_mbit_s", relays, 4)
-    mission.write(
-        args.out / "offices.csv",
-        "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators",
-        [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices],
+    rows: list[Row] = [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices]
+    if args.members > 1:
+        rows[0] += (args.members,)
+    write_padded(
+        args.out / "offices.csv", "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members", rows, 6
     )
     traffic = sorted(draft.traffic, key=lambda row: row[0])
     write_padded(args.out / "traffic.csv", "at_ms,from,to,bytes,channel,priority", traffic, 4)

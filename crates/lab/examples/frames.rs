@@ -72,7 +72,17 @@ fn main() -> Result<()> {
     let Some(delay_ms) = job.options.delay_ms else { return run_node(&job, &name, Ok) };
     let (up_bit_s, down_bit_s) = if name.starts_with("relay") { (1 << 30, 1 << 30) } else { (10_000_000, 80_000_000) };
     let (place, region_delays_us, shaping) = (Place::default(), vec![delay_ms * 1000], delay_ms > 0);
-    let spec = Spec { role: Role::Relay, shaping, observe: 1, seed: 0, place, region_delays_us, up_bit_s, down_bit_s };
+    let spec = Spec {
+        role: Role::Relay,
+        shaping,
+        observe: 1,
+        seed: 0,
+        place,
+        region_delays_us,
+        up_bit_s,
+        down_bit_s,
+        shared_link: None,
+    };
     let panel = Rig::create(dir.join("rig"), &spec)?.panel();
     run_node(&job, &name, |tcp| Shaper::new(tcp, spec, panel))
 }

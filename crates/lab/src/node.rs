@@ -6,7 +6,7 @@ mod skew;
 
 pub use crate::shaper::Place;
 pub use panel::{Counters, Panel};
-pub use rig::{Rig, Role, Spec};
+pub use rig::{Rig, Role, SharedLink, Spec};
 
 use crate::jammer::Jammer;
 use crate::shaper::Shaper;

@@ -5,6 +5,7 @@ mod faults;
 mod fleet;
 mod journal;
 mod layout;
+mod members;
 mod scratch;
 mod setup;
 mod startup;
@@ -16,7 +17,7 @@ use crate::deployment;
 use crate::record::parts::Part;
 use crate::record::{Record, RunFacts};
 use crate::report;
-use crate::workload::Workload;
+use crate::workload::{Node, Process, Workload};
 use anyhow::{Context, Result, bail};
 use client::Clients;
 use faults::Network;
@@ -111,7 +112,7 @@ pub fn run(args: &Args) -> Result<bool> {
     record.observed.sort();
 
     if let Some(start_unix_s) = args.hosts.start_at {
-        let (host, hosts_with_offices) = (args.hosts.host, layout.hosts_with_offices(&workload));
+        let (host, hosts_with_offices) = (args.hosts.host, layout.hosts_with_offices());
         let bytes = Part { start_unix_s, host, hosts_with_offices, record }.write(&args.out)?;
         scratch.will_not_resume();
         println!(
@@ -139,15 +140,15 @@ impl Run<'_> {
     async fn play(&self, shared_clock: Option<Clock>) -> Result<Record> {
         let (workload, began) = (&self.workload, Instant::now());
         let mut network = Network::set_up(self)?;
-        let (apis, folders_s) = (self.apis(&network)?, began.elapsed().as_secs_f64());
-        startup::bring_up(workload, &mut network.fleet, &apis, shared_clock.map(|clock| clock.zero - LEAD)).await?;
+        let ((apis, own_apis), folders_s) = (self.apis()?, began.elapsed().as_secs_f64());
+        startup::bring_up(self, &mut network.fleet, &own_apis, shared_clock.map(|clock| clock.zero - LEAD)).await?;
         let setup_s = began.elapsed().as_secs_f64();
         eprintln!("the network came up in {setup_s:.1} s, of which {folders_s:.1} s went on making its folders");
 
         if let Some(clock) = shared_clock.filter(|_| self.args.hosts.resume) {
             self.journal.note(Event::Resumed(clock.now_ms()))?;
         }
-        let bytes_before = client::bytes_by_purpose(&apis).await;
+        let bytes_before = client::bytes_by_purpose(&own_apis).await;
         if let Some(clock) = shared_clock {
             sleep_until(clock.zero - LEAD).await;
         }
@@ -169,7 +170,7 @@ impl Run<'_> {
             end_ms: clock.now_ms(),
             setup_s,
             lab_cpu_s: usage::of(std::process::id())?.cpu_s - lab_cpu_before,
-            bytes_by_purpose: client::bytes_since(&bytes_before, &client::bytes_by_purpose(&apis).await),
+            bytes_by_purpose: client::bytes_since(&bytes_before, &client::bytes_by_purpose(&own_apis).await),
             unplanned_starts: self.unplanned_starts(),
             ..RunFacts::default()
         };
@@ -184,17 +185,27 @@ impl Run<'_> {
 
     fn unplanned_starts(&self) -> Vec<(String, f64)> {
         let resumed_ms = &self.journal.lock().resumed_ms;
-        let names = self.layout.offices(&self.workload).map(|office| &self.workload.offices[office].name);
-        names.flat_map(|name| resumed_ms.iter().map(|&at_ms| (name.clone(), at_ms))).collect()
+        let offices = self.layout.processes().filter(|process| matches!(process.node, Node::Office(_)));
+        let names = offices.map(|process| self.workload.name_of_process(process));
+        names.flat_map(|name| resumed_ms.iter().map(move |&at_ms| (name.clone(), at_ms))).collect()
     }
 
-    fn apis(&self, network: &Network) -> Result<client::Apis> {
+    fn apis(&self) -> Result<(client::Apis, client::OwnApis)> {
         let hubs = self.workload.hubs();
-        let api = |office: usize| {
-            let (address, token) = (self.layout.api(&self.workload, office), network.fleet.token(office)?);
-            Ok((office, Arc::new(client::Api::new(address, &token, hubs[office])?)))
+        let open = |office: usize, processes: &[Process]| {
+            let addresses = processes.iter().map(|&process| self.layout.api(process)).collect();
+            client::Api::new(addresses, &self.token(office), hubs[office]).map(Arc::new)
         };
-        self.layout.offices(&self.workload).map(api).collect()
+        let (mut apis, mut own_apis) = (client::Apis::new(), client::OwnApis::new());
+        for office in self.layout.clients() {
+            apis.insert(office, open(office, &Vec::from_iter(self.workload.processes_of(Node::Office(office))))?);
+        }
+        for process in self.layout.processes() {
+            let Node::Office(office) = process.node else { continue };
+            let api = if self.workload.is_member(process) { open(office, &[process])? } else { apis[&office].clone() };
+            own_apis.insert(process, api);
+        }
+        Ok((apis, own_apis))
     }
 
     fn description(&self) -> String {

@@ -14,7 +14,7 @@ mod tests;
 
 pub use pipe::wire_bytes;
 
-use crate::node::{Panel, Spec};
+use crate::node::{Panel, Rig, Spec};
 use pipe::Pipe;
 use receive::{Arrival, Peer};
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,11 @@ pub struct Shaper {
 
 impl Shaper {
     pub fn new(tcp: Tcp, spec: Spec, panel: Arc<Panel>) -> anyhow::Result<Self> {
+        let pipe = |direction, bit_s| {
+            let pipe = Pipe::new(spec.shaping.then_some(bit_s));
+            let Some(link) = &spec.shared_link else { return Ok(pipe) };
+            Rig::open(&link.rig).map(|rig| pipe.shared(rig.panel(), direction, link.processes))
+        };
         Ok(Self {
             sockets: Sockets::new(tcp, spec.shaping)?,
             connections: Slab::new(),
@@ -95,9 +100,9 @@ impl Shaper {
             closed_in_silence: Vec::new(),
             socket_events: Vec::new(),
             scratch: Vec::new(),
-            uplink: Pipe::new(spec.shaping.then_some(spec.up_bit_s)),
+            uplink: pipe(0, spec.up_bit_s)?,
             uplink_queue: VecDeque::new(),
-            downlink: Pipe::new(spec.shaping.then_some(spec.down_bit_s)),
+            downlink: pipe(1, spec.down_bit_s)?,
             arrivals: BinaryHeap::new(),
             crossing: VecDeque::new(),
             held: 0,

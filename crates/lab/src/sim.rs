@@ -51,6 +51,7 @@ pub fn uniform_workload(operators: usize, relays: usize, offices: usize) -> Work
         down_mbit_s: 20.0,
         delay_ms: 5.0,
         blocked_operators: Vec::new(),
+        members: 1,
     };
     Workload {
         regions: vec!["near".into()],

@@ -60,6 +60,8 @@ pub struct Office {
     pub down_mbit_s: f64,
     pub delay_ms: f64,
     pub blocked_operators: Vec<usize>,
+    /// 1 is a plain office.
+    pub members: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -143,6 +145,49 @@ pub enum Action {
         office: usize,
         ms: i64,
     },
+    /// To one member of an office, counted from 0, and not to the office.
+    OnMember {
+        office: usize,
+        member: u16,
+        fault: ProcessFault,
+    },
+}
+
+/// What can be done to one process and its disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ProcessFault {
+    Kill,
+    Stop,
+    Start,
+    Pause,
+    Resume,
+    Cut,
+    Heal,
+    Snapshot,
+    Restore,
+    Wipe,
+    Skew { ms: i64 },
+}
+
+impl Action {
+    /// What it does to each process of a target, if it is such an action.
+    pub fn on_processes(self) -> Option<(Target, ProcessFault)> {
+        let whole = |office| Target::Node(Node::Office(office));
+        Some(match self {
+            Self::Kill(target) => (target, ProcessFault::Kill),
+            Self::Stop(target) => (target, ProcessFault::Stop),
+            Self::Start(target) => (target, ProcessFault::Start),
+            Self::Pause(target) => (target, ProcessFault::Pause),
+            Self::Resume(target) => (target, ProcessFault::Resume),
+            Self::Cut(target) => (target, ProcessFault::Cut),
+            Self::Heal(target) => (target, ProcessFault::Heal),
+            Self::Snapshot { office } => (whole(office), ProcessFault::Snapshot),
+            Self::Restore { office } => (whole(office), ProcessFault::Restore),
+            Self::Wipe { office } => (whole(office), ProcessFault::Wipe),
+            Self::Skew { office, ms } => (whole(office), ProcessFault::Skew { ms }),
+            _ => return None,
+        })
+    }
 }
 
 /// One way for a relay to misbehave.
@@ -187,7 +232,40 @@ pub enum Node {
     Office(usize),
 }
 
+/// A relay, a plain office, or one member of an office.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Process {
+    pub node: Node,
+    /// From 0.
+    pub member: u16,
+}
+
+impl From<Node> for Process {
+    fn from(node: Node) -> Self {
+        Self { node, member: 0 }
+    }
+}
+
 impl Workload {
+    pub fn processes_of(&self, node: Node) -> impl Iterator<Item = Process> + use<> {
+        let members = if let Node::Office(office) = node { self.offices[office].members } else { 1 };
+        (0..members).map(move |member| Process { node, member })
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = Process> {
+        self.nodes().flat_map(|node| self.processes_of(node))
+    }
+
+    pub fn is_member(&self, process: Process) -> bool {
+        self.processes_of(process.node).nth(1).is_some()
+    }
+
+    /// `hq`, or `hq#2` for its second member.
+    pub fn name_of_process(&self, process: Process) -> String {
+        let name = self.name_of(process.node);
+        if self.is_member(process) { format!("{name}#{}", process.member + 1) } else { name.to_owned() }
+    }
+
     /// Every relay, also those yet to join, and then every office.
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.relays.len()).map(Node::Relay).chain((0..self.offices.len()).map(Node::Office))
@@ -220,6 +298,15 @@ impl Workload {
                 (0..self.relays.len()).filter(|&r| self.relays[r].operator == operator).map(Node::Relay).collect()
             }
         }
+    }
+
+    /// The processes that an action falls on, and what it does to each. `None` for a relay's own actions.
+    pub fn processes_struck_by(&self, action: Action) -> Option<(Vec<Process>, ProcessFault)> {
+        if let Action::OnMember { office, member, fault } = action {
+            return Some((vec![Process { node: Node::Office(office), member }], fault));
+        }
+        let (target, fault) = action.on_processes()?;
+        Some((self.nodes_of(target).into_iter().flat_map(|node| self.processes_of(node)).collect(), fault))
     }
 
     /// For each office, whether a deployment would set it up as a hub. That follows from links, never from traffic.

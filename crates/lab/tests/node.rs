@@ -42,6 +42,7 @@ impl Setup {
             region_delays_us: vec![1000],
             up_bit_s: 1_000_000,
             down_bit_s: 1_000_000,
+            shared_link: None,
         };
         Self { rig: Rig::create(dir.path().join("rig"), &spec).unwrap(), dir, metrics }
     }

@@ -40,6 +40,8 @@ struct Cells {
     drop_control: AtomicU64,
     picked: [AtomicU32; 2],
     behaviours: AtomicU64,
+    /// Up and down, on the monotonic clock.
+    link_free_at_ns: [AtomicU64; 2],
 }
 
 pub struct Panel(MmapRaw);
@@ -112,6 +114,15 @@ impl Panel {
             stall: behaviours & STALL != 0,
             pick: (behaviours & PICK != 0).then(|| cells.picked.each_ref().map(|cell| OfficeId(cell.load(Relaxed)))),
         }
+    }
+
+    pub(crate) fn link_free_at_ns(&self) -> &[AtomicU64; 2] {
+        &self.cells().link_free_at_ns
+    }
+
+    /// The monotonic clock starts again with its machine.
+    pub(crate) fn free_link(&self) {
+        self.link_free_at_ns().iter().for_each(|free_at_ns| free_at_ns.store(0, Relaxed));
     }
 
     /// Totals over all the node's runs.

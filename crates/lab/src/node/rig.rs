@@ -31,6 +31,15 @@ pub struct Spec {
     pub region_delays_us: Vec<u32>,
     pub up_bit_s: u64,
     pub down_bit_s: u64,
+    pub shared_link: Option<SharedLink>,
+}
+
+/// A link that an office's members use together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SharedLink {
+    /// Its panel says when the link is free.
+    pub rig: PathBuf,
+    pub processes: usize,
 }
 
 /// Dereferences to the node's [`Panel`], and holds no file open.

@@ -3,7 +3,7 @@
 use super::floor;
 use crate::check::{Breach, Excused, Exposure, Marks, Promise, Verdict};
 use crate::record::{NodeUse, Record, RunFacts, State};
-use crate::workload::{Fault, Office, Workload};
+use crate::workload::{Fault, Node, Office, Workload};
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap};
 
@@ -292,8 +292,13 @@ fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
 const RELAY: &str = "relay";
 
 fn use_by_kind(workload: &Workload, nodes: &[NodeUse]) -> BTreeMap<&'static str, KindUse> {
-    let office_kinds = workload.hubs().into_iter().map(|is_hub| if is_hub { "hub" } else { "field office" });
-    let kinds: HashMap<_, _> = workload.offices.iter().map(|office| &office.name).zip(office_kinds).collect();
+    let mut kinds = HashMap::new();
+    for (office, is_hub) in workload.hubs().into_iter().enumerate() {
+        let names = workload.processes_of(Node::Office(office)).map(|process| workload.name_of_process(process));
+        // The simulator lists an office of several members under its own name.
+        let names = names.chain([workload.offices[office].name.clone()]);
+        kinds.extend(names.map(|name| (name, if is_hub { "hub" } else { "field office" })));
+    }
     let mut by_kind: BTreeMap<_, KindUse> = BTreeMap::new();
     for node in nodes {
         let used = by_kind.entry(kinds.get(&node.name).copied().unwrap_or(RELAY)).or_default();
@@ -319,7 +324,7 @@ fn link_words(link: &[u64; 3]) -> String {
 fn marks(workload: &Workload) -> Vec<Mark> {
     let mark = |fault: &Fault| {
         let (action, target, _) = workload.describe(fault.action);
-        Mark { at_ms: fault.at_ms, action, target: target.to_owned() }
+        Mark { at_ms: fault.at_ms, action, target }
     };
     workload.faults.iter().map(mark).collect()
 }

@@ -9,7 +9,7 @@ pub use api::Api;
 
 use super::Clock;
 use super::journal::Journal;
-use crate::workload::Workload;
+use crate::workload::{Process, Workload};
 use anyhow::Result;
 use futures_util::future::join_all;
 use std::collections::BTreeMap;
@@ -31,6 +31,8 @@ const QUIET_MS: f64 = 5_000.0;
 
 /// By office.
 pub type Apis = BTreeMap<usize, Arc<Api>>;
+/// Of each plain office and each member on this host.
+pub type OwnApis = BTreeMap<Process, Arc<Api>>;
 
 /// What all of one office's clients share.
 struct Application {
@@ -48,6 +50,7 @@ pub struct Clients {
     applications: Vec<Arc<Application>>,
     senders: JoinSet<Result<()>>,
     readers: JoinSet<Result<()>>,
+    health_checks: JoinSet<()>,
     ending: watch::Sender<bool>,
 }
 
@@ -59,8 +62,13 @@ impl Clients {
             applications: Vec::new(),
             senders: JoinSet::new(),
             readers: JoinSet::new(),
+            health_checks: JoinSet::new(),
             ending: watch::Sender::new(false),
         };
+        for api in apis.values().filter(|api| api.has_members()) {
+            let api = api.clone();
+            clients.health_checks.spawn(async move { api.check_health().await });
+        }
         for (&office, api) in apis {
             let (workload, api, journal, rows) =
                 (workload.clone(), api.clone(), journal.clone(), std::mem::take(&mut rows[office]));
@@ -128,19 +136,19 @@ async fn until_settled(applications: &[Arc<Application>]) {
     watchers.join_all().await;
 }
 
-/// By office and purpose, for the offices that answer.
-pub async fn bytes_by_purpose(apis: &Apis) -> BTreeMap<usize, BTreeMap<String, u64>> {
-    let ask = async |(&office, api): (&usize, &Arc<Api>)| {
+/// By process and purpose, for those that answer.
+pub async fn bytes_by_purpose(apis: &OwnApis) -> BTreeMap<Process, BTreeMap<String, u64>> {
+    let ask = async |(&process, api): (&Process, &Arc<Api>)| {
         let mut status: serde_json::Value = timeout(LAST_ANSWER, api.json("/v1/status")).await.ok()?.ok()?;
-        Some((office, serde_json::from_value(status.pointer_mut("/counters/sent_bytes")?.take()).ok()?))
+        Some((process, serde_json::from_value(status.pointer_mut("/counters/sent_bytes")?.take()).ok()?))
     };
     join_all(apis.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// An office that has restarted counts from 0 again.
-pub fn bytes_since(
-    before: &BTreeMap<usize, BTreeMap<String, u64>>,
-    after: &BTreeMap<usize, BTreeMap<String, u64>>,
+pub fn bytes_since<K: Ord>(
+    before: &BTreeMap<K, BTreeMap<String, u64>>,
+    after: &BTreeMap<K, BTreeMap<String, u64>>,
 ) -> BTreeMap<String, u64> {
     let mut totals = BTreeMap::new();
     for (office, purposes) in after {

@@ -1,12 +1,12 @@
 //! Plays the workload's actions on this host's nodes.
 
-use super::fleet::{Fleet, Life, Member};
+use super::fleet::{Fleet, Life, NodeProcess};
 use super::journal::Event;
 use super::{Clock, LEAD, Run, scratch};
 use crate::deployment::Deployment;
 use crate::jammer::Jamming;
 use crate::node::Rig;
-use crate::workload::{Action, Fault, Jam, Node, Target};
+use crate::workload::{Action, Fault, Jam, Node, Process, ProcessFault};
 use anyhow::{Context, Result};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -23,22 +23,24 @@ impl<'a> Network<'a> {
     /// Makes the nodes' folders, or finds them, and starts no node.
     pub fn set_up(run: &'a Run<'a>) -> Result<Self> {
         let (workload, layout) = (&*run.workload, run.layout);
-        let deployment = Deployment::found(workload, run.seed, &run.args.deployment, |relay| layout.address(relay))?;
-        let nodes: Vec<_> = workload.nodes().filter(|&node| layout.is_here(workload, node)).collect();
+        let deployment =
+            Deployment::found(workload, run.seed, &run.args.deployment, |relay| layout.relay_address(relay))?;
+        let processes: Vec<_> = layout.processes().collect();
         // Before time 0 no node holds anything, so a host that was stopped that early begins again.
         if run.journal.lock().counters_at_zero.is_none() {
-            scratch::in_parallel(&nodes, |&node| {
-                remove(run.folder(node).path())?;
-                run.create_node(&deployment, node)
+            scratch::in_parallel(&processes, |&process| {
+                remove(run.folder(process).path())?;
+                run.create_node(&deployment, process)
             })?;
             run.scratch.make_durable()?;
         }
-        let member = |node| {
-            let joins_later = matches!(node, Node::Relay(relay) if workload.relays[relay].joins_later);
+        let node = |process: Process| {
+            let joins_later = matches!(process.node, Node::Relay(relay) if workload.relays[relay].joins_later);
             let life = if joins_later { Life::Absent } else { Life::Running };
-            Ok((node, Member::new(workload.name_of(node), run.folder(node), run.rig_dir(node), life)?))
+            let name = workload.name_of_process(process);
+            Ok((process, NodeProcess::new(name, run.folder(process), run.rig_dir(process), life)?))
         };
-        let fleet = Fleet::new(nodes.into_iter().map(member).collect::<Result<_>>()?);
+        let fleet = Fleet::new(processes.into_iter().map(node).collect::<Result<_>>()?);
         let mut network = Self { run, deployment, fleet, recalling: true };
         let played = run.journal.lock().faults_played;
         workload.faults.iter().take(played).try_for_each(|fault| network.apply(fault.action))?;
@@ -63,89 +65,96 @@ impl<'a> Network<'a> {
     }
 
     fn apply(&mut self, action: Action) -> Result<()> {
-        let relay_of = |relay| Target::Node(Node::Relay(relay));
+        let only = |relay| [Process::from(Node::Relay(relay))];
         match action {
-            Action::Jam { relay, jam } => self.switch(relay_of(relay), |rig| rig.set_jamming(rig.jamming().with(jam))),
-            Action::Honest { relay } => self.switch(relay_of(relay), |rig| rig.set_jamming(Jamming::default())),
-            Action::Cut(target) => self.switch(target, |rig| rig.set_cut(true)),
-            Action::Heal(target) => self.switch(target, |rig| rig.set_cut(false)),
-            Action::Skew { office, ms } => self.switch(Target::Node(Node::Office(office)), |rig| rig.set_skew_ms(ms)),
-            Action::Leave { relay } => self.shift(
-                relay_of(relay),
-                &[Life::Running, Life::Paused, Life::Stopped, Life::ShutDown],
-                Life::Absent,
-            )?,
-            Action::Join { relay } => self.join(relay)?,
-            Action::Kill(target) => self.shift(target, &[Life::Running, Life::Paused], Life::Stopped)?,
-            Action::Stop(target) => self.shift(target, &[Life::Running, Life::Paused], Life::ShutDown)?,
-            // Starting a running node brings back one that has crashed.
-            Action::Start(target) => {
-                self.shift(target, &[Life::Stopped, Life::ShutDown, Life::Running], Life::Running)?
+            Action::Jam { relay, jam } => self.switch(&only(relay), |rig| rig.set_jamming(rig.jamming().with(jam))),
+            Action::Honest { relay } => self.switch(&only(relay), |rig| rig.set_jamming(Jamming::default())),
+            Action::Leave { relay } => {
+                self.shift(&only(relay), &[Life::Running, Life::Paused, Life::Stopped, Life::ShutDown], Life::Absent)?
             }
-            Action::Pause(target) => self.shift(target, &[Life::Running], Life::Paused)?,
-            Action::Resume(target) => self.shift(target, &[Life::Paused], Life::Running)?,
-            Action::Snapshot { office } => self.snapshot(Node::Office(office))?,
-            Action::Restore { office } => self.replace_data(Node::Office(office), true)?,
-            Action::Wipe { office } => self.replace_data(Node::Office(office), false)?,
+            Action::Join { relay } => self.join(relay)?,
+            _ => {
+                let (processes, fault) = self.run.workload.processes_struck_by(action).context("it has no target")?;
+                self.strike(&processes, fault)?;
+            }
         }
         Ok(())
     }
 
-    fn switch(&self, target: Target, flip: impl Fn(&Rig)) {
-        let nodes = self.run.workload.nodes_of(target);
-        nodes.iter().filter_map(|node| self.fleet.members.get(node)).for_each(|member| flip(&member.rig));
+    fn strike(&mut self, processes: &[Process], fault: ProcessFault) -> Result<()> {
+        match fault {
+            ProcessFault::Cut => self.switch(processes, |rig| rig.set_cut(true)),
+            ProcessFault::Heal => self.switch(processes, |rig| rig.set_cut(false)),
+            ProcessFault::Skew { ms } => self.switch(processes, |rig| rig.set_skew_ms(ms)),
+            ProcessFault::Kill => self.shift(processes, &[Life::Running, Life::Paused], Life::Stopped)?,
+            ProcessFault::Stop => self.shift(processes, &[Life::Running, Life::Paused], Life::ShutDown)?,
+            // Starting a running node brings back one that has crashed.
+            ProcessFault::Start => {
+                self.shift(processes, &[Life::Stopped, Life::ShutDown, Life::Running], Life::Running)?
+            }
+            ProcessFault::Pause => self.shift(processes, &[Life::Running], Life::Paused)?,
+            ProcessFault::Resume => self.shift(processes, &[Life::Paused], Life::Running)?,
+            ProcessFault::Snapshot => processes.iter().try_for_each(|&process| self.snapshot(process))?,
+            ProcessFault::Restore => self.replace_data(processes, true)?,
+            ProcessFault::Wipe => self.replace_data(processes, false)?,
+        }
+        Ok(())
     }
 
-    /// Takes those of the target's nodes that are in one of the states `from` to the state `to`.
-    fn shift(&mut self, target: Target, from: &[Life], to: Life) -> Result<()> {
-        let mut nodes = self.run.workload.nodes_of(target);
-        nodes.retain(|node| {
-            let member = self.fleet.members.get_mut(node).filter(|member| from.contains(&member.life));
-            member.map(|member| member.life = to).is_some()
+    fn switch(&self, processes: &[Process], flip: impl Fn(&Rig)) {
+        processes.iter().filter_map(|process| self.fleet.nodes.get(process)).for_each(|node| flip(&node.rig));
+    }
+
+    /// Takes those of the processes that are in one of the states `from` to the state `to`.
+    fn shift(&mut self, processes: &[Process], from: &[Life], to: Life) -> Result<()> {
+        let mut shifted = processes.to_vec();
+        shifted.retain(|process| {
+            let node = self.fleet.nodes.get_mut(process).filter(|node| from.contains(&node.life));
+            node.map(|node| node.life = to).is_some()
         });
-        if self.recalling { Ok(()) } else { self.fleet.enact(&nodes) }
+        if self.recalling { Ok(()) } else { self.fleet.enact(&shifted) }
     }
 
     /// Every host enrols every relay, so that all make the same keys and versions.
     fn join(&mut self, relay: usize) -> Result<()> {
-        let (run, node) = (self.run, Node::Relay(relay));
-        let identity = self.deployment.enrol(&run.workload, relay, run.layout.address(relay))?;
-        if self.owns_disk_of(node) {
-            remove(run.folder(node).path())?;
-            run.create_relay(relay, &identity, &self.deployment.network.roster)?;
+        let (run, process) = (self.run, Node::Relay(relay).into());
+        let identity = self.deployment.enrol(&run.workload, relay, run.layout.address(process))?;
+        if self.owns_disk_of(process) {
+            remove(run.folder(process).path())?;
+            run.create_relay(process, &identity, &self.deployment.network.roster)?;
         }
-        self.shift(Target::Node(node), &[Life::Absent], Life::Running)
+        self.shift(&[process], &[Life::Absent], Life::Running)
     }
 
-    fn owns_disk_of(&self, node: Node) -> bool {
-        !self.recalling && self.fleet.members.contains_key(&node)
+    fn owns_disk_of(&self, process: Process) -> bool {
+        !self.recalling && self.fleet.nodes.contains_key(&process)
     }
 
-    fn snapshot_path(&self, office: Node) -> PathBuf {
-        self.run.folder(office).path().with_extension("snapshot")
+    fn snapshot_path(&self, process: Process) -> PathBuf {
+        self.run.folder(process).path().with_extension("snapshot")
     }
 
-    fn snapshot(&mut self, office: Node) -> Result<()> {
-        if !self.owns_disk_of(office) {
+    fn snapshot(&mut self, process: Process) -> Result<()> {
+        if !self.owns_disk_of(process) {
             return Ok(());
         }
-        let before = self.fleet.members[&office].life;
-        self.shift(Target::Node(office), &[Life::Running], Life::Paused)?;
-        remove(&self.snapshot_path(office))?;
-        copy(&self.run.folder(office).data_path(), &self.snapshot_path(office))?;
-        self.shift(Target::Node(office), &[Life::Paused], before)
+        let before = self.fleet.nodes[&process].life;
+        self.shift(&[process], &[Life::Running], Life::Paused)?;
+        remove(&self.snapshot_path(process))?;
+        copy(&self.run.folder(process).data_path(), &self.snapshot_path(process))?;
+        self.shift(&[process], &[Life::Paused], before)
     }
 
-    fn replace_data(&mut self, office: Node, from_snapshot: bool) -> Result<()> {
-        self.shift(Target::Node(office), &[Life::Running, Life::Paused, Life::ShutDown], Life::Stopped)?;
-        if self.owns_disk_of(office) {
-            let data = self.run.folder(office).data_path();
+    fn replace_data(&mut self, processes: &[Process], from_snapshot: bool) -> Result<()> {
+        self.shift(processes, &[Life::Running, Life::Paused, Life::ShutDown], Life::Stopped)?;
+        for &process in processes.iter().filter(|&&process| self.owns_disk_of(process)) {
+            let data = self.run.folder(process).data_path();
             remove(&data)?;
             if from_snapshot {
-                copy(&self.snapshot_path(office), &data)?;
+                copy(&self.snapshot_path(process), &data)?;
             }
         }
-        self.shift(Target::Node(office), &[Life::Stopped], Life::Running)
+        self.shift(processes, &[Life::Stopped], Life::Running)
     }
 }
 

@@ -4,7 +4,7 @@ use super::usage::{self, Usage};
 use crate::node::{Counters, Rig};
 use crate::record::{NodeUse, Record, Sharing};
 use crate::tap::{Entry, Observation};
-use crate::workload::{Node, Workload};
+use crate::workload::{Node, Process, Workload};
 use anyhow::{Context, Result, bail};
 use rustc_hash::FxHashMap;
 use rustix::process::{Pid, Signal, kill_process};
@@ -31,22 +31,23 @@ pub enum Life {
     Paused,
 }
 
-pub struct Member {
+pub struct NodeProcess {
     pub name: String,
     pub folder: Folder,
     pub rig: Rig,
     rig_dir: PathBuf,
     /// What [`Fleet::enact`] makes true.
     pub life: Life,
-    process: Option<Child>,
+    child: Option<Child>,
     /// By its earlier processes, less what it had used at time 0.
     used: Usage,
 }
 
-impl Member {
-    pub fn new(name: &str, folder: Folder, rig_dir: PathBuf, life: Life) -> Result<Self> {
+impl NodeProcess {
+    pub fn new(name: String, folder: Folder, rig_dir: PathBuf, life: Life) -> Result<Self> {
         let rig = Rig::open(&rig_dir)?;
-        Ok(Self { name: name.to_owned(), folder, rig, rig_dir, life, process: None, used: Usage::default() })
+        rig.free_link();
+        Ok(Self { name, folder, rig, rig_dir, life, child: None, used: Usage::default() })
     }
 
     fn spawn(&mut self) -> Result<()> {
@@ -57,20 +58,20 @@ impl Member {
         command.arg("node").arg("--dir").arg(self.folder.path()).arg("--rig").arg(&self.rig_dir);
         command.arg("--parent").arg(std::process::id().to_string());
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
-        self.process = Some(child.with_context(|| format!("cannot start {}", self.name))?);
+        self.child = Some(child.with_context(|| format!("cannot start {}", self.name))?);
         Ok(())
     }
 
     /// A child's id stays its own until it is waited for, so this can reach no other process.
     fn signal(&self, signal: Signal) -> Result<()> {
-        self.process.as_ref().map_or(Ok(()), |child| Ok(kill_process(Pid::from_child(child), signal)?))
+        self.child.as_ref().map_or(Ok(()), |child| Ok(kill_process(Pid::from_child(child), signal)?))
     }
 
     /// Returns only once every thread has stopped, and so has left the disk alone.
     fn pause(&self) -> Result<()> {
         use rustix::process::{WaitId, WaitIdOptions as On, waitid};
         self.signal(Signal::STOP)?;
-        if let Some(child) = &self.process {
+        if let Some(child) = &self.child {
             waitid(WaitId::Pid(Pid::from_child(child)), On::STOPPED | On::EXITED | On::NOWAIT)?;
         }
         Ok(())
@@ -83,37 +84,33 @@ impl Member {
 }
 
 pub struct Fleet {
-    pub members: BTreeMap<Node, Member>,
+    pub nodes: BTreeMap<Process, NodeProcess>,
     crashes: Vec<String>,
 }
 
 impl Fleet {
-    pub fn new(members: BTreeMap<Node, Member>) -> Self {
-        Self { members, crashes: Vec::new() }
-    }
-
-    pub fn token(&self, office: usize) -> Result<String> {
-        self.members[&Node::Office(office)].folder.token()
+    pub fn new(nodes: BTreeMap<Process, NodeProcess>) -> Self {
+        Self { nodes, crashes: Vec::new() }
     }
 
     /// Brings these nodes' processes to their `life`.
-    pub fn enact(&mut self, nodes: &[Node]) -> Result<()> {
+    pub fn enact(&mut self, processes: &[Process]) -> Result<()> {
         let mut dying = Vec::new();
-        for node in nodes {
-            self.notice_crash(*node)?;
-            let Some(member) = self.members.get_mut(node) else { continue };
-            match (member.life, &member.process) {
-                (Life::Running, Some(_)) => member.signal(Signal::CONT)?,
-                (Life::Running, None) => member.spawn()?,
-                (Life::Paused, Some(_)) => member.pause()?,
-                (Life::Paused, None) => member.spawn().and_then(|()| member.pause())?,
+        for process in processes {
+            self.notice_crash(*process)?;
+            let Some(node) = self.nodes.get_mut(process) else { continue };
+            match (node.life, &node.child) {
+                (Life::Running, Some(_)) => node.signal(Signal::CONT)?,
+                (Life::Running, None) => node.spawn()?,
+                (Life::Paused, Some(_)) => node.pause()?,
+                (Life::Paused, None) => node.spawn().and_then(|()| node.pause())?,
                 (Life::Absent | Life::Stopped | Life::ShutDown, Some(child)) => {
                     let last = usage::of(child.id())?;
-                    member.used.cpu_s += last.cpu_s;
-                    member.used.peak_rss_mb = member.used.peak_rss_mb.max(last.peak_rss_mb);
-                    member.signal(if member.life == Life::ShutDown { Signal::TERM } else { Signal::KILL })?;
-                    member.signal(Signal::CONT)?;
-                    dying.extend(member.process.take());
+                    node.used.cpu_s += last.cpu_s;
+                    node.used.peak_rss_mb = node.used.peak_rss_mb.max(last.peak_rss_mb);
+                    node.signal(if node.life == Life::ShutDown { Signal::TERM } else { Signal::KILL })?;
+                    node.signal(Signal::CONT)?;
+                    dying.extend(node.child.take());
                 }
                 (Life::Absent | Life::Stopped | Life::ShutDown, None) => {}
             }
@@ -121,23 +118,19 @@ impl Fleet {
         dying.iter_mut().try_for_each(|child| child.wait().map(drop)).context("cannot wait for a node")
     }
 
-    fn notice_crash(&mut self, node: Node) -> Result<()> {
-        let Some(member) = self.members.get_mut(&node) else { return Ok(()) };
-        if let Some(status) = member.process.as_mut().map(Child::try_wait).transpose()?.flatten() {
-            member.process = None;
-            eprintln!(
-                "warning: {} ended by itself ({status}): {}",
-                member.name,
-                member.log_tail(LOG_BYTES_IN_AN_ERROR)
-            );
-            self.crashes.push(member.name.clone());
+    fn notice_crash(&mut self, process: Process) -> Result<()> {
+        let Some(node) = self.nodes.get_mut(&process) else { return Ok(()) };
+        if let Some(status) = node.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            node.child = None;
+            eprintln!("warning: {} ended by itself ({status}): {}", node.name, node.log_tail(LOG_BYTES_IN_AN_ERROR));
+            self.crashes.push(node.name.clone());
         }
         Ok(())
     }
 
     pub fn require_no_crash(&mut self) -> Result<()> {
-        for node in self.members.keys().copied().collect::<Vec<_>>() {
-            self.notice_crash(node)?;
+        for process in self.nodes.keys().copied().collect::<Vec<_>>() {
+            self.notice_crash(process)?;
             if let Some(name) = self.crashes.first() {
                 bail!("{name} did not start");
             }
@@ -146,41 +139,41 @@ impl Fleet {
     }
 
     pub fn count_from_now(&mut self) {
-        for member in self.members.values_mut() {
-            let so_far = member.process.as_ref().and_then(|child| usage::of(child.id()).ok());
-            member.used.cpu_s = -so_far.unwrap_or_default().cpu_s;
+        for node in self.nodes.values_mut() {
+            let so_far = node.child.as_ref().and_then(|child| usage::of(child.id()).ok());
+            node.used.cpu_s = -so_far.unwrap_or_default().cpu_s;
         }
     }
 
-    /// Each member's bytes up, bytes down and frames jammed.
+    /// Each process's bytes up, bytes down and frames jammed.
     pub fn counters(&self) -> Vec<[u64; 3]> {
         let listed = |Counters { up_bytes, down_bytes, jammed }| [up_bytes, down_bytes, jammed];
-        self.members.values().map(|member| listed(member.rig.counters())).collect()
+        self.nodes.values().map(|node| listed(node.rig.counters())).collect()
     }
 
     /// Freezes all before it kills any, or the last would spend their time on redialling the first.
     pub fn stop_all(&mut self) -> Result<()> {
-        for member in self.members.values_mut() {
-            member.signal(Signal::STOP)?;
-            member.life = Life::Stopped;
+        for node in self.nodes.values_mut() {
+            node.signal(Signal::STOP)?;
+            node.life = Life::Stopped;
         }
-        self.enact(&self.members.keys().copied().collect::<Vec<_>>())
+        self.enact(&self.nodes.keys().copied().collect::<Vec<_>>())
     }
 
     /// Adds what the stopped nodes used and saw.
     pub fn gather(&self, counters_at_zero: &[[u64; 3]], record: &mut Record) -> Result<()> {
-        for ((member, now), zero) in self.members.values().zip(self.counters()).zip(counters_at_zero) {
+        for ((node, now), zero) in self.nodes.values().zip(self.counters()).zip(counters_at_zero) {
             let [up_bytes, down_bytes, jammed] = std::array::from_fn(|i| now[i].saturating_sub(zero[i]));
             let [cpu_s, peak_rss_mb] =
-                [member.used.cpu_s, member.used.peak_rss_mb].map(|x| (x.max(0.0) * 100.0).round() / 100.0);
-            record.nodes.push(NodeUse { name: member.name.clone(), cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed });
+                [node.used.cpu_s, node.used.peak_rss_mb].map(|x| (x.max(0.0) * 100.0).round() / 100.0);
+            record.nodes.push(NodeUse { name: node.name.clone(), cpu_s, peak_rss_mb, up_bytes, down_bytes, jammed });
         }
         record.run.crashes.clone_from(&self.crashes);
 
         let (observed, mut known) = (&mut record.observed, FxHashMap::default());
-        for (_, member) in self.members.iter().filter(|(node, _)| matches!(node, Node::Relay(_))) {
-            let relay = observed.relay(&member.name)?;
-            for entry in member.rig.tapped().with_context(|| format!("cannot read the tap of {}", member.name))? {
+        for (_, node) in self.nodes.iter().filter(|(process, _)| matches!(process.node, Node::Relay(_))) {
+            let relay = observed.relay(&node.name)?;
+            for entry in node.rig.tapped().with_context(|| format!("cannot read the tap of {}", node.name))? {
                 match entry {
                     Entry::Share(seen @ Observation { id, sharing, n, z, k, .. }) => {
                         let name = || observed.sharing(&Sharing::new(id, sharing, [n, z, k]));
@@ -199,8 +192,8 @@ impl Fleet {
     pub fn keep_logs(&self, path: &Path, workload: &Workload) -> Result<()> {
         let mut file = BufWriter::new(File::create(path)?);
         let bytes_each = LOG_BYTES_KEPT / workload.nodes().count().max(1);
-        for member in self.members.values() {
-            member.log_tail(bytes_each).lines().try_for_each(|line| writeln!(file, "{:?} {line}", member.name))?;
+        for node in self.nodes.values() {
+            node.log_tail(bytes_each).lines().try_for_each(|line| writeln!(file, "{:?} {line}", node.name))?;
         }
         Ok(file.flush()?)
     }

@@ -53,8 +53,10 @@ impl Journal {
             notes.recall(path).with_context(|| format!("cannot use {}", path.display()))?;
         }
         let hosts = &args.hosts;
-        let run =
-            format!("{:?}", (seed, hosts.start_at, &hosts.hosts, hosts.relay_hosts, hosts.base_port, args.observe));
+        let run = format!(
+            "{:?}",
+            (seed, hosts.start_at, &hosts.hosts, hosts.relay_hosts, hosts.member_hosts, hosts.base_port, args.observe)
+        );
         let run = blake3::hash(run.as_bytes()).to_string();
         let is_the_same_run = notes.began.as_ref() == Some(&run);
         ensure!(is_the_same_run || !hosts.resume, "--resume needs the same options as the run that it takes up");

@@ -2,36 +2,48 @@
 
 use super::Run;
 use crate::deployment::Deployment;
-use crate::node::{Place, Rig, Role, Spec};
-use crate::workload::Node;
+use crate::node::{Place, Rig, Role, SharedLink, Spec};
+use crate::workload::{Node, Process};
 use anyhow::Result;
+use splitmesh_durable::Access;
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
 use splitmesh_roster::{Identity, Roster};
+use std::fs;
 use std::path::PathBuf;
 
 impl Run<'_> {
     /// Folders are named by place, so that a workload's names never become paths.
-    pub(super) fn folder(&self, node: Node) -> Folder {
-        Folder::at(self.scratch.nodes.join(self.workload.place_of(node).to_string()))
+    pub(super) fn folder(&self, process: Process) -> Folder {
+        Folder::at(self.scratch.nodes.join(self.layout.place(process).to_string()))
     }
 
-    pub(super) fn rig_dir(&self, node: Node) -> PathBuf {
-        self.scratch.rigs.join(self.workload.place_of(node).to_string())
+    pub(super) fn rig_dir(&self, process: Process) -> PathBuf {
+        self.scratch.rigs.join(self.layout.place(process).to_string())
     }
 
-    pub(super) fn create_node(&self, deployment: &Deployment, node: Node) -> Result<()> {
-        Rig::create(self.rig_dir(node), &self.spec(node))?;
+    /// It follows from the seed, since an office's members and clients may be on different hosts.
+    pub(super) fn token(&self, office: usize) -> String {
+        hex::encode(blake3::derive_key(
+            "splitmesh lab token",
+            &[self.seed, office as u64].map(u64::to_le_bytes).concat(),
+        ))
+    }
+
+    pub(super) fn create_node(&self, deployment: &Deployment, process: Process) -> Result<()> {
+        Rig::create(self.rig_dir(process), &self.spec(process))?;
         let network = &deployment.network;
-        match node {
+        match process.node {
             Node::Relay(relay) if self.workload.relays[relay].joins_later => Ok(()),
-            Node::Relay(relay) => self.create_relay(relay, &network.relays[relay], &network.roster),
+            Node::Relay(relay) => self.create_relay(process, &network.relays[relay], &network.roster),
             Node::Office(office) => {
-                let setup = deployment.offices[office];
+                let (setup, (_, part)) = (deployment.offices[office], self.link_of(process));
                 // Without shaping the link is the machine's own, and its rate is unknown.
-                let rate = |kbit_s: Option<u32>| kbit_s.filter(|_| !self.args.no_shaping);
+                let rate = |kbit_s: Option<u32>| {
+                    kbit_s.filter(|_| !self.args.no_shaping).map(|kbit_s| (f64::from(kbit_s) * part).ceil() as u32)
+                };
                 let settings = OfficeSettings {
-                    api: self.layout.api(&self.workload, office),
+                    api: self.layout.api_listen(process),
                     links: setup.links,
                     uplink_kbit_s: rate(setup.uplink_kbit_s),
                     downlink_kbit_s: rate(setup.downlink_kbit_s),
@@ -39,20 +51,34 @@ impl Run<'_> {
                     threads: setup.threads,
                     ..OfficeSettings::default()
                 };
-                self.folder(node).create_office(&network.offices[office], &network.roster, &settings).map(drop)
+                let folder = self.folder(process);
+                folder.create_office(&network.offices[office], &network.roster, &settings)?;
+                if process.member > 0 {
+                    fs::remove_dir_all(folder.data_path())?;
+                }
+                Ok(splitmesh_durable::replace(&folder.token_path(), Access::Private, self.token(office).as_bytes())?)
             }
         }
     }
 
-    pub(super) fn create_relay(&self, relay: usize, identity: &Identity, roster: &Roster) -> Result<()> {
+    pub(super) fn create_relay(&self, relay: Process, identity: &Identity, roster: &Roster) -> Result<()> {
         let settings = RelaySettings { listen: self.layout.listen(relay), second_listen: None, metrics: None };
-        self.folder(Node::Relay(relay)).create_relay(identity, roster, &settings)
+        self.folder(relay).create_relay(identity, roster, &settings)
     }
 
-    fn spec(&self, node: Node) -> Spec {
+    /// The members on one host share one link, which has their part of the office's rates.
+    fn link_of(&self, process: Process) -> (Option<SharedLink>, f64) {
+        let all = || self.workload.processes_of(process.node);
+        let here: Vec<_> = all().filter(|&member| self.layout.is_here(member)).collect();
+        let shared = (here.len() > 1).then(|| SharedLink { rig: self.rig_dir(here[0]), processes: here.len() });
+        (shared, here.len() as f64 / all().count() as f64)
+    }
+
+    fn spec(&self, process: Process) -> Spec {
+        let (shared_link, part) = self.link_of(process);
         let micros = |ms: f64| (ms * 1e3).round() as u32;
         let machine = self.layout.me as u32;
-        let (role, place, [up, down]) = match node {
+        let (role, place, [up, down]) = match process.node {
             Node::Relay(relay) => {
                 let relay = &self.workload.relays[relay];
                 let (region, operator) = (relay.region as u16, Some(relay.operator as u16));
@@ -75,11 +101,12 @@ impl Run<'_> {
             role,
             shaping: !self.args.no_shaping,
             observe: self.args.observe.into(),
-            seed: self.workload.place_of(node) as u64,
+            seed: self.layout.place(process) as u64,
             region_delays_us: self.workload.delays_ms[usize::from(place.region)].iter().copied().map(micros).collect(),
             place,
-            up_bit_s: (up * 1e6).round() as u64,
-            down_bit_s: (down * 1e6).round() as u64,
+            up_bit_s: (up * part * 1e6).round() as u64,
+            down_bit_s: (down * part * 1e6).round() as u64,
+            shared_link,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! One direction of a node's access link, which all its connections share.
 
+use crate::node::Panel;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,16 +20,38 @@ pub fn wire_bytes(len: usize) -> u64 {
 pub struct Pipe {
     /// `None` takes no time at all.
     bit_s: Option<u64>,
-    free_at_ns: Arc<AtomicU64>,
+    free_at_ns: Arc<FreeAt>,
+    processes: usize,
+}
+
+enum FreeAt {
+    Own(AtomicU64),
+    Shared { panel: Arc<Panel>, direction: usize },
+}
+
+impl Deref for FreeAt {
+    type Target = AtomicU64;
+
+    fn deref(&self) -> &AtomicU64 {
+        match self {
+            Self::Own(ns) => ns,
+            Self::Shared { panel, direction } => &panel.link_free_at_ns()[*direction],
+        }
+    }
 }
 
 impl Pipe {
     pub fn new(bit_s: Option<u64>) -> Self {
-        Self { bit_s, free_at_ns: Arc::default() }
+        Self { bit_s, free_at_ns: Arc::new(FreeAt::Own(AtomicU64::new(0))), processes: 1 }
+    }
+
+    /// The same pipe for every process that names this panel and direction.
+    pub fn shared(self, panel: Arc<Panel>, direction: usize, processes: usize) -> Self {
+        Self { free_at_ns: Arc::new(FreeAt::Shared { panel, direction }), processes, ..self }
     }
 
     pub fn sharers(&self) -> usize {
-        Arc::strong_count(&self.free_at_ns)
+        Arc::strong_count(&self.free_at_ns) * self.processes
     }
 
     pub fn free_at(&self) -> Duration {
@@ -69,5 +93,15 @@ mod tests {
         assert_eq!([0, 0, 10].map(|at| pipe.carry(ms(at), 1448)), [ms(1), ms(2), ms(11)]);
         assert_eq!(pipe.clone().carry(ms(10), 1448), ms(12));
         assert_eq!(pipe.free_at(), ms(12));
+    }
+
+    #[test]
+    fn members_queue_on_one_link_in_each_direction() {
+        let dir = tempfile::tempdir().unwrap();
+        let carry = |direction| {
+            let panel = Arc::new(Panel::open(&dir.path().join("panel")).unwrap());
+            Pipe::new(Some(12_000_000)).shared(panel, direction, 2).carry(Duration::ZERO, 1448).as_millis()
+        };
+        assert_eq!([0, 0, 1].map(carry), [1, 2, 1]);
     }
 }

@@ -13,7 +13,17 @@ fn ms(millis: u64) -> Duration {
 
 fn spec(delay_ms: u32, up_bit_s: u64, down_bit_s: u64) -> Spec {
     let (place, region_delays_us) = (Place::default(), vec![delay_ms * 1000]);
-    Spec { role: Role::Relay, shaping: true, observe: 1, seed: 0, place, region_delays_us, up_bit_s, down_bit_s }
+    Spec {
+        role: Role::Relay,
+        shaping: true,
+        observe: 1,
+        seed: 0,
+        place,
+        region_delays_us,
+        up_bit_s,
+        down_bit_s,
+        shared_link: None,
+    }
 }
 
 /// A node that writes what it is given and reads all that comes.

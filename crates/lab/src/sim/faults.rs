@@ -45,6 +45,8 @@ impl Sim {
             }
             Action::Wipe { office } => self.roll_back(office, Disk::replacement()),
             Action::Skew { office, ms } => self.skew_clock(Node::Office(office), ms),
+            // An office is played as one process here, and one member's fault is not the office's.
+            Action::OnMember { .. } => {}
         }
         Ok(())
     }

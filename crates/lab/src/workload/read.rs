@@ -1,6 +1,9 @@
 //! Reads a workload's folder, and refuses whatever could not be played as written.
 
-use super::{Action, Claims, Fault, Jam, Message, Node, Office, Operator, Priority, Relay, Target, Workload};
+use super::{
+    Action, Claims, Fault, Jam, Message, Node, Office, Operator, Priority, Process, ProcessFault, Relay, Target,
+    Workload,
+};
 use crate::table::{self, amount, parse, word};
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -11,12 +14,14 @@ pub(super) const RELAYS: [&str; 4] = ["name", "operator", "region", "mbit_s"];
 pub(super) const CLAIMS: [&str; 2] = ["claimed_site", "claimed_mbit_s"];
 pub(super) const OWNERS: [&str; 2] = ["operator", "owner"];
 pub(super) const OFFICES: [&str; 6] = ["name", "region", "up_mbit_s", "down_mbit_s", "delay_ms", "blocked_operators"];
+pub(super) const MEMBERS: [&str; 1] = ["members"];
 pub(super) const TRAFFIC: [&str; 4] = ["at_ms", "from", "to", "bytes"];
 pub(super) const STREAM: [&str; 2] = ["channel", "priority"];
 pub(super) const FAULTS: [&str; 4] = ["at_ms", "action", "target", "arg"];
 
 /// Eight times what an office accepts: room to try a refusal, and none to exhaust the lab's memory.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
+const MAX_MEMBERS: u16 = 12;
 /// Ten years.
 const MAX_TIME_MS: f64 = 3.2e11;
 
@@ -25,7 +30,7 @@ impl Workload {
         let mut reader = Reader::default();
         reader.read_regions(&dir.join("regions.csv"))?;
         table::read_with(&dir.join("relays.csv"), RELAYS, CLAIMS, |row, claims| reader.add_first_relay(row, claims))?;
-        table::read(&dir.join("offices.csv"), OFFICES, |row| reader.add_office(row))?;
+        table::read_with(&dir.join("offices.csv"), OFFICES, MEMBERS, |row, members| reader.add_office(row, members))?;
         table::read_with(&dir.join("traffic.csv"), TRAFFIC, STREAM, |row, stream| reader.add_message(row, stream))?;
         table::read(&dir.join("faults.csv"), FAULTS, |row| reader.add_fault(row))?;
         if dir.join("owners.csv").exists() {
@@ -42,7 +47,7 @@ struct Reader {
     channels: HashMap<String, usize>,
     slots: HashMap<usize, Slots>,
     left: HashSet<usize>,
-    snapshots: HashSet<usize>,
+    snapshots: HashSet<Process>,
 }
 
 #[derive(Default)]
@@ -122,7 +127,9 @@ impl Reader {
         Ok(())
     }
 
-    fn add_office(&mut self, [name, region, up, down, delay, blocked]: [&str; 6]) -> Result<()> {
+    fn add_office(&mut self, [name, region, up, down, delay, blocked]: [&str; 6], [members]: [&str; 1]) -> Result<()> {
+        let members = if members.is_empty() { 1 } else { parse("members", members)? };
+        ensure!((1..=MAX_MEMBERS).contains(&members), "members is {members}, and must be from 1 to {MAX_MEMBERS}");
         let office = Office {
             name: self.name(name, Target::Node(Node::Office(self.workload.offices.len())))?,
             region: self.region(region)?,
@@ -130,6 +137,7 @@ impl Reader {
             down_mbit_s: rate("down_mbit_s", down)?,
             delay_ms: time("delay_ms", delay)?,
             blocked_operators: blocked.split_whitespace().map(|name| self.operator(name)).collect::<Result<_>>()?,
+            members,
         };
         self.workload.offices.push(office);
         Ok(())
@@ -157,9 +165,36 @@ impl Reader {
         let at_ms = time_after(at_ms, self.workload.faults.last().map_or(0.0, |fault| fault.at_ms))?;
         let takes_arg =
             matches!(action, "drop" | "alter" | "hold" | "drop-control" | "pick" | "kill" | "join" | "skew");
-        let parsed = self.action(action, target, arg)?;
+        let parsed = match target.rsplit_once('#').filter(|_| action != "join" && !self.names.contains_key(target)) {
+            Some((office, number)) => self.action_on_member(action, office, number, arg)?,
+            None => self.action(action, target, arg)?,
+        };
+        self.check_disks(parsed).with_context(|| format!("cannot {action} {target}"))?;
         ensure!(takes_arg || arg.is_empty(), "`{action}` takes no arg");
         self.workload.faults.push(Fault { at_ms, action: parsed });
+        Ok(())
+    }
+
+    fn action_on_member(&mut self, action: &str, name: &str, number: &str, arg: &str) -> Result<Action> {
+        let (office, number) = (self.office(name)?, parse::<u16>("a member's number", number)?);
+        let members = self.workload.offices[office].members;
+        ensure!((1..=members).contains(&number), "{name} has no member {number}: they count from 1 to {members}");
+        let on_office = self.action(action, name, arg)?;
+        let (_, fault) = on_office.on_processes().with_context(|| format!("a member cannot `{action}`"))?;
+        Ok(if members == 1 { on_office } else { Action::OnMember { office, member: number - 1, fault } })
+    }
+
+    fn check_disks(&mut self, action: Action) -> Result<()> {
+        match self.workload.processes_struck_by(action) {
+            Some((processes, ProcessFault::Snapshot)) => self.snapshots.extend(processes),
+            Some((processes, ProcessFault::Restore)) => {
+                ensure!(processes.iter().all(|process| self.snapshots.contains(process)), "it has no earlier snapshot");
+            }
+            Some((processes, ProcessFault::Wipe)) => {
+                ensure!(processes.len() == 1, "empty members never found a group, so wipe one at a time");
+            }
+            _ => {}
+        }
         Ok(())
     }
 
@@ -190,16 +225,8 @@ impl Reader {
             "resume" => Action::Resume(self.target(target)?),
             "cut" => Action::Cut(self.target(target)?),
             "heal" => Action::Heal(self.target(target)?),
-            "snapshot" => {
-                let office = self.office(target)?;
-                self.snapshots.insert(office);
-                Action::Snapshot { office }
-            }
-            "restore" => {
-                let office = self.office(target)?;
-                ensure!(self.snapshots.contains(&office), "{target} has no earlier snapshot to restore");
-                Action::Restore { office }
-            }
+            "snapshot" => Action::Snapshot { office: self.office(target)? },
+            "restore" => Action::Restore { office: self.office(target)? },
             "wipe" => Action::Wipe { office: self.office(target)? },
             "skew" => Action::Skew { office: self.office(target)?, ms: parse("the skew", arg)? },
             _ => bail!("there is no action {action:?}"),

@@ -1,7 +1,7 @@
 //! Writes a workload in the form that it is read in.
 
-use super::read::{CLAIMS, FAULTS, OFFICES, OWNERS, REGIONS, RELAYS, STREAM, TRAFFIC};
-use super::{Action, Jam, Node, Target, Workload};
+use super::read::{CLAIMS, FAULTS, MEMBERS, OFFICES, OWNERS, REGIONS, RELAYS, STREAM, TRAFFIC};
+use super::{Action, Jam, Node, Process, ProcessFault, Target, Workload};
 use crate::table;
 use anyhow::Result;
 use std::path::Path;
@@ -30,9 +30,9 @@ impl Workload {
         let offices = self.offices.iter().map(|o| {
             let blocked: Vec<_> = o.blocked_operators.iter().map(|&blocked| operator(blocked)).collect();
             let link = [o.up_mbit_s, o.down_mbit_s, o.delay_ms].map(|number| number.to_string());
-            (&o.name, &regions[o.region], link, blocked.join(" "))
+            (&o.name, &regions[o.region], link, blocked.join(" "), o.members)
         });
-        table::write(&dir.join("offices.csv"), &OFFICES, offices)?;
+        table::write(&dir.join("offices.csv"), &[&OFFICES[..], &MEMBERS].concat(), offices)?;
 
         let traffic = self
             .traffic
@@ -45,46 +45,59 @@ impl Workload {
     }
 
     /// An action's `action`, `target` and `arg` columns.
-    pub fn describe(&self, action: Action) -> (&'static str, &str, String) {
-        let relay = |relay| Target::Node(Node::Relay(relay));
-        let office = |office| Target::Node(Node::Office(office));
+    pub fn describe(&self, action: Action) -> (&'static str, String, String) {
+        let relay = |relay: usize| self.relays[relay].name.clone();
         let none = String::new();
-        let (word, target, arg) = match action {
-            Action::Jam { relay: r, jam } => match jam {
-                Jam::Drop { fraction } => ("drop", relay(r), fraction.to_string()),
-                Jam::Alter { fraction } => ("alter", relay(r), fraction.to_string()),
-                Jam::Hold { ms } => ("hold", relay(r), ms.to_string()),
-                Jam::Replay => ("replay", relay(r), none),
-                Jam::Forge => ("forge", relay(r), none),
-                Jam::Misroute => ("misroute", relay(r), none),
-                Jam::EarlyPong => ("early-pong", relay(r), none),
-                Jam::DropControl { fraction } => ("drop-control", relay(r), fraction.to_string()),
-                Jam::Stall => ("stall", relay(r), none),
-                Jam::Pick { offices } => ("pick", relay(r), offices.map(|o| self.offices[o].name.as_str()).join(" ")),
-            },
-            Action::Honest { relay: r } => ("honest", relay(r), none),
-            Action::Leave { relay: r } => ("leave", relay(r), none),
+        let ((word, arg), target) = match action {
+            Action::Jam { relay: r, jam } => (self.describe_jam(jam), relay(r)),
+            Action::Honest { relay: r } => (("honest", none), relay(r)),
+            Action::Leave { relay: r } => (("leave", none), relay(r)),
             Action::Join { relay: r } => {
                 let new = &self.relays[r];
                 let (operator, region) = (&self.operators[new.operator].name, &self.regions[new.region]);
-                ("join", relay(r), format!("{operator} {region} {}", new.mbit_s))
+                (("join", format!("{operator} {region} {}", new.mbit_s)), relay(r))
             }
-            Action::Kill(target) => ("kill", target, none),
-            Action::Stop(target) => ("kill", target, "clean".to_owned()),
-            Action::Start(target) => ("start", target, none),
-            Action::Pause(target) => ("pause", target, none),
-            Action::Resume(target) => ("resume", target, none),
-            Action::Cut(target) => ("cut", target, none),
-            Action::Heal(target) => ("heal", target, none),
-            Action::Snapshot { office: o } => ("snapshot", office(o), none),
-            Action::Restore { office: o } => ("restore", office(o), none),
-            Action::Wipe { office: o } => ("wipe", office(o), none),
-            Action::Skew { office: o, ms } => ("skew", office(o), ms.to_string()),
+            Action::OnMember { office, member, fault } => {
+                (describe_fault(fault), self.name_of_process(Process { node: Node::Office(office), member }))
+            }
+            _ => match action.on_processes().expect("every other action is done to processes") {
+                (Target::Node(node), fault) => (describe_fault(fault), self.name_of(node).to_owned()),
+                (Target::Operator(operator), fault) => (describe_fault(fault), self.operators[operator].name.clone()),
+            },
         };
-        let name = match target {
-            Target::Node(node) => self.name_of(node),
-            Target::Operator(operator) => &self.operators[operator].name,
-        };
-        (word, name, arg)
+        (word, target, arg)
+    }
+
+    fn describe_jam(&self, jam: Jam) -> (&'static str, String) {
+        let none = String::new();
+        match jam {
+            Jam::Drop { fraction } => ("drop", fraction.to_string()),
+            Jam::Alter { fraction } => ("alter", fraction.to_string()),
+            Jam::Hold { ms } => ("hold", ms.to_string()),
+            Jam::Replay => ("replay", none),
+            Jam::Forge => ("forge", none),
+            Jam::Misroute => ("misroute", none),
+            Jam::EarlyPong => ("early-pong", none),
+            Jam::DropControl { fraction } => ("drop-control", fraction.to_string()),
+            Jam::Stall => ("stall", none),
+            Jam::Pick { offices } => ("pick", offices.map(|o| self.offices[o].name.as_str()).join(" ")),
+        }
+    }
+}
+
+fn describe_fault(fault: ProcessFault) -> (&'static str, String) {
+    let none = String::new();
+    match fault {
+        ProcessFault::Kill => ("kill", none),
+        ProcessFault::Stop => ("kill", "clean".to_owned()),
+        ProcessFault::Start => ("start", none),
+        ProcessFault::Pause => ("pause", none),
+        ProcessFault::Resume => ("resume", none),
+        ProcessFault::Cut => ("cut", none),
+        ProcessFault::Heal => ("heal", none),
+        ProcessFault::Snapshot => ("snapshot", none),
+        ProcessFault::Restore => ("restore", none),
+        ProcessFault::Wipe => ("wipe", none),
+        ProcessFault::Skew { ms } => ("skew", ms.to_string()),
     }
 }

@@ -10,6 +10,7 @@ use futures_util::TryStreamExt;
 use http_body_util::BodyExt;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, StatusCode};
+use rustc_hash::FxHashSet;
 use sha2::Digest;
 use splitmesh_node::api::{Ids, InboxEntry};
 use std::sync::Arc;
@@ -25,13 +26,18 @@ struct Reader {
     app: Arc<Application>,
     /// Of the last message that has been dealt with.
     cursor: Option<String>,
+    /// Read and perhaps not collected when this host stopped, which an office with members on other hosts outlives.
+    in_hand: FxHashSet<String>,
     to_collect: mpsc::UnboundedSender<String>,
 }
 
 /// Once `ending` is set, it reads what is already in the inbox and returns.
 pub async fn read(app: Arc<Application>, ending: watch::Receiver<bool>) -> Result<()> {
     let (to_collect, ids) = mpsc::unbounded_channel();
-    let mut reader = Reader { app: app.clone(), cursor: None, to_collect };
+    let unconfirmed =
+        || app.journal.lock().collected.iter().filter(|(_, at)| at.is_none()).map(|(id, _)| id.clone()).collect();
+    let in_hand = app.api.has_members().then(unconfirmed).unwrap_or_default();
+    let mut reader = Reader { app: app.clone(), cursor: None, in_hand, to_collect };
     tokio::select! {
         outcome = reader.follow(ending) => outcome,
         outcome = collect(&app, ids) => outcome,
@@ -63,17 +69,21 @@ impl Reader {
     async fn take_page(&mut self, wait_s: u32) -> Result<Option<()>> {
         let after = self.cursor.as_ref().map_or_else(String::new, |cursor| format!("&after={}", escape(cursor)));
         let (path, asked_at) = (format!("/v1/inbox/bodies?limit={PAGE}&wait_s={wait_s}{after}"), Instant::now());
-        let Ok(body) = self.app.api.open(&path).await else { return Ok(None) };
-        let mut page = StreamReader::new(body.into_data_stream().map_err(std::io::Error::other));
-        for count in 1.. {
-            match next_message(&mut page).await {
-                Ok(Some((entry, sha256))) => self.take(entry, sha256, asked_at)?,
-                Ok(None) => break,
-                Err(_) => return Ok(None),
+        let app = self.app.clone();
+        // The outer error is the office's, and the inner one the lab's own.
+        let read = app.api.stream(&path, |body| async {
+            let mut page = StreamReader::new(body.into_data_stream().map_err(std::io::Error::other));
+            let mut count = 0;
+            while let Some((entry, sha256)) = next_message(&mut page).await? {
+                if let Err(error) = self.take(entry, sha256, asked_at) {
+                    return Ok(Err(error));
+                }
+                count += 1;
+                self.app.journal.lock().saw_unread(count);
             }
-            self.app.journal.lock().saw_unread(count);
-        }
-        Ok(Some(()))
+            Ok(Ok(()))
+        });
+        read.await.ok().transpose()
     }
 
     fn take(&mut self, entry: InboxEntry, sha256: Sha256, asked_at: Instant) -> Result<()> {
@@ -81,7 +91,7 @@ impl Reader {
         // It was read, and is listed again only because its office stopped before collecting it.
         let collected = app.journal.lock().collected.get(&id).copied();
         let was_read = redelivered && collected.is_some_and(|confirmed| confirmed.is_none_or(|at| at >= asked_at));
-        if !was_read {
+        if !self.in_hand.remove(&id) && !was_read {
             let (office, at_ms) = (app.workload.offices[app.office].name.clone(), app.clock.now_ms());
             app.journal.note(Event::Read(Received { office, from, id: id.clone(), sha256, at_ms, redelivered }))?;
         }

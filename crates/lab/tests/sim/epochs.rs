@@ -33,16 +33,19 @@ fn is_superseded(sim: &Sim, row: usize) -> bool {
 #[test]
 fn a_replaced_disk_claims_its_epoch_at_once_though_an_operator_is_down() {
     let mut sim = network(2);
-    introduce(&mut sim);
+    let first = introduce(&mut sim);
     act(
         &mut sim,
         [Action::Kill(office(RECIPIENT)), Action::Kill(Target::Operator(0)), Action::Wipe { office: SENDER }],
     );
-    sim.send(SENDER, RECIPIENT, 2_000);
+    let second = sim.send(SENDER, RECIPIENT, 2_000);
     sim.run_for(seconds(1));
+    assert_eq!(sim.progress(second), Some(Progress::Pending));
     reboot(&mut sim);
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
-    assert_all_delivered(&mut sim, minutes(1));
+    assert!(sim.settle(minutes(1)));
+    assert_eq!((rows_read(&sim), sim.progress(second)), (vec![first, second], Some(Progress::Collected)));
+    assert_no_breach(&mut sim);
 }
 
 #[test]
@@ -111,7 +114,7 @@ fn mail_accepted_on_a_new_or_restored_disk_outlives_a_restart_before_its_recipie
         reboot(&mut sim);
         let last = resume(&mut sim);
         assert_eq!(rows_read(&sim), [first, waiting, last]);
-        assert!(sim.breaches().is_empty());
+        assert_no_breach_of_small_policy(&mut sim);
     }
 }
 
@@ -208,7 +211,8 @@ fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
 fn mail_that_was_overtaken_for_want_of_proof_is_not_sent_to_a_recipient_that_forgets_that() {
     let mut sim = network(2);
     let overtaken = accept_without_proof(&mut sim);
-    hide_fate_of(&mut sim, overtaken);
+    let later = hide_fate_of(&mut sim, overtaken);
+    assert!(rows_read(&sim).contains(&later));
     act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
     restart(&mut sim, SENDER);
     sim.set_filter(None);

@@ -24,7 +24,7 @@ fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
     assert_eq!(rows_read(&sim), kept);
     assert!(kept.iter().all(|&row| sim.progress(row) == Some(Progress::Collected)));
     assert!(cancelled.iter().all(|&row| matches!(sim.progress(row), Some(Progress::Failed { .. }))));
-    assert!(sim.breaches().is_empty());
+    assert_no_breach_of_small_policy(&mut sim);
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn mail_from_more_incarnations_than_an_offer_holds_is_delivered_though_none_is_c
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert!(sim.settle(minutes(30)));
     assert_eq!(rows_read(&sim), rows);
-    assert!(sim.breaches().is_empty());
+    assert_no_breach_of_small_policy(&mut sim);
 }
 
 #[test]

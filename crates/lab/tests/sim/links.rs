@@ -161,5 +161,5 @@ fn an_office_offline_for_7_days_gets_its_mail_in_order_and_costs_next_to_nothing
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
     assert!(sim.settle(minutes(1)));
     assert_eq!(rows_read(&sim), rows);
-    assert!(sim.breaches().is_empty());
+    assert_no_breach_of_small_policy(&mut sim);
 }

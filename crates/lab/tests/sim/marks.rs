@@ -70,3 +70,18 @@ fn a_crash_of_the_sender_marks_nothing() {
         assert_eq!(marked_rows(&sim), [0; 0]);
     }
 }
+
+#[test]
+fn mail_that_a_cut_off_sender_held_through_a_crash_is_not_marked() {
+    let mut sim = network(2);
+    sim.send(RECIPIENT, SENDER, 10);
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    sim.run_for(minutes(5));
+    sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(1));
+    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    assert_all_delivered(&mut sim, minutes(2));
+    assert_eq!(marked_rows(&sim), [0; 0]);
+}

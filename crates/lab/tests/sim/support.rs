@@ -1,5 +1,5 @@
 use splitmesh_flow::Policy;
-use splitmesh_lab::check::check;
+use splitmesh_lab::check::{Promise, check};
 use splitmesh_lab::sim::{Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target, Workload};
 use splitmesh_protocol::store::Progress;
@@ -102,6 +102,15 @@ pub fn assert_read_within(sim: &mut Sim, row: usize, limit: Duration) {
 pub fn assert_no_breach(sim: &mut Sim) {
     let mut breaches = sim.breaches().to_vec();
     breaches.extend(check(sim.workload(), &sim.record()).breaches);
+    assert!(breaches.is_empty(), "{breaches:#?}");
+}
+
+/// The same on a [`small_network`]. The lab's check judges plans by the real policy, so it is held to the other promises.
+#[track_caller]
+pub fn assert_no_breach_of_small_policy(sim: &mut Sim) {
+    let mut breaches = check(sim.workload(), &sim.record()).breaches;
+    breaches.retain(|breach| ![Promise::Secrecy, Promise::NeverWeaker].contains(&breach.promise));
+    breaches.extend_from_slice(sim.breaches());
     assert!(breaches.is_empty(), "{breaches:#?}");
 }
 

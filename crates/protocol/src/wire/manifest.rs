@@ -146,4 +146,19 @@ mod tests {
             assert_eq!(Manifest::decode(&sent.encode()), Ok(sent));
         }
     }
+
+    #[test]
+    fn impossible_sizes_and_numbers_are_refused() {
+        let Shape { codec, n, z, k, share_len } = Shape::new(60, 40, 1, 8 << 20).unwrap();
+        let decodes = |first_seq, first_share_len, n, k| {
+            let (incarnation, (more, sharing, spends), mut bytes) = (Incarnation(1), Default::default(), Vec::new());
+            append(
+                &Fields { incarnation, first_seq, first_share_len, codec, n, z, k, more, sharing, spends },
+                &mut bytes,
+            );
+            Manifest::decode(&bytes).is_ok()
+        };
+        assert!(decodes(u64::MAX - 2, share_len, n, k));
+        assert!(!decodes(u64::MAX, share_len, n, k) && !decodes(0, u32::MAX, n, k) && !decodes(0, share_len, 0, 0));
+    }
 }

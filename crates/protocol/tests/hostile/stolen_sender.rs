@@ -70,11 +70,10 @@ fn queues_with_uncollected_mail_are_limited_too_and_go_on_once_it_is_collected()
         world.run_for(Time::from_secs(1));
     };
     (0..5_000).for_each(|incarnation| start_afresh_and_send(&mut world, incarnation));
-    let held = world.victim.inbox.len();
-    assert_eq!(held, 1024);
-    world.victim.apply(world.now, &Command::Collect(world.victim.inbox.iter().map(|(id, _)| *id).collect()));
-    start_afresh_and_send(&mut world, 5_000);
-    assert!(world.victim.inbox.len() > held);
+    assert_eq!(world.victim.inbox.len(), 1024);
+    world.victim.apply(world.now, &Command::Collect(vec![world.victim.inbox[0].0]));
+    world.run_for(Time::from_secs(5));
+    assert_eq!(world.victim.inbox.len(), 1025);
 }
 
 #[test]

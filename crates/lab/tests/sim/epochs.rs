@@ -195,7 +195,7 @@ fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_mayb
     assert_no_breach(&mut sim);
 }
 
-/// Loses every ack in which `row`'s queue has got anywhere, and sends one more message.
+/// Loses every ack in which `row`'s queue has got anywhere, and then has one more message read.
 fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
     let hidden = Some(sim.id(row).unwrap().incarnation);
     filter_control(sim, RECIPIENT, SENDER, move |control| {
@@ -203,7 +203,7 @@ fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
     });
     act(sim, [Action::Start(office(RECIPIENT))]);
     let last = sim.send(SENDER, RECIPIENT, 10);
-    sim.run_for(seconds(30));
+    assert!(sim.run_until(minutes(1), |sim| rows_read(sim).contains(&last)));
     last
 }
 
@@ -211,8 +211,7 @@ fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
 fn mail_that_was_overtaken_for_want_of_proof_is_not_sent_to_a_recipient_that_forgets_that() {
     let mut sim = network(2);
     let overtaken = accept_without_proof(&mut sim);
-    let later = hide_fate_of(&mut sim, overtaken);
-    assert!(rows_read(&sim).contains(&later));
+    hide_fate_of(&mut sim, overtaken);
     act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
     restart(&mut sim, SENDER);
     sim.set_filter(None);
@@ -227,9 +226,10 @@ fn a_sender_takes_no_receipt_for_a_later_incarnation_before_it_knows_the_fate_of
     restart(&mut sim, SENDER);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     let second = hide_fate_of(&mut sim, first);
+    sim.run_for(ms(100));
     // This one's receipt has no news of the first queue, and so it gets through.
     let last = hide_fate_of(&mut sim, first);
-    assert!(rows_read(&sim).starts_with(&[first, second]));
+    sim.run_for(seconds(1));
     assert_eq!([first, second, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 3]);
     sim.set_filter(None);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);

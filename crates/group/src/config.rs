@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 
 /// Never reused within a group.
 pub type MemberId = u16;
@@ -33,7 +35,15 @@ pub struct Config {
     pub tls: Tls,
     /// Encrypts the log and the spool.
     pub disk_key: [u8; 32],
+    /// Lets a lab stand between the member and each of its sockets.
+    pub wrap: Option<Wrap>,
 }
+
+pub type Wrap = Arc<dyn Fn(TcpStream) -> Box<dyn Socket> + Send + Sync>;
+
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 /// Whether the other end of a finished handshake has proved the office's own key.
 pub type PeerCheck = Arc<dyn Fn(&rustls::CommonState) -> bool + Send + Sync>;

@@ -7,7 +7,7 @@ mod group;
 mod replica;
 mod status;
 
-pub use config::{Config, MemberId, PeerCheck, Seat, Tls};
+pub use config::{Config, MemberId, PeerCheck, Seat, Socket, Tls, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
 pub use group::{Group, found};
 pub use replica::{Delivery, Replica, View};

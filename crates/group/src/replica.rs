@@ -2,6 +2,7 @@
 
 use crate::MemberId;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 use std::time::Duration;
 
@@ -24,13 +25,14 @@ pub enum Delivery {
 }
 
 /// The members whose proposals are delivered.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// Rises, except in a view that only tells this process that it has stopped serving.
     pub number: u32,
     /// Random. It changes when confirmed entries may have been lost.
     pub incarnation: u64,
-    pub serving: Vec<MemberId>,
+    /// Each member, with the number of the view in which it entered.
+    pub serving: Vec<(MemberId, u32)>,
     /// Whether this very process is among `serving`, and not an earlier one of this member.
     pub is_own: bool,
 }

@@ -4,9 +4,12 @@ use crate::{MemberId, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Status {
     pub member: MemberId,
+    /// Of the program that the member runs.
+    pub version: String,
     pub phase: Phase,
     pub leader: Option<MemberId>,
     pub view: View,

@@ -1,52 +1,143 @@
 //! The handle on a running member.
 
-use crate::{Config, Error, MemberId, NotServing, ProposeError, Replica, Result, Status};
+use crate::config::{Config, MemberId};
+use crate::error::{Error, NotServing, ProposeError, Result};
+use crate::member::{self, Parts, Process};
+use crate::net::peers::Lane;
+use crate::net::wire::{Reply, Request};
+use crate::replica::{Boxing, Replica};
+use crate::status::Status;
+use crate::system::{Folder, Sockets, ThisMachine};
+use crate::tuning::Tuning;
 use bytes::Bytes;
+use parking_lot::Mutex;
+use std::net::TcpListener;
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// Enough to encrypt for a 10 Gbit/s link.
+const MOST_THREADS: usize = 4;
 
 /// Makes `config.dir` a group of one around an existing replica. The group's running time starts at `now`.
-pub fn found(_config: &Config, _now: Duration) -> Result<()> {
-    Err(Error::Refused("not built yet".into()))
+pub fn found(config: &Config, now: Duration) -> Result<()> {
+    let disk = Arc::new(Folder::open(&config.dir)?);
+    let founding = member::found(&config.seat, &config.disk_key, disk, Arc::new(ThisMachine), now);
+    // On a thread of its own, since the caller may be on a runtime.
+    let run = || Builder::new_current_thread().build()?.block_on(founding);
+    Ok(thread::scope(|scope| scope.spawn(run).join()).expect("founding does not panic")?)
 }
 
+/// Dropping the last clone ends the member at once, as a crash would.
 #[derive(Clone)]
-pub struct Group(watch::Receiver<Status>);
+pub struct Group(Arc<Running>);
+
+struct Running {
+    process: Arc<Process>,
+    runtime: Handle,
+    /// Sending asks the thread for a planned stop.
+    thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+}
 
 impl Group {
-    pub fn start(_config: Config, _replica: Arc<impl Replica>) -> Result<Self> {
-        Err(Error::Refused("not built yet".into()))
+    /// Returns once the member has read its disk and is listening. The replica is called on the group's own threads.
+    pub fn start(config: Config, replica: Arc<impl Replica>) -> Result<Self> {
+        let Config { seat, dir, tls, disk_key, wrap } = config;
+        let disk = Arc::new(Folder::open(&dir)?);
+        let address = seat.listen.map_or(seat.address.clone(), |listen| listen.to_string());
+        let listener =
+            TcpListener::bind(&address).and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
+        let listener = listener.map_err(|error| Error::Listen(address, error))?;
+        let tuning = Arc::new(Tuning::default());
+        let sockets = Sockets { tls, wrap, tuning: tuning.clone() };
+        let (replica, machine, network) = (Arc::new(Boxing(replica)), Arc::new(ThisMachine), Arc::new(sockets.clone()));
+        let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk };
+
+        let threads = thread::available_parallelism().map_or(1, usize::from).clamp(2, MOST_THREADS);
+        let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("group").enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let ((launched, launch), (stop, stopping)) = (std::sync::mpsc::channel(), oneshot::channel());
+        let life = async move {
+            let (accepted, connections) = mpsc::unbounded_channel();
+            let process = async {
+                tokio::spawn(sockets.accept(listener.try_into()?, accepted));
+                member::launch(parts, connections).await
+            };
+            let process = process.await;
+            let own = process.as_ref().ok().cloned();
+            _ = launched.send(process);
+            if let (Some(process), Ok(())) = (own, stopping.await) {
+                member::leave(&process).await;
+            }
+        };
+        let thread = thread::Builder::new().name("group".into()).spawn(move || runtime.block_on(life))?;
+        let process = launch.recv().expect("launching does not panic")?;
+        Ok(Self(Arc::new(Running { process, runtime: handle, thread: Mutex::new(Some((stop, thread))) })))
     }
 
-    /// Takes its place in the order at the call, whether or not the future is ever polled.
+    /// Takes its place in this process's order at the call, whether or not the future is ever polled.
+    ///
+    /// The future gives `Ok` once the local replica has applied it. A chained proposal waits for room, and fails only
+    /// if this process leaves the view, which fails all its later ones too.
     pub fn propose(
         &self,
-        _ticket: u64,
-        _body: Bytes,
-        _parcel: Bytes,
-        _is_chained: bool,
+        ticket: u64,
+        body: Bytes,
+        parcel: Bytes,
+        is_chained: bool,
     ) -> impl Future<Output = Result<(), ProposeError>> + Send + use<> {
-        async { Err(ProposeError::NotServing) }
+        self.0.process.outbox.propose(ticket, body, parcel, is_chained)
     }
 
+    /// `Ok` once the local replica holds all that was confirmed before the call, if this process is serving.
     pub async fn barrier(&self) -> Result<(), NotServing> {
-        Err(NotServing)
+        self.0.process.barrier().await
     }
 
-    pub async fn ask(&self, member: MemberId, _question: Bytes) -> Result<Bytes> {
-        Err(Error::Unreachable(member))
+    /// Waits for the other replica's answer for as long as its member answers pulses.
+    pub async fn ask(&self, member: MemberId, question: Bytes) -> Result<Bytes> {
+        let process = &self.0.process;
+        if member == process.me {
+            return Ok(process.replica.answer(member, question).await);
+        }
+        let call = {
+            let _context = self.0.runtime.enter();
+            process.peers.call(member, Lane::Ask, &Request::Ask, question)
+        };
+        if let Some((Reply::Done, answer)) = call.await { Ok(answer) } else { Err(Error::Unreachable(member)) }
     }
 
     /// This member's estimate of the group's running time. It never goes back.
     pub fn now(&self) -> Duration {
-        Duration::ZERO
+        self.0.process.now()
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {
-        self.0.clone()
+        self.0.process.status.subscribe()
     }
 
     /// Blocks until the member has left the view, handed over any leadership, and stopped.
-    pub fn stop(self) {}
+    pub fn stop(self) {
+        self.0.end(true);
+    }
+}
+
+impl Running {
+    fn end(&self, is_planned: bool) {
+        let Some((stop, thread)) = self.thread.lock().take() else { return };
+        _ = Some(stop).filter(|_| is_planned).map(|stop| stop.send(()));
+        // The group's own threads cannot wait for themselves.
+        if Handle::try_current().ok().is_none_or(|current| current.id() != self.runtime.id()) {
+            _ = thread.join();
+        }
+        self.process.outbox.end(ProposeError::Unknown);
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.end(false);
+    }
 }

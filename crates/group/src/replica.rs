@@ -1,9 +1,11 @@
 //! The state that the log drives, and what it is given.
 
-use crate::MemberId;
+use crate::config::MemberId;
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The same, in the same order, on every member. `now` is the group's running time, which never goes back.
@@ -57,4 +59,47 @@ pub trait Replica: Send + Sync + 'static {
 
     /// Answers [`Group::ask`](crate::Group::ask), even before this member serves.
     fn answer(&self, from: MemberId, question: Bytes) -> impl Future<Output = Bytes> + Send;
+}
+
+/// A [`Replica`] behind a pointer.
+pub(crate) trait AnyReplica: Send + Sync {
+    fn checkpoint(&self) -> Option<Vec<u8>>;
+    fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) -> BoxFuture<'_, ()>;
+    fn is_whole(&self) -> bool;
+    fn has_room(&self, bytes: usize) -> bool;
+    fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
+    fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
+    fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes>;
+}
+
+pub(crate) struct Boxing<R>(pub Arc<R>);
+
+impl<R: Replica> AnyReplica for Boxing<R> {
+    fn checkpoint(&self) -> Option<Vec<u8>> {
+        self.0.checkpoint()
+    }
+
+    fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) -> BoxFuture<'_, ()> {
+        Box::pin(self.0.apply(batch, checkpoint))
+    }
+
+    fn is_whole(&self) -> bool {
+        self.0.is_whole()
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        self.0.has_room(bytes)
+    }
+
+    fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
+        self.0.write_snapshot(out)
+    }
+
+    fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
+        self.0.install(snapshot)
+    }
+
+    fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes> {
+        Box::pin(self.0.answer(from, question))
+    }
 }

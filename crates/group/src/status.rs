@@ -1,6 +1,7 @@
 //! What a member knows of its group.
 
-use crate::{MemberId, View};
+use crate::config::MemberId;
+use crate::replica::View;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

@@ -20,6 +20,12 @@ pub enum Bug {
     StockSpentTwice,
     /// A message spends stock whose lanes its ledger does not list.
     StockOffLedger,
+    /// A member that has restarted votes on the strength of its own disk.
+    VoteFromOldDisk,
+    /// A proposal is logged when only its proposer holds the parcel.
+    ConfirmOnOneCopy,
+    /// Proposals of a member that has left the view are delivered.
+    DeposedMemberCarriesOn,
     /// A member's commands still count after their conversation has gone to another.
     DeposedOwnerCarriesOn,
 }

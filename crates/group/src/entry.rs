@@ -1,0 +1,189 @@
+//! What the log holds, and how its entries and leaders are named.
+
+use crate::config::MemberId;
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A stretch of history in which nothing confirmed was lost. It leads the term, so Raft itself spreads a new one,
+/// and the first entry of a leader that may lack confirmed entries already bears it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Era {
+    /// Above every earlier one that was heard of, and at least the Unix time, to outrank those that were forgotten.
+    #[n(0)]
+    pub rank: u64,
+    #[n(1)]
+    pub incarnation: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Term {
+    #[n(0)]
+    pub era: Era,
+    #[n(1)]
+    pub count: u64,
+}
+
+/// A leader, or a candidate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Ballot {
+    #[n(0)]
+    pub term: Term,
+    #[n(1)]
+    pub member: MemberId,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Vote {
+    #[n(0)]
+    pub ballot: Ballot,
+    #[n(1)]
+    pub has_won: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct LogId {
+    #[n(0)]
+    pub leader: Ballot,
+    #[n(1)]
+    pub index: u64,
+}
+
+/// The index after `id`.
+pub fn next_index(id: Option<LogId>) -> u64 {
+    id.map_or(0, |id| id.index + 1)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Membership {
+    /// The entry that holds it.
+    #[n(0)]
+    pub id: Option<LogId>,
+    /// One set, or the old and the new during a change.
+    #[n(1)]
+    pub voters: Vec<BTreeSet<MemberId>>,
+    /// Of voters and learners.
+    #[n(2)]
+    pub addresses: BTreeMap<MemberId, String>,
+}
+
+impl Membership {
+    pub fn is_voter(&self, member: MemberId) -> bool {
+        self.voters.iter().any(|set| set.contains(&member))
+    }
+
+    /// Whether those that pass `test` are a majority of every set of voters.
+    pub fn is_quorum(&self, test: impl Fn(MemberId) -> bool) -> bool {
+        !self.voters.is_empty() && self.voters.iter().all(|set| is_majority(set, &test))
+    }
+}
+
+pub fn is_majority(voters: &BTreeSet<MemberId>, test: impl Fn(MemberId) -> bool) -> bool {
+    voters.iter().filter(|&&member| test(member)).count() * 2 > voters.len()
+}
+
+/// One stay of one process in the view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct Session {
+    #[n(0)]
+    pub era: Era,
+    /// The number of the view in which it entered.
+    #[n(1)]
+    pub view: u32,
+    #[n(2)]
+    pub member: MemberId,
+}
+
+/// Names a proposal, and its parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+pub struct ProposalId {
+    #[n(0)]
+    pub session: Session,
+    #[n(1)]
+    pub sequence: u64,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Entry {
+    #[n(0)]
+    pub id: LogId,
+    #[n(1)]
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Payload {
+    #[n(0)]
+    Blank,
+    #[n(1)]
+    Membership(#[n(0)] Membership),
+    #[n(2)]
+    Command(#[n(0)] Stamped),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Stamped {
+    #[n(0)]
+    pub now: Duration,
+    #[n(1)]
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Command {
+    /// Consecutive proposals of one session.
+    #[n(0)]
+    Propose {
+        #[n(0)]
+        first: ProposalId,
+        #[n(1)]
+        items: Vec<Item>,
+    },
+    /// Void if the member's place has changed since the view `seen`, so that a late copy displaces nobody.
+    #[n(1)]
+    Enter {
+        #[n(0)]
+        member: MemberId,
+        #[n(1)]
+        process: u64,
+        #[n(2)]
+        era: Era,
+        #[n(3)]
+        seen: u32,
+    },
+    #[n(2)]
+    Leave(#[n(0)] Session),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Item {
+    /// Keeps the sequence of a proposal that found no room, and tells the spools to erase its parcel.
+    #[n(0)]
+    Withdrawn,
+    #[n(1)]
+    Proposal {
+        #[cbor(n(0), with = "crate::codec::byte_string")]
+        body: Bytes,
+        #[n(1)]
+        parcel_len: usize,
+    },
+}
+
+impl Item {
+    /// Roughly the bytes that it takes in memory.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + if let Self::Proposal { body, .. } = self { body.len() } else { 0 }
+    }
+}
+
+impl Entry {
+    /// Roughly the bytes that it takes in memory.
+    pub fn weight(&self) -> usize {
+        let items = match &self.payload {
+            Payload::Command(Stamped { command: Command::Propose { items, .. }, .. }) => &items[..],
+            _ => &[],
+        };
+        size_of::<Self>() + items.iter().map(Item::weight).sum::<usize>()
+    }
+}

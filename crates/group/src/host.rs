@@ -1,0 +1,62 @@
+//! All that a member needs from its machine, besides tokio's clock. The simulator supplies another.
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use tokio::sync::mpsc;
+
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// Pairs a reply with its request.
+    pub call: u64,
+    pub head: Bytes,
+    /// Content, which is never copied into `head`.
+    pub blob: Bytes,
+}
+
+/// An open connection to a holder of the office's key. Dropping it closes it.
+pub struct Connection {
+    pub outgoing: mpsc::UnboundedSender<Frame>,
+    pub incoming: mpsc::Receiver<Frame>,
+}
+
+pub trait Network: Send + Sync {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;
+}
+
+/// A flat folder.
+pub trait Disk: Send + Sync {
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// As much of `range` as the file has.
+    fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>>;
+
+    /// Writes and syncs. At offset 0 it creates a missing file. The buffer comes back, to be used again.
+    fn write(&self, name: &str, offset: u64, bytes: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>>;
+
+    fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+}
+
+/// The pieces of a stream. An empty piece is its end; without one, it was cut short.
+pub type Pieces = mpsc::Receiver<Bytes>;
+pub type Producer = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+pub type Consumer = Box<dyn FnOnce(&mut dyn Read) -> io::Result<()> + Send>;
+
+pub trait Machine: Send + Sync {
+    fn random(&self, bytes: &mut [u8]);
+
+    fn unix_seconds(&self) -> u64;
+
+    /// Runs a writer that blocks.
+    fn produce(&self, producer: Producer) -> Pieces;
+
+    /// Runs a reader that blocks.
+    fn consume(&self, pieces: Pieces, consumer: Consumer) -> BoxFuture<'static, io::Result<()>>;
+
+    fn random_u64(&self) -> u64 {
+        let mut bytes = [0; 8];
+        self.random(&mut bytes);
+        u64::from_le_bytes(bytes)
+    }
+}

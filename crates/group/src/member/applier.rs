@@ -1,0 +1,186 @@
+//! Feeds the replica: committed entries with their parcels, views, and snapshots.
+
+use super::outbox::Outcome;
+use super::process::{Process, stored_checkpoint};
+use super::{fetch, report, snapshot};
+use crate::checkpoint::{Checkpoint, Effect};
+use crate::codec::encode;
+use crate::config::MemberId;
+use crate::entry::{LogId, ProposalId, Session, next_index};
+use crate::error::ProposeError;
+use crate::replica::{Delivery, View};
+use crate::status::Phase;
+use bytes::Bytes;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// What a stretch of the log comes to.
+struct Plan {
+    steps: Vec<(Duration, Step)>,
+    parcels: Vec<ProposalId>,
+    checkpoint: Checkpoint,
+}
+
+enum Step {
+    Proposal {
+        id: ProposalId,
+        body: Bytes,
+        has_parcel: bool,
+    },
+    Withdrawn(ProposalId),
+    /// With this process's session in it.
+    View(View, Option<Session>),
+}
+
+pub async fn run(process: Arc<Process>) {
+    let (mut sessions, mut snapshots) = (process.outbox.session.subscribe(), process.wanted_snapshot.subscribe());
+    loop {
+        let is_own = *process.is_own.borrow();
+        let has_left = async { sessions.wait_for(Option::is_none).await.is_ok() };
+        let wanted = async { *snapshots.wait_for(Option::is_some).await.ok()? };
+        tokio::select! {
+            biased;
+            true = has_left, if is_own => deliver(&process, Plan::after(&process)).await,
+            Some((source, last)) = wanted => install(&process, source, last).await,
+            plan = prepare(&process) => deliver(&process, plan).await,
+        }
+    }
+}
+
+impl Plan {
+    fn after(process: &Process) -> Self {
+        Self { steps: Vec::new(), parcels: Vec::new(), checkpoint: (*process.applied()).clone() }
+    }
+}
+
+/// Waits for committed entries, and for their parcels. It can be dropped at any time.
+async fn prepare(process: &Process) -> Plan {
+    let (mut plan, mut commits) = (Plan::after(process), process.committed.subscribe());
+    let start = next_index(plan.checkpoint.applied);
+    let entries = loop {
+        let committed = *commits.borrow_and_update();
+        let entries = process.log.read(start..next_index(committed), process.tuning.batch_bytes);
+        if entries.first().is_some_and(|first| first.id.index == start) {
+            break entries;
+        }
+        _ = commits.changed().await;
+    };
+    let mut parcel_bytes = 0;
+    for entry in entries {
+        for effect in plan.checkpoint.apply(entry) {
+            let step = match effect {
+                Effect::Proposal { id, body, parcel_len } => {
+                    parcel_bytes += parcel_len;
+                    plan.parcels.extend((parcel_len > 0).then_some(id));
+                    Step::Proposal { id, body, has_parcel: parcel_len > 0 }
+                }
+                Effect::Withdrawn(id) => Step::Withdrawn(id),
+                Effect::View => {
+                    let own = plan.checkpoint.session_of(process.me).filter(|&(_, serving)| serving == process.id);
+                    Step::View(plan.checkpoint.view(false), own.map(|(session, _)| session))
+                }
+            };
+            plan.steps.push((plan.checkpoint.now, step));
+        }
+        if parcel_bytes >= process.tuning.window_bytes {
+            break;
+        }
+    }
+    fetch::gather(process, &plan.parcels).await;
+    plan
+}
+
+async fn deliver(process: &Process, plan: Plan) {
+    let (outbox, before) = (&process.outbox, process.applied());
+    let is_hollow = plan.parcels.iter().any(|&id| process.spool.waiting(id).is_none());
+    if is_hollow {
+        outbox.end(ProposeError::Unknown);
+    }
+    let mut batch = Batch { view: before.view(*process.is_own.borrow()), now: before.now, deliveries: Vec::new() };
+    let mut outcomes: Vec<Outcome> = Vec::new();
+    for (now, step) in plan.steps {
+        match step {
+            Step::Proposal { id, body, has_parcel } => {
+                let (ticket, outcome) = outbox.take(id).unzip();
+                if ticket.is_none() {
+                    batch.note_leaving(process);
+                }
+                outcomes.extend(outcome);
+                let parcel = if has_parcel { process.spool.waiting(id) } else { Some(Bytes::new()) };
+                batch.deliveries.push(Delivery::Entry { from: id.session.member, ticket, now, body, parcel });
+            }
+            Step::Withdrawn(id) => drop(outbox.take(id)),
+            Step::View(view, own) => {
+                if outbox.session() != own {
+                    outbox.end(ProposeError::NotServing);
+                }
+                if let Some(new) = own.filter(|own| own.view == view.number && !is_hollow && process.replica.is_whole())
+                {
+                    outbox.begin(new);
+                }
+                batch.view = View { is_own: outbox.session().is_some(), ..view };
+                batch.deliveries.push(Delivery::View { view: batch.view.clone(), now });
+            }
+        }
+        batch.now = now;
+    }
+    batch.note_leaving(process);
+    process.replica.apply(batch.deliveries, encode(&plan.checkpoint)).await;
+    let is_news =
+        process.is_own.send_replace(batch.view.is_own) != batch.view.is_own || batch.view.number != before.view;
+    publish(process, plan.checkpoint);
+    if is_news {
+        report::publish(process);
+    }
+    outcomes.into_iter().for_each(|outcome| _ = outcome.send(Ok(())));
+}
+
+struct Batch {
+    deliveries: Vec<Delivery>,
+    /// The last that the replica has been told.
+    view: View,
+    now: Duration,
+}
+
+impl Batch {
+    /// Tells the replica if this process has given up its place before the log says so.
+    fn note_leaving(&mut self, process: &Process) {
+        if self.view.is_own && process.outbox.session().is_none() {
+            self.view.is_own = false;
+            self.deliveries.push(Delivery::View { view: self.view.clone(), now: self.now });
+        }
+    }
+}
+
+async fn install(process: &Process, source: MemberId, last: LogId) {
+    if process.applied().applied < Some(last) {
+        process.outbox.end(ProposeError::Unknown);
+        if *process.is_own.borrow() {
+            return;
+        }
+        tracing::info!(source, "taking a snapshot");
+        let pulled = snapshot::pull(process, source, last).await;
+        match stored_checkpoint(&*process.replica, process.seat.group) {
+            Ok(Some(checkpoint)) => publish(process, checkpoint),
+            Ok(None) => {}
+            Err(error) => process.end_as(Phase::Refused(error.to_string())),
+        }
+        process.standing.lock().vouched = None;
+        if let Err(error) = pulled {
+            tracing::warn!(%error, source, "a snapshot was not installed");
+            sleep(process.tuning.longest_retry).await;
+        }
+    }
+    process.wanted_snapshot.send_replace(None);
+}
+
+fn publish(process: &Process, checkpoint: Checkpoint) {
+    process.advance_clock(checkpoint.now);
+    process.log.forget_founding();
+    if checkpoint.has_removed(process.me) {
+        process.end_as(Phase::Removed);
+    }
+    process.applied.send_replace(Arc::new(checkpoint));
+    process.spool.release();
+}

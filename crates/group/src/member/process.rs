@@ -1,0 +1,245 @@
+//! What the tasks of a member share.
+
+use super::health::Health;
+use super::outbox::Outbox;
+use crate::checkpoint::Checkpoint;
+use crate::codec::decode;
+use crate::config::{MemberId, Seat};
+use crate::entry::{Ballot, Command, Era, LogId, Membership, Vote};
+use crate::error::NotServing;
+use crate::host::{Disk, Machine, Network};
+use crate::net::link::Dialler;
+use crate::net::peers::Peers;
+use crate::net::wire::{Hello, Speaker};
+use crate::raft::Raft;
+use crate::replica::AnyReplica;
+use crate::status::{Phase, Status};
+use crate::storage::log::Log;
+use crate::storage::segment::Segments;
+use crate::storage::spool::Spool;
+use crate::storage::wal::{Base, Change, Wal};
+use crate::tuning::Tuning;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+
+const LOG: &str = ".log";
+const SPOOL: &str = ".spool";
+
+pub struct Parts {
+    pub seat: Seat,
+    pub disk_key: [u8; 32],
+    pub tuning: Arc<Tuning>,
+    pub replica: Arc<dyn AnyReplica>,
+    pub machine: Arc<dyn Machine>,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+}
+
+pub struct Process {
+    pub seat: Seat,
+    pub me: MemberId,
+    /// Random at each start.
+    pub id: u64,
+    pub tuning: Arc<Tuning>,
+    pub replica: Arc<dyn AnyReplica>,
+    pub machine: Arc<dyn Machine>,
+    pub dialler: Dialler,
+    pub peers: Arc<Peers>,
+    pub log: Arc<Log>,
+    pub spool: Spool,
+    pub outbox: Outbox,
+    pub health: Mutex<Health>,
+    pub standing: Mutex<Standing>,
+    /// None until the start rule has been met.
+    pub raft: Mutex<Option<Raft>>,
+    pub committed: watch::Sender<Option<LogId>>,
+    /// What the replica has made durable.
+    pub applied: watch::Sender<Arc<Checkpoint>>,
+    /// Whether the last view that the replica took was its own.
+    pub is_own: watch::Sender<bool>,
+    /// From whom to pull a snapshot, and the entry that it must reach.
+    pub wanted_snapshot: watch::Sender<Option<(MemberId, LogId)>>,
+    /// Removed or refused, for good.
+    pub fate: watch::Sender<Option<Phase>>,
+    pub status: watch::Sender<Status>,
+    pub is_stopping: AtomicBool,
+    /// Held during a change of members.
+    pub changing: Arc<tokio::sync::Mutex<()>>,
+    pub submissions: mpsc::UnboundedSender<Submission>,
+    barriers: mpsc::UnboundedSender<Barrier>,
+    started: Instant,
+    /// The group's running time at `started`, in microseconds.
+    clock_offset: AtomicI64,
+}
+
+/// How far this process can be trusted since its start.
+#[derive(Default)]
+pub struct Standing {
+    pub has_caught_up: bool,
+    /// It votes for nobody whose log ends below this.
+    pub floor: Option<LogId>,
+    pub waiting_for: Vec<MemberId>,
+    /// Processes that had started when this era was drawn.
+    pub witnesses: (Era, Vec<u64>),
+    /// By an operator. Hearing from a member withdraws it.
+    pub declared_dead: BTreeSet<MemberId>,
+    /// The leader whose history is known to hold all that is committed here.
+    pub vouched: Option<Vote>,
+}
+
+pub struct Submission {
+    pub command: Command,
+    pub membership: Option<LogId>,
+    /// Takes a future that says whether the command was committed.
+    pub logged: oneshot::Sender<BoxFuture<'static, bool>>,
+}
+
+pub type Barrier = oneshot::Sender<()>;
+
+pub struct Inboxes {
+    pub submissions: mpsc::UnboundedReceiver<Submission>,
+    pub barriers: mpsc::UnboundedReceiver<Barrier>,
+}
+
+/// Starts a log whose first entry is already purged, so that every later member takes a snapshot.
+pub async fn found(
+    seat: &Seat,
+    disk_key: &[u8; 32],
+    disk: Arc<dyn Disk>,
+    machine: Arc<dyn Machine>,
+    now: Duration,
+) -> io::Result<()> {
+    let (mut wal, base, entries) = Wal::open(Segments::new(disk, machine, disk_key, LOG)).await?;
+    if base.ballot != Ballot::default() || !entries.is_empty() {
+        return Err(io::Error::new(io::ErrorKind::AlreadyExists, "this folder has already been a member of a group"));
+    }
+    let id = Some(LogId { leader: Ballot::default(), index: 0 });
+    let membership =
+        Membership { id, voters: vec![[seat.member].into()], addresses: [(seat.member, seat.address.clone())].into() };
+    let founding = Some(Checkpoint::founding(seat.group, membership, now));
+    wal.write(&[Change::Base(Base { ballot: Ballot::default(), purged: id, founding })]).await
+}
+
+/// One from another group, as after a restore, counts for nothing.
+pub fn stored_checkpoint(replica: &dyn AnyReplica, group: u64) -> io::Result<Option<Checkpoint>> {
+    let Some(bytes) = replica.checkpoint() else { return Ok(None) };
+    let checkpoint: Checkpoint = decode(&bytes).ok_or(io::Error::other("the replica's checkpoint is damaged"))?;
+    Ok(Some(checkpoint).filter(|checkpoint| checkpoint.group == group))
+}
+
+impl Process {
+    pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
+        let Parts { seat, disk_key, tuning, replica, machine, network, disk } = parts;
+        let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
+        let log = Arc::new(Log::open(segments(LOG), tuning.tick).await?);
+        let checkpoint = stored_checkpoint(&*replica, seat.group)?.or_else(|| log.founding());
+        let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
+        log.continue_from(checkpoint.applied);
+        let clock_offset = AtomicI64::new(checkpoint.now.as_micros() as i64);
+        let applied = watch::Sender::new(Arc::new(checkpoint));
+        let spool = Spool::open(segments(SPOOL), applied.subscribe(), tuning.clone()).await?;
+
+        let (me, id) = (seat.member, machine.random_u64());
+        let speaker = Some(Speaker { member: me, process: id, address: seat.address.clone() });
+        let dialler = Dialler { network, hello: Hello { group: seat.group, speaker }, tuning: tuning.clone() };
+        let ((submissions, submitted), (barriers, barriers_asked)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let process = Self {
+            peers: Arc::new(Peers::new(dialler.clone())),
+            outbox: Outbox::new(tuning.clone()),
+            health: Mutex::new(Health::new(tuning.clone())),
+            standing: Mutex::default(),
+            raft: Mutex::default(),
+            committed: watch::Sender::default(),
+            is_own: watch::Sender::default(),
+            wanted_snapshot: watch::Sender::default(),
+            fate: watch::Sender::default(),
+            status: watch::Sender::default(),
+            is_stopping: AtomicBool::default(),
+            changing: Arc::default(),
+            started: Instant::now(),
+            seat,
+            me,
+            id,
+            tuning,
+            replica,
+            machine,
+            dialler,
+            log,
+            spool,
+            applied,
+            submissions,
+            barriers,
+            clock_offset,
+        };
+        Ok((Arc::new(process), Inboxes { submissions: submitted, barriers: barriers_asked }))
+    }
+
+    pub fn raft(&self) -> Option<Raft> {
+        self.raft.lock().clone()
+    }
+
+    /// Raft, if this process leads.
+    pub fn leading(&self) -> Option<Raft> {
+        self.raft().filter(|_| self.log.leader().is_some_and(|leader| leader.member == self.me))
+    }
+
+    pub fn applied(&self) -> Arc<Checkpoint> {
+        self.applied.borrow().clone()
+    }
+
+    pub async fn has_applied(&self, id: LogId) {
+        _ = self.applied.subscribe().wait_for(|checkpoint| checkpoint.applied >= Some(id)).await;
+    }
+
+    /// The latest, committed or not.
+    pub fn membership(&self) -> Membership {
+        let (applied, logged) = (self.applied(), self.log.memberships.borrow());
+        logged.last().filter(|logged| logged.id > applied.membership.id).unwrap_or(&applied.membership).clone()
+    }
+
+    pub fn is_silent(&self, member: MemberId) -> bool {
+        self.health.lock().is_silent(member)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn end_as(&self, phase: Phase) {
+        self.fate.send_if_modified(|fate| {
+            let is_first = fate.is_none();
+            if is_first {
+                tracing::error!(?phase, "this member takes no more part in its group");
+                *fate = Some(phase);
+            }
+            is_first
+        });
+    }
+
+    pub fn barrier(&self) -> impl Future<Output = Result<(), NotServing>> + Send + use<> {
+        let (passed, wait) = oneshot::channel();
+        _ = self.barriers.send(passed);
+        async { wait.await.map_err(|_| NotServing) }
+    }
+
+    /// The group's running time, as far as this process can tell.
+    pub fn now(&self) -> Duration {
+        Duration::from_micros((self.uptime_micros() + self.clock_offset.load(Ordering::Relaxed)) as u64)
+    }
+
+    pub fn advance_clock(&self, now: Duration) {
+        self.clock_offset.fetch_max(now.as_micros() as i64 - self.uptime_micros(), Ordering::Relaxed);
+    }
+
+    fn uptime_micros(&self) -> i64 {
+        self.started.elapsed().as_micros() as i64
+    }
+}

@@ -1,0 +1,79 @@
+//! What a member says of itself: its pulse for the other members, and its status for people.
+
+use super::process::Process;
+use crate::entry::next_index;
+use crate::net::wire::Pulse;
+use crate::status::{Member, Phase, Role, Status};
+use std::time::Duration;
+
+pub fn own_pulse(process: &Process) -> Pulse {
+    let applied = process.applied();
+    let in_view = applied.session_of(process.me).is_some_and(|(_, serving)| serving == process.id);
+    let has_given_up = in_view && process.outbox.session().is_none();
+    let is_able = process.standing.lock().has_caught_up && !process.is_stopping() && process.replica.is_whole();
+    let health = process.health.lock();
+    Pulse {
+        process: process.id,
+        committed: next_index(*process.committed.borrow()),
+        applied: next_index(applied.applied),
+        is_fit: health.is_fit() && !has_given_up,
+        is_ready: is_able && health.keeps_up() && health.broken == 0,
+        now: process.now(),
+    }
+}
+
+pub fn publish(process: &Process) {
+    process.status.send_if_modified(|old| {
+        let new = status(process);
+        std::mem::replace(old, new) != *old
+    });
+}
+
+fn status(process: &Process) -> Status {
+    let (applied, membership, own) = (process.applied(), process.membership(), own_pulse(process));
+    let is_own = *process.is_own.borrow() && process.outbox.session().is_some();
+    let (is_polling, waiting_for) = (process.raft().is_none(), process.standing.lock().waiting_for.clone());
+    let health = process.health.lock();
+    let leader =
+        process.log.leader().map(|leader| leader.member).filter(|_| health.hears_leader() && health.has_quorum);
+    let phase = process.fate.borrow().clone().unwrap_or(match () {
+        () if is_polling => Phase::Polling { waiting_for },
+        () if is_own => Phase::Serving,
+        () if !health.has_quorum || health.leaderless >= process.tuning.silence => Phase::CutOff,
+        () => Phase::CatchingUp,
+    });
+    let committed =
+        leader.and_then(|leader| health.pulse(leader)).map_or(0, |pulse| pulse.committed).max(own.committed);
+    let is_serving = |id| applied.session_of(id).is_some() && !health.is_silent(id) && (id != process.me || is_own);
+    let members = membership.addresses.iter().map(|(&id, address)| {
+        let heard = health.heard(id).map(|heard| (heard.pulse, heard.at.elapsed()));
+        let (pulse, silence) = if id == process.me { Some((own, Duration::ZERO)) } else { heard }.unzip();
+        Member {
+            id,
+            address: address.clone(),
+            role: match () {
+                () if leader == Some(id) => Role::Leader,
+                () if membership.is_voter(id) => Role::Voter,
+                () => Role::Learner,
+            },
+            is_serving: is_serving(id),
+            lag: pulse.map(|pulse| {
+                pulse.committed.max(if Some(id) == leader { 0 } else { committed }).saturating_sub(pulse.applied)
+            }),
+            silence: silence
+                .map(|silence| Duration::from_secs(if health.is_silent(id) { silence.as_secs() } else { 0 })),
+        }
+    });
+    let spare = membership.voters.iter().map(|voters| {
+        voters.iter().filter(|&&voter| is_serving(voter)).count().saturating_sub(voters.len() / 2 + 1) as u16
+    });
+    Status {
+        member: process.me,
+        version: env!("CARGO_PKG_VERSION").into(),
+        phase,
+        leader,
+        view: applied.view(is_own),
+        members: members.collect(),
+        failures_to_spare: spare.min().unwrap_or(0),
+    }
+}

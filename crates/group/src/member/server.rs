@@ -1,0 +1,105 @@
+//! The answering end of every connection.
+
+use super::process::Process;
+use super::snapshot::{self, Outflow};
+use super::{barrier, changes, fetch, following, proposer, report, sequencer, start};
+use crate::codec::decode;
+use crate::host::Connection;
+use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
+use crate::task::spawn;
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, ready};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+type Answering<'a> = BoxFuture<'a, (Reply, Bytes)>;
+
+pub async fn run(process: Arc<Process>, mut accepted: mpsc::UnboundedReceiver<Connection>) {
+    while let Some(connection) = accepted.recv().await {
+        spawn(serve(process.clone(), connection).map(drop));
+    }
+}
+
+async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> {
+    let hello: Hello = decode(&connection.incoming.recv().await?.head)?;
+    (hello.group == process.seat.group).then_some(())?;
+    connection.outgoing.send(frame(0, &process.dialler.hello, Bytes::new())).ok()?;
+    hello.speaker.iter().for_each(|speaker| process.peers.suggest_address(speaker));
+    let outflow = Outflow::default();
+    let mut answering = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some((call, (reply, blob))) = answering.next() => connection.outgoing.send(frame(call, &reply, blob)).ok()?,
+            request = connection.incoming.recv() => {
+                let request = request?;
+                let answer = match (decode(&request.head), &hello.speaker) {
+                    (Some(Request::Status), _) => status(&process),
+                    _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
+                    (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),
+                    (Some(known), None) => answer_operator(&process, known),
+                    (None, _) => at_once(Reply::Unable),
+                };
+                answering.push(answer.map(move |answer| (request.call, answer)));
+            }
+        }
+    }
+}
+
+fn at_once<'a>(reply: Reply) -> Answering<'a> {
+    ready((reply, Bytes::new())).boxed()
+}
+
+fn later<'a>(reply: impl Future<Output = impl Into<Option<Reply>>> + Send + 'a) -> Answering<'a> {
+    reply.map(|reply| (reply.into().unwrap_or(Reply::Unable), Bytes::new())).boxed()
+}
+
+fn status<'a>(process: &Process) -> Answering<'a> {
+    ready((Reply::Done, serde_json::to_vec(&*process.status.borrow()).unwrap_or_default().into())).boxed()
+}
+
+/// Whatever must keep its order takes its place before this returns.
+fn answer_member<'a>(
+    process: &'a Process,
+    caller: &'a Speaker,
+    outflow: &'a Outflow,
+    request: Request,
+    blob: Bytes,
+) -> Answering<'a> {
+    if process.applied().has_removed(caller.member) {
+        return at_once(Reply::Removed);
+    }
+    if process.peers.is_superseded(caller.process) {
+        return at_once(Reply::Superseded);
+    }
+    match request {
+        Request::Pulse => at_once(Reply::Pulse(report::own_pulse(process))),
+        Request::Poll => later(start::answer(process, caller)),
+        _ if process.peers.process(caller.member).is_some_and(|met| met != caller.process) => at_once(Reply::Unable),
+        Request::Raft(request) => later(following::answer(process, request)),
+        Request::Submit(command, membership) => later(sequencer::receive(process, command, membership)),
+        Request::ReadIndex => later(barrier::confirm_lead(process).map(|index| index.map(Reply::ReadIndex))),
+        Request::Push(id) => later(proposer::receive(process, id, blob)),
+        Request::Fetch(ids) => fetch::answer(process, ids).boxed(),
+        Request::Ask => process.replica.answer(caller.member, blob).map(|answer| (Reply::Done, answer)).boxed(),
+        Request::OpenSnapshot(last) => later(snapshot::open(process, outflow, last)),
+        Request::NextPiece => snapshot::next_piece(outflow)
+            .map(|piece| piece.map_or((Reply::Unable, Bytes::new()), |piece| (Reply::Done, piece)))
+            .boxed(),
+        _ => at_once(Reply::Unable),
+    }
+}
+
+fn answer_operator(process: &Process, request: Request) -> Answering<'_> {
+    match request {
+        Request::DeclareDead(member) => {
+            process.standing.lock().declared_dead.insert(member);
+            at_once(Reply::Done)
+        }
+        Request::Add(address) => later(changes::add(process, address)),
+        Request::Remove(member) => later(changes::remove(process, member)),
+        _ => at_once(Reply::Unable),
+    }
+}

@@ -1,0 +1,188 @@
+//! Keeps Raft stopped until every other voter has been polled, since this disk may be old or empty.
+
+use super::process::Process;
+use super::report;
+use super::start_rule::{Verdict, judge, memberships};
+use crate::entry::{Ballot, Era, Term, Vote};
+use crate::net::link::Link;
+use crate::net::peers::Lane;
+use crate::net::wire::{Answer, Reply, Request, Speaker};
+use crate::raft::network::Clients;
+use crate::raft::storage::{CommitPoint, RaftLog};
+use crate::raft::{self, Raft};
+use crate::status::Phase;
+use bytes::Bytes;
+use futures_util::future::join_all;
+use splitmesh_planted::{Bug, is_planted};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use tokio::time::sleep;
+
+pub async fn run(process: &Arc<Process>) {
+    look_for_twin(process).await;
+    // The disk of a lone voter may date from before the others joined. If so, they will call.
+    if process.log.founding().is_none() && process.membership().is_quorum(|member| member == process.me) {
+        sleep(process.tuning.tick * 2).await;
+    }
+    let mut poller = Poller { process, links: BTreeMap::new() };
+    loop {
+        let (verdict, answers) = loop {
+            match poller.poll().await {
+                Some(outcome) => break outcome,
+                None => sleep(process.tuning.tick).await,
+            }
+        };
+        let floor = verdict.floor;
+        adopt(process, verdict, &answers);
+        let raft = match start_raft(process).await {
+            Ok(raft) => raft,
+            Err(error) => return process.end_as(Phase::Refused(error)),
+        };
+        // Whoever set the floor may restart and lose it. Starting over is the one safe way to lower it.
+        let floor_is_lost = async {
+            while process.applied().applied < floor {
+                sleep(process.tuning.longest_retry).await;
+                if process.log.last() < floor && poller.poll().await.is_some_and(|(now, _)| now.floor < floor) {
+                    return true;
+                }
+            }
+            poller.links.clear();
+            false
+        };
+        let failure = async {
+            let stop = raft.wait(None).metrics(|metrics| metrics.running_state.is_err(), "failure").await;
+            stop.map_or_else(|error| error.to_string(), |metrics| format!("Raft failed: {:?}", metrics.running_state))
+        };
+        tokio::select! {
+            biased;
+            error = failure => return process.end_as(Phase::Refused(error)),
+            true = floor_is_lost => stop_raft(process).await,
+        }
+    }
+}
+
+async fn look_for_twin(process: &Process) {
+    let me = process.me;
+    let link =
+        process.dialler.dial(&process.seat.address, process.tuning.control_patience, move |who| who.member == me);
+    if let Some((Reply::Pulse(pulse), _)) = link.call(&Request::Pulse, Bytes::new()).await
+        && pulse.process != process.id
+    {
+        process.end_as(superseded(process));
+    }
+}
+
+pub fn superseded(process: &Process) -> Phase {
+    Phase::Refused(format!("another process runs as member {}", process.me))
+}
+
+struct Poller<'a> {
+    process: &'a Arc<Process>,
+    links: BTreeMap<String, Link>,
+}
+
+impl Poller<'_> {
+    /// One round. It is repeated at once if it turns up more addresses.
+    async fn poll(&mut self) -> Option<(Verdict, Vec<Answer>)> {
+        let (process, mut answers, mut asked) = (self.process, Vec::new(), BTreeSet::new());
+        loop {
+            answers.retain(|answer: &Answer| answer.member != process.me);
+            answers.push(own_answer(process));
+            for (&member, address) in memberships(&answers).into_iter().flat_map(|known| &known.addresses) {
+                process.peers.set_address(member, address);
+            }
+            let mut addresses = process.peers.addresses();
+            addresses.remove(&process.me);
+            let unasked = addresses.into_values().chain(process.seat.peers.iter().cloned());
+            let unasked = unasked.filter(|address| *address != process.seat.address && asked.insert(address.clone()));
+            let calls: Vec<_> = unasked.map(|address| self.call(address)).collect();
+            if calls.is_empty() {
+                break;
+            }
+            for (reply, _) in join_all(calls).await.into_iter().flatten() {
+                match reply {
+                    Reply::Poll(answer) => answers.push(*answer),
+                    Reply::Removed => process.end_as(Phase::Removed),
+                    Reply::Superseded => process.end_as(superseded(process)),
+                    _ => {}
+                }
+            }
+        }
+        let verdict = judge(&answers, &process.standing.lock().declared_dead);
+        let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
+        if std::mem::replace(&mut process.standing.lock().waiting_for, waiting_for.clone()) != waiting_for {
+            tracing::info!(?waiting_for, "a member that starts must hear from every other voter");
+            report::publish(process);
+        }
+        Some((verdict.ok().filter(|_| process.fate.borrow().is_none())?, answers))
+    }
+
+    fn call(&mut self, address: String) -> impl Future<Output = Option<(Reply, Bytes)>> + use<> {
+        let (peers, tuning) = (&self.process.peers, &self.process.tuning);
+        self.links.retain(|_, link| !link.is_spent(tuning.retry));
+        let link =
+            self.links.entry(address).or_insert_with_key(|address| peers.dial(address, None, tuning.control_patience));
+        link.call(&Request::Poll, Bytes::new())
+    }
+}
+
+/// Answers only a process that can be reached at its member's address, so that a clone never starts.
+pub async fn answer(process: &Process, caller: &Speaker) -> Reply {
+    match process.peers.tell(caller.member, Lane::Control, &Request::Pulse).await {
+        Some(Reply::Pulse(pulse)) if pulse.process == caller.process => Reply::Poll(Box::new(own_answer(process))),
+        Some(Reply::Pulse(_)) => Reply::Superseded,
+        _ => Reply::Unable,
+    }
+}
+
+fn own_answer(process: &Process) -> Answer {
+    // In this order, no membership can slip between the two.
+    let logged_memberships = process.log.memberships.borrow().clone();
+    let (applied, standing) = (process.applied(), process.standing.lock());
+    let (ballot, (era, witnesses)) = (process.log.vote().ballot, &standing.witnesses);
+    Answer {
+        member: process.me,
+        process: process.id,
+        ballot,
+        last: process.log.last().max(applied.applied),
+        applied_membership: applied.membership.clone(),
+        logged_memberships,
+        is_fresh: !standing.has_caught_up,
+        witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },
+    }
+}
+
+fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
+    let Verdict { mut ballot, floor, is_in_doubt, mut witnesses } = verdict;
+    if is_in_doubt {
+        let rank = process.machine.unix_seconds().max(ballot.term.era.rank + 1);
+        let era = Era { rank, incarnation: process.machine.random_u64() };
+        ballot = Ballot { term: Term { era, count: 0 }, member: process.me };
+        witnesses = answers.iter().map(|answer| answer.process).collect();
+    }
+    let mut standing = process.standing.lock();
+    standing.floor = floor.filter(|_| !is_planted(Bug::VoteFromOldDisk));
+    standing.witnesses = (ballot.term.era, witnesses);
+    standing.vouched = None;
+    process.log.set_vote(Vote { ballot, has_won: false });
+}
+
+async fn start_raft(process: &Process) -> Result<Raft, String> {
+    process.log.synced().await.map_err(|error| error.to_string())?;
+    let (applied, log) = (process.applied(), process.log.clone());
+    log.continue_from(applied.applied);
+    let machine = CommitPoint::new(&applied, process.committed.clone());
+    let clients = Clients { peers: process.peers.clone(), log: log.clone() };
+    let storage = RaftLog { log, batch_bytes: process.tuning.batch_bytes };
+    let config = Arc::new(raft::config(&process.tuning));
+    let raft = Raft::new(process.me, config, clients, storage, machine).await.map_err(|error| error.to_string())?;
+    *process.raft.lock() = Some(raft.clone());
+    Ok(raft)
+}
+
+pub async fn stop_raft(process: &Process) {
+    let raft = process.raft.lock().take();
+    if let Some(raft) = raft {
+        _ = raft.shutdown().await;
+    }
+}

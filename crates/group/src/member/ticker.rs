@@ -1,0 +1,125 @@
+//! The one timer of an idle member: pulses, its own health, elections or the leader's duties, and purges.
+
+use super::election::Election;
+use super::health::Heard;
+use super::leading::Leader;
+use super::process::Process;
+use super::{report, start};
+use crate::config::MemberId;
+use crate::entry::{Membership, next_index};
+use crate::error::ProposeError;
+use crate::net::peers::Lane;
+use crate::net::wire::{Reply, Request};
+use crate::raft::Raft;
+use crate::status::Phase;
+use crate::task::spawn;
+use std::sync::Arc;
+use tokio::time::{Instant, sleep};
+
+pub async fn run(process: &Arc<Process>) {
+    let (mut election, mut leader) = (Election::default(), Leader::default());
+    loop {
+        let membership = process.membership();
+        send_pulses(process, &membership);
+        check_health(process, &membership);
+        if let Some(raft) = process.raft().filter(|_| !process.log.is_failing()) {
+            let is_leading = process.leading().is_some();
+            // On a leader, Raft's own timer does nothing but recover from a handover that failed.
+            if raft.runtime_config().is_elect_enabled() != is_leading {
+                raft.runtime_config().elect(is_leading);
+            }
+            if is_leading {
+                leader.tick(process, &raft).await;
+            }
+            election.tick(process, &raft).await;
+            purge(process, &raft, &membership).await;
+        }
+        report::publish(process);
+        sleep(process.tuning.tick).await;
+    }
+}
+
+/// Two followers that have a leader call each other only once in `silence` ticks.
+fn send_pulses(process: &Arc<Process>, membership: &Membership) {
+    let (mut health, silence) = (process.health.lock(), process.tuning.silence);
+    health.ticks += 1;
+    health.contacts.retain(|member, _| membership.addresses.contains_key(member));
+    let (tick, leader) = (health.ticks, process.log.leader().filter(|_| health.hears_leader()));
+    for (&member, address) in membership.addresses.iter().filter(|&(&member, _)| member != process.me) {
+        process.peers.set_address(member, address);
+        let contact = health.contacts.entry(member).or_default();
+        contact.unanswered = contact.unanswered.map(|ticks| ticks.saturating_add(1));
+        if contact.unanswered == Some(silence) {
+            tracing::warn!(member, "a member has gone silent");
+            process.peers.hang_up(member);
+        }
+        let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member));
+        if !contact.is_calling && (is_watched || contact.unanswered.is_some() || tick % u64::from(silence) == 0) {
+            contact.is_calling = true;
+            contact.unanswered.get_or_insert(0);
+            spawn(take_pulse(process.clone(), member, tick));
+        }
+    }
+}
+
+async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
+    let reply = process.peers.tell(member, Lane::Control, &Request::Pulse).await;
+    process.health.lock().contacts.entry(member).and_modify(|contact| {
+        contact.is_calling = false;
+        if let Some(Reply::Pulse(pulse)) = reply {
+            (contact.heard, contact.unanswered) = (Some(Heard { pulse, asked_at_tick, at: Instant::now() }), None);
+        }
+    });
+    match reply {
+        Some(Reply::Pulse(pulse)) => {
+            process.advance_clock(pulse.now);
+            process.standing.lock().declared_dead.remove(&member);
+        }
+        Some(Reply::Removed) => process.end_as(Phase::Removed),
+        Some(Reply::Superseded) => process.end_as(start::superseded(&process)),
+        _ if process.is_silent(member) => process.peers.hang_up(member),
+        _ => {}
+    }
+}
+
+fn check_health(process: &Process, membership: &Membership) {
+    let (applied, is_whole) = (process.applied().applied, process.replica.is_whole());
+    let (is_running, leader) = (process.raft().is_some(), process.log.leader().map(|leader| leader.member));
+    let mut standing = process.standing.lock();
+    standing.has_caught_up |= is_running && is_whole && applied.is_some() && applied >= standing.floor;
+    drop(standing);
+
+    let count = |ticks: u32, is_so: bool| if is_so { ticks.saturating_add(1) } else { 0 };
+    let mut health = process.health.lock();
+    health.quiet = count(health.quiet, true);
+    let is_led = health.hears_leader() && leader.is_some_and(|leader| !health.is_silent(leader));
+    health.leaderless = count(health.leaderless, is_running && !is_led);
+    health.broken = count(health.broken, !is_whole || process.log.is_failing());
+    health.has_quorum = membership.id.is_none() || membership.is_quorum(|member| !health.is_silent(member));
+    let heard = leader.and_then(|leader| health.pulse(leader)).map_or(0, |pulse| pulse.committed);
+    health.note_progress(heard.max(next_index(*process.committed.borrow())), next_index(applied));
+    if !health.is_fit() {
+        process.outbox.end(ProposeError::Unknown);
+    }
+}
+
+/// Keeps what any member has yet to apply, within limits.
+async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
+    let (tuning, log) = (&process.tuning, &process.log);
+    let (step, needed) = {
+        let health = process.health.lock();
+        let others = membership.addresses.keys().filter(|&&member| member != process.me);
+        let needs = others.map(|&member| {
+            let limit = if health.is_silent(member) { tuning.log_bytes } else { tuning.catch_up_bytes };
+            health.heard(member).map_or(0, |heard| heard.pulse.applied).max(log.start_of_last(limit))
+        });
+        (health.ticks % u64::from(tuning.purge_every), needs.fold(next_index(process.applied().applied), u64::min))
+    };
+    // Raft purges only what lies in a snapshot, so one is noted a tick ahead.
+    match step {
+        _ if needed <= next_index(log.purged()) => {}
+        0 => _ = raft.trigger().snapshot().await,
+        1 => _ = raft.trigger().purge_log(needed - 1).await,
+        _ => {}
+    }
+}

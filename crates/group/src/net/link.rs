@@ -1,0 +1,145 @@
+//! The dialling end of one connection. It is never redialled: once it fails, all its calls fail.
+
+use super::wire::{Hello, Reply, Request, Speaker, frame};
+use crate::codec::decode;
+use crate::host::{Connection, Frame, Network};
+use crate::task::spawn;
+use crate::tuning::Tuning;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// Stands in for no limit.
+pub const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone)]
+pub struct Dialler {
+    pub network: Arc<dyn Network>,
+    pub hello: Hello,
+    pub tuning: Arc<Tuning>,
+}
+
+/// Dropping it closes the connection.
+pub struct Link {
+    frames: mpsc::UnboundedSender<Frame>,
+    calls: Arc<Mutex<Calls>>,
+    patience: Duration,
+    slowest_link: usize,
+    _on_drop: oneshot::Sender<()>,
+}
+
+#[derive(Default)]
+struct Calls {
+    open: BTreeMap<u64, Call>,
+    count: u64,
+    backlog: usize,
+    failed_at: Option<Instant>,
+}
+
+/// Fails the calls however the link's task ends, even with its runtime.
+struct FailOnDrop(Arc<Mutex<Calls>>);
+
+impl Drop for FailOnDrop {
+    fn drop(&mut self) {
+        *self.0.lock() = Calls { failed_at: Some(Instant::now()), ..Calls::default() };
+    }
+}
+
+struct Call {
+    bytes: usize,
+    deadline: Instant,
+    reply: oneshot::Sender<(Reply, Bytes)>,
+}
+
+impl Dialler {
+    /// The link fails if `admit` refuses the process that answers, or if a call waits longer than `patience`.
+    pub fn dial(
+        &self,
+        address: &str,
+        patience: Duration,
+        admit: impl FnOnce(Speaker) -> bool + Send + 'static,
+    ) -> Link {
+        let ((frames, to_send), (on_drop, dropped)) = (mpsc::unbounded_channel(), oneshot::channel());
+        let (calls, dialler, address) = (Arc::<Mutex<Calls>>::default(), self.clone(), address.to_owned());
+        let link =
+            Link { frames, calls: calls.clone(), patience, slowest_link: self.tuning.slowest_link, _on_drop: on_drop };
+        let calls = FailOnDrop(calls);
+        spawn(async move {
+            let calls = calls;
+            let life = async {
+                let (connection, speaker) =
+                    timeout(dialler.tuning.control_patience, dialler.greet(&address)).await.ok()??;
+                admit(speaker).then_some(())?;
+                carry(connection, to_send, &calls.0, patience).await
+            };
+            tokio::select! { biased; _ = dropped => {}, _ = life => {} }
+        });
+        link
+    }
+
+    async fn greet(&self, address: &str) -> Option<(Connection, Speaker)> {
+        let connecting = self.network.connect(address);
+        let mut connection = connecting.await.inspect_err(|error| tracing::debug!(%error, address, "no link")).ok()?;
+        connection.outgoing.send(frame(0, &self.hello, Bytes::new())).ok()?;
+        let hello: Hello = decode(&connection.incoming.recv().await?.head)?;
+        Some((connection, hello.speaker.filter(|_| hello.group == self.hello.group)?))
+    }
+}
+
+async fn carry(
+    mut connection: Connection,
+    mut to_send: mpsc::UnboundedReceiver<Frame>,
+    calls: &Mutex<Calls>,
+    patience: Duration,
+) -> Option<()> {
+    let deadline = || calls.lock().open.values().next().map_or(Instant::now() + patience, |call| call.deadline);
+    let mut alarm = pin!(sleep_until(deadline()));
+    loop {
+        tokio::select! {
+            biased;
+            frame = connection.incoming.recv() => {
+                let (frame, mut calls) = (frame?, calls.lock());
+                let call = calls.open.remove(&frame.call)?;
+                calls.backlog -= call.bytes;
+                _ = call.reply.send((decode(&frame.head).unwrap_or(Reply::Unable), frame.blob));
+            }
+            frame = to_send.recv() => connection.outgoing.send(frame?).ok()?,
+            () = &mut alarm => alarm.as_mut().reset(Some(deadline()).filter(|&deadline| deadline > Instant::now())?),
+        }
+    }
+}
+
+impl Link {
+    /// Sends at once, so requests arrive in the order of the calls. `None` means that the link failed.
+    pub fn call(&self, request: &Request, blob: Bytes) -> impl Future<Output = Option<(Reply, Bytes)>> + Send + use<> {
+        let (reply, wait) = oneshot::channel();
+        let mut frame = frame(0, request, blob);
+        let mut calls = self.calls.lock();
+        if calls.failed_at.is_none() {
+            let bytes = frame.head.len() + frame.blob.len();
+            calls.count += 1;
+            calls.backlog += bytes;
+            frame.call = calls.count;
+            let deadline =
+                Instant::now() + self.patience + Duration::from_secs((calls.backlog / self.slowest_link) as u64);
+            calls.open.insert(frame.call, Call { bytes, deadline, reply });
+            _ = self.frames.send(frame);
+        }
+        async { wait.await.ok() }
+    }
+
+    /// Bytes of requests that await their replies.
+    pub fn backlog(&self) -> usize {
+        self.calls.lock().backlog
+    }
+
+    /// Whether it failed long enough ago to dial again.
+    pub fn is_spent(&self, pause: Duration) -> bool {
+        self.calls.lock().failed_at.is_some_and(|failure| failure.elapsed() >= pause)
+    }
+}

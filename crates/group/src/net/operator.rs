@@ -1,0 +1,102 @@
+//! An operator's requests to a running group, from outside it.
+
+use super::link::Dialler;
+use super::wire::{Reply, Request};
+use crate::config::{MemberId, Seat};
+use crate::error::{Error, Result};
+use crate::status::{Phase, Status};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::{Instant, sleep};
+
+pub struct Operator {
+    pub dialler: Dialler,
+    pub seat: Seat,
+}
+
+impl Operator {
+    pub async fn list(&self) -> Result<Vec<Status>> {
+        Ok(self.survey().await?.into_values().map(|(_, status)| status).collect())
+    }
+
+    pub async fn add(&self, address: &str) -> Result<Seat> {
+        check_address(address)?;
+        let Reply::Added(member, peers) = self.ask_leader(Request::Add(address.into())).await? else {
+            return Err(Error::Refused("the leader's answer made no sense".into()));
+        };
+        Ok(Seat { group: self.seat.group, member, address: address.into(), listen: None, peers })
+    }
+
+    pub async fn remove(&self, member: MemberId) -> Result<()> {
+        self.ask_leader(Request::Remove(member)).await.map(drop)
+    }
+
+    pub async fn replace(&self, member: MemberId, address: &str) -> Result<Seat> {
+        check_address(address)?;
+        let statuses = self.list().await?;
+        let mut serving = statuses.iter().flat_map(|status| &status.members).filter(|other| other.is_serving);
+        if let Some(other) = serving.find(|other| other.id != member && other.address == address) {
+            return Err(Error::Refused(format!("member {} is already at {address}", other.id)));
+        }
+        self.remove(member).await?;
+        self.add(address).await
+    }
+
+    async fn call(&self, address: &str, request: &Request) -> Option<(Reply, Bytes)> {
+        let tuning = &self.dialler.tuning;
+        let patience = if matches!(request, Request::Status) { tuning.control_patience } else { tuning.disk_patience };
+        let link = self.dialler.dial(address, patience, |_| true);
+        link.call(request, Bytes::new()).await
+    }
+
+    /// The address and status of everyone who answers, following the addresses that they give.
+    async fn survey(&self) -> Result<BTreeMap<MemberId, (String, Status)>> {
+        let mut unasked: BTreeSet<String> = self.seat.peers.iter().chain([&self.seat.address]).cloned().collect();
+        let (mut asked, mut found) = (BTreeSet::new(), BTreeMap::new());
+        while !unasked.is_empty() {
+            let replies = join_all(unasked.iter().map(|address| self.call(address, &Request::Status))).await;
+            let mut named = BTreeSet::new();
+            for (address, reply) in unasked.iter().zip(replies) {
+                if let Some(status) = reply.and_then(|(_, json)| serde_json::from_slice::<Status>(&json).ok()) {
+                    named.extend(status.members.iter().map(|member| member.address.clone()));
+                    found.insert(status.member, (address.clone(), status));
+                }
+            }
+            asked.append(&mut unasked);
+            unasked = &named - &asked;
+        }
+        if found.is_empty() { Err(Error::NobodyAnswers(asked.into_iter().collect())) } else { Ok(found) }
+    }
+
+    async fn ask_leader(&self, request: Request) -> Result<Reply> {
+        let deadline = Instant::now() + self.dialler.tuning.admin_patience;
+        while Instant::now() < deadline {
+            let found = self.survey().await?;
+            // Members that have restarted would otherwise wait for the absentee for ever, and elect nobody to remove it.
+            if let Request::Remove(member) = request
+                && found.get(&member).is_none_or(|(_, status)| matches!(status.phase, Phase::Refused(_)))
+            {
+                let declaration = Request::DeclareDead(member);
+                join_all(found.values().map(|(address, _)| self.call(address, &declaration))).await;
+            }
+            for (address, _) in found.values().filter(|(_, status)| status.leader == Some(status.member)) {
+                match self.call(address, &request).await {
+                    Some((Reply::Refused(why), _)) => return Err(Error::Refused(why)),
+                    Some((Reply::Unable, _)) | None => {}
+                    Some((reply, _)) => return Ok(reply),
+                }
+            }
+            sleep(self.dialler.tuning.tick).await;
+        }
+        Err(Error::Refused("no leader confirmed the change: more than half of the voters must be running".into()))
+    }
+}
+
+fn check_address(address: &str) -> Result<()> {
+    let parts = address.rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains(char::is_whitespace));
+    match parts.and_then(|(_, port)| port.parse::<std::num::NonZeroU16>().ok()) {
+        Some(_) => Ok(()),
+        None => Err(Error::Refused(format!("{address:?} is not of the form host:port"))),
+    }
+}

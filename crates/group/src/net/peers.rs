@@ -1,0 +1,142 @@
+//! Links to the other members, and which process each of them is.
+//!
+//! A member is whichever process last answered at its address. Its earlier processes are never heard again.
+
+use super::link::{Dialler, FOR_EVER, Link};
+use super::wire::{Reply, Request, Speaker};
+use crate::config::MemberId;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// Each has its own connection, so that none waits behind another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Control,
+    Log,
+    Push,
+    Fetch,
+    Ask,
+}
+
+pub struct Peers {
+    dialler: Dialler,
+    known: Mutex<Known>,
+    /// Counts the processes that have been met.
+    pub meetings: watch::Sender<u64>,
+}
+
+#[derive(Default)]
+struct Known {
+    addresses: BTreeMap<MemberId, String>,
+    links: BTreeMap<(MemberId, Lane), Link>,
+    /// Each with the count of meetings that it made.
+    processes: BTreeMap<MemberId, (u64, u64)>,
+    superseded: BTreeSet<u64>,
+}
+
+impl Peers {
+    pub fn new(dialler: Dialler) -> Self {
+        Self { dialler, known: Mutex::default(), meetings: watch::Sender::default() }
+    }
+
+    /// Takes the log's word for an address.
+    pub fn set_address(&self, member: MemberId, address: &str) {
+        let mut known = self.known.lock();
+        if known.addresses.get(&member).is_none_or(|old| old != address) {
+            known.addresses.insert(member, address.into());
+            known.links.retain(|&(to, _), _| to != member);
+        }
+    }
+
+    /// Takes a caller's word for its address, if there is no other.
+    pub fn suggest_address(&self, speaker: &Speaker) {
+        self.known.lock().addresses.entry(speaker.member).or_insert_with(|| speaker.address.clone());
+    }
+
+    pub fn addresses(&self) -> BTreeMap<MemberId, String> {
+        self.known.lock().addresses.clone()
+    }
+
+    pub fn process(&self, member: MemberId) -> Option<u64> {
+        self.known.lock().processes.get(&member).map(|&(process, _)| process)
+    }
+
+    pub fn is_superseded(&self, process: u64) -> bool {
+        self.known.lock().superseded.contains(&process)
+    }
+
+    pub fn call(
+        self: &Arc<Self>,
+        member: MemberId,
+        lane: Lane,
+        request: &Request,
+        blob: Bytes,
+    ) -> impl Future<Output = Option<(Reply, Bytes)>> + Send + use<> {
+        let (mut known, tuning) = (self.known.lock(), &self.dialler.tuning);
+        if known.links.get(&(member, lane)).is_none_or(|link| link.is_spent(tuning.retry))
+            && let Some(address) = known.addresses.get(&member)
+        {
+            let patience = match lane {
+                Lane::Control => tuning.control_patience,
+                Lane::Log | Lane::Push => tuning.disk_patience,
+                Lane::Fetch | Lane::Ask => FOR_EVER,
+            };
+            let link = self.dial(address, Some(member), patience);
+            known.links.insert((member, lane), link);
+        }
+        let call = known.links.get(&(member, lane)).map(|link| link.call(request, blob));
+        async { call?.await }
+    }
+
+    /// A call with no blob either way.
+    pub fn tell(
+        self: &Arc<Self>,
+        member: MemberId,
+        lane: Lane,
+        request: &Request,
+    ) -> impl Future<Output = Option<Reply>> + Send + use<> {
+        let call = self.call(member, lane, request, Bytes::new());
+        async { Some(call.await?.0) }
+    }
+
+    /// A link for the caller alone, to `member` or to whoever is at the address.
+    pub fn dial(self: &Arc<Self>, address: &str, member: Option<MemberId>, patience: Duration) -> Link {
+        let (peers, meetings) = (Arc::downgrade(self), *self.meetings.borrow());
+        self.dialler.dial(address, patience, move |speaker| {
+            member.is_none_or(|member| member == speaker.member)
+                && peers.upgrade().is_some_and(|peers| peers.meet(&speaker, meetings))
+        })
+    }
+
+    pub fn backlog(&self, member: MemberId, lane: Lane) -> usize {
+        self.known.lock().links.get(&(member, lane)).map_or(0, Link::backlog)
+    }
+
+    /// Fails all calls to a member that has gone silent, and frees what was queued for it.
+    pub fn hang_up(&self, member: MemberId) {
+        self.known.lock().links.retain(|&(to, lane), _| to != member || lane == Lane::Control);
+    }
+
+    /// Returns whether the speaker, who was dialled after `meetings_before`, is now its member's process.
+    fn meet(&self, speaker: &Speaker, meetings_before: u64) -> bool {
+        let mut known = self.known.lock();
+        match known.processes.get(&speaker.member) {
+            Some(&(process, _)) if process == speaker.process => return true,
+            // Another was met during the dial, and nothing shows which of the two is the later.
+            Some(&(_, meeting)) if meeting > meetings_before => return false,
+            _ if known.superseded.contains(&speaker.process) => return false,
+            Some(&(earlier, _)) => {
+                known.superseded.insert(earlier);
+                known.links.retain(|&(to, _), _| to != speaker.member);
+            }
+            None => {}
+        }
+        self.meetings.send_modify(|meetings| *meetings += 1);
+        known.processes.insert(speaker.member, (speaker.process, *self.meetings.borrow()));
+        true
+    }
+}

@@ -1,0 +1,229 @@
+//! What members say to each other. Content travels beside these, in the frame's blob.
+
+use crate::codec::encode;
+use crate::config::MemberId;
+use crate::entry::{Ballot, Command, Entry, LogId, Membership, ProposalId, Vote};
+use crate::host::Frame;
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use std::time::Duration;
+
+pub fn frame(call: u64, head: &impl Encode<()>, blob: Bytes) -> Frame {
+    Frame { call, head: encode(head).into(), blob }
+}
+
+/// The first frame, from each end.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Hello {
+    #[n(0)]
+    pub group: u64,
+    /// None from the command line.
+    #[n(1)]
+    pub speaker: Option<Speaker>,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct Speaker {
+    #[n(0)]
+    pub member: MemberId,
+    /// Random at each start.
+    #[n(1)]
+    pub process: u64,
+    #[n(2)]
+    pub address: String,
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Request {
+    #[n(0)]
+    Pulse,
+    #[n(1)]
+    Poll,
+    #[n(2)]
+    Raft(#[n(0)] RaftRequest),
+    /// Void unless the leader has this membership, under which the parcels were counted.
+    #[n(3)]
+    Submit(#[n(0)] Command, #[n(1)] Option<LogId>),
+    #[n(4)]
+    ReadIndex,
+    #[n(5)]
+    Push(#[n(0)] ProposalId),
+    #[n(6)]
+    Fetch(#[n(0)] Vec<ProposalId>),
+    #[n(7)]
+    Ask,
+    /// Starts a snapshot that holds this entry, on this connection.
+    #[n(8)]
+    OpenSnapshot(#[n(0)] LogId),
+    #[n(9)]
+    NextPiece,
+    #[n(10)]
+    Status,
+    #[n(11)]
+    DeclareDead(#[n(0)] MemberId),
+    #[n(12)]
+    Add(#[n(0)] String),
+    #[n(13)]
+    Remove(#[n(0)] MemberId),
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum RaftRequest {
+    #[n(0)]
+    Append {
+        #[n(0)]
+        vote: Vote,
+        #[n(1)]
+        previous: Option<LogId>,
+        #[n(2)]
+        entries: Vec<Entry>,
+        #[n(3)]
+        committed: Option<LogId>,
+    },
+    #[n(1)]
+    Vote {
+        #[n(0)]
+        vote: Vote,
+        #[n(1)]
+        last: Option<LogId>,
+        #[n(2)]
+        handed_over_by: Option<Vote>,
+        #[n(3)]
+        is_trial: bool,
+    },
+    /// The follower is to pull a snapshot that reaches `last`.
+    #[n(2)]
+    Snapshot {
+        #[n(0)]
+        vote: Vote,
+        #[n(1)]
+        last: LogId,
+        #[n(2)]
+        membership: Membership,
+    },
+    #[n(3)]
+    HandOver {
+        #[n(0)]
+        vote: Vote,
+        #[n(1)]
+        to: MemberId,
+        #[n(2)]
+        last: Option<LogId>,
+    },
+    /// Answers [`Reply::Vouch`]: whether the leader's history holds the entry.
+    #[n(4)]
+    Vouch {
+        #[n(0)]
+        vote: Vote,
+        #[n(1)]
+        entry: LogId,
+        #[n(2)]
+        is_held: bool,
+    },
+}
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub enum Reply {
+    #[n(0)]
+    Done,
+    /// Not now, or not here. It may be asked again.
+    #[n(1)]
+    Unable,
+    #[n(2)]
+    Refused(#[n(0)] String),
+    /// The asker has been removed from the group.
+    #[n(3)]
+    Removed,
+    /// Another process runs as the asker's member.
+    #[n(4)]
+    Superseded,
+    #[n(5)]
+    Pulse(#[n(0)] Pulse),
+    #[n(6)]
+    Poll(#[n(0)] Box<Answer>),
+    #[n(7)]
+    Appended(#[n(0)] Option<LogId>),
+    /// With some of the follower's own entries, as a hint.
+    #[n(8)]
+    Conflict(#[n(0)] LogId, #[n(1)] Option<Vec<LogId>>),
+    #[n(9)]
+    OwnVote(#[n(0)] Vote),
+    #[n(10)]
+    Voted {
+        #[n(0)]
+        vote: Vote,
+        #[n(1)]
+        last: Option<LogId>,
+        #[n(2)]
+        is_granted: bool,
+    },
+    /// Before it follows, a member asks whether the leader's history holds the last entry that it knows committed.
+    #[n(11)]
+    Vouch(#[n(0)] LogId),
+    #[n(12)]
+    ReadIndex(#[n(0)] LogId),
+    #[n(13)]
+    NoRoom,
+    /// For the first few of the parcels asked for. Those that are held follow each other in the blob.
+    #[n(14)]
+    Fetched(#[n(0)] Vec<Holding>),
+    /// The new member's id, and the addresses of the others.
+    #[n(15)]
+    Added(#[n(0)] MemberId, #[n(1)] Vec<String>),
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub enum Holding {
+    /// Its length.
+    #[n(0)]
+    Held(#[n(0)] usize),
+    /// Its entry was applied here, and it is erased.
+    #[n(1)]
+    Passed,
+    #[n(2)]
+    Lacking,
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub struct Pulse {
+    #[n(0)]
+    pub process: u64,
+    /// The index after the last entry that it knows committed.
+    #[n(1)]
+    pub committed: u64,
+    /// The index after the last entry that it has applied.
+    #[n(2)]
+    pub applied: u64,
+    /// Whether it may stay in the view.
+    #[n(3)]
+    pub is_fit: bool,
+    /// Whether it is whole and keeps up.
+    #[n(4)]
+    pub is_ready: bool,
+    #[n(5)]
+    pub now: Duration,
+}
+
+/// What a member tells one that is starting.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct Answer {
+    #[n(0)]
+    pub member: MemberId,
+    #[n(1)]
+    pub process: u64,
+    #[n(2)]
+    pub ballot: Ballot,
+    /// Synced or not: the asker's last process may have acknowledged it.
+    #[n(3)]
+    pub last: Option<LogId>,
+    #[n(4)]
+    pub applied_membership: Membership,
+    #[n(5)]
+    pub logged_memberships: Vec<Membership>,
+    /// It has not caught up since it started, so its disk may be old.
+    #[n(6)]
+    pub is_fresh: bool,
+    /// Processes known to have started before the era of `ballot` was drawn.
+    #[n(7)]
+    pub witnesses: Vec<u64>,
+}

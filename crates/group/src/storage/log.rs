@@ -1,0 +1,198 @@
+//! The log, which is read from memory. Every change is also queued for the disk.
+
+use super::segment::Segments;
+use super::wal::{Base, Change, Job, Wal};
+use crate::checkpoint::Checkpoint;
+use crate::entry::{Ballot, Entry, LogId, Membership, Payload, Vote, next_index};
+use crate::task::spawn;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot, watch};
+
+pub struct Log {
+    held: Mutex<Held>,
+    jobs: mpsc::UnboundedSender<Job>,
+    is_failing: Arc<AtomicBool>,
+    /// Only its ballot is stored, so that learning who won costs no sync.
+    pub vote: watch::Sender<Vote>,
+    /// Those among the entries, oldest first.
+    pub memberships: watch::Sender<Vec<Membership>>,
+}
+
+struct Held {
+    base: Base,
+    /// Each with the weight of all before it.
+    entries: VecDeque<(Entry, usize)>,
+    total_weight: usize,
+}
+
+impl Held {
+    fn position(&self, index: u64) -> usize {
+        (index.saturating_sub(next_index(self.base.purged)) as usize).min(self.entries.len())
+    }
+
+    fn weight_before(&self, position: usize) -> usize {
+        self.entries.get(position).map_or(self.total_weight, |(_, before)| *before)
+    }
+}
+
+impl Log {
+    pub async fn open(segments: Segments, retry: Duration) -> io::Result<Self> {
+        let (wal, base, entries) = Wal::open(segments).await?;
+        let (jobs, to_write) = mpsc::unbounded_channel();
+        let log = Self {
+            vote: watch::Sender::new(Vote { ballot: base.ballot, has_won: false }),
+            held: Mutex::new(Held { base, entries: VecDeque::new(), total_weight: 0 }),
+            jobs,
+            is_failing: Arc::default(),
+            memberships: watch::Sender::default(),
+        };
+        entries.into_iter().for_each(|entry| log.hold(&mut log.held.lock(), entry));
+        spawn(wal.run(to_write, log.is_failing.clone(), retry));
+        Ok(log)
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
+    }
+
+    pub fn vote(&self) -> Vote {
+        *self.vote.borrow()
+    }
+
+    pub fn leader(&self) -> Option<Ballot> {
+        Some(self.vote()).filter(|vote| vote.has_won).map(|vote| vote.ballot)
+    }
+
+    pub fn purged(&self) -> Option<LogId> {
+        self.held.lock().base.purged
+    }
+
+    pub fn founding(&self) -> Option<Checkpoint> {
+        self.held.lock().base.founding.clone()
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        let held = self.held.lock();
+        held.entries.back().map(|(entry, _)| entry.id).or(held.base.purged)
+    }
+
+    /// Whether `id` is in this log. `None` if its place has been purged.
+    pub fn contains(&self, id: LogId) -> Option<bool> {
+        let held = self.held.lock();
+        match held.base.purged {
+            Some(purged) if id.index < purged.index => None,
+            Some(purged) if id.index == purged.index => Some(id == purged),
+            _ => Some(held.entries.get(held.position(id.index)).is_some_and(|(entry, _)| entry.id == id)),
+        }
+    }
+
+    /// The entries in `range`, until they weigh more than `weight`.
+    pub fn read(&self, range: Range<u64>, weight: usize) -> Vec<Entry> {
+        let held = self.held.lock();
+        let start = held.position(range.start);
+        let entries = held.entries.range(start..held.position(range.end).max(start));
+        let fitting = entries.take_while(|(_, before)| before - held.weight_before(start) <= weight);
+        fitting.map(|(entry, _)| entry.clone()).collect()
+    }
+
+    pub fn weight_of(&self, range: Range<u64>) -> usize {
+        let held = self.held.lock();
+        held.weight_before(held.position(range.end)).saturating_sub(held.weight_before(held.position(range.start)))
+    }
+
+    /// The lowest index from which the log weighs at most `weight`.
+    pub fn start_of_last(&self, weight: usize) -> u64 {
+        let held = self.held.lock();
+        next_index(held.base.purged)
+            + held.entries.partition_point(|(_, before)| held.total_weight - before > weight) as u64
+    }
+
+    pub fn set_vote(&self, vote: Vote) {
+        self.change_base(&mut self.held.lock(), |base| base.ballot = vote.ballot);
+        self.vote.send_if_modified(|old| std::mem::replace(old, vote) != vote);
+    }
+
+    pub fn forget_founding(&self) {
+        self.change_base(&mut self.held.lock(), |base| base.founding = None);
+    }
+
+    pub fn append(&self, entries: impl Iterator<Item = Entry>) {
+        let mut held = self.held.lock();
+        for entry in entries {
+            self.queue(Job::Write(Change::Append(entry.clone())));
+            self.hold(&mut held, entry);
+        }
+    }
+
+    /// Drops the entries from `index` on.
+    pub fn truncate(&self, index: u64) {
+        let mut held = self.held.lock();
+        let position = held.position(index);
+        held.total_weight = held.weight_before(position);
+        held.entries.truncate(position);
+        self.queue(Job::Write(Change::Truncate(index)));
+        self.keep_memberships(|kept| kept < index);
+    }
+
+    /// Drops the entries up to `id`.
+    pub fn purge(&self, id: LogId) {
+        let mut held = self.held.lock();
+        let position = held.position(id.index + 1);
+        held.entries.drain(..position);
+        self.change_base(&mut held, |base| base.purged = Some(id));
+        self.keep_memberships(|kept| kept > id.index);
+    }
+
+    /// Empties the log unless it leads on from `applied`. A snapshot, or a replica of another age, can leave it so.
+    pub fn continue_from(&self, applied: Option<LogId>) {
+        if !applied.map_or(self.purged().is_none(), |id| self.contains(id) == Some(true)) {
+            self.truncate(0);
+            self.change_base(&mut self.held.lock(), |base| base.purged = applied);
+        }
+    }
+
+    /// Calls back once all changes so far are durable.
+    pub fn when_synced(&self, callback: impl FnOnce() + Send + 'static) {
+        self.queue(Job::Then(Box::new(callback)));
+    }
+
+    pub async fn synced(&self) -> io::Result<()> {
+        let (done, wait) = oneshot::channel();
+        self.when_synced(move || _ = done.send(()));
+        wait.await.map_err(io::Error::other)
+    }
+
+    fn hold(&self, held: &mut Held, entry: Entry) {
+        if let Payload::Membership(membership) = &entry.payload {
+            self.memberships.send_modify(|memberships| memberships.push(membership.clone()));
+        }
+        let before = held.total_weight;
+        held.total_weight += entry.weight();
+        held.entries.push_back((entry, before));
+    }
+
+    fn keep_memberships(&self, keep: impl Fn(u64) -> bool) {
+        self.memberships.send_if_modified(|memberships| {
+            memberships.extract_if(.., |membership| !membership.id.is_some_and(|id| keep(id.index))).count() > 0
+        });
+    }
+
+    fn change_base(&self, held: &mut Held, change: impl FnOnce(&mut Base)) {
+        let old = held.base.clone();
+        change(&mut held.base);
+        if held.base != old {
+            self.queue(Job::Write(Change::Base(held.base.clone())));
+        }
+    }
+
+    fn queue(&self, job: Job) {
+        // The writer ends only with the runtime.
+        drop(self.jobs.send(job));
+    }
+}

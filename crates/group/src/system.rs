@@ -1,0 +1,9 @@
+//! The real host: sockets, files and threads.
+
+mod folder;
+mod machine;
+mod sockets;
+
+pub use folder::Folder;
+pub use machine::ThisMachine;
+pub use sockets::Sockets;

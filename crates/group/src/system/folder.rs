@@ -1,0 +1,64 @@
+use crate::host::Disk;
+use futures_util::future::BoxFuture;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub struct Folder {
+    path: PathBuf,
+    /// Holds the lock.
+    handle: Arc<File>,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        File::open(path.join(".."))?.sync_all()?;
+        let handle = File::open(path)?;
+        handle.try_lock().map_err(|_| io::Error::other(format!("another process is using {}", path.display())))?;
+        Ok(Self { path: path.into(), handle: Arc::new(handle) })
+    }
+
+    fn on_thread<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl FnOnce(&Path, &File) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        let (path, folder) = (self.path.join(name), self.handle.clone());
+        Box::pin(async move { tokio::task::spawn_blocking(move || work(&path, &folder)).await? })
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
+        self.on_thread(name, move |path, _| {
+            let file = File::open(path)?;
+            let mut bytes = vec![0; range.end.min(file.metadata()?.len()).saturating_sub(range.start) as usize];
+            file.read_exact_at(&mut bytes, range.start)?;
+            Ok(bytes)
+        })
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
+        self.on_thread(name, move |path, folder| {
+            let file = File::options().write(true).create(offset == 0).truncate(false).mode(0o600).open(path)?;
+            file.write_all_at(&bytes, offset)?;
+            file.sync_data()?;
+            if offset == 0 {
+                folder.sync_all()?;
+            }
+            Ok(bytes)
+        })
+    }
+
+    fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        self.on_thread(name, |path, _| fs::remove_file(path))
+    }
+}

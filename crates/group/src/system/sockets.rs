@@ -1,0 +1,138 @@
+//! Frames over mutual TLS. Each is its call, the lengths of its head and blob, and then those two.
+
+use crate::config::{Socket, Tls, Wrap};
+use crate::host::{Connection, Frame, Network};
+use crate::tuning::Tuning;
+use bytes::{BufMut, Bytes};
+use futures_util::future::BoxFuture;
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use std::io;
+use std::sync::Arc;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+/// rustls would otherwise make a system call for every 4 KiB that it reads.
+const SOCKET_BUFFER: usize = 128 << 10;
+const FRAMES_AHEAD: usize = 64;
+/// Bounds what strangers can make a member hold.
+const HANDSHAKES: usize = 256;
+
+#[derive(Clone)]
+pub struct Sockets {
+    pub tls: Tls,
+    pub wrap: Option<Wrap>,
+    pub tuning: Arc<Tuning>,
+}
+
+impl Sockets {
+    pub async fn accept(self, listener: TcpListener, accepted: mpsc::UnboundedSender<Connection>) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            let Ok((stream, _)) = listener.accept().await else {
+                sleep(self.tuning.retry).await;
+                continue;
+            };
+            let (sockets, accepted) = (self.clone(), accepted.clone());
+            tokio::spawn(async move {
+                let handshake = TlsAcceptor::from(sockets.tls.server.clone()).accept(sockets.prepare(stream)?);
+                let stream = timeout(sockets.tuning.control_patience, handshake).await??;
+                drop((permit, accepted.send(sockets.open(stream.into())?)));
+                io::Result::Ok(())
+            });
+        }
+    }
+
+    fn prepare(&self, stream: TcpStream) -> io::Result<impl Socket + use<>> {
+        stream.set_nodelay(true)?;
+        // Only the end that dials has timeouts of its own.
+        let probes =
+            TcpKeepalive::new().with_time(self.tuning.replica_patience).with_interval(self.tuning.disk_patience);
+        SockRef::from(&stream).set_tcp_keepalive(&probes)?;
+        let socket: Box<dyn Socket> = match &self.wrap {
+            Some(wrap) => wrap(stream),
+            None => Box::new(stream),
+        };
+        Ok(BufReader::with_capacity(SOCKET_BUFFER, socket))
+    }
+
+    fn open(&self, mut stream: TlsStream<impl Socket + 'static>) -> io::Result<Connection> {
+        if !(self.tls.is_member)(stream.get_ref().1) {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it does not hold this office's key"));
+        }
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER)),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(SOCKET_BUFFER)),
+        }
+        let (outgoing, to_write) = mpsc::unbounded_channel();
+        let (read, incoming) = mpsc::channel(FRAMES_AHEAD);
+        let longest = self.tuning.longest_parcel + self.tuning.batch_bytes;
+        tokio::spawn(async move {
+            let (reader, writer) = tokio::io::split(stream);
+            tokio::select! {
+                biased;
+                () = read.closed() => {}
+                _ = write_frames(writer, to_write) => {}
+                _ = read_frames(reader, &read, longest) => {}
+            }
+        });
+        Ok(Connection { outgoing, incoming })
+    }
+}
+
+impl Network for Sockets {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (sockets, address) = (self.clone(), address.to_owned());
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            let name = ServerName::from(stream.peer_addr()?.ip());
+            let stream = TlsConnector::from(sockets.tls.client.clone()).connect(name, sockets.prepare(stream)?).await?;
+            sockets.open(stream.into())
+        })
+    }
+}
+
+async fn write_frames(writer: impl AsyncWrite + Unpin, mut frames: mpsc::UnboundedReceiver<Frame>) -> io::Result<()> {
+    let mut writer = BufWriter::new(writer);
+    while let Some(frame) = frames.recv().await {
+        writer.write_u64(frame.call).await?;
+        for part in [&frame.head, &frame.blob] {
+            writer.write_u32(part.len().try_into().map_err(io::Error::other)?).await?;
+        }
+        writer.write_all(&frame.head).await?;
+        writer.write_all(&frame.blob).await?;
+        if frames.is_empty() {
+            writer.flush().await?;
+        }
+    }
+    Ok(())
+}
+
+async fn read_frames(
+    mut reader: impl AsyncRead + Unpin,
+    frames: &mpsc::Sender<Frame>,
+    longest: usize,
+) -> io::Result<()> {
+    loop {
+        let call = reader.read_u64().await?;
+        let (head_len, blob_len) = (reader.read_u32().await? as usize, reader.read_u32().await? as usize);
+        if head_len.max(blob_len) > longest {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let (head, blob) = (read_bytes(&mut reader, head_len).await?, read_bytes(&mut reader, blob_len).await?);
+        frames.send(Frame { call, head, blob }).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+    }
+}
+
+async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(len).limit(len);
+    while bytes.has_remaining_mut() {
+        if reader.read_buf(&mut bytes).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(bytes.into_inner().into())
+}

@@ -1,0 +1,94 @@
+//! The group's timeouts and limits.
+//!
+//! Silence is counted in ticks of the observer, not in seconds, so that a process that stalls blames nobody else.
+
+use std::time::Duration;
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Between heartbeats, and between pulses to and from the leader.
+    pub tick: Duration,
+    /// Ticks without an answer, after which a member is silent.
+    pub silence: u32,
+    /// How long after a heartbeat a voter refuses to depose its leader. Shorter than `silence`.
+    pub lease: Duration,
+    /// The most ticks between campaigns. The gap doubles up to this, for slow disks.
+    pub longest_campaign: u32,
+    /// Ticks for which a serving member may have no leader, lag, or not be whole.
+    pub grace: u32,
+    /// Before a refused or failed request is made again.
+    pub retry: Duration,
+    /// Between offers of a parcel that too few have taken. It doubles from `retry`.
+    pub longest_retry: Duration,
+    /// For an answer to a small request.
+    pub control_patience: Duration,
+    /// For an answer that waits for a disk.
+    pub disk_patience: Duration,
+    /// For an answer from a replica.
+    pub replica_patience: Duration,
+    /// Bytes a second. A link has this much longer for what it has queued.
+    pub slowest_link: usize,
+    pub barrier_patience: Duration,
+    /// For each step of a planned stop.
+    pub stop_patience: Duration,
+    /// For a change of members.
+    pub admin_patience: Duration,
+    /// For a parcel to come unasked, and for one member to answer before the next is asked.
+    pub parcel_patience: Duration,
+    /// How long a spool file takes new parcels.
+    pub segment_time: Duration,
+    /// How long the spool keeps an applied parcel for members that lack it.
+    pub parcel_linger: Duration,
+    /// Ticks between purges of the log.
+    pub purge_every: u32,
+    /// The most that the log keeps for a member that is away, and the most that it holds unapplied.
+    pub log_bytes: usize,
+    /// The most that it keeps for one that answers, which may be taking a long snapshot.
+    pub catch_up_bytes: usize,
+    /// Unapplied parcels that a member holds before it pushes back.
+    pub spool_bytes: usize,
+    /// Parcels under way to one member.
+    pub window_bytes: usize,
+    /// The size at which a message or a batch is closed.
+    pub batch_bytes: usize,
+    pub submits_in_flight: usize,
+    pub longest_body: usize,
+    pub longest_parcel: usize,
+    pub most_members: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(200),
+            silence: 5,
+            lease: Duration::from_millis(600),
+            longest_campaign: 32,
+            grace: 25,
+            retry: Duration::from_millis(25),
+            longest_retry: Duration::from_secs(1),
+            control_patience: Duration::from_secs(2),
+            disk_patience: Duration::from_secs(6),
+            replica_patience: Duration::from_secs(60),
+            slowest_link: 4 * MIB,
+            barrier_patience: Duration::from_secs(4),
+            stop_patience: Duration::from_secs(1),
+            admin_patience: Duration::from_secs(15),
+            parcel_patience: Duration::from_millis(100),
+            segment_time: Duration::from_millis(600),
+            parcel_linger: Duration::from_millis(800),
+            purge_every: 25,
+            log_bytes: 128 * MIB,
+            catch_up_bytes: 512 * MIB,
+            spool_bytes: 512 * MIB,
+            window_bytes: 64 * MIB,
+            batch_bytes: 16 * MIB,
+            submits_in_flight: 4,
+            longest_body: 256 * MIB,
+            longest_parcel: 2047 * MIB,
+            most_members: 12,
+        }
+    }
+}

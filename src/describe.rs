@@ -1,7 +1,9 @@
-//! A sent message's state and exposure, for a person to read.
+//! A sent message's state and exposure, and an office's budget, for a person to read.
 
 use crate::output::plain;
+use indicatif::HumanBytes;
 use splitmesh_node::api::{BulletinReport, DEFAULT_CHANNEL, ExposureView, Message, Priority, State};
+use splitmesh_node::traffic::TrafficStatus;
 
 const BAR_WIDTH: usize = 40;
 
@@ -28,6 +30,16 @@ pub fn labels(channel: &str, priority: Priority, subject: Option<&str>) -> Strin
         subject.map(|subject| format!(" \"{}\"", plain(subject))),
     ];
     labels.into_iter().flatten().collect()
+}
+
+/// `None` without a monthly budget.
+pub fn budget(traffic: &TrafficStatus) -> Option<String> {
+    let (budget, used) = (traffic.budget?, HumanBytes(traffic.this_month.total()));
+    let (limit, reserve) = (HumanBytes(budget.limit_bytes), HumanBytes(budget.reserve_bytes));
+    Some(match traffic.budget_spent {
+        true => format!("{used} of {limit} used, so only urgent mail moves until the month ends"),
+        false => format!("{used} of {limit} used; the last {reserve} are kept for urgent mail and upkeep"),
+    })
 }
 
 /// Such as `3 waiting, 2997 collected`.

@@ -120,6 +120,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
             findings.push(office::sending(status, &roster, settings.links));
         }
         findings.extend(office::roster_saved(status));
+        findings.extend(office::budget(status));
         let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
         findings.extend(office::held_mail(&waiting.messages));
         findings.extend(office::warnings(status));

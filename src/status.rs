@@ -96,6 +96,9 @@ fn show_office(status: &Status) -> Result<()> {
     say!("memory  {} of {}", HumanBytes(office.memory_bytes as u64), HumanBytes(office.memory_budget_bytes as u64));
     let (month, bytes) = (plain(&status.traffic.month), status.traffic.this_month);
     say!("links   {} sent and {} received in {month}", HumanBytes(bytes.sent_bytes), HumanBytes(bytes.received_bytes));
+    if let Some(budget) = describe::budget(&status.traffic) {
+        say!("budget  {budget}");
+    }
     let width = office.operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
     say!("\n{:width$}  relays  linked  down  bad shares", "operator");
     for operator in &office.operators {

@@ -10,28 +10,6 @@ use std::process::Command;
 use std::time::Duration;
 
 impl Office {
-    /// A clean stop of the process that `up` started.
-    fn stop(&self) {
-        signal(self.pid, Signal::TERM);
-        eventually("the office has stopped", || (!is_alive(self.pid)).then_some(()));
-    }
-
-    /// Takes effect at its next start.
-    fn set(&self, key: &str, value: &str) {
-        let path = self.dir.join("settings.toml");
-        let text = std::fs::read_to_string(&path).unwrap();
-        let others: String = text.split_inclusive('\n').filter(|line| !line.starts_with(&format!("{key} ="))).collect();
-        std::fs::write(path, format!("{key} = {value}\n{others}")).unwrap();
-    }
-
-    fn inbox(&self) -> Vec<Value> {
-        self.get("/v1/inbox?limit=1000")["messages"].as_array().unwrap().clone()
-    }
-
-    fn inbox_ids(&self) -> Vec<String> {
-        self.inbox().iter().map(|entry| entry["id"].as_str().unwrap().to_owned()).collect()
-    }
-
     /// Returns its words.
     #[track_caller]
     fn wait_for_warning(&self, kind: &str) -> String {
@@ -40,12 +18,6 @@ impl Office {
             let warning = status["warnings"].as_array()?.iter().find(|warning| warning["kind"] == kind)?;
             warning["message"].as_str().map(str::to_owned)
         })
-    }
-
-    #[track_caller]
-    fn assert_delivered(&self, id: &str) {
-        let message = self.get(&format!("/v1/messages/{id}?wait_s=60"));
-        assert_eq!(message["state"], "delivered", "{message}");
     }
 }
 

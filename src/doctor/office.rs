@@ -1,6 +1,7 @@
 //! What a running office says of itself.
 
 use super::Finding;
+use crate::describe;
 use crate::output::{count, some_of};
 use splitmesh_node::api::{Message, Status, WarningCount};
 use splitmesh_roster::Roster;
@@ -25,6 +26,17 @@ pub fn twin(status: &Status) -> Option<Finding> {
     status.office.standing_down.then(|| Finding::bad("twin", "standing_down", detail, advice_on("standing_down")))
 }
 
+pub fn budget(status: &Status) -> Option<Finding> {
+    let (detail, advice) = (
+        describe::budget(&status.traffic)?,
+        "To move other mail sooner, raise `monthly_budget_mb` and restart the office.",
+    );
+    Some(match status.traffic.budget_spent {
+        true => Finding::warning("budget", "budget_spent", detail, advice),
+        false => Finding::good("budget", detail),
+    })
+}
+
 /// Names the recipients whose mail waits for a cause that time alone may not cure.
 pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
     let causes = [
@@ -37,6 +49,11 @@ pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
             "recipient_full",
             "has no room on its disk for more from here",
             "Ask that office to collect its mail, or to free some disk.",
+        ),
+        (
+            "recipient_budget_spent",
+            "has spent its budget of bytes for the month",
+            "Send as urgent what cannot wait, or ask that office to raise its budget.",
         ),
     ];
     let finding = |(reason, seen, advice): (&str, &str, &str)| {

@@ -219,6 +219,34 @@ impl Office {
         eventually(&format!("{}'s can_send is {wanted}", self.name), look)
     }
 
+    /// A clean stop of the process that `up` started.
+    pub fn stop(&self) {
+        signal(self.pid, Signal::TERM);
+        eventually("the office has stopped", || (!is_alive(self.pid)).then_some(()));
+    }
+
+    /// Takes effect at its next start.
+    pub fn set(&self, key: &str, value: &str) {
+        let path = self.dir.join("settings.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        let others: String = text.split_inclusive('\n').filter(|line| !line.starts_with(&format!("{key} ="))).collect();
+        std::fs::write(path, format!("{key} = {value}\n{others}")).unwrap();
+    }
+
+    pub fn inbox(&self) -> Vec<Value> {
+        self.get("/v1/inbox?limit=1000")["messages"].as_array().unwrap().clone()
+    }
+
+    pub fn inbox_ids(&self) -> Vec<String> {
+        self.inbox().iter().map(|entry| entry["id"].as_str().unwrap().to_owned()).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_delivered(&self, id: &str) {
+        let message = self.get(&format!("/v1/messages/{id}?wait_s=60"));
+        assert_eq!(message["state"], "delivered", "{message}");
+    }
+
     pub fn kill(&self) {
         kill(self.pid);
     }

@@ -6,7 +6,7 @@ use crate::net::{LinkThreads, Links, Notices, Proxy, Tcp, Transport};
 use crate::runtime::{Committer, Driver, Handle, Mailbox, News, Request, Workers};
 use crate::settings::OfficeSettings;
 use crate::store::{self, DiskKey, Error, Limits, Store};
-use crate::traffic::{Saver, Traffic};
+use crate::traffic::{Accountant, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
 use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
@@ -45,8 +45,8 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (outbox, inbox, clock) = (stored.header.outbox_messages, stored.header.inbox_messages, store.clock());
     let office = Office::new(&identity, roster.clone(), config(&settings), incarnation, stored, clock.now())?;
 
-    let traffic = Arc::new(Traffic::open(&data));
-    let (transport, _saver) = (traffic.meter.around(transport), Saver::start(traffic.clone())?);
+    let traffic = Arc::new(Traffic::open(&data, settings.monthly_budget()));
+    let (transport, accountant) = (traffic.meter.around(transport), Accountant::start(traffic.clone())?);
     let notices = Notices::new(folder.roster_file()?, roster.clone())?;
     let news = Arc::new(News::new(roster));
     let (to_committer, requests) = mpsc::channel();
@@ -54,7 +54,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let handle = Handle::new(id, incarnation, &store, news.clone(), to_committer.clone(), to_driver.clone())?;
     let name = handle.office_name(id);
     let workers = Workers::start(settings.threads, &to_driver)?;
-    let mut driver = Driver::new(office, notices, to_committer.clone(), workers, news.clone());
+    let mut driver = Driver::new(office, notices, accountant, to_committer.clone(), workers, news.clone());
     // The office's first command must come before any client's.
     driver.hand_out_tasks(clock.now());
     let server = api::Server::start(handle, traffic, &folder, &settings)?;

@@ -1,6 +1,7 @@
 //! What a node's `settings.toml` may say. Unknown keys and impossible values are refused.
 
 use crate::net::Proxy;
+use crate::traffic::MonthlyBudget;
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,10 @@ pub struct OfficeSettings {
     /// The most to use. Rates are measured, with these or without.
     pub uplink_kbit_s: Option<u32>,
     pub downlink_kbit_s: Option<u32>,
+    /// The bytes that the links may carry in a calendar month, both ways together.
+    pub monthly_budget_mb: Option<u64>,
+    /// The last part of that, which only urgent mail and the links' upkeep may spend.
+    pub monthly_reserve_mb: Option<u64>,
     /// The URL of an HTTP or SOCKS5 proxy, or "none". Without it, the environment decides.
     pub proxy: Option<String>,
     /// The budget for messages in flight.
@@ -82,6 +87,8 @@ impl Default for OfficeSettings {
             links: Some(240),
             uplink_kbit_s: None,
             downlink_kbit_s: None,
+            monthly_budget_mb: None,
+            monthly_reserve_mb: None,
             proxy: None,
             memory_mb: 40,
             threads: 0,
@@ -95,6 +102,12 @@ impl Default for OfficeSettings {
     }
 }
 
+impl OfficeSettings {
+    pub fn monthly_budget(&self) -> Option<MonthlyBudget> {
+        self.monthly_budget_mb.map(|budget_mb| MonthlyBudget::new(budget_mb, self.monthly_reserve_mb))
+    }
+}
+
 impl Settings for OfficeSettings {
     fn validate(&self) -> Result<()> {
         ensure!(
@@ -104,6 +117,18 @@ impl Settings for OfficeSettings {
         ensure!(self.links != Some(0), "`links` must be at least 1, or \"all\"");
         ensure!(self.uplink_kbit_s != Some(0), "`uplink_kbit_s` must be at least 1; leave it out if it is unknown");
         ensure!(self.downlink_kbit_s != Some(0), "`downlink_kbit_s` must be at least 1; leave it out if it is unknown");
+        ensure!(
+            self.monthly_budget_mb.is_some() || self.monthly_reserve_mb.is_none(),
+            "`monthly_reserve_mb` needs `monthly_budget_mb`"
+        );
+        if let Some(MonthlyBudget { limit_bytes, reserve_bytes }) = self.monthly_budget() {
+            ensure!(
+                reserve_bytes < limit_bytes,
+                "`monthly_budget_mb` must be more than the {} MiB that are kept for urgent mail and for the links' \
+                 upkeep; `monthly_reserve_mb` changes that",
+                reserve_bytes >> 20
+            );
+        }
         self.proxy.as_deref().map(Proxy::from_setting).transpose()?;
         ensure!(self.memory_mb >= 1, "`memory_mb` must be at least 1");
         ensure!(self.threads <= 256, "`threads` must be at most 256");
@@ -161,6 +186,10 @@ mod tests {
             "links = \"many\"",
             "api = \"here\"",
             "memory_mb = -1",
+            "monthly_budget_mb = 0",
+            "monthly_budget_mb = 100",
+            "monthly_reserve_mb = 5",
+            "monthly_reserve_mb = 900\nmonthly_budget_mb = 900",
             "tls_key = \"api.key\"",
             "proxy = \"ftp://gate\"",
         ] {

@@ -1,4 +1,4 @@
-//! The bytes on an office's links, by calendar month, for links that are billed by volume.
+//! The bytes on an office's links, by calendar month, and the budget for links that are billed by volume.
 
 use crate::net::{ByteCounts, Meter};
 use parking_lot::Mutex;
@@ -16,6 +16,22 @@ use std::time::{Duration, SystemTime};
 /// A crash loses the count of this long at most.
 const SAVE_PAUSE: Duration = Duration::from_secs(60);
 const MONTHS_KEPT: usize = 24;
+/// What the default number of links carry in a month without mail.
+const UPKEEP_MB: u64 = 200;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MonthlyBudget {
+    pub limit_bytes: u64,
+    pub reserve_bytes: u64,
+}
+
+impl MonthlyBudget {
+    /// By default a tenth is left for urgent mail, however early in the month the rest is spent.
+    pub fn new(limit_mb: u64, reserve_mb: Option<u64>) -> Self {
+        let bytes = |mb: u64| mb.saturating_mul(1 << 20);
+        Self { limit_bytes: bytes(limit_mb), reserve_bytes: bytes(reserve_mb.unwrap_or(limit_mb / 10 + UPKEEP_MB)) }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TrafficStatus {
@@ -23,6 +39,9 @@ pub struct TrafficStatus {
     /// As `2027-01`, in UTC.
     pub month: String,
     pub this_month: ByteCounts,
+    pub budget: Option<MonthlyBudget>,
+    /// No more than the reserve is left, so only urgent mail moves.
+    pub budget_spent: bool,
 }
 
 /// Every month has its own count, so a clock that is wrong for a while wipes nothing out.
@@ -31,6 +50,7 @@ struct Months {
     counts: BTreeMap<String, ByteCounts>,
     /// The meter's reading that `counts` include.
     booked: ByteCounts,
+    budget: Option<MonthlyBudget>,
 }
 
 impl Months {
@@ -43,7 +63,9 @@ impl Months {
         counts.sent_bytes += reading.sent_bytes - self.booked.sent_bytes;
         counts.received_bytes += reading.received_bytes - self.booked.received_bytes;
         self.booked = reading;
-        TrafficStatus { since_start: reading, month, this_month: *counts }
+        let budget_spent =
+            self.budget.is_some_and(|budget| counts.total() >= budget.limit_bytes - budget.reserve_bytes);
+        TrafficStatus { since_start: reading, month, this_month: *counts, budget: self.budget, budget_spent }
     }
 }
 
@@ -56,13 +78,13 @@ pub struct Traffic {
 
 impl Traffic {
     /// A count that cannot be read starts again: it must not keep the office from its mail.
-    pub fn open(data: &Path) -> Self {
+    pub fn open(data: &Path, budget: Option<MonthlyBudget>) -> Self {
         let path = data.join("traffic.json");
         let counts = std::fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
         if let Some(error) = counts.as_ref().err().filter(|error| error.kind() != ErrorKind::NotFound) {
             tracing::warn!(%error, ?path, "cannot read this month's count of bytes, so it starts from zero");
         }
-        let months = Mutex::new(Months { counts: counts.unwrap_or_default(), ..Months::default() });
+        let months = Mutex::new(Months { counts: counts.unwrap_or_default(), budget, ..Months::default() });
         Self { meter: Meter::default(), path, months, most_upkeep: AtomicU64::new(0) }
     }
 
@@ -83,29 +105,53 @@ impl Traffic {
     }
 }
 
-/// Saves the counts now and then, and when it is dropped.
-pub struct Saver(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
+/// Watches the budget. Saves the counts now and then, when the budget is spent, and when it is dropped.
+pub struct Accountant {
+    traffic: Arc<Traffic>,
+    has_budget: bool,
+    was_spent: bool,
+    saver: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
 
-impl Saver {
+impl Accountant {
     pub fn start(traffic: Arc<Traffic>) -> io::Result<Self> {
-        let (stop, stopped) = mpsc::channel();
+        let ((prompt, prompts), saved) = (mpsc::channel(), traffic.clone());
         let thread = thread::Builder::new().name("traffic".into()).spawn(move || {
             let mut is_running = true;
             while is_running {
-                is_running = stopped.recv_timeout(SAVE_PAUSE) == Err(RecvTimeoutError::Timeout);
-                if let Err(error) = traffic.save() {
-                    tracing::warn!(%error, path = ?traffic.path, "cannot save this month's count of bytes");
+                is_running = prompts.recv_timeout(SAVE_PAUSE) != Err(RecvTimeoutError::Disconnected);
+                if let Err(error) = saved.save() {
+                    tracing::warn!(%error, path = ?saved.path, "cannot save this month's count of bytes");
                 }
             }
         })?;
-        Ok(Self(Some((stop, thread))))
+        Ok(Self {
+            has_budget: traffic.status().budget.is_some(),
+            traffic,
+            was_spent: false,
+            saver: Some((prompt, thread)),
+        })
+    }
+
+    pub fn is_budget_spent(&mut self) -> bool {
+        let is_spent = self.has_budget && self.traffic.status().budget_spent;
+        match (std::mem::replace(&mut self.was_spent, is_spent), is_spent) {
+            (false, true) => {
+                tracing::warn!("this month's budget of bytes is spent but for its reserve, so only urgent mail moves");
+                // Or each crash would let the last minute's bytes be spent again.
+                self.saver.iter().for_each(|(prompt, _)| _ = prompt.send(()));
+            }
+            (true, false) => tracing::info!("a new month's budget of bytes has begun, so all mail moves again"),
+            _ => {}
+        }
+        is_spent
     }
 }
 
-impl Drop for Saver {
+impl Drop for Accountant {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.0.take() {
-            drop(stop);
+        if let Some((prompt, thread)) = self.saver.take() {
+            drop(prompt);
             // A panic there has been reported already.
             let _ = thread.join();
         }
@@ -131,5 +177,18 @@ mod tests {
             format!("{} {} {}", status.month, status.this_month.sent_bytes, status.this_month.received_bytes)
         });
         assert_eq!(counts, ["2027-01 100 200", "2027-02 30 60", "1970-01 1 2", "2027-02 40 80"]);
+    }
+
+    #[test]
+    fn both_directions_spend_the_budget_down_to_its_reserve_until_the_month_turns() {
+        let mut months =
+            Months { budget: Some(MonthlyBudget { limit_bytes: 100, reserve_bytes: 10 }), ..Months::default() };
+        let readings = [("2027-01-30T00:00:00Z", 39), ("2027-01-31T23:59:59Z", 40), ("2027-02-01T00:00:00Z", 41)];
+        let spent = readings.map(|(time, received_bytes)| {
+            months
+                .book(ByteCounts { sent_bytes: 50, received_bytes }, humantime::parse_rfc3339(time).unwrap())
+                .budget_spent
+        });
+        assert_eq!(spent, [false, true, false]);
     }
 }

@@ -204,7 +204,9 @@ fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) ->
         if !sim.office_node(office).requests.is_empty() {
             return Some(format!("a client of office {office} never got an answer"));
         }
-        let activity = |sent: &Outgoing| sim.office_node(office).office().map(|office| office.activity(sent.id));
+        let activity = |sent: &Outgoing| {
+            sim.office_node(office).office().map(|office| office.activity(sent.id, sent.stream.priority()))
+        };
         let may_wait = |sent: &Outgoing| {
             let says_why = sent.progress == Progress::Pending
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));

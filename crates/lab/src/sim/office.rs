@@ -34,6 +34,8 @@ pub struct MachineFaults {
     pub disk_full: bool,
     /// The bytes that the inbox may hold.
     pub inbox_limit: Option<u64>,
+    /// The month's bytes are spent, but for those kept for urgent mail.
+    pub budget_spent: bool,
     /// The chance that a read of queued messages fails.
     pub failing_reads: f64,
     pub no_randomness: bool,
@@ -249,16 +251,17 @@ impl OfficeNode {
             context.step()?;
             self.announce(context, outcome);
         }
-        self.measure_disk(context);
+        self.tell_limits(context);
         self.call_reader(context);
         Ok(())
     }
 
-    fn measure_disk(&mut self, context: &Context) {
+    fn tell_limits(&mut self, context: &Context) {
         let used = self.disk.tables.header.inbox_bytes;
         let room = self.faults.inbox_limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
-        if let Some(process) = self.process.as_mut().filter(|process| process.inbox_room != room) {
-            process.inbox_room = room;
+        let Some(process) = &mut self.process else { return };
+        process.office.set_budget_spent(self.faults.budget_spent);
+        if std::mem::replace(&mut process.inbox_room, room) != room {
             process.office.set_inbox_room(context.clock(), room);
         }
     }

@@ -125,7 +125,8 @@ impl Sim {
 
     pub fn activity(&self, row: usize) -> Option<Activity> {
         let id = self.id(row)?;
-        Some(self.office_node(id.from.0 as usize).office()?.activity(id))
+        let priority = splitmesh_sharing::Priority::ALL[self.workload.traffic[row].priority as usize];
+        Some(self.office_node(id.from.0 as usize).office()?.activity(id, priority))
     }
 
     /// Each row that was read and when, in the order that each office read them.

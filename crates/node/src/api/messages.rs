@@ -40,12 +40,14 @@ type Standing = (State, Option<&'static str>);
 
 /// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
 async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
-    let pending: Vec<_> = rows.iter().filter(|row| row.progress == Progress::Pending).map(|row| row.id).collect();
+    let pending = rows.iter().filter(|row| row.progress == Progress::Pending);
+    let pending: Vec<_> = pending.map(|row| (row.id, row.priority)).collect();
     let mut activities = Vec::new();
     let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
     if !pending.is_empty() && barred.is_none() {
-        activities =
-            api.office.ask(move |office, _, _| pending.iter().map(|&id| office.activity(id)).collect()).await?;
+        activities = (api.office)
+            .ask(move |office, _, _| pending.iter().map(|&(id, priority)| office.activity(id, priority)).collect())
+            .await?;
     }
     let mut activities = activities.into_iter();
     let standing = |row: &SentRow| match row.progress {

@@ -147,6 +147,12 @@ fn traffic_metrics(metrics: &mut Metrics, traffic: &TrafficStatus) {
             traffic.since_start.received_bytes,
         )
         .gauges("splitmesh_month_bytes", "Bytes on the links in this calendar month, in UTC.", "direction", month);
+    if let Some(budget) = traffic.budget {
+        metrics
+            .gauge("splitmesh_month_budget_bytes", "The most for both directions together.", budget.limit_bytes)
+            .gauge("splitmesh_month_reserve_bytes", "The part kept for urgent mail and upkeep.", budget.reserve_bytes)
+            .gauge("splitmesh_month_budget_spent", "1 while only urgent mail moves.", u32::from(traffic.budget_spent));
+    }
 }
 
 fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {

@@ -14,6 +14,12 @@ pub struct ByteCounts {
     pub received_bytes: u64,
 }
 
+impl ByteCounts {
+    pub fn total(self) -> u64 {
+        self.sent_bytes.saturating_add(self.received_bytes)
+    }
+}
+
 /// Its clones share one count.
 #[derive(Clone, Default)]
 pub struct Meter {

@@ -6,6 +6,7 @@ use super::mailbox::Event;
 use super::news::News;
 use super::workers::Workers;
 use crate::net::{Carrier, Notices};
+use crate::traffic::Accountant;
 use anyhow::Result;
 use splitmesh_protocol::{Machine, Office, Task, Time};
 use splitmesh_sharing::OsEntropy;
@@ -15,6 +16,7 @@ use std::sync::{Arc, mpsc};
 pub struct Driver {
     office: Office,
     notices: Notices,
+    accountant: Accountant,
     committer: mpsc::Sender<Vec<Request>>,
     workers: Option<Workers>,
     news: Arc<News>,
@@ -24,11 +26,12 @@ impl Driver {
     pub fn new(
         office: Office,
         notices: Notices,
+        accountant: Accountant,
         committer: mpsc::Sender<Vec<Request>>,
         workers: Option<Workers>,
         news: Arc<News>,
     ) -> Self {
-        let driver = Self { office, notices, committer, workers, news };
+        let driver = Self { office, notices, accountant, committer, workers, news };
         driver.publish();
         driver
     }
@@ -40,6 +43,7 @@ impl Driver {
             trimmer.trim_if_due(links.now());
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));
+            self.office.set_budget_spent(self.accountant.is_budget_spent());
             let due = self.office.advance(now);
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);

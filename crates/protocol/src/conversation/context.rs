@@ -44,6 +44,8 @@ pub(crate) struct Room {
     pub disk_is_behind: bool,
     /// Disk for the inbox.
     pub inbox: u64,
+    /// The month's bytes that are left are kept for urgent mail.
+    pub is_budget_spent: bool,
     /// Deadlines that passed while the office was off have been dealt with.
     pub may_send: bool,
     /// To a peer that has not been heard from lately: an ask may go, and shares may go with it.

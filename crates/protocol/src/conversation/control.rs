@@ -9,7 +9,7 @@ use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
 use crate::Time;
 use crate::ids::short_hash;
-use crate::wire::{Control, Greeting, Known, SealedControl, cost_on_link};
+use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
@@ -63,6 +63,9 @@ impl Conversation {
         self.asking.on_heard(cx.now, frame.echo.map_or(0, |echo| echo.count), cx.tuning);
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
+        if self.session.adopted() == Some(frame.serial) {
+            self.sender.is_their_budget_spent = frame.is_budget_spent == Some(true);
+        }
         if frame.ask > 0 {
             self.owed = Some(owed);
             self.wide_until = if frame.ask > cx.tuning.few_lanes { cx.now + cx.tuning.stay_wide } else { Time::ZERO };
@@ -95,6 +98,10 @@ impl Conversation {
         let uplink = cx.links.uplink().kbit_s().unwrap_or(tuning.nominal_kbit_s);
         self.control_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_control));
         self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
+        // A peer that holds mail for this office's budget polls only rarely.
+        if !cx.room.is_budget_spent && std::mem::take(&mut self.has_told_of_budget) {
+            self.announcement = Announcement::Greeting;
+        }
         if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
             let Withheld { lanes, body, .. } = *withheld;
             cx.emit(Event::Control(lanes, body));
@@ -153,13 +160,19 @@ impl Conversation {
         }
     }
 
+    fn next_frame(&mut self, cx: &Context, echo: Option<Serial>) -> Control {
+        self.has_told_of_budget = cx.room.is_budget_spent;
+        let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
+        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), ..bare }
+    }
+
     /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
     fn challenge(&mut self, cx: &mut Context, Unproven { serial, owed, knew }: Unproven) {
         let frame = Control {
             ask: owed.lanes,
             report: Some(cx.links.report().clone()),
             greeting: Some(self.greeting(cx, knew)),
-            ..Control::bare(self.session.next_serial(cx.incarnation()), Some(serial))
+            ..self.next_frame(cx, Some(serial))
         };
         let lanes = self.pick_lanes(cx, Some(owed), owed.lanes, false);
         let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
@@ -174,11 +187,7 @@ impl Conversation {
         let width = owed.map_or(if asks { ask } else { unasked }, |owed| owed.lanes.max(ask));
         let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
 
-        let mut frame = Control {
-            ask,
-            report_held: self.their_links.report.version,
-            ..Control::bare(self.session.next_serial(cx.incarnation()), echo)
-        };
+        let mut frame = Control { ask, report_held: self.their_links.report.version, ..self.next_frame(cx, echo) };
         let mut command = 0;
         // A probe of an absent peer carries nothing, and a peer's first answer is a challenge that reads nothing.
         if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {

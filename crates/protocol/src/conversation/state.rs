@@ -85,6 +85,8 @@ pub(crate) struct Conversation {
     /// The same of the peer, once that has been reported.
     reported_lost: Option<Incarnation>,
     pub(super) announcement: Announcement,
+    /// The last frame told the peer that this office's budget is spent.
+    pub(super) has_told_of_budget: bool,
     pub(super) owed: Option<Owed>,
     /// The peer has lately asked for answers on many lanes, so receipts take as many until then.
     pub(super) wide_until: Time,
@@ -123,6 +125,7 @@ impl Conversation {
             disowned: None,
             reported_lost: None,
             announcement: Announcement::None,
+            has_told_of_budget: false,
             owed: None,
             wide_until: Time::ZERO,
             unproven: Vec::new(),
@@ -282,12 +285,12 @@ impl Conversation {
         self.sender.waiting_since()
     }
 
-    pub fn activity(&self, now: Time, id: MessageId, tuning: &OfficeTuning) -> Activity {
+    pub fn activity(&self, now: Time, (id, priority): (MessageId, Priority), tuning: &OfficeTuning) -> Activity {
         Activity::Waiting(match () {
             _ if self.sender.is_sending(id, now, tuning) => return Activity::Sending,
             _ if self.keys.is_none() => Reason::RecipientRevoked,
             _ if self.asking.tries() > 1 => Reason::RecipientUnreachable,
-            _ => self.sender.reason_to_wait(now, &self.their_links, tuning),
+            _ => self.sender.reason_to_wait(now, priority, &self.their_links, tuning),
         })
     }
 
@@ -324,7 +327,7 @@ impl Conversation {
             // Shares that left on the peer's card stop while it does not answer.
             if self.their_links.basis != Basis::Guess {
                 self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
-                needs.idle_uplink = self.sender.has_stock_to_send();
+                needs.idle_uplink = self.sender.has_stock_to_send(cx);
             }
         } else {
             self.sender.suspend(self.session.count());

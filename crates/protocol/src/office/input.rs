@@ -9,6 +9,7 @@ use crate::wire::{Body, Refusal};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
 use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, PublicKey, Update};
+use splitmesh_sharing::Priority;
 
 impl Office {
     pub fn poll_task(&mut self) -> Option<Task> {
@@ -78,6 +79,13 @@ impl Office {
         self.waiting.woken.append(&mut self.waiting.for_inbox_room);
     }
 
+    /// While the month's budget of bytes is spent, only urgent mail leaves, and senders are asked for no other.
+    pub fn set_budget_spent(&mut self, is_spent: bool) {
+        if std::mem::replace(&mut self.is_budget_spent, is_spent) != is_spent {
+            self.waiting.woken.extend(self.conversations.keys());
+        }
+    }
+
     /// Applies a roster update, and hands it to relays.
     pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
         self.now = now;
@@ -87,10 +95,13 @@ impl Office {
     }
 
     /// The live view of a pending message.
-    pub fn activity(&self, id: MessageId) -> Activity {
-        let activity = self.conversations.get(&id.to).map(|it| it.activity(self.now, id, &self.tuning.office));
-
+    pub fn activity(&self, id: MessageId, priority: Priority) -> Activity {
+        let activity =
+            self.conversations.get(&id.to).map(|it| it.activity(self.now, (id, priority), &self.tuning.office));
         match activity.unwrap_or(Activity::Waiting(Reason::Queued)) {
+            Activity::Waiting(_) if self.is_budget_spent && priority != Priority::Urgent => {
+                Activity::Waiting(Reason::BudgetSpent)
+            }
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !self.can_plan() => {
                 Activity::Waiting(Reason::NoSafePlan)
             }

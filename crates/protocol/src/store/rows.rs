@@ -152,6 +152,9 @@ pub enum Reason {
     RecipientFull,
     /// Its shares have stopped arriving, though the recipient answers.
     Stalled,
+    /// This office's budget of bytes for the month, or the recipient's, has room only for urgent mail.
+    BudgetSpent,
+    RecipientBudgetSpent,
 }
 
 impl Reason {
@@ -170,6 +173,8 @@ impl Reason {
             Self::NoRandomness => "no_randomness",
             Self::RecipientFull => "recipient_full",
             Self::Stalled => "stalled",
+            Self::BudgetSpent => "budget_spent",
+            Self::RecipientBudgetSpent => "recipient_budget_spent",
         }
     }
 }

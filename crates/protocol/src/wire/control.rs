@@ -56,6 +56,9 @@ pub struct Control {
     pub offer: Option<Offer>,
     #[n(7)]
     pub ack: Option<Ack>,
+    /// The speaker's budget of bytes for the month is spent, so it is to be sent only urgent mail, and no stock.
+    #[n(8)]
+    pub is_budget_spent: Option<bool>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -263,7 +266,17 @@ impl Control {
     pub const MAX_PLEASE_LINK: usize = 64;
 
     pub fn bare(serial: Serial, echo: Option<Serial>) -> Self {
-        Self { serial, echo, ask: 0, report_held: 0, report: None, greeting: None, offer: None, ack: None }
+        Self {
+            serial,
+            echo,
+            ask: 0,
+            report_held: 0,
+            report: None,
+            greeting: None,
+            offer: None,
+            ack: None,
+            is_budget_spent: None,
+        }
     }
 
     pub(super) fn is_within_limits(&self) -> bool {

@@ -64,7 +64,7 @@ impl OfficeNode {
                 self.answer(context, row, Some(id));
             }
         }
-        self.measure_disk(context);
+        self.tell_limits(context);
         self.call_reader(context);
         Ok(())
     }

@@ -22,11 +22,12 @@ impl Sender {
                 .collect();
         }
         self.wanted = None;
+        self.hold_back(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         for priority in Priority::ALL.into_iter().filter(|_| may_launch) {
             self.reload(cx, priority);
-            while self.has_disk_for(priority) && self.launch(cx, path, priority).is_some() {}
+            while self.may_go(cx, priority) && self.launch(cx, path, priority).is_some() {}
         }
         self.outbox.queues_mut().iter_mut().filter(|queue| !queue.is_loading()).for_each(|queue| queue.reserved = 0);
         // What could not leave yet stays in memory only while that is idle, and its turn is near.
@@ -37,7 +38,7 @@ impl Sender {
         for queue in self.outbox.queues_mut().iter_mut().filter(|queue| queue.ready.len() > 1 || keep == 0) {
             queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
         }
-        let (is_idle, kbit_s) = (may_launch && !self.has_work(), self.kbit_s(cx));
+        let (is_idle, kbit_s) = (may_launch && self.may_stock(cx), self.kbit_s(cx));
         let stock_due = self.stock.step(cx, is_idle.then_some((path.links, kbit_s)), &mut self.rng);
         let retry_at = [self.planning.retry_at(), stock_due].into_iter().filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)

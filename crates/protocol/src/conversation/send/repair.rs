@@ -30,9 +30,7 @@ impl Sender {
         self.delivered.add(cx.now, cx.tuning.pipeline_time, before - bytes(&self.transfers));
         self.full_from =
             ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
-        if let Some(from) = self.full_from {
-            self.drop_transfers(|transfer| transfer.priority() >= from);
-        }
+        self.hold_back(cx);
 
         let listed = |transfer: &Transfer| ack.transfers.iter().find(|listed| listed.id == transfer.id);
         let mut has_gained = false;

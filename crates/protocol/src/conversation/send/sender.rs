@@ -70,6 +70,8 @@ pub(crate) struct Sender {
     pub(super) resumable: Vec<TransferAck>,
     /// The recipient has no disk for this priority or a lower one.
     pub(super) full_from: Option<Priority>,
+    /// The recipient's last word. It outlasts a restart there, or each would draw a first window.
+    pub(in crate::conversation) is_their_budget_spent: bool,
     /// Nothing is loaded before this command is durable, so that a keyed message never passes for an unkeyed one.
     pub(super) last_keying: u64,
     pub(super) load_after: u64,
@@ -100,6 +102,7 @@ impl Sender {
             newest_ack: 0,
             resumable: Vec::new(),
             full_from: None,
+            is_their_budget_spent: false,
             last_keying: 0,
             load_after: 0,
             paused: None,
@@ -177,21 +180,22 @@ impl Sender {
     pub(in crate::conversation) fn reason_to_wait(
         &self,
         now: Time,
+        priority: Priority,
         links: &PeerLinks,
         tuning: &OfficeTuning,
     ) -> Reason {
         match self.paused {
+            _ if self.is_their_budget_spent && priority != Priority::Urgent => Reason::RecipientBudgetSpent,
             _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
-            _ if self.full_from.is_some() => Reason::RecipientFull,
-
+            _ if !self.has_disk_for(priority) => Reason::RecipientFull,
             Some((until, reason)) if now < until => reason,
             _ => Reason::Queued,
         }
     }
 
     pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Content) {
-        if !self.has_work() {
+        if !self.has_work() || self.budgets_allow(cx, row.stream.priority()) && !self.has_work_within_budgets(cx) {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
             // Credit is for a burst. After it only a closed first window is remembered, and not for long.
@@ -394,9 +398,13 @@ impl Sender {
         self.stock.on_drawn(ticket, bytes);
     }
 
-    /// Stock waits for every message.
-    pub fn has_stock_to_send(&self) -> bool {
-        self.stock.has_unsent() && !self.has_work()
+    pub fn has_stock_to_send(&self, cx: &Context) -> bool {
+        self.stock.has_unsent() && self.may_stock(cx)
+    }
+
+    /// Stock waits for every message, and for both offices' budgets.
+    pub(super) fn may_stock(&self, cx: &Context) -> bool {
+        !self.has_work() && self.budgets_allow(cx, Priority::Bulk)
     }
 
     pub fn send_stock(&mut self, cx: &Context, key: &TagKey) -> Option<(Slot, Vec<u8>)> {
@@ -412,7 +420,7 @@ impl Sender {
             Priority::ALL.into_iter().find_map(|priority| self.front(priority)).map(|at| &self.transfers[at])?;
         // What is still on disk is taken to be like what is under way.
         let per_message = front.whole_bytes() / front.positions.len();
-        let waiting = self.outbox.queues().iter().filter(|queue| self.has_disk_for(queue.id.stream.priority()));
+        let waiting = self.outbox.queues().iter().filter(|queue| self.may_go(cx, queue.id.stream.priority()));
         let backlog: usize = waiting
             .map(|queue| queue.ready_bytes() * 3 / 2 + (queue.unloaded() as usize).saturating_mul(per_message))
             .sum();
@@ -427,8 +435,29 @@ impl Sender {
         })
     }
 
-    pub(super) fn has_disk_for(&self, priority: Priority) -> bool {
+    fn has_disk_for(&self, priority: Priority) -> bool {
         self.full_from.is_none_or(|from| priority < from)
+    }
+
+    fn budgets_allow(&self, cx: &Context, priority: Priority) -> bool {
+        priority == Priority::Urgent || !(cx.room.is_budget_spent || self.is_their_budget_spent)
+    }
+
+    /// Mail that waits for a budget is not asked after as other work is, since polls would spend the reserve.
+    fn has_work_within_budgets(&self, cx: &Context) -> bool {
+        self.outbox.queues().iter().any(|queue| queue.has_work() && self.budgets_allow(cx, queue.id.stream.priority()))
+    }
+
+    pub(super) fn may_go(&self, cx: &Context, priority: Priority) -> bool {
+        self.has_disk_for(priority) && self.budgets_allow(cx, priority)
+    }
+
+    /// Leaves on disk all that may not go.
+    pub(super) fn hold_back(&mut self, cx: &Context) {
+        let Some(from) = Priority::ALL.into_iter().find(|priority| !self.may_go(cx, *priority)) else { return };
+        self.drop_transfers(|transfer| transfer.priority() >= from);
+        let held = self.outbox.queues_mut().iter_mut().filter(|queue| queue.id.stream.priority() >= from);
+        held.for_each(|queue| queue.unload(0));
     }
 
     /// When to send the recipient an offer, and ask for its ack.
@@ -436,7 +465,7 @@ impl Sender {
         if self.is_empty() || !cx.room.may_send {
             return Time::MAX;
         }
-        let (tuning, has_work, polling) = (cx.tuning, self.has_work(), self.polling);
+        let (tuning, has_work, polling) = (cx.tuning, self.has_work_within_budgets(cx), self.polling);
         let needs_credit = self.demand(cx).is_some_and(|demand| self.window.announced * 2 < demand.all as usize);
         let is_urgent =
             self.outbox.is_outdated || has_work && (self.awaits_answer_to.is_some() || needs_credit || needs_report);

@@ -117,6 +117,7 @@ impl Play<'_> {
             (control.ask, control.report_held) = (draw.below(9), draw.number() as u32);
             control.report = draw.maybe(Draw::report);
             control.greeting = draw.maybe(Draw::greeting);
+            control.is_budget_spent = (draw.below(8) == 7).then_some(true);
             control.offer = draw.maybe(Draw::offer);
             control.ack = draw.maybe(|draw| draw.ack(offer, &transfers));
         });

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually, is_alive, seeded_bytes, signal};
+use common::{Network, Office, Process, eventually, seeded_bytes, signal};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::net::TcpListener;

@@ -7,7 +7,7 @@ import { randomBytes } from "node:crypto";
 import { appendFileSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { call, deliver, list, Network, splitmesh, until } from "./network.js";
+import { call, deliver, FAKE_TIME, list, Network, splitmesh, until } from "./network.js";
 
 const MIB = 2 ** 20;
 const network = new Network();
@@ -62,17 +62,12 @@ async function draft(office, fields, bytes) {
 }
 
 /**
- * Restarts an office with its clock ahead, by Debian's libfaketime.
+ * Restarts an office with its clock ahead.
  * @param {Office} office
  * @param {string} ahead
  */
 function travel(office, ahead) {
-  const env = {
-    LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
-    FAKETIME: ahead,
-    FAKETIME_DONT_FAKE_MONOTONIC: "1",
-  };
-  return network.restart(office, () => {}, env);
+  return network.restart(office, () => {}, { ...FAKE_TIME, FAKETIME: ahead });
 }
 
 test("a token sees no other channel's mail, and no other token's words", async () => {

@@ -168,8 +168,10 @@ export default {
     recipient_revoked: "The other office's key was withdrawn. It will go by itself if that office gets a new one.",
     recipient_full: "The other office has no room. It will go by itself when that office makes some.",
     stalled: "The relays that it uses are not passing it on. This office keeps trying.",
-    budget_spent: "This office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
-    recipient_budget_spent: "The other office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
+    budget_spent:
+      "This office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
+    recipient_budget_spent:
+      "The other office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
     no_randomness: "This computer cannot make a secret key just now. Tell whoever looks after it.",
   },
   whyStopped: {

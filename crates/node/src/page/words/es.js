@@ -165,8 +165,10 @@ export default {
     recipient_revoked: "Se retiró la clave de la otra oficina. Saldrá solo si recibe una nueva.",
     recipient_full: "La otra oficina no tiene espacio. Saldrá solo cuando lo libere.",
     stalled: "Los repetidores que usa no lo están pasando. Esta oficina sigue intentándolo.",
-    budget_spent: "Esta oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
-    recipient_budget_spent: "La otra oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
+    budget_spent:
+      "Esta oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
+    recipient_budget_spent:
+      "La otra oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
     no_randomness: "Este equipo no puede crear ahora una clave secreta. Avise a quien lo administra.",
   },
   whyStopped: {

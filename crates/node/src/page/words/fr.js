@@ -166,8 +166,10 @@ export default {
     recipient_revoked: "La clé de l’autre bureau a été retirée. Il partira seul si ce bureau en reçoit une nouvelle.",
     recipient_full: "L’autre bureau n’a plus de place. Il partira seul quand de la place sera libérée.",
     stalled: "Les relais qu’il emprunte ne le transmettent pas. Ce bureau continue d’essayer.",
-    budget_spent: "Ce bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",
-    recipient_budget_spent: "L’autre bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",
+    budget_spent:
+      "Ce bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",
+    recipient_budget_spent:
+      "L’autre bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",
     no_randomness: "Cet ordinateur ne peut pas créer de clé secrète pour l’instant. Prévenez la personne qui le gère.",
   },
   whyStopped: {

@@ -1,8 +1,9 @@
 //! `splitmesh backup` and `splitmesh restore`.
 
 use crate::client::{Client, OfficeDir};
+use crate::member::{Credentials, Survey};
 use crate::output::{self, say};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use indicatif::HumanBytes;
 use splitmesh_node::folder::{self, Folder};
 use splitmesh_node::{office, store};
@@ -54,9 +55,21 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     folder.token().context("a backup holds only data, so put the office's own folder in place first")?;
     let recovery_key = args.recovery_key.as_deref().map(folder::read_recovery_key).transpose()?;
     let backup = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
+    let credentials = Credentials::of(&folder)?;
+    let survey = credentials.as_ref().and_then(|credentials| Survey::take(credentials).ok());
+    if let Some(other) = survey.and_then(|survey| survey.others().next()) {
+        bail!(
+            "member {other} is running, and a restore would make a second office beside it. To repair one member, \
+             empty its `data` and start it. To go back to the backup, stop every member first"
+        );
+    }
     let progress = output::spinner("restoring");
     office::restore(&folder, backup, recovery_key.as_ref())?;
     drop(progress);
+    if credentials.is_some() {
+        folder.remove_seat()?;
+        say!("It is an office of one machine again. Erase the other members' folders, and add them afresh.");
+    }
     say!("Restored {}. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)
 }

@@ -7,6 +7,7 @@ use crate::output::plain;
 use crate::parallel::SYNCS_AT_ONCE;
 use anyhow::{Context, Result, ensure};
 use connector::{ProvenConnector, Unproven};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_node::api::{
     BulletinReceipt, BulletinReport, Code, ErrorBody, Ids, InboxEntry, Message, Messages, Piece, Priority, Receipt,
@@ -34,7 +35,7 @@ pub struct OfficeDir {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the office at {url} does not answer: {cause}. Is `splitmesh office --dir {}` running?", dir.display())]
+    #[error("the office at {url} does not answer: {cause}. {}", advice(dir))]
     Unreachable { url: String, dir: PathBuf, cause: std::io::Error },
     #[error("{}{}", if .0.error == Code::OutcomeUnknown { "" } else { "the office refused: " }, plain(&.0.message))]
     Refused(ErrorBody),
@@ -43,6 +44,13 @@ pub enum Error {
         the office still runs an earlier version, or its TLS settings or the file `token` have changed since it started"
     )]
     Stranger { url: String },
+}
+
+fn advice(dir: &Path) -> String {
+    match Folder::at(dir).seat_path().exists() {
+        true => format!("A member answers only once it serves: see `splitmesh member list --dir {}`", dir.display()),
+        false => format!("Is `splitmesh office --dir {}` running?", dir.display()),
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -187,9 +195,12 @@ impl Client {
     }
 
     pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
-        let ids = Ids { ids: ids.into_iter().cloned().collect() };
-        let request = self.authorised(self.agent.post(self.url_of("collect"))).content_type("application/json");
-        self.answer(request.send(serde_json::to_string(&ids)?)).map(drop)
+        self.post_json("collect", &Ids { ids: ids.into_iter().cloned().collect() }).map(drop)
+    }
+
+    pub fn post_json(&self, path: &str, body: &impl Serialize) -> Result<Vec<u8>> {
+        let request = self.authorised(self.agent.post(self.url_of(path))).content_type("application/json");
+        self.read_all(self.answer(request.send(serde_json::to_string(body)?))?)
     }
 
     pub fn post(&self, path: &str, body: &[u8]) -> Result<()> {

@@ -22,7 +22,7 @@ struct Demo {
 pub fn run() -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     let dir = tempfile::Builder::new().prefix("splitmesh-demo-").tempdir().context("cannot make a temporary folder")?;
-    let size @ Size { offices, relays, operators } = Size::default();
+    let size @ Size { offices, relays, operators, .. } = Size::default();
     say!("1. Starting {offices} offices and {relays} relays of {operators} operators, each a process of its own.");
     let started = Instant::now();
     let mut network = Network::start(Layout::open(dir.path(), size)?, interrupt.clone())?;

@@ -1,11 +1,13 @@
 //! `splitmesh doctor`: finds why a node cannot do its work, whether or not it is running.
 
 mod machine;
+mod members;
 mod office;
 mod relays;
 mod roster;
 
 use crate::client::Client;
+use crate::member::{Credentials, Survey};
 use crate::node::NodeDir;
 use crate::output::{self, plain, say};
 use crate::status::has_tried_its_links;
@@ -102,15 +104,17 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     // Read after the wait: a revoked office may only now have learnt so.
     let roster = folder.roster()?;
     let prober = Prober::new(Proxy::choose(settings.proxy.as_deref())?)?;
+    let survey = Credentials::of(folder)?.map(|credentials| Survey::take(&credentials));
     let mut findings = vec![
         machine::secrets(folder)?,
         machine::encryption(folder)?,
         machine::disk(folder, status.map(|status| &status.store))?,
-        machine::office_process(folder, settings.api, &answer),
+        members::process(survey.as_ref(), &answer).unwrap_or_else(|| machine::office_process(folder, settings.api, &answer)),
         roster::key(&roster, key, status.map(|status| &status.office)),
         roster::fleet(&roster),
         prober.examine(&roster, true),
     ];
+    findings.extend(survey.iter().flat_map(|survey| members::examine(folder, survey)));
     findings.extend(machine::tls(folder, &settings));
     findings.extend(roster::names(&roster));
     if let Some(status) = status {
@@ -120,8 +124,10 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
             findings.push(office::sending(status, &roster, settings.links));
         }
         findings.extend(office::roster_saved(status));
-        let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
-        findings.extend(office::held_mail(&waiting.messages));
+        if status.group.as_ref().is_none_or(|group| group.why_not().is_none()) {
+            let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
+            findings.extend(office::held_mail(&waiting.messages));
+        }
         findings.extend(office::warnings(status));
     }
     Ok(findings)

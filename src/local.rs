@@ -6,12 +6,14 @@ mod ports;
 pub use layout::{Layout, Size};
 
 use crate::client::Client;
+use crate::member::{self, Newcomer};
 use crate::output;
 use crate::status::has_tried_its_links;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use splitmesh_node::api::Status;
+use splitmesh_node::folder::Folder;
 use std::fs::File;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
@@ -75,14 +77,33 @@ impl Network {
         for office in &offices {
             network.spawn("office", office)?;
         }
+        let further_members = network.start_members()?;
         let patience = Instant::now() + START_LIMIT / 4;
-        for office in &offices {
+        for office in offices.iter().chain(&further_members) {
             let client = Client::open(&network.layout.folder(office))?;
             // An office that cannot settle must not keep the rest from use.
             let is_ready = |status: Status| has_tried_its_links(&status) || Instant::now() > patience;
             network.wait_for(office, || client.get("status", &[]).is_ok_and(is_ready))?;
         }
         Ok(network)
+    }
+
+    /// Starts the first office's members but the first, adding those that are new, and returns their names.
+    fn start_members(&mut self) -> Result<Vec<String>> {
+        let members = self.layout.members.clone();
+        let Some((first, others)) = members.split_first() else { return Ok(Vec::new()) };
+        // A member that restarts waits for all the others, so those go first.
+        let (seated, new): (Vec<_>, Vec<_>) = others.iter().partition(|it| self.layout.folder(&it.name).exists());
+        seated.iter().try_for_each(|member| self.spawn("office", &member.name))?;
+        let (folder, own_address) = (Folder::at(self.layout.folder(&first.name)), first.address.to_string());
+        for member in new {
+            let client = Client::open(folder.path())?;
+            self.wait_for(&first.name, || client.get::<Status>("status", &[]).is_ok())?;
+            let (out, address) = (self.layout.folder(&member.name), member.address.to_string());
+            member::add(&folder, Some((&own_address, None)), &Newcomer { out, address, listen: None, api: Some(member.api) })?;
+            self.spawn("office", &member.name)?;
+        }
+        Ok(others.iter().map(|member| member.name.clone()).collect())
     }
 
     pub fn pid(&self, name: &str) -> Option<u32> {

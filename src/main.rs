@@ -11,6 +11,7 @@ mod doctor;
 mod exit;
 mod fleet;
 mod local;
+mod member;
 mod node;
 mod output;
 mod page;
@@ -61,6 +62,9 @@ enum Command {
     /// Create, list and revoke tokens that open only some channels and actions
     #[command(subcommand)]
     Token(token::Command),
+    /// Run an office on several machines: add, replace, remove and list its members
+    #[command(subcommand)]
+    Member(member::Command),
     /// Find why an office or a relay is not working; exit 1 if something is wrong
     Doctor(doctor::Args),
     /// Show every office's last contact, version, backlog, safe plan and disk, at an observer
@@ -92,6 +96,7 @@ impl Command {
             Self::Cancel(args) => send::cancel(args),
             Self::Page(args) => page::run(args),
             Self::Token(command) => token::run(command),
+            Self::Member(command) => member::run(command),
             Self::Doctor(args) => doctor::run(args),
             Self::Fleet(args) => fleet::run(args),
             Self::Audit(command) => audit::run(command),

@@ -2,10 +2,12 @@
 
 use crate::client::{self, Client, OfficeDir};
 use crate::describe;
+use crate::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
 use splitmesh_node::api::{Message, State, Status};
+use splitmesh_node::folder::Folder;
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -51,10 +53,30 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
         (Some(id), _) => show_message(&client, &client.message(id, Duration::ZERO)?)?,
         (None, Some(state)) => list(&client, state, &args)?,
-        (None, None) if args.json => output::json(&client.get::<Status>("status", &[])?)?,
-        (None, None) => show_office(&client.get("status", &[])?)?,
+        (None, None) => show_office_and_members(&client, &args)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The members are asked directly, since one that has yet to serve has no API.
+fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
+    let (status, dir) = (client.get::<Status>("status", &[]), &args.office.dir);
+    let survey = || Survey::take(&Credentials::of(&Folder::at(dir)).ok()??).ok();
+    match &status {
+        Ok(status) if args.json => output::json(status)?,
+        Ok(status) => show_office(status)?,
+        Err(_) if args.json => {
+            if let Some(group) = survey().as_ref().and_then(Survey::own) {
+                output::json(&serde_json::json!({ "can_send": false, "why_not": group.why_not(), "group": group }))?;
+            }
+        }
+        Err(_) => {}
+    }
+    if !args.json && let Some(survey) = survey() {
+        say!("");
+        survey.show(dir)?;
+    }
+    status.map(drop)
 }
 
 fn show_message(client: &Client, message: &Message) -> Result<()> {

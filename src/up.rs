@@ -27,6 +27,9 @@ pub struct Args {
     /// How many operators share those relays [default: 12]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=splitmesh_roster::MAX_OPERATORS as i64))]
     operators: Option<u16>,
+    /// How many members office-1 has in a new network [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=12))]
+    members: Option<u16>,
 }
 
 impl Args {
@@ -35,6 +38,7 @@ impl Args {
             offices: self.offices.unwrap_or(base.offices),
             relays: self.relays.unwrap_or(base.relays),
             operators: self.operators.unwrap_or(base.operators),
+ members: self.members.unwrap_or(base.members),
         }
     }
 }
@@ -76,7 +80,7 @@ fn tell(text: &str) {
 
 fn nodes(network: &Network) -> Result<Value> {
     let layout = &network.layout;
-    let office = |name: &String| {
+    let office = |name: &String| -> Result<Value> {
         let (dir, pid) = (layout.folder(name), network.pid(name));
         let client = Client::open(&dir)?;
         Ok(json!({ "name": name, "dir": dir.to_string_lossy(), "pid": pid, "api": client.url, "token": client.token }))
@@ -85,14 +89,20 @@ fn nodes(network: &Network) -> Result<Value> {
         let (dir, pid) = (layout.folder(&relay.name), network.pid(&relay.name));
         json!({ "name": relay.name, "operator": relay.operator, "dir": dir.to_string_lossy(), "pid": pid })
     });
-    let offices = layout.offices.iter().map(office).collect::<Result<Vec<_>>>()?;
+    let mut offices = layout.offices.iter().map(office).collect::<Result<Vec<_>>>()?;
+    let further = layout.members.iter().skip(1).map(|member| &member.name);
+    let member = |name| office(name).map(|it| json!({ "dir": it["dir"], "pid": it["pid"], "api": it["api"] }));
+    let members = layout.offices.iter().take(1).chain(further).map(member).collect::<Result<Vec<_>>>()?;
+    if let Some(first) = offices.first_mut() {
+        first["members"] = members.into();
+    }
     Ok(json!({ "offices": offices, "relays": relays.collect::<Vec<_>>() }))
 }
 
 fn welcome(layout: &Layout, dir: &Path) -> Result<String> {
     let (Some(first), Some(last)) = (layout.offices.first(), layout.offices.last()) else { return Ok(String::new()) };
     let status: Status = Client::open(&layout.folder(first))?.get("status", &[])?;
-    let Size { offices, relays, operators } = layout.size;
+    let Size { offices, relays, operators, .. } = layout.size;
     let (from, to) = (dir.join(first), dir.join(last));
     Ok(format!(
         "Running {} and {} of {}. {}\nCtrl-C stops them. In another terminal, try:\n  \

@@ -22,11 +22,18 @@ pub struct Size {
     pub offices: u16,
     pub relays: u16,
     pub operators: u16,
+    /// Of the first office.
+    #[serde(default = "one")]
+    pub members: u16,
+}
+
+fn one() -> u16 {
+    1
 }
 
 impl Default for Size {
     fn default() -> Self {
-        Self { offices: 3, relays: 120, operators: 12 }
+        Self { offices: 3, relays: 120, operators: 12, members: 1 }
     }
 }
 
@@ -35,6 +42,16 @@ impl Default for Size {
 struct Manifest {
     size: Size,
     port_blocks: Vec<u16>,
+    #[serde(default)]
+    members: Vec<Member>,
+}
+
+/// One of the first office's. The first has that office's own folder.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub address: SocketAddr,
+    pub api: SocketAddr,
 }
 
 #[derive(Clone)]
@@ -49,6 +66,8 @@ pub struct Layout {
     pub size: Size,
     pub offices: Vec<String>,
     pub relays: Vec<Relay>,
+    /// Empty if the first office is a plain one.
+    pub members: Vec<Member>,
     _ports: Claim,
     _lock: File,
 }
@@ -63,7 +82,7 @@ impl Layout {
             Err(TryLockError::WouldBlock) => bail!("the network in {} is already running", dir.display()),
             locked => locked?,
         }
-        let (size, ports) = if dir.join(MANIFEST).exists() { reopen(&dir)? } else { (size, create(&dir, size)?) };
+        let (Manifest { size, members, .. }, ports) = if dir.join(MANIFEST).exists() { reopen(&dir)? } else { create(&dir, size)? };
         fs::create_dir_all(dir.join("logs"))?;
         let relay = |n| {
             let settings: RelaySettings = Folder::at(dir.join(relay_name(n))).settings()?;
@@ -71,7 +90,7 @@ impl Layout {
         };
         let relays = (0..size.relays).map(relay).collect::<Result<_>>()?;
         let offices = (0..size.offices).map(office_name).collect();
-        Ok(Self { dir, size, offices, relays, _ports: ports, _lock: lock })
+        Ok(Self { dir, size, offices, relays, members, _ports: ports, _lock: lock })
     }
 
     pub fn folder(&self, node: &str) -> PathBuf {
@@ -95,21 +114,28 @@ fn operator_name(index: u16) -> String {
     format!("operator-{}", index + 1)
 }
 
-fn reopen(dir: &Path) -> Result<(Size, Claim)> {
+fn reopen(dir: &Path) -> Result<(Manifest, Claim)> {
     let path = dir.join(MANIFEST);
     let damaged = || format!("{} is damaged", path.display());
     let manifest: Manifest = serde_json::from_slice(&fs::read(&path)?).with_context(damaged)?;
     ensure!(manifest.size.operators > 0, damaged());
-    Ok((manifest.size, Claim::again(&manifest.port_blocks)?))
+    Claim::again(&manifest.port_blocks).map(|claim| (manifest, claim))
 }
 
-fn create(dir: &Path, size: Size) -> Result<Claim> {
+fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
     for name in ["keys", "roster"] {
         let found = dir.join(name);
         ensure!(!found.exists(), "{} is in the way, perhaps from a cut-off start; use another folder", found.display());
     }
-    let (claim, addresses) = Claim::fresh(usize::from(size.relays) + usize::from(size.offices))?;
+    let member_count = if size.members > 1 { usize::from(size.members) } else { 0 };
+    let (claim, addresses) = Claim::fresh(usize::from(size.relays) + usize::from(size.offices) + 2 * member_count)?;
     let (listeners, apis) = addresses.split_at(size.relays.into());
+    let (apis, for_members) = apis.split_at(size.offices.into());
+    let member = |(place, pair): (usize, &[SocketAddr])| match place {
+        0 => Member { name: office_name(0), address: pair[0], api: apis[0] },
+        _ => Member { name: format!("{}-member-{}", office_name(0), place + 1), address: pair[0], api: pair[1] },
+    };
+    let members = for_members.chunks(2).enumerate().map(member).collect();
     let network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
 
     save_signers(dir, &network)?;
@@ -123,8 +149,9 @@ fn create(dir: &Path, size: Size) -> Result<Claim> {
     };
     parallel::map(&Vec::from_iter(0..size.relays), SYNCS_AT_ONCE, relay).into_iter().collect::<Result<()>>()?;
     parallel::map(&Vec::from_iter(0..size.offices), SYNCS_AT_ONCE, office).into_iter().collect::<Result<Vec<_>>>()?;
-    output::replace_json(&dir.join(MANIFEST), &Manifest { size, port_blocks: claim.blocks()? })?;
-    Ok(claim)
+    let manifest = Manifest { size, port_blocks: claim.blocks()?, members };
+    output::replace_json(&dir.join(MANIFEST), &manifest)?;
+    Ok((manifest, claim))
 }
 
 /// Kept so that the membership commands can be tried on a local network.

@@ -10,6 +10,7 @@ mod connections;
 mod download;
 mod error;
 mod fleet;
+mod group;
 mod health;
 mod inbox;
 mod leases;
@@ -32,6 +33,7 @@ mod tokens;
 mod types;
 mod upload;
 
+pub use group::{GroupStatus, MemberStatus, Phase, Role};
 pub use piece::Piece;
 pub(crate) use server::Server;
 pub use spool::Spool;

@@ -80,6 +80,11 @@ impl Folder {
         create_private(&self.seat_path(), &toml::to_string(seat)?)
     }
 
+    pub fn remove_seat(&self) -> Result<()> {
+        let removed = fs::remove_file(self.seat_path()).and_then(|()| File::open(&self.path)?.sync_all());
+        removed.with_context(|| format!("cannot remove {}", self.seat_path().display()))
+    }
+
     pub fn create_relay(&self, identity: &Identity, roster: &Roster, settings: &RelaySettings) -> Result<()> {
         self.create_node(identity, settings)?;
         Ok(self.roster_file()?.save(roster)?)

@@ -1,6 +1,7 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
 use super::piece::Piece;
+use super::group::{GroupStatus, Phase, Role};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
@@ -171,6 +172,8 @@ pub struct Status {
     #[serde(flatten)]
     pub office: OfficeStatus,
     pub store: StoreStatus,
+    /// `None` for a plain office.
+    pub group: Option<GroupStatus>,
     pub traffic: crate::traffic::TrafficStatus,
     /// Why changes to the roster are in force but not on disk.
     pub roster_error: Option<String>,
@@ -294,7 +297,7 @@ macro_rules! display_as_in_json {
         }
     )*};
 }
-display_as_in_json!(State, Right);
+display_as_in_json!(State, Right, Phase, Role);
 
 /// Reads an enum by the spelling that it has in JSON.
 pub fn parse_name<T: serde::de::DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {

@@ -1,0 +1,106 @@
+//! What a member says of its group, as JSON and for Prometheus.
+
+use crate::metrics::Metrics;
+use serde::{Deserialize, Serialize};
+use splitmesh_group::{self as group, MemberId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The member that answers.
+    pub member: MemberId,
+    pub phase: Phase,
+    /// While it is `waiting`, the members that it has yet to hear from.
+    pub waiting_for: Vec<MemberId>,
+    /// Why it has `refused` to run.
+    pub refusal: Option<String>,
+    /// How many more members can fail before the office stops.
+    pub failures_to_spare: u16,
+    pub members: Vec<MemberStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Waiting,
+    CatchingUp,
+    Serving,
+    CutOff,
+    Removed,
+    Refused,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub id: MemberId,
+    pub address: String,
+    pub role: Role,
+    pub serving: bool,
+    /// Entries of the log that it has yet to apply.
+    pub lag: Option<u64>,
+    pub silent_s: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Voter,
+    Learner,
+}
+
+impl From<group::Status> for GroupStatus {
+    fn from(status: group::Status) -> Self {
+        let (phase, waiting_for, refusal) = match status.phase {
+            group::Phase::Polling { waiting_for } => (Phase::Waiting, waiting_for, None),
+            group::Phase::CatchingUp => (Phase::CatchingUp, Vec::new(), None),
+            group::Phase::Serving => (Phase::Serving, Vec::new(), None),
+            group::Phase::CutOff => (Phase::CutOff, Vec::new(), None),
+            group::Phase::Removed => (Phase::Removed, Vec::new(), None),
+            group::Phase::Refused(why) => (Phase::Refused, Vec::new(), Some(why)),
+        };
+        let member = |member: group::Member| MemberStatus {
+            id: member.id,
+            address: member.address,
+            role: match member.role {
+                group::Role::Leader => Role::Leader,
+                group::Role::Voter => Role::Voter,
+                group::Role::Learner => Role::Learner,
+            },
+            serving: member.is_serving,
+            lag: member.lag,
+            silent_s: member.silence.map(|silence| silence.as_secs()),
+        };
+        let (failures_to_spare, members) = (status.failures_to_spare, status.members.into_iter().map(member).collect());
+        Self { member: status.member, phase, waiting_for, refusal, failures_to_spare, members }
+    }
+}
+
+impl GroupStatus {
+    /// Why this member takes no requests, if it takes none.
+    pub fn why_not(&self) -> Option<String> {
+        let awaited: Vec<_> = self.waiting_for.iter().map(|id| format!("member {id}")).collect();
+        let why = match self.phase {
+            Phase::Serving => return None,
+            Phase::Waiting if awaited.is_empty() => "has started, and has not found the other members".into(),
+            Phase::Waiting => format!("has restarted, and waits to hear from {}", awaited.join(" and ")),
+            Phase::CatchingUp => "is catching up with the others".into(),
+            Phase::CutOff => "does not reach a majority of the members".into(),
+            Phase::Removed => "has been removed".into(),
+            Phase::Refused => format!("refuses to run: {}", self.refusal.as_deref().unwrap_or_default()),
+        };
+        Some(format!("member {} {why}", self.member))
+    }
+
+    pub(super) fn add_metrics(&self, metrics: &mut Metrics) {
+        let each = |value: fn(&MemberStatus) -> Option<u64>| {
+            self.members.iter().filter_map(move |member| Some((member.id, value(member)?)))
+        };
+        let spare = u32::from(self.failures_to_spare);
+        metrics
+            .gauge("splitmesh_serving", "1 while this member takes requests.", u32::from(self.phase == Phase::Serving))
+            .gauge("splitmesh_failures_to_spare", "Members that can fail before the office stops.", spare)
+            .gauges("splitmesh_member_serving", "1 if it serves.", "member", each(|it| Some(it.serving.into())))
+            .gauges("splitmesh_member_leader", "1 if it leads.", "member", each(|it| Some((it.role == Role::Leader).into())))
+            .gauges("splitmesh_member_lag_entries", "Log entries that it has yet to apply.", "member", each(|it| it.lag));
+    }
+}

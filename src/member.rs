@@ -1,0 +1,139 @@
+//! `splitmesh member`.
+
+mod joining;
+mod survey;
+
+pub use joining::{Newcomer, add};
+pub use survey::{Concern, Survey};
+
+use crate::client::OfficeDir;
+use crate::output::{self, say};
+use anyhow::{Context, Result};
+use splitmesh_group::{MemberId, Seat, Tls, admin};
+use splitmesh_node::folder::Folder;
+use splitmesh_node::net::member_tls;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Add a machine to a running office, and make the folder to copy there
+    Add {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// Where the other members reach the new one
+        #[arg(long, value_name = "HOST:PORT", value_parser = joining::address)]
+        address: String,
+        /// The first time only: where the others reach this machine
+        #[arg(long, value_name = "HOST:PORT", value_parser = joining::address)]
+        own_address: Option<String>,
+        /// Where this machine listens for them [default: --own-address]
+        #[arg(long, value_name = "IP:PORT", requires = "own_address")]
+        own_listen: Option<SocketAddr>,
+        #[command(flatten)]
+        new: NewFolder,
+    },
+    /// Declare a member dead, and make the folder of one that takes its place
+    Replace {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// Its number, as `member list` shows it
+        member: MemberId,
+        /// Where the other members reach the new one [default: the old one's address]
+        #[arg(long, value_name = "HOST:PORT", value_parser = joining::address)]
+        address: Option<String>,
+        #[command(flatten)]
+        new: NewFolder,
+    },
+    /// Take a member out for good, whether it is running or dead
+    Remove {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// Its number, as `member list` shows it
+        member: MemberId,
+    },
+    /// Show each member, and how many more can fail
+    List {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NewFolder {
+    /// The folder to create. It holds the office's key, so carry it only over a trusted channel
+    #[arg(long, value_name = "FOLDER", value_hint = clap::ValueHint::DirPath)]
+    out: PathBuf,
+    /// Where the new member listens for the others [default: its address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where its API listens [default: as in this member's settings]
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+}
+
+impl NewFolder {
+    fn at(self, address: String) -> Newcomer {
+        Newcomer { out: self.out, address, listen: self.listen, api: self.api }
+    }
+}
+
+/// What it takes to speak to the members, whether or not they serve.
+pub struct Credentials {
+    seat: Seat,
+    tls: Tls,
+}
+
+impl Credentials {
+    /// `None` for a plain office.
+    pub fn of(folder: &Folder) -> Result<Option<Self>> {
+        folder.seat()?.map(|seat| Ok(Self { seat, tls: member_tls(&folder.identity()?)? })).transpose()
+    }
+
+    fn required(folder: &Folder) -> Result<Self> {
+        let dir = folder.path().display();
+        folder.token().with_context(|| format!("{dir} is not an office's folder"))?;
+        Self::of(folder)?.with_context(|| format!("the office in {dir} has one machine: `member add` gives it more"))
+    }
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Add { office, address, own_address, own_listen, new } => {
+            let (folder, new) = (Folder::at(office.dir), new.at(address));
+            let seat = add(&folder, own_address.as_deref().map(|address| (address, own_listen)), &new)?;
+            announce(&seat, &new)?;
+        }
+        Command::Replace { office, member, address, new } => {
+            let folder = Folder::at(office.dir);
+            let credentials = Credentials::required(&folder)?;
+            let old_address = Survey::take(&credentials)?.find(member)?.address.clone();
+            let new = new.at(address.unwrap_or(old_address));
+            let seat = joining::replace(&folder, &credentials, member, &new)?;
+            say!("Member {member} is removed. If its machine comes back, erase its folder.");
+            announce(&seat, &new)?;
+        }
+        Command::Remove { office, member } => {
+            let credentials = Credentials::required(&Folder::at(office.dir))?;
+            Survey::take(&credentials)?.find(member)?;
+            admin::remove(&credentials.seat, &credentials.tls, member)?;
+            say!("Member {member} is removed. Its folder still holds the office's key and mail, so erase it.");
+        }
+        Command::List { office, json } => {
+            let survey = Survey::take(&Credentials::required(&Folder::at(&office.dir))?)?;
+            if json { output::json(&survey)? } else { survey.show(&office.dir)? }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn announce(seat: &Seat, new: &Newcomer) -> Result<()> {
+    say!("Member {} is expected at {}. Move {} to that machine, and start it:", seat.member, seat.address, new.out.display());
+    say!("  splitmesh office --dir FOLDER");
+    say!("It counts once it has copied the office's data and `splitmesh member list` shows it serving.");
+    Ok(())
+}

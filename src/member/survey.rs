@@ -1,0 +1,142 @@
+//! What the members say of themselves, and what an administrator should do about it.
+
+use super::Credentials;
+use crate::output::{count, plain, say};
+use anyhow::{Context, Result};
+use serde::Serialize;
+use splitmesh_group::{MemberId, admin};
+use splitmesh_node::api::{GroupStatus, MemberStatus, Phase, Role};
+use std::collections::BTreeSet;
+use std::path::Path;
+
+#[derive(Serialize)]
+pub struct Survey {
+    /// Whether any member serves.
+    serving: bool,
+    failures_to_spare: u16,
+    members: Vec<Row>,
+    #[serde(skip)]
+    answers: Vec<GroupStatus>,
+    #[serde(skip)]
+    own: MemberId,
+}
+
+#[derive(Serialize)]
+struct Row {
+    #[serde(flatten)]
+    status: MemberStatus,
+    /// In its own words. `None` if it does not answer.
+    phase: Option<Phase>,
+    waiting_for: Vec<MemberId>,
+}
+
+pub struct Concern {
+    /// A stable name for scripts.
+    pub name: &'static str,
+    /// Whether it keeps a member from serving until somebody acts.
+    pub is_problem: bool,
+    pub detail: String,
+    pub advice: String,
+}
+
+impl Survey {
+    pub fn take(Credentials { seat, tls }: &Credentials) -> Result<Self> {
+        Ok(Self::of(seat.member, admin::list(seat, tls)?.into_iter().map(GroupStatus::from).collect()))
+    }
+
+    fn of(own: MemberId, answers: Vec<GroupStatus>) -> Self {
+        let leads = |it: &GroupStatus| it.members.iter().any(|row| row.id == it.member && row.role == Role::Leader);
+        let is_current = |it: &GroupStatus| it.phase != Phase::Removed;
+        let best_informed =
+            answers.iter().max_by_key(|it| (it.phase == Phase::Serving, is_current(it), leads(it), it.members.len()));
+        let row = |status: &MemberStatus| {
+            let answer = answers.iter().find(|it| it.member == status.id);
+            let waiting_for = answer.map(|it| it.waiting_for.clone()).unwrap_or_default();
+            Row { status: status.clone(), phase: answer.map(|it| it.phase), waiting_for }
+        };
+        let members = best_informed.iter().flat_map(|it| &it.members).map(row).collect();
+        let serving = best_informed.filter(|it| it.phase == Phase::Serving);
+        let (serving, failures_to_spare) = (serving.is_some(), serving.map_or(0, |it| it.failures_to_spare));
+        Self { serving, failures_to_spare, members, answers, own }
+    }
+
+    pub fn find(&self, id: MemberId) -> Result<&MemberStatus> {
+        let found = self.members.iter().map(|row| &row.status).find(|member| member.id == id);
+        found.with_context(|| format!("there is no member {id}: `splitmesh member list` shows them"))
+    }
+
+    /// What the member of this folder says, if it answers.
+    pub fn own(&self) -> Option<&GroupStatus> {
+        self.answers.iter().find(|it| it.member == self.own)
+    }
+
+    /// The other members that answer.
+    pub fn others(&self) -> impl Iterator<Item = MemberId> {
+        self.answers.iter().filter(|it| it.member != self.own && it.phase != Phase::Removed).map(|it| it.member)
+    }
+
+    pub fn summary(&self) -> String {
+        let serving = self.members.iter().filter(|row| row.phase == Some(Phase::Serving)).count();
+        let outlook = match (self.serving, self.failures_to_spare) {
+            (false, _) => "the office has stopped".to_owned(),
+            (true, 0) => "one more failure would stop the office".to_owned(),
+            (true, spare) => format!("{spare} more can fail"),
+        };
+        format!("{serving} of {} serving; {outlook}", count(self.members.len(), "member"))
+    }
+
+    pub fn show(&self, dir: &Path) -> Result<()> {
+        let width = self.members.iter().map(|row| row.status.address.len()).fold(7, usize::max);
+        say!("member  {:width$}  role     state", "address");
+        for Row { status: MemberStatus { id, address, role, lag, .. }, phase, .. } in &self.members {
+            let state = match (phase, lag) {
+                (None, _) => "no answer".to_owned(),
+                (Some(phase @ Phase::CatchingUp), Some(lag)) => format!("{phase}, {lag} behind"),
+                (Some(phase), _) => phase.to_string(),
+            };
+            say!("{id:>6}  {:width$}  {:7}  {}", plain(address), role.to_string(), state.replace('_', " "));
+        }
+        say!("{}.", self.summary());
+        for Concern { is_problem, detail, advice, .. } in self.concerns(dir) {
+            say!("{}: {}. {advice}", if is_problem { "PROBLEM" } else { "warning" }, plain(&detail));
+        }
+        Ok(())
+    }
+
+    pub fn concerns(&self, dir: &Path) -> Vec<Concern> {
+        let declare_dead = |id: MemberId| {
+            let dir = dir.display();
+            format!("Start member {id}. If it is gone for good: splitmesh member replace {id} --dir {dir} --out FOLDER")
+        };
+        let awaited: BTreeSet<_> = self.answers.iter().flat_map(|it| &it.waiting_for).copied().collect();
+        let mut concerns = Vec::new();
+        for answer in &self.answers {
+            let Some(detail) = answer.why_not() else { continue };
+            let (name, advice) = match (answer.phase, &answer.waiting_for[..]) {
+                (Phase::Waiting, []) => ("members_not_found", "Check that it reaches the `peers` in its member.toml.".into()),
+                (Phase::Waiting, absent) => {
+                    ("waiting_for_member", absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; "))
+                }
+                (Phase::CutOff, _) => ("no_majority", "Start the other members, or mend the network between them.".into()),
+                (Phase::Removed, _) => ("member_removed", "Stop it, and erase its folder.".into()),
+                (Phase::Refused, _) => ("member_refused", "Stop it, and read its log.".into()),
+                _ => ("catching_up", "It serves by itself once it has.".into()),
+            };
+            concerns.push(Concern { name, is_problem: answer.phase != Phase::CatchingUp, detail, advice });
+        }
+        for Row { status: MemberStatus { id, address, role, .. }, .. } in self.members.iter().filter(|row| row.phase.is_none()) {
+            let detail = match role {
+                _ if awaited.contains(id) => continue,
+                Role::Learner => format!("member {id} does not answer at {address}, and has not joined yet"),
+                _ => format!("member {id} does not answer at {address}, so any other that restarts will wait for it"),
+            };
+            concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
+        }
+        if self.serving && self.failures_to_spare == 0 {
+            let detail = "no member can be spared".to_owned();
+            let advice = "Restart or upgrade none until at least three serve.".to_owned();
+            concerns.push(Concern { name: "no_failure_to_spare", is_problem: false, detail, advice });
+        }
+        concerns
+    }
+}

@@ -55,6 +55,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         version: env!("CARGO_PKG_VERSION").into(),
         office,
         store: store_status(api)?,
+        group: None,
         traffic: api.traffic.status(),
         roster_error,
         warnings,

@@ -13,6 +13,7 @@ mod bodies;
 mod cipher;
 mod commit;
 mod commit_count;
+mod copies;
 mod database;
 mod disk;
 mod documents;
@@ -24,6 +25,7 @@ mod reader;
 mod rebuild;
 mod recover;
 mod rekey;
+mod replica;
 mod rows;
 mod shared_bodies;
 mod tables;
@@ -37,6 +39,7 @@ pub use backup::{Backups, restore, verify_backup};
 pub use cipher::DiskKey;
 pub(crate) use cipher::{ValueKey, random};
 pub use commit::Commit;
+pub use copies::{Copy, Holding, Item};
 pub use disk::Disk;
 pub use documents::DocumentEdit;
 pub use error::{Error, Result};
@@ -44,7 +47,7 @@ pub use keys::{among, retry_key};
 pub use reader::{Filter, HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
-pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
+pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
 
 use crate::net::Clock;
 use bodies::Bodies;
@@ -71,7 +74,8 @@ pub struct Limits {
 
 pub struct Store {
     dir: PathBuf,
-    incarnation: Incarnation,
+    /// `None` for a member's, whose incarnation and running time come from the log.
+ incarnation: Option<Incarnation>,
     limits: Limits,
     clock: Clock,
     db: Database,
@@ -90,6 +94,15 @@ pub struct Store {
 impl Store {
     pub fn clock(&self) -> Clock {
         self.clock
+    }
+
+    /// Running time.
+    pub fn now(&self) -> Duration {
+        if self.is_replica() { self.totals.running_time } else { self.clock.now() }
+    }
+
+    fn is_replica(&self) -> bool {
+        self.incarnation.is_none()
     }
 
     pub fn totals(&self) -> Totals {

@@ -86,7 +86,7 @@ impl Upkeep {
     /// Stores the running time, and prunes by it.
     fn prune(&mut self, store: &mut Store) {
         self.pruned_at = Instant::now();
-        self.has_more_to_prune = store.prune(store.clock().now()).unwrap_or_else(|error| {
+        self.has_more_to_prune = store.prune(store.now()).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot prune old ledgers yet");
             false
         });

@@ -153,7 +153,7 @@ pub fn restore(
     })
 }
 
-fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection)> {
+pub(super) fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection)> {
     let mut backup = BufReader::new(backup);
     let format = read_format(&mut backup)?;
     let schema: Schema = upgrade::released_schema(format).unwrap_or(database::SCHEMA);

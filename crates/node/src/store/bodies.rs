@@ -50,6 +50,15 @@ impl Extent {
         self.offset..self.end()
     }
 
+    /// Stands for bytes that a member has yet to fetch, and reads as damaged.
+    pub fn absent(self) -> Self {
+        Self { salt: [0; _], ..self }
+    }
+
+    pub fn is_absent(self) -> bool {
+        self.salt == [0; _]
+    }
+
     /// Reads as damaged.
     pub fn spoilt(self) -> Self {
         Self { salt: self.salt.map(|byte| !byte), ..self }
@@ -68,6 +77,14 @@ pub struct StoredContent {
 }
 
 impl StoredContent {
+    pub fn absent(body: Extent) -> Self {
+        Self { body, envelope_len: 0 }
+    }
+
+    pub fn is_absent(self) -> bool {
+        self.body.is_absent()
+    }
+
     fn envelope(self) -> Extent {
         Extent { offset: self.body.end(), len: self.envelope_len.into(), ..self.body }
     }
@@ -189,7 +206,11 @@ impl Bodies {
         self.pins.clone()
     }
 
-    fn end_of_use(&self) -> u64 {
+    pub fn share_pins(&mut self, pins: Pins) {
+ self.pins = pins;
+}
+
+fn end_of_use(&self) -> u64 {
         self.free.last().map_or(self.len, |tail| tail.start)
     }
 

@@ -7,7 +7,7 @@ use super::{Error, Result, Store};
 use rusqlite::Params;
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor};
-use splitmesh_protocol::{MessageId, QueueId, Time};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -20,7 +20,9 @@ pub struct Commit<'a> {
     pub(super) store: &'a mut Store,
     pub(super) totals: Totals,
     pub(super) now: Time,
-    /// Why it takes no new messages or documents, if it takes none.
+    /// The content that it is given is not the real one, and is stored as absent.
+ pub(super) is_hollow: bool,
+ /// Why it takes no new messages or documents, if it takes none.
     pub(super) stall: Option<String>,
     /// Bytes of the file of bodies.
     pub(super) written: Vec<Range<u64>>,
@@ -77,7 +79,8 @@ impl Store {
         self.db.change("BEGIN", [])?;
         Ok(Commit {
             totals: self.totals,
-            now: self.clock.now(),
+            now: self.now(),
+ is_hollow: false,
             changes_before: self.db.total_changes(),
             store: self,
             stall: None,
@@ -97,15 +100,26 @@ impl Store {
 
 impl Commit<'_> {
     pub fn apply(&mut self, command: &Command) -> Result<Vec<Change>> {
-        let context = Context {
+        if matches!(command, Command::Start { .. }) {
+            self.put_record(RecordKey::Replication, None)?;
+        }
+        self.apply_in(self.context(), command)
+    }
+
+    pub(super) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
+        self.repeated_bodies = if self.is_hollow { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
+        store::apply(self, &context, command)
+    }
+
+    pub(super) fn context(&self) -> Context {
+        let logged = self.totals.header.start.map_or(Incarnation(0), |start| start.incarnation);
+        Context {
             office: self.totals.owner.1,
-            incarnation: self.store.incarnation,
+            incarnation: self.store.incarnation.unwrap_or(logged),
             now: self.now,
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             limits: self.store.limits.outbox,
-        };
-        self.repeated_bodies = RepeatedBodies::of(command);
-        store::apply(self, &context, command)
+        }
     }
 
     /// From here on it refuses new messages and documents, for this reason. Repeats are still answered.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 pub const FILE: &str = "store.db";
+pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
 pub const FORMAT: u32 = 3;
 

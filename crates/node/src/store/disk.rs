@@ -31,6 +31,11 @@ impl Disk {
         self.free >= self.reserve / 8 && self.free + self.reusable >= bytes + self.reserve
     }
 
+    /// For a member, which holds each message twice for a moment.
+    pub fn can_take_parcel(self, bytes: u64) -> bool {
+        self.can_grow_bodies_by(bytes) && self.free + self.reusable >= 2 * bytes + self.reserve * 3 / 4
+    }
+
     /// Leaves the office a reserve's worth for its own messages.
     pub fn inbox_room(self) -> u64 {
         (self.free + self.reusable).saturating_sub(2 * self.reserve)

@@ -78,11 +78,11 @@ impl Commit<'_> {
             }
             let place = match bytes {
                 None => continue,
-                Some(bytes) if bytes.len() <= LONGEST_IN_ROW => Place::InRow(bytes.clone()),
-                Some(bytes) => Place::InBodies(self.store.bodies.write(bytes)?),
+                Some(bytes) if bytes.len() <= LONGEST_IN_ROW && !self.is_hollow => Place::InRow(bytes.clone()),
+                Some(bytes) => Place::InBodies(self.write_bytes(bytes)?),
             };
             let document = Document { name: name.clone(), place };
-            self.written.extend(document.stored_bytes());
+            
             self.store.db.insert(&document)?;
             self.totals.documents += 1;
         }

@@ -2,11 +2,18 @@
 
 use super::cipher::shorten;
 use super::database::{Database, blob, for_each, misfiled};
-use super::{Error, Result, history};
-use splitmesh_protocol::MessageId;
+use super::{Error, Result, SentRow, history};
+use splitmesh_protocol::{MessageId, Time};
 use splitmesh_protocol::store::RetryKey;
 
 const WHAT: &str = "an idempotency key";
+pub const HOUR: Time = Time::from_secs(3600);
+/// From the end of the hour in which its message settled.
+pub const RETRY_WINDOW: Time = Time::from_secs(24 * 3600);
+
+pub fn hour_of(settled_at: Time) -> u32 {
+    settled_at.as_secs().div_ceil(HOUR.as_secs()) as u32
+}
 
 /// Hashes an idempotency key, and the bytes that came with it.
 pub fn retry_key(key: &[u8], body: &[u8]) -> RetryKey {
@@ -33,8 +40,9 @@ pub fn insert_row(db: &Database, order: u64, key: [u8; 16], row: &[u8]) -> Resul
     db.change("INSERT INTO keys VALUES (?, ?, ?)", (order, prefix(db, key), row)).map(drop)
 }
 
-/// The message that first came with this key, and the fingerprint of its bytes.
-pub fn first_use(db: &Database, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
+/// The message that first came with this key, and the fingerprint of its bytes. The answer is the same whether or not
+/// the keys that have expired by `now` have been deleted yet.
+pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(MessageId, [u8; 16])>> {
     let (wanted, mut found) = (prefix(db, key), None);
     for_each(db, ("SELECT row, ord FROM keys WHERE prefix = ?", [wanted]), |columns| {
         let (order, stored, fingerprint): (u64, _, _) = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
@@ -42,17 +50,19 @@ pub fn first_use(db: &Database, key: [u8; 16]) -> Result<Option<(MessageId, [u8;
             return Err(misfiled(WHAT));
         }
         if stored == key {
-            found = Some((id_of(db, order)?, fingerprint));
+            let row = message(db, order)?;
+            let has_expired = row.progress.is_settled() && HOUR * hour_of(row.changed) + RETRY_WINDOW <= now;
+            found = found.or((!has_expired).then_some((row.id, fingerprint)));
         }
         Ok(())
     })?;
     Ok(found)
 }
 
-fn id_of(db: &Database, order: u64) -> Result<MessageId> {
-    let id = match db.sent_by_order(order)? {
-        Some(row) => Some(row.message.id),
-        None => history::by_order(db, order)?.map(|row| row.id),
+fn message(db: &Database, order: u64) -> Result<SentRow> {
+    let row = match db.sent_by_order(order)? {
+        Some(row) => Some(row.into()),
+        None => history::by_order(db, order)?,
     };
-    id.ok_or_else(|| Error::damaged("the message of an idempotency key is missing"))
+    row.ok_or_else(|| Error::damaged("the message of an idempotency key is missing"))
 }

@@ -2,14 +2,14 @@
 
 use super::error::unless_damaged;
 use super::history::{self, SPAN};
+use super::keys::{HOUR, RETRY_WINDOW, hour_of};
 use super::{Commit, Result, Store};
 use rusqlite::OptionalExtension;
 use splitmesh_protocol::Time;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-const HOUR: Duration = Duration::from_secs(3600);
-const RETRY_WINDOW: Duration = Duration::from_secs(24 * 3600);
+
 /// Spans that one step of a sweep looks at, so that no client waits long behind it.
 const SWEEP_STEP: usize = 16;
 /// Spans beyond these are left to the next sweep.
@@ -87,7 +87,7 @@ impl Commit<'_> {
     }
 
     pub(super) fn schedule_expiry(&mut self, span: u64, settled_at: impl Iterator<Item = Time>) -> Result<()> {
-        let hours: BTreeSet<_> = settled_at.map(|at| at.as_secs().div_ceil(HOUR.as_secs()) as u32).collect();
+        let hours: BTreeSet<_> = settled_at.map(hour_of).collect();
         hours.into_iter().try_for_each(|hour| self.add_expiry(Expiring::Keys, hour, span))
     }
 
@@ -109,7 +109,7 @@ impl Commit<'_> {
     fn expire_keys(&mut self, now: Time) -> Result<bool> {
         let Some((hour, span)) = self.take_expiry(Expiring::Keys, now, RETRY_WINDOW)? else { return Ok(false) };
         let rows = unless_damaged(history::rows(&self.store.db, span))?.unwrap_or_default();
-        for row in rows.iter().filter(|row| row.changed <= HOUR * hour) {
+        for row in rows.iter().filter(|row| hour_of(row.changed) <= hour) {
             self.execute("DELETE FROM keys WHERE ord = ?", [row.order])?;
         }
         self.add_expiry(Expiring::Messages, hour, span)?;

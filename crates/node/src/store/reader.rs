@@ -17,8 +17,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub struct Reader {
-    db: Database,
-    bodies: BodyFile,
+    pub(super) db: Database,
+    pub(super) bodies: BodyFile,
     history_limit: u64,
     /// An audit reads ledgers in order, and a block is unpacked whole.
     last_unpacked: RefCell<Vec<Settled>>,
@@ -84,6 +84,11 @@ impl Reader {
     /// `on_damage` hears of each inbox message whose content proves damaged.
     pub fn reporting_to(self, on_damage: impl Fn(MessageId) + Send + 'static) -> Self {
         Self { on_damage: Box::new(on_damage), ..self }
+    }
+
+    /// Goes over to the store that `fresh` reads.
+    pub fn replace_with(&mut self, fresh: Self) {
+        (self.db, self.bodies, self.last_unpacked) = (fresh.db, fresh.bodies, fresh.last_unpacked);
     }
 
     pub fn totals(&self) -> Result<Totals> {

@@ -17,7 +17,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-const FOLDER: &str = "rebuilt";
+pub const FOLDER: &str = "rebuilt";
 
 pub struct NewStore {
     pub db: Database,
@@ -89,6 +89,8 @@ pub fn resume(dir: &Path) -> Result<()> {
         sync_folder(dir)?;
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
+        // A reader of the old database may still have its index mapped, so the new one must get another.
+        shred(&dir.join(database::LOG_INDEX_FILE))?;
         for file in [bodies::FILE, database::FILE] {
             if new.join(file).try_exists()? {
                 shred(&dir.join(file))?;

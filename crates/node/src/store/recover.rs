@@ -25,8 +25,17 @@ impl Store {
     /// Opens the store in `dir`, or creates one. An existing store opens on a full disk, unless it needs upgrading.
     pub fn open(
         dir: &Path,
-        (owner, key): ((NetworkId, OfficeId), &DiskKey),
+        owner: ((NetworkId, OfficeId), &DiskKey),
         incarnation: Incarnation,
+        limits: Limits,
+    ) -> Result<(Self, Stored)> {
+        Self::open_as(dir, owner, Some(incarnation), limits)
+    }
+
+    pub(super) fn open_as(
+        dir: &Path,
+        (owner, key): ((NetworkId, OfficeId), &DiskKey),
+        incarnation: Option<Incarnation>,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
         rebuild::resume(dir)?;
@@ -37,7 +46,9 @@ impl Store {
             return Err(Error::Foreign);
         }
         let file = database::file_id(dir)?;
-        if totals.file.replace(file).is_some_and(|written_in| written_in != file) {
+        let is_copy = totals.file.replace(file).is_some_and(|written_in| written_in != file);
+        // A member's store may be behind the others', so one that goes on alone is old too.
+        if incarnation.is_some() && (is_copy || db.replication()?.is_some()) {
             totals.header.standing = Standing::Old;
         }
         let commit_count = CommitCount::open(dir, totals.commits)?;
@@ -121,12 +132,8 @@ pub(super) fn read_live_rows(
         document.stored_bytes().into_iter().for_each(&mut in_use);
         Ok(())
     })?;
-    scan(db, totals.records, |record| {
-        match record {
-            Record::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
-            Record::Contact(peer, contact) => stored.contacts.push((peer, contact)),
-            Record::Start(start) => stored.starts.push(start),
-        }
+    scan(db, totals.records, |record: Record| {
+        record.add_to(&mut stored);
         Ok(())
     })?;
     stored.cursors.sort_unstable_by_key(|(queue, _)| *queue);

@@ -1,14 +1,14 @@
 //! What the tables hold, and the columns that find it.
 
-use super::bodies::{Extent, StoredContent};
+use super::bodies::{BodyFile, Extent, StoredContent};
 use super::cipher::Cipher;
-use super::database::{Database, FileId};
+use super::database::{Database, FileId, blob, for_each};
 use super::{Error, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
-use splitmesh_protocol::store::{Contact, Cursor, Deadline, Header, Incoming, Outgoing, Progress, Start};
-use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
+use splitmesh_protocol::store::{Contact, Cursor, Deadline, Header, Content, Incoming, Numbering, Outgoing, Progress, Start, Stored};
+use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
@@ -80,6 +80,15 @@ impl OutboxRow {
     /// Its own, without a shared body. They are another's once it has settled.
     pub(super) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
         std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()))
+    }
+
+    pub(super) fn read_content(&self, bodies: &BodyFile) -> Result<Content> {
+        let id = self.message.id;
+        let mut content = bodies.read_content(id, self.content)?;
+        if let Some(body) = self.shared_body {
+            content.body = bodies.read(body, format_args!("the body of message {id}"))?.into();
+        }
+        Ok(content)
     }
 
     pub(super) fn stage(&self) -> Stage {
@@ -224,6 +233,20 @@ pub enum Record {
     Cursor(QueueId, Cursor),
     Contact(OfficeId, Contact),
     Start(Start),
+    Numbering(OfficeId, Numbering),
+    Replication(Replication),
+}
+
+/// Where a member's store stands in its office's log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Replication {
+    /// The log's own record of it.
+    pub checkpoint: Vec<u8>,
+    /// How many entries have been applied.
+    pub position: u64,
+    /// The number of the last view.
+    pub view: u32,
+    pub deal: Deal,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -231,6 +254,8 @@ pub enum RecordKey {
     Cursor(QueueId),
     Contact(OfficeId),
     Start(u64),
+    Numbering(OfficeId),
+    Replication,
 }
 
 impl Record {
@@ -239,6 +264,18 @@ impl Record {
             Self::Cursor(queue, _) => RecordKey::Cursor(*queue),
             Self::Contact(peer, _) => RecordKey::Contact(*peer),
             Self::Start(start) => RecordKey::Start(start.number),
+            Self::Numbering(to, _) => RecordKey::Numbering(*to),
+            Self::Replication(_) => RecordKey::Replication,
+        }
+    }
+
+    pub fn add_to(self, stored: &mut Stored) {
+        match self {
+            Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
+            Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
+            Self::Start(start) => stored.starts.push(start),
+            Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
+            Self::Replication(_) => {}
         }
     }
 }
@@ -319,6 +356,17 @@ impl Database {
     pub fn record(&self, key: RecordKey) -> Result<Option<Record>> {
         let query = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(key)]);
         self.find(query, Record::WHAT, |record: &Record| record.key() == key)
+    }
+
+    pub fn replication(&self) -> Result<Option<Replication>> {
+        let Some(Record::Replication(replication)) = self.record(RecordKey::Replication)? else { return Ok(None) };
+        Ok(Some(replication))
+    }
+
+    /// Every row of one table.
+    pub fn visit<T: Filed>(&self, mut visit: impl FnMut(T)) -> Result<()> {
+        let sql = format!("SELECT row FROM {}", T::TABLE);
+        for_each(self, (&sql, []), |columns| self.cipher.unseal(blob(columns, 0)?, T::WHAT).map(&mut visit))
     }
 
     pub fn ledger(&self, number: u64) -> Result<Ledger> {

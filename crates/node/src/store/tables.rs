@@ -1,6 +1,6 @@
 //! The protocol's [`Tables`], over the database and the file of bodies.
 
-use super::bodies::{StoredContent, space};
+use super::bodies::{Extent, StoredContent, space};
 use super::history::SPAN;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, as_column, deadline_column};
 use super::{Commit, Error, Result, keys};
@@ -16,18 +16,30 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 impl Commit<'_> {
-    fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+    pub(super) fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+        if self.is_hollow {
+            return self.write_bytes(&[]).map(StoredContent::absent);
+        }
         let stored = self.store.bodies.write_content(content)?;
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
+    pub(super) fn write_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
+        // An absent one has a block of its own, so that it is freed like any other. 
+        let stored = if self.is_hollow { self.store.bodies.write(&[])?.absent() } else { self.store.bodies.write(bytes)? };
+        self.written.push(stored.bytes());
+        Ok(stored)
+    }
+
+    /// For a change that none of its columns shows.
+    pub(super) fn rewrite(&mut self, row: &OutboxRow) -> Result<()> {
+        self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order)).map(drop)
+    }
+
     fn read_message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
         let id = row.message.id;
-        let mut content = self.store.bodies.file().read_content(id, row.content)?;
-        if let Some(body) = row.shared_body {
-            content.body = self.store.bodies.file().read(body, format_args!("the body of message {id}"))?.into();
-        }
+        let content = row.read_content(self.store.bodies.file())?;
         let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
         let key = Key::from_bytes(self.store.bodies.file().read(key, format_args!("the key of message {id}"))?);
         Ok((content, Some(Keying { sharing, shape, ledger: self.shared_ledger(ledger)?, key })))
@@ -54,7 +66,8 @@ impl Tables for Commit<'_> {
     }
 
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>> {
-        if self.stall.is_some() {
+        // A member's own disk must not decide, or the members would differ.
+ if self.stall.is_some() || self.store.is_replica() {
             return Ok(self.stall.clone());
         }
         let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
@@ -63,7 +76,7 @@ impl Tables for Commit<'_> {
     }
 
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
-        keys::first_use(&self.store.db, key)
+        keys::first_use(&self.store.db, key, self.now)
     }
 
     fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
@@ -126,14 +139,10 @@ impl Tables for Commit<'_> {
         let ledger = first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
-            let key = self.store.bodies.write(key.as_bytes())?;
-            self.written.push(key.bytes());
+            let key = self.write_bytes(key.as_bytes())?;
             row.keying =
                 Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
-            self.execute(
-                "UPDATE sent SET row = ? WHERE ord = ?",
-                (self.store.db.cipher.seal(&row), row.message.order),
-            )?;
+            self.rewrite(&row)?;
         }
         Ok(())
     }

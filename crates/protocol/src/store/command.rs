@@ -1,14 +1,17 @@
 //! What can be asked of a store, and what it answers.
 
-use super::{Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing};
+use super::{outline, Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
+use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Key;
 
 /// For one recipient and priority, with unsettled mail at once.
 pub const MAX_CHANNELS: usize = 100;
 
-#[derive(Clone, Debug)]
+/// It is serialized without its content, and by position, so new variants go at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// From a client: all of the drafts, or none.
     Accept(Vec<Draft>),
@@ -34,6 +37,7 @@ pub enum Command {
     },
     /// The messages of one train. One that has settled meanwhile is left out.
     Key {
+        #[serde(with = "outline::keyings")]
         keyings: Vec<(MessageId, Keying)>,
         exposure: Exposure,
     },
@@ -54,6 +58,7 @@ pub enum Command {
     /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
     Deliver {
         id: MessageId,
+        #[serde(with = "outline::content")]
         content: Content,
         in_doubt: bool,
         rank: u64,
@@ -62,6 +67,7 @@ pub enum Command {
     /// Replaces the content of a damaged inbox message.
     Heal {
         id: MessageId,
+        #[serde(with = "outline::content")]
         content: Content,
     },
     /// Moves a cursor on to a position, past messages that are never to be delivered.
@@ -69,7 +75,24 @@ pub enum Command {
     ForgetCursor(QueueId),
 }
 
+/// What a serialized command leaves out.
+pub enum Secret<'a> {
+    Content(&'a mut Content),
+    Key(&'a mut Key),
+}
+
 impl Command {
+    pub fn visit_content(&mut self, mut visit: impl FnMut(Secret)) {
+        match self {
+            Self::Accept(drafts) => drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content))),
+            Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
+            Self::Deliver { content, .. } | Self::Heal { content, .. } => visit(Secret::Content(content)),
+            Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
+            Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } | Self::SetContact(..) => {}
+            Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
+        }
+    }
+
     /// The peer whose conversation issues it. Among members, only that conversation's owner may.
     pub fn conversation(&self) -> Option<OfficeId> {
         match self {
@@ -84,7 +107,7 @@ impl Command {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Delivered,
     Collected,
@@ -125,7 +148,7 @@ pub struct Context {
 }
 
 /// On the outbox. Urgent mail may go an eighth past each, so that other mail cannot shut it out.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
     pub messages: u64,
     pub bytes: u64,
@@ -134,9 +157,10 @@ pub struct Limits {
 }
 
 /// A message that a client has handed over.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Draft {
     pub to: OfficeId,
+    #[serde(with = "outline::content")]
     pub content: Content,
     /// From now.
     pub deadline: Time,
@@ -144,7 +168,7 @@ pub struct Draft {
 }
 
 /// An idempotency key's hash, and a hash of the message under that key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetryKey {
     pub key: [u8; 16],
     pub fingerprint: [u8; 16],

@@ -10,6 +10,7 @@ mod inbox;
 mod load;
 mod memory;
 mod outbox;
+mod outline;
 mod rows;
 mod stored;
 mod tables;
@@ -17,9 +18,10 @@ mod tables;
 mod tests;
 
 pub use apply::apply;
-pub use command::{Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Verdict};
+pub use command::{Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict};
 pub use load::{Load, Loaded, Message, load};
 pub use memory::{MemoryTables, Received, Sent};
+
 pub use rows::{
     Backlog, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing, Progress,
     Reason, Standing, Start,

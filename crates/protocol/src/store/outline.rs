@@ -1,0 +1,49 @@
+//! A command as a log holds it: all that decides its effect, and none of its content.
+//!
+//! What is read back has zeros for bodies, and empty keys, until `Command::visit_content` fills them in.
+
+use super::{Content, Keying};
+use crate::{Incarnation, MessageId};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use splitmesh_flow::Ledger;
+use splitmesh_sharing::{Envelope, Key, MAX_BODY, Shape};
+use std::sync::{Arc, LazyLock};
+
+pub(super) mod content {
+    use super::*;
+
+    /// Nothing writes to it, so it takes no memory.
+    static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 2 * MAX_BODY].into());
+
+    pub fn serialize<S: Serializer>(Content { envelope, body }: &Content, serializer: S) -> Result<S::Ok, S::Error> {
+        let routing =
+            Envelope { filename: None, content_type: None, subject: None, part: None, piece: None, ..envelope.clone() };
+        (routing.encode().map_err(ser::Error::custom)?, body.len()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Content, D::Error> {
+        let (routing, len) = <(Vec<u8>, usize)>::deserialize(deserializer)?;
+        let envelope = Envelope::decode(&routing).filter(|_| len <= ZEROS.len());
+        Ok(Content { envelope: envelope.ok_or_else(|| de::Error::custom("malformed content"))?, body: ZEROS.slice(..len) })
+    }
+}
+
+/// A train has one ledger.
+pub(super) mod keyings {
+    use super::*;
+
+    type Keyings = Vec<(MessageId, Keying)>;
+
+    pub fn serialize<S: Serializer>(keyings: &Keyings, serializer: S) -> Result<S::Ok, S::Error> {
+        let each: Vec<_> = keyings.iter().map(|(id, keying)| (id, keying.sharing, keying.shape)).collect();
+        keyings.first().map(|(_, first)| (&*first.ledger, each)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Keyings, D::Error> {
+        let train = Option::<(Ledger, Vec<(MessageId, Incarnation, Shape)>)>::deserialize(deserializer)?;
+        let Some((ledger, each)) = train.map(|(ledger, each)| (Arc::new(ledger), each)) else { return Ok(Vec::new()) };
+        let keying = |sharing, shape| Keying { sharing, shape, ledger: ledger.clone(), key: Key::from_bytes(Vec::new()) };
+        Ok(each.into_iter().map(|(id, sharing, shape)| (id, keying(sharing, shape))).collect())
+    }
+}

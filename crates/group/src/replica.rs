@@ -30,7 +30,7 @@ pub struct View {
     pub number: u32,
     /// Random. It changes when confirmed entries may have been lost.
     pub incarnation: u64,
-    pub serving: Vec<MemberId>,
+    pub serving: Vec<(MemberId, u32)>,
     /// Whether this very process is among `serving`, and not an earlier one of this member.
     pub is_own: bool,
 }

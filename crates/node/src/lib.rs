@@ -3,6 +3,7 @@
 pub mod api;
 pub mod folder;
 pub mod logging;
+mod member;
 pub mod metrics;
 pub mod net;
 pub mod office;

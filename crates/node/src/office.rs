@@ -2,18 +2,24 @@
 
 use crate::api;
 use crate::folder::Folder;
-use crate::net::{LinkThreads, Links, Notices, Proxy, Tcp, Transport};
-use crate::runtime::{Committer, Driver, Handle, Mailbox, News, Request, Workers};
+use crate::member::{self, Member};
+use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
+use crate::runtime::{Committer, Driver, Fellows, Handle, Mailbox, News, Request, Workers};
 use crate::settings::OfficeSettings;
-use crate::store::{self, DiskKey, Error, Limits, Store};
+use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
 use crate::traffic::{Saver, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
+use parking_lot::Mutex;
+use splitmesh_group::Seat;
 use splitmesh_protocol::{Incarnation, Office, OfficeConfig};
-use splitmesh_roster::{NetworkId, OfficeId, PublicKey, Roster};
+use splitmesh_roster::{Identity, NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::MAX_BODY;
 use std::io::Read;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 /// Saves about 4% of all nodes' CPU, for under a millisecond of wait.
@@ -35,47 +41,132 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let settings: OfficeSettings = folder.settings()?;
     let proxy = Proxy::choose(settings.proxy.as_deref())?;
     let id = office_id(identity.public(), &roster)?;
-    let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
     // A limit on file size is then one more way for a disk to be full, and not fatal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
 
-    let (data, owner) = (folder.data_path(), ((roster.network(), id), &DiskKey::of(&identity)));
-    let (store, stored) =
-        Store::open(&data, owner, incarnation, limits(&settings)).map_err(|error| explain(error, &data))?;
-    let (outbox, inbox, clock) = (stored.header.outbox_messages, stored.header.inbox_messages, store.clock());
-    let office = Office::new(&identity, roster.clone(), config(&settings), incarnation, stored, clock.now())?;
+    let (seat, news) = (folder.seat()?, Arc::new(News::new(roster.clone())));
+    let process = Process { folder, identity, roster, settings, proxy, id, news };
+    match seat {
+        None => process.run_alone(transport)?,
+        Some(seat) => process.run_as_member(seat, transport)?,
+    }
+    if process.news.restart.lock().is_none() {
+        return Ok(());
+    }
+    let mut arguments = std::env::args_os();
+    let failed =
+        Command::new(std::env::current_exe()?).arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    Err(failed).context("cannot start again: start this office by hand")
+}
 
-    let traffic = Arc::new(Traffic::open(&data));
-    let (transport, _saver) = (traffic.meter.around(transport), Saver::start(traffic.clone())?);
-    let notices = Notices::new(folder.roster_file()?, roster.clone())?;
-    let news = Arc::new(News::new(roster));
-    let (to_committer, requests) = mpsc::channel();
-    let (to_driver, events) = Mailbox::new(transport.waker());
-    let handle = Handle::new(id, incarnation, &store, news.clone(), to_committer.clone(), to_driver.clone())?;
-    let name = handle.office_name(id);
-    let workers = Workers::start(settings.threads, &to_driver)?;
-    let mut driver = Driver::new(office, notices, to_committer.clone(), workers, news.clone());
-    // The office's first command must come before any client's.
-    driver.hand_out_tasks(clock.now());
-    let server = api::Server::start(handle, traffic, &folder, &settings)?;
-    let committer = Committer::start(store, requests, to_driver, news)?;
-    tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
+struct Process {
+    folder: Folder,
+    identity: Identity,
+    roster: Roster,
+    settings: OfficeSettings,
+    proxy: Proxy,
+    id: OfficeId,
+    news: Arc<News>,
+}
 
-    let driven = if settings.threads < FEWEST_LINK_THREADS {
-        Links::new(&identity, transport, clock).and_then(|mut links| {
-            links.gather_bursts(BURST_PERIOD);
-            links.use_proxy(proxy);
-            driver.run(&mut links, &events)
-        })
-    } else {
-        LinkThreads::start(&identity, transport, clock, settings.threads, BURST_PERIOD, &proxy)
-            .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
-    };
-    // A committer that has gone already reports why.
-    let _ = to_committer.send(vec![Request::Stop { is_clean: driven.is_ok() }]);
-    let committed = committer.join().map_err(|_| anyhow!("the store's thread panicked"))?;
-    server.stop();
-    committed.map_err(|error| explain(error, &data)).and(driven)
+impl Process {
+    fn run_alone(&self, transport: impl Transport) -> Result<()> {
+        let Self { folder, identity, roster, settings, id, news, .. } = self;
+        let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
+        let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
+        let (store, stored) =
+            Store::open(&data, owner, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
+        let clock = store.clock();
+        let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
+        let access = (store.reader()?, store.backups(), None);
+        let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, news.clone())?);
+        self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
+            committed.map_err(|error| explain(error, &data))
+        })?;
+        let founding = news.restart.lock().clone().flatten();
+        if let Some(Err(error)) = founding.map(|seat| member::found(folder, identity, seat, clock.now())) {
+            tracing::error!(error = format!("{error:#}"), "cannot become a member, so this office goes on alone");
+        }
+        Ok(())
+    }
+
+    fn run_as_member(&self, seat: Seat, mut transport: impl Transport) -> Result<()> {
+        let Self { folder, identity, roster, settings, id, .. } = self;
+        let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
+        let explain = |error: Error| {
+            let advice =
+                "unless the disk is at fault, move that folder aside: the member then gets a copy from the others";
+            anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
+        };
+        let (store, own_id) = (Store::open_replica(&data, owner, limits(settings)).map_err(explain)?, seat.member);
+        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), transport.waker())?;
+        let serve = || {
+            let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };
+            let (living, clock) = (
+                stored.header.start.context("the log has started no incarnation")?,
+                Clock::starting_at(Duration::ZERO),
+            );
+            let post = (living, own_id, u64::from_le_bytes(store::random()?));
+            let office = Office::new_member(identity, roster.clone(), config(settings), post, &stored, clock.now())?;
+            drop(stored);
+            let access = member.access()?;
+            self.serve(
+                (office, living.incarnation, clock),
+                transport,
+                access,
+                |reader, driver, requests| {
+                    member.attach((living.incarnation, self.news.clone(), reader), driver, requests)
+                },
+                Ok,
+            )
+        };
+        let served = serve();
+        member.stop()?.map_err(explain).and(served)
+    }
+
+    /// `start_store` starts the thread that takes requests, and `judge` has what that ends with.
+    fn serve<T>(
+        &self,
+        (office, incarnation, clock): (Office, Incarnation, Clock),
+        transport: impl Transport,
+        access: (Reader, Backups, Option<Fellows>),
+        start_store: impl FnOnce(Arc<Mutex<Reader>>, Mailbox, mpsc::Receiver<Vec<Request>>) -> Result<JoinHandle<T>>,
+        judge: impl FnOnce(T) -> Result<()>,
+    ) -> Result<()> {
+        let Self { folder, identity, roster, settings, proxy, id, news } = self;
+        let traffic = Arc::new(Traffic::open(&folder.data_path()));
+        let (transport, _saver) = (traffic.meter.around(transport), Saver::start(traffic.clone())?);
+        let notices = Notices::new(folder.roster_file()?, roster.clone())?;
+        let (to_store, requests) = mpsc::channel();
+        let (to_driver, events) = Mailbox::new(transport.waker());
+        let handle = Handle::new(*id, incarnation, access, news.clone(), to_store.clone(), to_driver.clone());
+        let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);
+        let workers = Workers::start(settings.threads, &to_driver)?;
+        let mut driver = Driver::new(office, notices, to_store.clone(), workers, news.clone());
+        // The office's first command must come before any client's.
+        driver.hand_out_tasks(clock.now());
+        let reader = handle.shared_reader();
+        let server = api::Server::start(handle, traffic, folder, settings)?;
+        let store = start_store(reader, to_driver, requests)?;
+        let (outbox, inbox) = (header.outbox_messages, header.inbox_messages);
+        tracing::info!(name, api = %server.address(), outbox, inbox, "office started");
+
+        let driven = if settings.threads < FEWEST_LINK_THREADS {
+            Links::new(identity, transport, clock).and_then(|mut links| {
+                links.gather_bursts(BURST_PERIOD);
+                links.use_proxy(proxy.clone());
+                driver.run(&mut links, &events)
+            })
+        } else {
+            LinkThreads::start(identity, transport, clock, settings.threads, BURST_PERIOD, proxy)
+                .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
+        };
+        // A store that has gone already reports why.
+        let _ = to_store.send(vec![Request::Stop { is_clean: driven.is_ok() }]);
+        let stored = store.join().map_err(|_| anyhow!("the store's thread panicked"))?;
+        server.stop();
+        judge(stored).and(driven)
+    }
 }
 
 /// Fills the stopped office's empty data folder. A backup that was made under another key needs that one's `recovery_key`.

@@ -8,16 +8,21 @@
 
 mod committer;
 mod driver;
+mod fellows;
 mod handle;
 mod heap;
 mod mailbox;
 mod news;
+mod request;
 mod upkeep;
 mod workers;
 
-pub use committer::{Committer, Failure, Request};
+pub use committer::Committer;
 pub use driver::Driver;
+pub use fellows::{Fellows, Question, Standing, Topic};
 pub use handle::{Handle, Stopping};
-pub use mailbox::Mailbox;
-pub use news::News;
+pub use mailbox::{Event, Mailbox};
+pub use news::{News, Stall};
+pub use request::{Answer, Client, Failure, Request, Wish, answer_from};
+pub use upkeep::Upkeep;
 pub use workers::Workers;

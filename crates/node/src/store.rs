@@ -75,7 +75,7 @@ pub struct Limits {
 pub struct Store {
     dir: PathBuf,
     /// `None` for a member's, whose incarnation and running time come from the log.
- incarnation: Option<Incarnation>,
+    incarnation: Option<Incarnation>,
     limits: Limits,
     clock: Clock,
     db: Database,
@@ -103,6 +103,10 @@ impl Store {
 
     fn is_replica(&self) -> bool {
         self.incarnation.is_none()
+    }
+
+    pub fn owner(&self) -> OfficeId {
+        self.totals.owner.1
     }
 
     pub fn totals(&self) -> Totals {

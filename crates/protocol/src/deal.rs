@@ -69,6 +69,12 @@ impl Deal {
         self.owners.get(shard_of(peer)).map(|((member, _), _)| *member)
     }
 
+    /// The members that hold any shard, in order.
+    pub fn owners(&self) -> Vec<u16> {
+        let owners: std::collections::BTreeSet<_> = self.owners.iter().map(|((member, _), _)| *member).collect();
+        owners.into_iter().collect()
+    }
+
     /// The member that does what only one may do, such as claiming an epoch.
     pub fn keeper(&self) -> Option<u16> {
         self.owner_of(Hand::KEEPERS_PEER)

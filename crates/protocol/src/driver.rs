@@ -30,7 +30,7 @@ pub enum Task {
 }
 
 /// The live view of a pending message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Activity {
     Sending,
     Waiting(Reason),

@@ -2,6 +2,7 @@
 
 use super::connections::{Connection, Holder};
 use super::error::{Error, Result};
+use super::fellows::catch_up;
 use super::proof::{self, CONNECTION_HEADER, PROOF_HEADER};
 use super::tokens::{Digest, Scope};
 use super::types::{Code, DEFAULT_CHANNEL, Right};
@@ -111,11 +112,14 @@ fn unauthorized() -> Error {
 }
 
 /// Demands a token, and sees that no answer is ever run, framed or cached by a browser.
-pub async fn guard(api: App, connection: Extension<Connection>, mut request: Request, next: Next) -> Response {
+pub async fn guard(api: App, connection: Option<Extension<Connection>>, mut request: Request, next: Next) -> Response {
     let has_body = !request.body().is_end_stream();
-    let mut response = match Access::of(&api, bearer(&request).unwrap_or_default()) {
+    let (token, need) = (bearer(&request).unwrap_or_default().to_owned(), need(&request));
+    let mut response = match admit(&api, &token, need).await {
         Ok(access) => {
-            connection.belongs_to(Holder::Token(access.name().map(str::to_owned)));
+            connection
+                .iter()
+                .for_each(|connection| connection.belongs_to(Holder::Token(access.name().map(str::to_owned))));
             request.extensions_mut().insert(access);
             next.run(request).await
         }
@@ -131,6 +135,41 @@ pub async fn guard(api: App, connection: Extension<Connection>, mut request: Req
         headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     response
+}
+
+/// A member may be behind the others, on the mail and on which tokens there are.
+async fn admit(api: &Api, token: &str, need: Need) -> Result<Access> {
+    let is_own = Digest::of(token).matches(&api.own_token);
+    if !is_own && !token.contains('.') {
+        return Err(unauthorized());
+    }
+    match need {
+        Need::Latest => catch_up(api).await?,
+        Need::Tokens | Need::Nothing if is_own => {}
+        Need::Tokens => catch_up(api).await?,
+        Need::Nothing if api.office.is_in_view() => drop(catch_up(api).await),
+        Need::Nothing => {}
+    }
+    Access::of(api, token)
+}
+
+/// What a member must have of the log to answer a request.
+#[derive(Clone, Copy)]
+enum Need {
+    Latest,
+    /// It only writes, and the log orders that.
+    Tokens,
+    /// It is about this member, and matters most while that is cut off.
+    Nothing,
+}
+
+fn need(request: &Request) -> Need {
+    match (request.method().as_str(), request.uri().path()) {
+        (_, "/v1/status" | "/metrics" | "/v1/members") => Need::Nothing,
+        ("POST", "/v1/messages" | "/v1/batch" | "/v1/collect") => Need::Tokens,
+        ("DELETE", path) if path.starts_with("/v1/inbox/") => Need::Tokens,
+        _ => Need::Latest,
+    }
 }
 
 fn bearer(request: &Request) -> Option<&str> {

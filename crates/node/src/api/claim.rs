@@ -41,7 +41,7 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
         return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
     }
     let end = query.wait_s.end_of_wait();
-    let (mut arrivals, mut collections) = (api.office.news.inbox.subscribe(), api.leases.collected.subscribe());
+    let (mut arrivals, mut collections) = (api.office.news.inbox.subscribe(), api.office.news.collected.subscribe());
     loop {
         let now = Instant::now();
         let rows = take(&api, &selection, limit, now, now + lease)?;
@@ -57,6 +57,8 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
 
 /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
 fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Instant) -> Result<Vec<InboxRow>> {
+    // Another member may have handed out what came before this one was the keeper.
+    let (_, handed_out_before) = api.office.keeping().ok_or_else(|| super::fellows::not_serving(api))?;
     let (mut leases, reader) = (api.leases.lock(), api.office.reader());
     forget_collected(&reader, &mut leases)?;
     let mut taken = Vec::new();
@@ -72,7 +74,8 @@ fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Ins
         let mut rows = reader.list_inbox(filter, limit - taken.len())?;
         let handed_out = earlier.map(|lease| lease.furthest);
         for row in &mut rows {
-            row.message.in_doubt |= handed_out.is_some_and(|(order, _)| row.message.order <= order);
+            row.message.in_doubt |=
+                row.message.order <= handed_out.map_or(0, |(order, _)| order).max(handed_out_before);
         }
         if let Some(furthest) = rows.last().map(|row| (row.message.order, row.message.id)).max(handed_out) {
             let messages = rows.iter().map(|row| row.message.id).collect();

@@ -90,6 +90,14 @@ impl Error {
                     "this office's disk failed ({cause}), and the request may have taken effect: try again, under the same idempotency key"
                 ),
             ),
+            Failure::NotServing { may_have_effect: false } => Self::new(
+                Code::Busy,
+                "this member is cut off from the others or catching up, and nothing was changed: try another",
+            ),
+            Failure::NotServing { may_have_effect: true } => Self::new(
+                Code::OutcomeUnknown,
+                "a member failed, and the request may have taken effect: try again, under the same idempotency key",
+            ),
             Failure::Damaged(what) => store::Error::Damaged(what).into(),
         }
     }

@@ -88,8 +88,13 @@ pub async fn saved(api: &Api) -> Result<Reports> {
         let restored = on_disk.insert(loaded.unwrap_or_default()).clone();
         api.office.ask(|office, _, _| office.restore_health_reports(restored)).await?;
     }
-    let reports = api.office.ask(|office, _, _| office.health_reports().clone()).await?;
-    if on_disk.as_ref() != Some(&reports) {
+    let heard_by_others = super::fellows::reports(api).await;
+    let merge = |office: &mut splitmesh_protocol::Office, _: &_, _| {
+        heard_by_others.into_iter().for_each(|reports| office.restore_health_reports(reports));
+        office.health_reports().clone()
+    };
+    let reports = api.office.ask(merge).await?;
+    if on_disk.as_ref() != Some(&reports) && api.office.keeping().is_some() {
         let bytes = serde_json::to_vec(&reports).expect("plain data always encodes");
         if api.office.edit_documents(vec![(DOCUMENT.into(), Some(bytes))]).await?.is_ok() {
             *on_disk = Some(reports.clone());

@@ -268,6 +268,6 @@ pub async fn collect_all(api: &Api, access: &Access, mut ids: Vec<MessageId>) ->
         ids = rows.into_iter().flatten().map(|row| row.message.id).collect();
     }
     api.office.collect(ids).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
-    api.leases.collected.send_replace(());
+
     Ok(StatusCode::NO_CONTENT)
 }

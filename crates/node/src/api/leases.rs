@@ -4,7 +4,7 @@ use parking_lot::{Mutex, MutexGuard};
 use splitmesh_protocol::MessageId;
 use splitmesh_roster::OfficeId;
 use std::collections::HashMap;
-use tokio::sync::watch;
+
 use tokio::time::Instant;
 
 /// A sender, and one of its channels.
@@ -21,8 +21,6 @@ pub struct Lease {
 #[derive(Default)]
 pub struct Leases {
     held: Mutex<HashMap<Queue, Lease>>,
-    /// Signalled by each collection, since it may end a lease.
-    pub collected: watch::Sender<()>,
 }
 
 impl Leases {

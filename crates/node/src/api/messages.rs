@@ -44,8 +44,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     let mut activities = Vec::new();
     let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
     if !pending.is_empty() && barred.is_none() {
-        activities =
-            api.office.ask(move |office, _, _| pending.iter().map(|&id| office.activity(id)).collect()).await?;
+        activities = super::fellows::activities(api, pending).await?;
     }
     let mut activities = activities.into_iter();
     let standing = |row: &SentRow| match row.progress {

@@ -3,7 +3,9 @@
 use super::access::{self, Access};
 use super::error::{Error, Result};
 use super::types::{Code, Right};
-use super::{Api, audit, backup, bulletins, claim, fleet, inbox, mail, messages, roster, send, status};
+use super::{
+    Api, audit, backup, bulletins, claim, fellows, fleet, founding, inbox, mail, messages, roster, send, status,
+};
 use crate::metrics::CONTENT_TYPE;
 use axum::Router;
 use axum::extract::{Request, State};
@@ -16,6 +18,7 @@ use std::sync::Arc;
 const OPENAPI: &str = include_str!("openapi.json");
 
 pub fn router(api: Arc<Api>) -> Router {
+    let at_the_keeper = from_fn_with_state(api.clone(), fellows::at_the_keeper);
     let sending = Router::new()
         .route("/v1/messages", post(send::one).get(messages::list))
         .route("/v1/messages/{id}", get(messages::show).delete(messages::cancel))
@@ -25,11 +28,12 @@ pub fn router(api: Arc<Api>) -> Router {
     let reading = Router::new()
         .route("/v1/inbox", get(inbox::list))
         .route("/v1/inbox/bodies", get(inbox::bodies))
-        .route("/v1/inbox/claim", post(claim::claim))
+        .route("/v1/inbox/claim", post(claim::claim).route_layer(at_the_keeper.clone()))
         .route("/v1/inbox/{id}", get(inbox::bytes).delete(inbox::collect))
         .route("/v1/collect", post(inbox::collect_many));
     let administering = Router::new()
         .route("/v1/roster", post(roster::submit).get(roster::export))
+        .route("/v1/members", post(founding::found))
         .route("/v1/audit", get(audit::export))
         .route("/v1/backup", get(backup::stream));
     let directory = Router::new().route("/v1/offices", get(roster::offices));
@@ -44,7 +48,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(needing(&[Right::Send, Right::Read, Right::Admin], directory))
         .merge(needing(&[Right::Metrics], Router::new().route("/metrics", get(metrics))))
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/status", get(status::json))))
-        .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone())))
+        .merge(needing(&[Right::Send, Right::Read], mail::routes(api.clone()).route_layer(at_the_keeper)))
         .merge(needing(&[Right::Metrics, Right::Admin], Router::new().route("/v1/fleet", get(fleet::json))))
         .route("/v1/token", get(status::of_token))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))

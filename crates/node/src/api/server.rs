@@ -61,6 +61,7 @@ impl Server {
         let api = Arc::new(Api {
             office,
             traffic,
+            folder: folder.clone(),
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
             uploads: Budget::new(budget, folder.data_path()),
@@ -71,7 +72,8 @@ impl Server {
         });
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
-        let router = router(api);
+        let router = router(api.clone());
+        runtime.spawn(super::fellows::answer_questions(api, router.clone()));
         // The links and the store need files too.
         let (most_files, _) = rlimit::Resource::NOFILE.get()?;
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);

@@ -14,6 +14,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 pub struct Api {
     pub office: Handle,
+    pub folder: crate::folder::Folder,
     pub traffic: Arc<Traffic>,
     /// Of the file `token`.
     pub own_token: Digest,

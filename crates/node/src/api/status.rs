@@ -47,6 +47,10 @@ pub async fn gather(api: &Api) -> Result<Status> {
             (office.status(now), notices.roster_error().map(str::to_owned), warnings.collect())
         })
         .await?;
+    for (undelivered, oldest_waiting_s) in super::fellows::undelivered(api).await {
+        office.undelivered += undelivered;
+        office.oldest_waiting_s = office.oldest_waiting_s.max(oldest_waiting_s);
+    }
     let name = api.office.office_name(api.office.id);
     let sent = &mut office.counters.sent_bytes;
     sent.upkeep = api.traffic.upkeep_bytes(sent.first_wave + sent.repair + sent.stock + sent.control);

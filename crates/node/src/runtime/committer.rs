@@ -2,18 +2,18 @@
 
 use super::mailbox::{Event, Mailbox};
 use super::news::{News, Stall};
+use super::request::{Answer, Client, Failure, Request, Wish, answer_from};
 use super::upkeep::Upkeep;
-use crate::store::{DocumentEdit, Error, Result, Store};
+use crate::store::{Error, Result, Store};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Admission, Change, Command, Load, Refusal, Verdict};
+use splitmesh_protocol::store::{Change, Command, Load, Refusal, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem};
-use tokio::sync::oneshot;
 
 /// How long a command that nobody waits on may wait for company.
 const LINGER: Duration = Duration::from_millis(30);
@@ -21,52 +21,9 @@ const LINGER: Duration = Duration::from_millis(30);
 const COMMIT_BYTES: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
-#[allow(clippy::large_enum_variant, reason = "most requests are commands")]
-pub enum Request {
-    Apply(Command),
-    Load(Load),
-    Client(Client),
-    /// A reader found that this inbox message's checksum is wrong.
-    Damaged(MessageId),
-    /// With `is_clean`, the office has issued its last command.
-    Stop {
-        is_clean: bool,
-    },
-}
-
-pub struct Client {
-    pub wish: Wish,
-    /// Whatever keeps the request's memory charged. It is dropped once the office has taken the content.
-    pub memory: Box<dyn Send>,
-    /// There are admissions only for `Accept`.
-    pub reply: Option<oneshot::Sender<std::result::Result<Vec<Admission>, Failure>>>,
-}
-
-pub enum Wish {
-    Apply(Box<Command>),
-    EditDocuments(Vec<DocumentEdit>),
-}
-
-/// Why a client's request was not carried out.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Failure {
-    Refused(Refusal),
-    Damaged(String),
-    /// The disk failed, and the request took no effect.
-    Disk(String),
-    /// The disk failed in the commit, and the request may yet prove to have taken effect.
-    OutcomeUnknown(String),
-}
-
 impl From<&Stall> for Failure {
     fn from(Stall { cause, is_lack_of_room }: &Stall) -> Self {
         if *is_lack_of_room { Self::Refused(Refusal::NoRoom(cause.clone())) } else { Self::Disk(cause.clone()) }
-    }
-}
-
-impl Wish {
-    fn is_accept(&self) -> bool {
-        matches!(self, Self::Apply(command) if matches!(**command, Command::Accept(_)))
     }
 }
 
@@ -153,6 +110,7 @@ impl Committer {
                     self.commit_within(if self.can_linger(&command) { LINGER } else { Duration::ZERO });
                     self.commands.push_back(command);
                 }
+                Request::Deal(_) => {}
                 Request::Load(load) => loads.push(load),
                 Request::Client(client) => self.clients.push(client),
                 Request::Damaged(id) => {
@@ -208,11 +166,7 @@ impl Committer {
         let mut bytes = 0;
         let fits = |command: &&Command| {
             let before = bytes;
-            bytes += match command {
-                Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
-                Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
-                _ => 0,
-            };
+            bytes += command.content_len();
             before < COMMIT_BYTES
         };
         self.commands.iter().take_while(fits).count()
@@ -281,9 +235,7 @@ impl Committer {
             };
             let answer = match (own.first(), stall) {
                 (Some(Change::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
-                (Some(Change::Refused(refusal)), _) => Err(Failure::Refused(refusal.clone())),
-                (Some(Change::Accepted(admissions)), _) => Ok(admissions.clone()),
-                _ => Ok(Vec::new()),
+                _ => answer_from(&own),
             };
             if let Some(reply) = client.reply.take_if(|_| self.accepts_before_sync) {
                 let _ = reply.send(answer.clone());
@@ -310,8 +262,8 @@ impl Committer {
                 tracing::error!(id = %message.id, "a message in the inbox is damaged, and is being fetched again");
             }
         }
-        let adds_to_inbox = |command: &Command| matches!(command, Command::Deliver { .. } | Command::Heal { .. });
-        if self.commands.drain(..commands).filter(adds_to_inbox).count() > 0 {
+        self.news.collected.send_if_modified(|()| changes.iter().any(|change| matches!(change, Change::Collected(_))));
+        if self.commands.drain(..commands).filter(Command::adds_to_inbox).count() > 0 {
             self.news.inbox.send_replace(());
         }
         if commands > 0 || !changes.is_empty() {
@@ -321,15 +273,9 @@ impl Committer {
     }
 
     /// A client that has hung up misses its answer, and what it asked for stands.
-    fn answer(&mut self, client: &mut Client, mut answer: std::result::Result<Vec<Admission>, Failure>) {
-        match &answer {
-            Ok(admissions) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
-                self.news.set_disk_refusal(None);
-            }
-            Err(Failure::Refused(Refusal::NoRoom(cause))) if client.wish.is_accept() => {
-                self.news.set_disk_refusal(Some(cause))
-            }
-            _ => {}
+    fn answer(&mut self, client: &mut Client, mut answer: Answer) {
+        if client.wish.is_accept() {
+            self.news.note_answer(&answer);
         }
         // A later request may be a repeat of the one in doubt, so none is told that it was refused.
         if answer.is_err()

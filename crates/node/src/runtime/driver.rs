@@ -1,9 +1,9 @@
 //! The machine's thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
 
-use super::committer::Request;
 use super::heap::Trimmer;
 use super::mailbox::Event;
 use super::news::News;
+use super::request::Request;
 use super::workers::Workers;
 use crate::net::{Carrier, Notices};
 use anyhow::Result;
@@ -56,6 +56,16 @@ impl Driver {
                 changes.into_iter().for_each(|change| self.office.on_change(now, change));
                 self.office.on_durable(now, commands);
                 drop(memory);
+            }
+            Event::Logged { store_time, standing } => {
+                self.office.on_store_time(now, store_time);
+                standing.into_iter().for_each(|standing| self.office.on_standing(standing));
+            }
+            Event::Hand(hand, stored) => {
+                // What it has issued so far is judged by the deal that it was issued under.
+                self.hand_out_tasks(now);
+                self.send(vec![Request::Deal(hand.number())]);
+                self.office.take_hand(now, hand, *stored);
             }
             Event::Loaded(request, loaded) => self.office.on_loaded(now, &request, loaded),
             Event::InboxRoom(bytes) => self.office.set_inbox_room(now, bytes),

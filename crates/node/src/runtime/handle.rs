@@ -1,11 +1,13 @@
 //! A running office, as its API sees it.
 
-use super::committer::{Client, Failure, Request, Wish};
-use super::mailbox::{Event, Mailbox};
+use super::fellows::Fellows;
+use super::mailbox::Mailbox;
 use super::news::News;
+use super::request::{Client, Failure, Request, Wish};
 use crate::net::Notices;
-use crate::store::{self, Backups, DocumentEdit, Reader, Store};
+use crate::store::{Backups, DocumentEdit, Reader};
 use parking_lot::{Mutex, MutexGuard};
+use splitmesh_group::Group;
 use splitmesh_protocol::store::{Admission, Command, Draft};
 use splitmesh_protocol::{Incarnation, MessageId, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
@@ -22,7 +24,9 @@ pub struct Handle {
     pub incarnation: Incarnation,
     pub news: Arc<News>,
     pub backups: Backups,
-    reader: Mutex<Reader>,
+    /// `None` for an office that is one process.
+    pub fellows: Option<Fellows>,
+    reader: Arc<Mutex<Reader>>,
     committer: mpsc::Sender<Vec<Request>>,
     driver: Mailbox,
 }
@@ -31,14 +35,36 @@ impl Handle {
     pub fn new(
         id: OfficeId,
         incarnation: Incarnation,
-        store: &Store,
+        (reader, backups, fellows): (Reader, Backups, Option<Fellows>),
         news: Arc<News>,
         committer: mpsc::Sender<Vec<Request>>,
         driver: Mailbox,
-    ) -> store::Result<Self> {
+    ) -> Self {
         let to_committer = committer.clone();
-        let reader = store.reader()?.reporting_to(move |id| drop(to_committer.send(vec![Request::Damaged(id)])));
-        Ok(Self { id, incarnation, news, backups: store.backups(), reader: Mutex::new(reader), committer, driver })
+        let reader = reader.reporting_to(move |id| drop(to_committer.send(vec![Request::Damaged(id)])));
+        Self { id, incarnation, news, backups, fellows, reader: Arc::new(Mutex::new(reader)), committer, driver }
+    }
+
+    pub fn group(&self) -> Option<&Group> {
+        self.fellows.as_ref().map(|fellows| &fellows.group)
+    }
+
+    pub fn is_in_view(&self) -> bool {
+        self.fellows.as_ref().is_none_or(|fellows| fellows.standing.borrow().is_in_view)
+    }
+
+    /// While this process does what only one member may: its term, and how many messages came before that.
+    pub fn keeping(&self) -> Option<(u32, u64)> {
+        self.fellows.as_ref().map_or(Some((0, 0)), |fellows| fellows.standing.borrow().keeping)
+    }
+
+    /// For a member, whose store a snapshot can replace.
+    pub fn shared_reader(&self) -> Arc<Mutex<Reader>> {
+        self.reader.clone()
+    }
+
+    pub fn stop(&self) {
+        self.driver.stop();
     }
 
     pub fn reader(&self) -> MutexGuard<'_, Reader> {
@@ -82,10 +108,7 @@ impl Handle {
         &self,
         question: impl FnOnce(&mut Office, &Notices, Time) -> T + Send + 'static,
     ) -> Result<T, Stopping> {
-        let (reply, answer) = oneshot::channel();
-        self.driver
-            .post([Event::Call(Box::new(|office, notices, now| drop(reply.send(question(office, notices, now)))))]);
-        answer.await.map_err(|_| Stopping)
+        self.driver.ask(question).await.ok_or(Stopping)
     }
 
     async fn request(&self, wish: Wish, memory: impl Send + 'static) -> Answer<Vec<Admission>> {

@@ -1,8 +1,8 @@
 //! How other threads reach the driver.
 
 use crate::net::{Notices, Waker};
-use splitmesh_protocol::store::{Change, Load, Loaded};
-use splitmesh_protocol::{Done, Office, Time};
+use splitmesh_protocol::store::{Change, Load, Loaded, Standing, Stored};
+use splitmesh_protocol::{Done, Hand, Office, Time};
 use std::sync::mpsc;
 
 pub type Call = Box<dyn FnOnce(&mut Office, &Notices, Time) + Send>;
@@ -15,6 +15,12 @@ pub enum Event {
         /// Keeps the clients' requests charged until the office has taken their content.
         memory: Vec<Box<dyn Send>>,
     },
+    /// For a member: its log's clock, and a standing that another member has set.
+    Logged {
+        store_time: Time,
+        standing: Option<Standing>,
+    },
+    Hand(Hand, Box<Stored>),
     Loaded(Load, Option<Loaded>),
     InboxRoom(u64),
     Done(Done),
@@ -38,6 +44,16 @@ impl Mailbox {
         if events.into_iter().filter_map(|event| self.events.send(event).ok()).count() > 0 {
             self.waker.wake();
         }
+    }
+
+    /// Runs `question` on the driver's thread, so it must be brief. `None` if the driver has stopped.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Office, &Notices, Time) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = tokio::sync::oneshot::channel();
+        self.post([Event::Call(Box::new(|office, notices, now| drop(reply.send(question(office, notices, now)))))]);
+        answer.await.ok()
     }
 
     pub fn stop(&self) {

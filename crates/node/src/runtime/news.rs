@@ -1,7 +1,10 @@
 //! What the driver and the committer tell the API without being asked.
 
+use super::request::{Answer, Failure};
 use crate::store::Error;
 use parking_lot::Mutex;
+use splitmesh_group::Seat;
+use splitmesh_protocol::store::{Admission, Refusal};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
@@ -34,7 +37,11 @@ pub struct News {
     pub awaits_epoch: watch::Sender<bool>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
+    /// And by each that collects from it, since that may end a lease.
+    pub collected: watch::Sender<()>,
     pub stall: watch::Sender<Option<Stall>>,
+    /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
+    pub restart: Mutex<Option<Option<Seat>>>,
     /// When and why a message was last refused for lack of disk, unless one has been accepted since.
     disk_refusal: Mutex<Option<(Instant, String)>>,
     /// One channel a message, so that a commit wakes only the clients that it concerns.
@@ -49,7 +56,9 @@ impl News {
             is_standing_down: AtomicBool::new(false),
             awaits_epoch: watch::Sender::new(false),
             inbox: watch::Sender::new(()),
+            collected: watch::Sender::new(()),
             stall: watch::Sender::new(None),
+            restart: Mutex::default(),
             disk_refusal: Mutex::default(),
             watched: Mutex::default(),
         }
@@ -59,7 +68,22 @@ impl News {
         self.disk_refusal.lock().clone().filter(|(at, _)| at.elapsed() < REFUSAL_LIFE).map(|(_, cause)| cause)
     }
 
-    pub fn set_disk_refusal(&self, cause: Option<&str>) {
+    /// Returns the seat that it will found, which is an earlier call's if there was one.
+    pub fn restart(&self, founding: Option<Seat>) -> Option<Seat> {
+        self.restart.lock().get_or_insert(founding).clone()
+    }
+
+    pub fn note_answer(&self, answer: &Answer) {
+        match answer {
+            Ok(admissions) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
+                self.set_disk_refusal(None);
+            }
+            Err(Failure::Refused(Refusal::NoRoom(cause))) => self.set_disk_refusal(Some(cause)),
+            _ => {}
+        }
+    }
+
+    fn set_disk_refusal(&self, cause: Option<&str>) {
         if let Some(cause) = cause.filter(|_| self.disk_refusal().is_none()) {
             tracing::error!(cause, "refusing new messages for lack of disk");
         }

@@ -57,6 +57,10 @@ impl Backups {
         Self { dir, cipher, pins }
     }
 
+    pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
+        super::Reader::open(&self.dir, self.cipher.clone(), history_limit)
+    }
+
     pub fn write(&self, mut out: impl Write) -> Result<()> {
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
         let _pin = self.pins.read();

@@ -207,10 +207,10 @@ impl Bodies {
     }
 
     pub fn share_pins(&mut self, pins: Pins) {
- self.pins = pins;
-}
+        self.pins = pins;
+    }
 
-fn end_of_use(&self) -> u64 {
+    fn end_of_use(&self) -> u64 {
         self.free.last().map_or(self.len, |tail| tail.start)
     }
 

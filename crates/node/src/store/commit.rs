@@ -21,8 +21,8 @@ pub struct Commit<'a> {
     pub(super) totals: Totals,
     pub(super) now: Time,
     /// The content that it is given is not the real one, and is stored as absent.
- pub(super) is_hollow: bool,
- /// Why it takes no new messages or documents, if it takes none.
+    pub(super) is_hollow: bool,
+    /// Why it takes no new messages or documents, if it takes none.
     pub(super) stall: Option<String>,
     /// Bytes of the file of bodies.
     pub(super) written: Vec<Range<u64>>,
@@ -80,7 +80,7 @@ impl Store {
         Ok(Commit {
             totals: self.totals,
             now: self.now(),
- is_hollow: false,
+            is_hollow: false,
             changes_before: self.db.total_changes(),
             store: self,
             stall: None,

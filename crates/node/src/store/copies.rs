@@ -1,10 +1,10 @@
 //! Content that one member lacks, and the copy that another has.
 
+use super::database::{blob, for_each};
 use super::documents::{Document, Place};
 use super::error::unless_damaged;
 use super::rows::{Filed, InboxRow, OutboxRow};
 use super::{Commit, Error, Reader, Result};
-use super::database::{blob, for_each};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
@@ -42,7 +42,8 @@ impl Copy {
     }
 
     fn content(self) -> Result<Content> {
-        let envelope = Envelope::decode(&self.envelope).ok_or_else(|| Error::damaged("a copy's envelope is malformed"))?;
+        let envelope =
+            Envelope::decode(&self.envelope).ok_or_else(|| Error::damaged("a copy's envelope is malformed"))?;
         Ok(Content { envelope, body: Bytes::from(self.bytes) })
     }
 }
@@ -61,14 +62,17 @@ impl Reader {
             items.extend(row.keying.filter(|keying| keying.key.is_absent()).map(|_| Item::Key(row.message.id)));
             Ok(())
         })?;
-        self.db.visit(|row: InboxRow| items.extend(row.content.is_absent().then_some(Item::Incoming(row.message.id))))?;
-        self.db.visit(|document: Document| items.extend(document.is_absent().then_some(Item::Document(document.name))))?;
+        self.db
+            .visit(|row: InboxRow| items.extend(row.content.is_absent().then_some(Item::Incoming(row.message.id))))?;
+        self.db
+            .visit(|document: Document| items.extend(document.is_absent().then_some(Item::Document(document.name))))?;
         Ok(items)
     }
 
     pub fn holding(&self, item: &Item) -> Result<Holding> {
         // Erasing that races with the read looks like damage, and the second look tells them apart.
-        let read = unless_damaged(self.copy(item))?.map_or_else(|| unless_damaged(self.copy(item)), |read| Ok(Some(read)))?;
+        let read =
+            unless_damaged(self.copy(item))?.map_or_else(|| unless_damaged(self.copy(item)), |read| Ok(Some(read)))?;
         Ok(read.map_or(Holding::Lacking, |copy| copy.map_or(Holding::NotListed, Holding::Copy)))
     }
 

@@ -31,6 +31,10 @@ impl Disk {
         self.free >= self.reserve / 8 && self.free + self.reusable >= bytes + self.reserve
     }
 
+    pub fn describe_lack(self) -> String {
+        format!("only {} KiB of the disk are free", self.free >> 10)
+    }
+
     /// For a member, which holds each message twice for a moment.
     pub fn can_take_parcel(self, bytes: u64) -> bool {
         self.can_grow_bodies_by(bytes) && self.free + self.reusable >= 2 * bytes + self.reserve * 3 / 4

@@ -82,7 +82,7 @@ impl Commit<'_> {
                 Some(bytes) => Place::InBodies(self.write_bytes(bytes)?),
             };
             let document = Document { name: name.clone(), place };
-            
+
             self.store.db.insert(&document)?;
             self.totals.documents += 1;
         }

@@ -3,8 +3,8 @@
 use super::cipher::shorten;
 use super::database::{Database, blob, for_each, misfiled};
 use super::{Error, Result, SentRow, history};
-use splitmesh_protocol::{MessageId, Time};
 use splitmesh_protocol::store::RetryKey;
+use splitmesh_protocol::{MessageId, Time};
 
 const WHAT: &str = "an idempotency key";
 pub const HOUR: Time = Time::from_secs(3600);

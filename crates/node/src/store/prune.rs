@@ -9,7 +9,6 @@ use splitmesh_protocol::Time;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-
 /// Spans that one step of a sweep looks at, so that no client waits long behind it.
 const SWEEP_STEP: usize = 16;
 /// Spans beyond these are left to the next sweep.

@@ -2,7 +2,7 @@
 //! comes from the log too.
 
 use super::database::{blob, for_each};
-use super::rows::{Filed, InboxRow, OutboxRow, Record,  Replication};
+use super::rows::{Filed, InboxRow, OutboxRow, Record, Replication};
 
 use super::{Commit, DiskKey, Limits, Result, Store, backup, bodies, commit_count, database, rebuild};
 use splitmesh_protocol::store::{self, Change, Command, Context, Stored};
@@ -72,7 +72,11 @@ impl Commit<'_> {
         self.apply_in(Context { incarnation, ..self.context() }, &Command::Start { key }).map(drop)
     }
 
-    pub fn apply_logged(&mut self, (wall_clock, limits): (Time, store::Limits), command: &Command) -> Result<Vec<Change>> {
+    pub fn apply_logged(
+        &mut self,
+        (wall_clock, limits): (Time, store::Limits),
+        command: &Command,
+    ) -> Result<Vec<Change>> {
         self.apply_in(Context { wall_clock, limits, ..self.context() }, command)
     }
 
@@ -86,6 +90,4 @@ impl Commit<'_> {
         }
         Ok(())
     }
-
-    
 }

@@ -7,7 +7,9 @@ use super::{Error, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
-use splitmesh_protocol::store::{Contact, Cursor, Deadline, Header, Content, Incoming, Numbering, Outgoing, Progress, Start, Stored};
+use splitmesh_protocol::store::{
+    Contact, Content, Cursor, Deadline, Header, Incoming, Numbering, Outgoing, Progress, Start, Stored,
+};
 use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Priority, Shape};

@@ -26,15 +26,17 @@ impl Commit<'_> {
     }
 
     pub(super) fn write_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
-        // An absent one has a block of its own, so that it is freed like any other. 
-        let stored = if self.is_hollow { self.store.bodies.write(&[])?.absent() } else { self.store.bodies.write(bytes)? };
+        // An absent one has a block of its own, so that it is freed like any other.
+        let stored =
+            if self.is_hollow { self.store.bodies.write(&[])?.absent() } else { self.store.bodies.write(bytes)? };
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
     /// For a change that none of its columns shows.
     pub(super) fn rewrite(&mut self, row: &OutboxRow) -> Result<()> {
-        self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order)).map(drop)
+        self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order))
+            .map(drop)
     }
 
     fn read_message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
@@ -67,12 +69,11 @@ impl Tables for Commit<'_> {
 
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>> {
         // A member's own disk must not decide, or the members would differ.
- if self.stall.is_some() || self.store.is_replica() {
+        if self.stall.is_some() || self.store.is_replica() {
             return Ok(self.stall.clone());
         }
         let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
-        Ok((!disk.can_accept(bytes.saturating_sub(self.repeated_bodies.saved_bytes)))
-            .then(|| format!("only {} KiB of the disk are free", disk.free >> 10)))
+        Ok((!disk.can_accept(bytes.saturating_sub(self.repeated_bodies.saved_bytes))).then(|| disk.describe_lack()))
     }
 
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {

@@ -30,11 +30,6 @@ impl Office {
         }
     }
 
-    /// The deal that its commands are issued under.
-    pub fn deal_number(&self) -> u32 {
-        self.hand.number()
-    }
-
     /// Whether it has the links to carry its part of the mail.
     pub fn is_fit(&self) -> bool {
         self.links.is_settled() && self.can_plan()

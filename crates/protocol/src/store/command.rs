@@ -1,6 +1,6 @@
 //! What can be asked of a store, and what it answers.
 
-use super::{outline, Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing};
+use super::{Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing, outline};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
@@ -91,6 +91,19 @@ impl Command {
             Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
         }
+    }
+
+    /// The bytes of bodies and keys in one of the office's own commands.
+    pub fn content_len(&self) -> usize {
+        match self {
+            Self::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
+            Self::Deliver { content, .. } | Self::Heal { content, .. } => content.body.len(),
+            _ => 0,
+        }
+    }
+
+    pub fn adds_to_inbox(&self) -> bool {
+        matches!(self, Self::Deliver { .. } | Self::Heal { .. })
     }
 
     /// The peer whose conversation issues it. Among members, only that conversation's owner may.

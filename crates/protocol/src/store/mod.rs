@@ -18,7 +18,9 @@ mod tables;
 mod tests;
 
 pub use apply::apply;
-pub use command::{Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict};
+pub use command::{
+    Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
+};
 pub use load::{Load, Loaded, Message, load};
 pub use memory::{MemoryTables, Received, Sent};
 

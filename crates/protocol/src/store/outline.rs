@@ -25,7 +25,10 @@ pub(super) mod content {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Content, D::Error> {
         let (routing, len) = <(Vec<u8>, usize)>::deserialize(deserializer)?;
         let envelope = Envelope::decode(&routing).filter(|_| len <= ZEROS.len());
-        Ok(Content { envelope: envelope.ok_or_else(|| de::Error::custom("malformed content"))?, body: ZEROS.slice(..len) })
+        Ok(Content {
+            envelope: envelope.ok_or_else(|| de::Error::custom("malformed content"))?,
+            body: ZEROS.slice(..len),
+        })
     }
 }
 
@@ -43,7 +46,8 @@ pub(super) mod keyings {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Keyings, D::Error> {
         let train = Option::<(Ledger, Vec<(MessageId, Incarnation, Shape)>)>::deserialize(deserializer)?;
         let Some((ledger, each)) = train.map(|(ledger, each)| (Arc::new(ledger), each)) else { return Ok(Vec::new()) };
-        let keying = |sharing, shape| Keying { sharing, shape, ledger: ledger.clone(), key: Key::from_bytes(Vec::new()) };
+        let keying =
+            |sharing, shape| Keying { sharing, shape, ledger: ledger.clone(), key: Key::from_bytes(Vec::new()) };
         Ok(each.into_iter().map(|(id, sharing, shape)| (id, keying(sharing, shape))).collect())
     }
 }

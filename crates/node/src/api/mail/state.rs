@@ -53,6 +53,7 @@ impl Mail {
     ) -> Result<T> {
         let consult = |mail: &Self, office: &Handle| {
             let mut slot = mail.catalog.lock();
+            slot.take_if(|catalog| catalog.keeping != office.keeping());
             let catalog = match &mut *slot {
                 Some(catalog) => catalog,
                 None => slot.insert(Catalog::new(office)?),

@@ -21,7 +21,7 @@ pub async fn run(mail: Arc<Mail>) {
     let mut next_ms = 0;
     loop {
         // The second test notices a clock that has been set back.
-        if now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms {
+        if (now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms) && mail.api.office.keeping().is_some() {
             next_ms = sweep(&mail).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot erase removed mail and old sent copies; will try again");
                 0
@@ -116,7 +116,6 @@ pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId
     let office = &mail.api.office;
     if !messages.is_empty() {
         office.collect(messages).await?.map_err(|refusal| Error::refused(refusal, office))?;
-        mail.api.leases.collected.send_replace(());
     }
     let deletions = [Stored::delete, Read::delete, Dismissed::delete, Removed::delete];
     mail.write(items.iter().flat_map(|id| deletions.map(|delete| delete(id))).collect()).await?;

@@ -56,6 +56,8 @@ pub struct Catalog {
     /// Rises with each commit of the store, so that nothing is checked twice while nothing changes.
     round: u64,
     pub last_used: Instant,
+    /// It misses what is written while another member is the keeper.
+    pub keeping: Option<(u32, u64)>,
 }
 
 impl Catalog {
@@ -73,6 +75,7 @@ impl Catalog {
             unread_letters: letters.into_iter().collect(),
             round: 0,
             last_used: Instant::now(),
+            keeping: office.keeping(),
         })
     }
 

@@ -1,0 +1,168 @@
+//! Makes several members answer as one office: reads wait for the log, and what one member knows is asked of that one.
+
+use super::error::{Error, Result};
+use super::state::Reports;
+use super::{Api, App};
+use crate::runtime::{Failure, Fellows};
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::future::{join_all, select};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::store::Reason;
+use splitmesh_protocol::{Activity, MessageId, Office};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Of a request that goes to the keeper, and of its answer.
+const LONGEST_BODY: usize = 32 << 20;
+/// For what only adds detail to an answer.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Sent by position, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Request { method: String, uri: String, message: Message },
+    Activities(Vec<MessageId>),
+    Undelivered,
+    Reports,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Message {
+    headers: Vec<(String, Vec<u8>)>,
+    #[serde(with = "serde_bytes")]
+    body: Vec<u8>,
+}
+
+impl Message {
+    fn new(headers: &axum::http::HeaderMap, body: Vec<u8>) -> Self {
+        Self {
+            headers: headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().to_vec())).collect(),
+            body,
+        }
+    }
+}
+
+/// Marks a request that another member has passed on.
+#[derive(Clone)]
+struct Forwarded;
+
+pub fn not_serving(api: &Api) -> Error {
+    Error::refused(Failure::NotServing { may_have_effect: false }, &api.office)
+}
+
+/// Returns once this member has all that any member had confirmed before the call.
+pub async fn catch_up(api: &Api) -> Result<()> {
+    let Some(group) = api.office.group() else { return Ok(()) };
+    group.barrier().await.map_err(|_| not_serving(api))
+}
+
+/// For the paths whose state is in one member's memory: claims, and the staff page's index.
+pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Response> {
+    let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeping().is_none()) else {
+        return Ok(next.run(request).await);
+    };
+    let is_first_hop = request.extensions().get::<Forwarded>().is_none();
+    let keeper = fellows.standing.borrow().deal.keeper().filter(|keeper| is_first_hop && *keeper != fellows.own_id);
+    let (keeper, (head, body)) = (keeper.ok_or_else(|| not_serving(&api))?, request.into_parts());
+    let (body, _memory) = api.uploads.read(body, splitmesh_sharing::MAX_BODY).await?;
+    let (method, uri, message) = (head.method.to_string(), head.uri.to_string(), Message::new(&head.headers, body));
+    let unknown = || Error::refused(Failure::NotServing { may_have_effect: true }, &api.office);
+    let answer = fellows.ask(keeper, &Question::Request { method, uri, message }).await;
+    let (status, Message { headers, body }): (u16, _) = answer.ok_or_else(unknown)?;
+    let response = headers
+        .into_iter()
+        .fold(Response::builder().status(status), |response, (name, value)| response.header(name, value));
+    response.body(body.into()).map_err(|_| unknown())
+}
+
+async fn ask_briefly<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: &Question) -> Option<T> {
+    tokio::time::timeout(PATIENCE, fellows.ask(member, question)).await.ok()?
+}
+
+async fn ask_all<T: DeserializeOwned>(api: &Api, question: &Question) -> Vec<T> {
+    let Some(fellows) = &api.office.fellows else { return Vec::new() };
+    let answers = join_all(fellows.others().into_iter().map(|member| ask_briefly(fellows, member, question))).await;
+    answers.into_iter().flatten().collect()
+}
+
+fn own_activities(office: &Office, ids: &[MessageId]) -> Vec<Activity> {
+    ids.iter().map(|id| office.activity(*id)).collect()
+}
+
+/// Each from the member that holds its conversation.
+pub async fn activities(api: &Api, ids: Vec<MessageId>) -> Result<Vec<Activity>> {
+    let asked = ids.clone();
+    let mut activities = api.office.ask(move |office, _, _| own_activities(office, &asked)).await?;
+    let Some(fellows) = &api.office.fellows else { return Ok(activities) };
+    let deal = fellows.standing.borrow().deal.clone();
+    for member in fellows.others() {
+        let places: Vec<usize> = (0..ids.len()).filter(|place| deal.owner_of(ids[*place].to) == Some(member)).collect();
+        if !places.is_empty() {
+            let question = Question::Activities(places.iter().map(|place| ids[*place]).collect());
+            let mut theirs = ask_briefly::<Vec<Activity>>(fellows, member, &question).await.into_iter().flatten();
+            places
+                .into_iter()
+                .for_each(|place| activities[place] = theirs.next().unwrap_or(Activity::Waiting(Reason::Queued)));
+        }
+    }
+    Ok(activities)
+}
+
+/// For each other member: its undelivered messages, and how many seconds the oldest has waited.
+pub async fn undelivered(api: &Api) -> Vec<(usize, f64)> {
+    ask_all(api, &Question::Undelivered).await
+}
+
+/// The fleet's reports that the other members have heard.
+pub async fn reports(api: &Api) -> Vec<Reports> {
+    ask_all::<String>(api, &Question::Reports).await.iter().filter_map(|json| serde_json::from_str(json).ok()).collect()
+}
+
+pub async fn answer_questions(api: Arc<Api>, router: Router) {
+    let Some(mut questions) = api.office.fellows.as_ref().and_then(Fellows::take_questions) else { return };
+    while let Some((question, mut reply)) = questions.recv().await {
+        let (api, router) = (api.clone(), router.clone());
+        tokio::spawn(async move {
+            let answer = match select(pin!(answer(&api, router, &question)), pin!(reply.closed())).await {
+                futures_util::future::Either::Left((answer, _)) => answer,
+                futures_util::future::Either::Right(_) => None,
+            };
+            answer.map(|answer| reply.send(answer.into()))
+        });
+    }
+}
+
+async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
+    let office = &api.office;
+    match postcard::from_bytes(question).ok()? {
+        Question::Activities(ids) => {
+            postcard::to_stdvec(&office.ask(move |office, _, _| own_activities(office, &ids)).await.ok()?)
+        }
+        Question::Undelivered => {
+            let status = office.ask(|office, _, now| office.status(now)).await.ok()?;
+            postcard::to_stdvec(&(status.undelivered, status.oldest_waiting_s))
+        }
+        Question::Reports => {
+            let reports = office.ask(|office, _, _| office.health_reports().clone()).await.ok()?;
+            postcard::to_stdvec(&serde_json::to_string(&reports).ok()?)
+        }
+        Question::Request { method, uri, message } => {
+            let request = Request::builder().method(&*method).uri(uri).extension(Forwarded);
+            let request =
+                message.headers.into_iter().fold(request, |request, (name, value)| request.header(name, value));
+            let response = TowerToHyperService::new(router).call(request.body(Body::from(message.body)).ok()?).await;
+            let (head, body) = response.into_response().into_parts();
+            let body = to_bytes(body, LONGEST_BODY).await.ok()?.into();
+            postcard::to_stdvec(&(head.status.as_u16(), Message::new(&head.headers, body)))
+        }
+    }
+    .ok()
+}

@@ -1,0 +1,78 @@
+//! The other members of an office, as one member's API sees them.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use splitmesh_group::{Group, MemberId};
+use splitmesh_protocol::Deal;
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// A question for the API, and where its answer goes.
+pub type Question = (Bytes, oneshot::Sender<Bytes>);
+
+/// The first byte of a question, which says what is to answer it.
+#[derive(Clone, Copy)]
+pub enum Topic {
+    Copies,
+    Api,
+}
+
+impl Topic {
+    pub fn question(self, question: &(impl Serialize + ?Sized)) -> Bytes {
+        postcard::to_extend(question, vec![self as u8]).expect("a question is plain data").into()
+    }
+
+    pub fn of(question: Bytes) -> Option<(Self, Bytes)> {
+        Some((*[Self::Copies, Self::Api].get(usize::from(*question.first()?))?, question.slice(1..)))
+    }
+}
+
+/// Where this member stands, by the entries that it has applied.
+#[derive(Clone, Default, PartialEq)]
+pub struct Standing {
+    pub is_in_view: bool,
+    pub deal: Deal,
+    /// While it is the keeper: its term, and how many messages had been delivered when that began.
+    pub keeping: Option<(u32, u64)>,
+}
+
+pub struct Fellows {
+    pub own_id: MemberId,
+    pub group: Group,
+    pub standing: watch::Receiver<Standing>,
+    questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
+}
+
+impl Fellows {
+    pub fn new(
+        own_id: MemberId,
+        group: Group,
+        standing: watch::Receiver<Standing>,
+        questions: mpsc::UnboundedReceiver<Question>,
+    ) -> Self {
+        Self { own_id, group, standing, questions: Mutex::new(Some(questions)) }
+    }
+
+    /// Only the first call gets them.
+    pub fn take_questions(&self) -> Option<mpsc::UnboundedReceiver<Question>> {
+        self.questions.lock().take()
+    }
+
+    /// The others that hold conversations.
+    pub fn others(&self) -> Vec<MemberId> {
+        self.standing.borrow().deal.owners().into_iter().filter(|member| *member != self.own_id).collect()
+    }
+
+    /// Asks another member's API. `None` if it fails, or has lost its conversations before it answers.
+    pub async fn ask<T: DeserializeOwned>(&self, member: MemberId, question: &impl Serialize) -> Option<T> {
+        let mut standing = self.standing.clone();
+        let is_gone = |standing: &Standing| !standing.is_in_view || !standing.deal.owners().contains(&member);
+        let gone = std::pin::pin!(async { drop(standing.wait_for(is_gone).await) });
+        let answer = std::pin::pin!(self.group.ask(member, Topic::Api.question(question)));
+        let futures_util::future::Either::Left((answer, _)) = futures_util::future::select(answer, gone).await else {
+            return None;
+        };
+        postcard::from_bytes(&answer.ok()?).ok()
+    }
+}

@@ -11,7 +11,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "send" | "sendBatch" | "listMessages" | "showMessage" | "cancel" => &[Send],
         "sendBulletin" | "showBulletin" | "cancelBulletin" => &[Send],
         "listInbox" | "readMany" | "claim" | "read" | "collect" | "collectMany" => &[Read],
-        "exportRoster" | "updateRoster" | "audit" | "backup" => &[Admin],
+        "exportRoster" | "updateRoster" | "audit" | "backup" | "foundGroup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],
         "status" | "fleet" => &[Metrics, Admin],

@@ -68,7 +68,9 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     drop(progress);
     if credentials.is_some() {
         folder.remove_seat()?;
-        say!("It is an office of one machine again. Erase the other members' folders, and add them afresh.");
+        say!(
+            "It is an office of one machine again. Erase the other members' folders, and make members and scoped tokens afresh."
+        );
     }
     say!("Restored {}. The office can be started now.", folder.data_path().display());
     Ok(ExitCode::SUCCESS)

@@ -203,6 +203,11 @@ impl Client {
         self.read_all(self.answer(request.send(serde_json::to_string(body)?))?)
     }
 
+    pub fn revoke_token(&self, name: &str) -> Result<()> {
+        splitmesh_node::api::check_token_name(name)?;
+        self.answer(self.authorised(self.agent.delete(self.url_of(&format!("tokens/{name}")))).call()).map(drop)
+    }
+
     pub fn post(&self, path: &str, body: &[u8]) -> Result<()> {
         self.answer(self.authorised(self.agent.post(self.url_of(path))).send(body)).map(drop)
     }

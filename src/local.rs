@@ -100,7 +100,11 @@ impl Network {
             let client = Client::open(folder.path())?;
             self.wait_for(&first.name, || client.get::<Status>("status", &[]).is_ok())?;
             let (out, address) = (self.layout.folder(&member.name), member.address.to_string());
-            member::add(&folder, Some((&own_address, None)), &Newcomer { out, address, listen: None, api: Some(member.api) })?;
+            member::add(
+                &folder,
+                Some((&own_address, None)),
+                &Newcomer { out, address, listen: None, api: Some(member.api) },
+            )?;
             self.spawn("office", &member.name)?;
         }
         Ok(others.iter().map(|member| member.name.clone()).collect())

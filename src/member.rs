@@ -132,7 +132,12 @@ pub fn run(command: Command) -> Result<ExitCode> {
 }
 
 fn announce(seat: &Seat, new: &Newcomer) -> Result<()> {
-    say!("Member {} is expected at {}. Move {} to that machine, and start it:", seat.member, seat.address, new.out.display());
+    say!(
+        "Member {} is expected at {}. Move {} to that machine, and start it:",
+        seat.member,
+        seat.address,
+        new.out.display()
+    );
     say!("  splitmesh office --dir FOLDER");
     say!("It counts once it has copied the office's data and `splitmesh member list` shows it serving.");
     Ok(())

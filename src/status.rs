@@ -72,7 +72,9 @@ fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
         }
         Err(_) => {}
     }
-    if !args.json && let Some(survey) = survey() {
+    if !args.json
+        && let Some(survey) = survey()
+    {
         say!("");
         survey.show(dir)?;
     }

@@ -38,7 +38,7 @@ impl Args {
             offices: self.offices.unwrap_or(base.offices),
             relays: self.relays.unwrap_or(base.relays),
             operators: self.operators.unwrap_or(base.operators),
- members: self.members.unwrap_or(base.members),
+            members: self.members.unwrap_or(base.members),
         }
     }
 }

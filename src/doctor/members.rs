@@ -16,7 +16,9 @@ pub fn process(survey: Option<&Result<Survey>>, api_answer: &Result<Status>) -> 
 pub fn examine(folder: &Folder, survey: &Result<Survey>) -> Vec<Finding> {
     let survey = match survey {
         Ok(survey) => survey,
-        Err(error) => return vec![Finding::bad("members", "no_member_answers", format!("{error:#}"), "Start them all.")],
+        Err(error) => {
+            return vec![Finding::bad("members", "no_member_answers", format!("{error:#}"), "Start them all.")];
+        }
     };
     let finding = |Concern { name, is_problem, detail, advice }| match is_problem {
         true => Finding::bad("members", name, detail, advice),

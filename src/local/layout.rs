@@ -82,7 +82,8 @@ impl Layout {
             Err(TryLockError::WouldBlock) => bail!("the network in {} is already running", dir.display()),
             locked => locked?,
         }
-        let (Manifest { size, members, .. }, ports) = if dir.join(MANIFEST).exists() { reopen(&dir)? } else { create(&dir, size)? };
+        let (Manifest { size, members, .. }, ports) =
+            if dir.join(MANIFEST).exists() { reopen(&dir)? } else { create(&dir, size)? };
         fs::create_dir_all(dir.join("logs"))?;
         let relay = |n| {
             let settings: RelaySettings = Folder::at(dir.join(relay_name(n))).settings()?;

@@ -41,7 +41,9 @@ pub fn address(text: &str) -> Result<String> {
 pub fn add(folder: &Folder, own: Option<(&str, Option<SocketAddr>)>, new: &Newcomer) -> Result<Seat> {
     with_folder(folder, new, || {
         match (folder.seat()?, own) {
-            (None, None) => bail!("this machine becomes member 1, so say where the others reach it: --own-address HOST:PORT"),
+            (None, None) => {
+                bail!("this machine becomes member 1, so say where the others reach it: --own-address HOST:PORT")
+            }
             (None, Some((address, _))) if address == new.address => bail!("--address and --own-address must differ"),
             (None, Some((address, listen))) => found(folder, address, listen)?,
             (Some(seat), Some((address, _))) if seat.address != address => {
@@ -89,7 +91,9 @@ fn with_folder(from: &Folder, new: &Newcomer, take_seat: impl FnOnce() -> Result
         copy(&from.token_path(), &to.token_path())?;
         copy(&from.roster_path(), &to.roster_path())?;
         let is_inside = |path: &&PathBuf| path.components().all(|part| matches!(part, Component::Normal(_)));
-        for path in std::collections::BTreeSet::from_iter(settings.tls_certificate.iter().chain(&settings.tls_key).filter(is_inside)) {
+        for path in std::collections::BTreeSet::from_iter(
+            settings.tls_certificate.iter().chain(&settings.tls_key).filter(is_inside),
+        ) {
             copy(&from.path().join(path), &to.path().join(path))?;
         }
         let seat = Seat { listen: new.listen, ..take_seat()? };

@@ -113,18 +113,24 @@ impl Survey {
         for answer in &self.answers {
             let Some(detail) = answer.why_not() else { continue };
             let (name, advice) = match (answer.phase, &answer.waiting_for[..]) {
-                (Phase::Waiting, []) => ("members_not_found", "Check that it reaches the `peers` in its member.toml.".into()),
+                (Phase::Waiting, []) => {
+                    ("members_not_found", "Check that it reaches the `peers` in its member.toml.".into())
+                }
                 (Phase::Waiting, absent) => {
                     ("waiting_for_member", absent.iter().map(|&id| declare_dead(id)).collect::<Vec<_>>().join(" ; "))
                 }
-                (Phase::CutOff, _) => ("no_majority", "Start the other members, or mend the network between them.".into()),
+                (Phase::CutOff, _) => {
+                    ("no_majority", "Start the other members, or mend the network between them.".into())
+                }
                 (Phase::Removed, _) => ("member_removed", "Stop it, and erase its folder.".into()),
                 (Phase::Refused, _) => ("member_refused", "Stop it, and read its log.".into()),
                 _ => ("catching_up", "It serves by itself once it has.".into()),
             };
             concerns.push(Concern { name, is_problem: answer.phase != Phase::CatchingUp, detail, advice });
         }
-        for Row { status: MemberStatus { id, address, role, .. }, .. } in self.members.iter().filter(|row| row.phase.is_none()) {
+        for Row { status: MemberStatus { id, address, role, .. }, .. } in
+            self.members.iter().filter(|row| row.phase.is_none())
+        {
             let detail = match role {
                 _ if awaited.contains(id) => continue,
                 Role::Learner => format!("member {id} does not answer at {address}, and has not joined yet"),

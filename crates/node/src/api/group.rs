@@ -100,7 +100,17 @@ impl GroupStatus {
             .gauge("splitmesh_serving", "1 while this member takes requests.", u32::from(self.phase == Phase::Serving))
             .gauge("splitmesh_failures_to_spare", "Members that can fail before the office stops.", spare)
             .gauges("splitmesh_member_serving", "1 if it serves.", "member", each(|it| Some(it.serving.into())))
-            .gauges("splitmesh_member_leader", "1 if it leads.", "member", each(|it| Some((it.role == Role::Leader).into())))
-            .gauges("splitmesh_member_lag_entries", "Log entries that it has yet to apply.", "member", each(|it| it.lag));
+            .gauges(
+                "splitmesh_member_leader",
+                "1 if it leads.",
+                "member",
+                each(|it| Some((it.role == Role::Leader).into())),
+            )
+            .gauges(
+                "splitmesh_member_lag_entries",
+                "Log entries that it has yet to apply.",
+                "member",
+                each(|it| it.lag),
+            );
     }
 }

@@ -1,7 +1,7 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
-use super::piece::Piece;
 use super::group::{GroupStatus, Phase, Role};
+use super::piece::Piece;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::OfficeStatus;
@@ -162,6 +162,20 @@ pub struct AuditEntry {
     pub sharing: Option<String>,
     pub shape: Option<Shape>,
     pub ledger: Option<Ledger>,
+}
+
+/// The body of `POST /v1/tokens`, and an item of `GET /v1/tokens`. A misspelt `channels` would open them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedToken {
+    pub name: String,
+    pub can: std::collections::BTreeSet<Right>,
+    pub channels: Option<std::collections::BTreeSet<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewToken {
+    pub token: String,
 }
 
 /// The answer to `GET /v1/status`.

@@ -27,6 +27,7 @@ struct Row {
     status: MemberStatus,
     /// In its own words. `None` if it does not answer.
     phase: Option<Phase>,
+    version: Option<String>,
     waiting_for: Vec<MemberId>,
 }
 
@@ -52,7 +53,12 @@ impl Survey {
         let row = |status: &MemberStatus| {
             let answer = answers.iter().find(|it| it.member == status.id);
             let waiting_for = answer.map(|it| it.waiting_for.clone()).unwrap_or_default();
-            Row { status: status.clone(), phase: answer.map(|it| it.phase), waiting_for }
+            Row {
+                status: status.clone(),
+                phase: answer.map(|it| it.phase),
+                version: answer.map(|it| it.version.clone()),
+                waiting_for,
+            }
         };
         let members = best_informed.iter().flat_map(|it| &it.members).map(row).collect();
         let serving = best_informed.filter(|it| it.phase == Phase::Serving);
@@ -87,14 +93,20 @@ impl Survey {
 
     pub fn show(&self, dir: &Path) -> Result<()> {
         let width = self.members.iter().map(|row| row.status.address.len()).fold(7, usize::max);
-        say!("member  {:width$}  role     state", "address");
-        for Row { status: MemberStatus { id, address, role, lag, .. }, phase, .. } in &self.members {
+        say!("member  {:width$}  role     version  state", "address");
+        for Row { status: MemberStatus { id, address, role, lag, .. }, phase, version, .. } in &self.members {
             let state = match (phase, lag) {
                 (None, _) => "no answer".to_owned(),
                 (Some(phase @ Phase::CatchingUp), Some(lag)) => format!("{phase}, {lag} behind"),
                 (Some(phase), _) => phase.to_string(),
             };
-            say!("{id:>6}  {:width$}  {:7}  {}", plain(address), role.to_string(), state.replace('_', " "));
+            say!(
+                "{id:>6}  {:width$}  {:7}  {:7}  {}",
+                plain(address),
+                role.to_string(),
+                plain(version.as_deref().unwrap_or_default()),
+                state.replace('_', " ")
+            );
         }
         say!("{}.", self.summary());
         for Concern { is_problem, detail, advice, .. } in self.concerns(dir) {

@@ -115,7 +115,14 @@ impl Agency {
     pub fn start_office(&self, dir: &str, name: &str) -> (Office, Process) {
         let folder = splitmesh_node::folder::Folder::at(self.path(dir));
         let api = format!("http://{}", folder.settings::<splitmesh_node::settings::OfficeSettings>().unwrap().api);
-        let office = Office { name: name.into(), dir: self.path(dir), pid: 0, api, token: folder.token().unwrap() };
+        let office = Office {
+            name: name.into(),
+            dir: self.path(dir),
+            pid: 0,
+            api,
+            token: folder.token().unwrap(),
+            members: Vec::new(),
+        };
         let process = office.start();
         (office, process)
     }

@@ -141,6 +141,15 @@ pub struct Office {
     pub pid: u32,
     pub api: String,
     pub token: String,
+    #[serde(default)]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Member {
+    dir: PathBuf,
+    pid: u32,
+    api: String,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -172,9 +181,9 @@ pub fn http(method: &str, url: &str, headers: &[(&str, &str)], body: &[u8]) -> O
     Some(Answer { status: head.status.as_u16(), headers: head.headers, body: read_all(body.into_reader()) })
 }
 
-/// SIGKILL, for a node that `up` started and will reap.
-fn kill(pid: u32) {
-    signal(pid, Signal::KILL);
+/// For a node that `up` started and will reap.
+fn stop(pid: u32, with: Signal) {
+    signal(pid, with);
     eventually("the node is gone", || (!is_alive(pid)).then_some(()));
 }
 
@@ -220,7 +229,23 @@ impl Office {
     }
 
     pub fn kill(&self) {
-        kill(self.pid);
+        stop(self.pid, Signal::KILL);
+    }
+
+    /// For a node that `up` started.
+    pub fn stop_with(&self, with: Signal) {
+        stop(self.pid, with);
+    }
+
+    /// Each as an office of its own.
+    pub fn members(&self) -> Vec<Self> {
+        self.members.iter().cloned().map(|Member { dir, pid, api }| Self { dir, pid, api, ..self.clone() }).collect()
+    }
+
+    /// Starts it, and waits for nothing. Its log lies beside its folder.
+    pub fn spawn(&self) -> Process {
+        let log = std::fs::File::options().create(true).append(true).open(self.dir.with_extension("log")).unwrap();
+        Process::spawn(self.command(&["office"]).stderr(log))
     }
 
     /// Starts it again, and waits until its API answers.
@@ -237,7 +262,7 @@ impl Office {
 
 impl Relay {
     pub fn kill(&self) {
-        kill(self.pid);
+        stop(self.pid, Signal::KILL);
     }
 
     pub fn start(&self) -> Process {
@@ -266,9 +291,12 @@ impl Network {
     }
 
     pub fn up(offices: u16, relays: u16) -> Self {
+        Self::with(&["--offices", &offices.to_string(), "--relays", &relays.to_string()])
+    }
+
+    pub fn with(options: &[&str]) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let (up, nodes) =
-            Self::start(dir.path(), &["--offices", &offices.to_string(), "--relays", &relays.to_string()]);
+        let (up, nodes) = Self::start(dir.path(), options);
         Self { offices: nodes.offices, relays: nodes.relays, up, dir }
     }
 

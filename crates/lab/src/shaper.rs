@@ -5,6 +5,7 @@
 //! network. Loss, slow start and TCP's acknowledgements are not modelled.
 
 mod chunk;
+mod member_socket;
 mod pipe;
 mod receive;
 mod send;
@@ -15,6 +16,7 @@ mod tests;
 pub use pipe::wire_bytes;
 
 use crate::node::{Panel, Rig, Spec};
+use member_socket::MemberSocket;
 use pipe::Pipe;
 use receive::{Arrival, Peer};
 use serde::{Deserialize, Serialize};
@@ -155,6 +157,11 @@ impl Transport for Shaper {
     fn sibling(&self) -> anyhow::Result<Self> {
         let sibling = Self::new(Tcp::new(None)?, self.spec.clone(), self.panel.clone())?;
         Ok(Self { uplink: self.uplink.clone(), downlink: self.downlink.clone(), ..sibling })
+    }
+
+    fn wrap_member_sockets(&self) -> Option<splitmesh_group::Wrap> {
+        let panel = self.panel.clone();
+        Some(Arc::new(move |stream| Box::new(MemberSocket::new(stream, panel.clone()))))
     }
 
     fn waker(&self) -> Waker {

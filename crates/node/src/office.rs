@@ -99,7 +99,7 @@ impl Process {
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let (store, own_id) = (Store::open_replica(&data, owner, limits(settings)).map_err(explain)?, seat.member);
-        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), transport.waker())?;
+        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };
             let (living, clock) = (

@@ -32,6 +32,7 @@ struct Cells {
     down_bytes: AtomicU64,
     jammed: AtomicU64,
     cut: AtomicU64,
+    isolated: AtomicU64,
     skew_ms: AtomicI64,
     /// Two `f32`s.
     drop_and_alter: AtomicU64,
@@ -67,6 +68,15 @@ impl Panel {
 
     pub fn is_cut(&self) -> bool {
         self.cells().cut.load(Relaxed) != 0
+    }
+
+    /// Whether a member is cut off from the other members.
+    pub fn set_isolated(&self, isolated: bool) {
+        self.cells().isolated.store(isolated.into(), Relaxed);
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.cells().isolated.load(Relaxed) != 0
     }
 
     /// How far the node's wall clock is from the machine's.

@@ -75,6 +75,14 @@ impl<'a> Network<'a> {
             Action::Join { relay } => self.join(relay)?,
             _ => {
                 let (processes, fault) = self.run.workload.processes_struck_by(action).context("it has no target")?;
+                // A whole office's cut is of its access link, and leaves its members together.
+                match (action, fault) {
+                    (Action::OnMember { .. }, ProcessFault::Cut) => {
+                        self.switch(&processes, |rig| rig.set_isolated(true))
+                    }
+                    (_, ProcessFault::Heal) => self.switch(&processes, |rig| rig.set_isolated(false)),
+                    _ => {}
+                }
                 self.strike(&processes, fault)?;
             }
         }

@@ -4,11 +4,11 @@ use splitmesh_lab::tap::SampleKind;
 use splitmesh_lab::workload::{Action, Claims, Fault, Jam, Message, Node, Priority, Target, Workload};
 use std::collections::BTreeSet;
 
-const HQ: usize = 0;
+pub const HQ: usize = 0;
 pub const COUNTRY: usize = 1;
 
 /// Headquarters and one country office, writing to each other by turns, `gap_ms` apart.
-fn two_offices(messages: u32, gap_ms: f64) -> Workload {
+pub fn two_offices(messages: u32, gap_ms: f64) -> Workload {
     let mut workload = shipped("small-mission");
     workload.offices.truncate(2);
     workload.faults.clear();

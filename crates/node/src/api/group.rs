@@ -8,6 +8,7 @@ use splitmesh_group::{self as group, MemberId};
 pub struct GroupStatus {
     /// The member that answers.
     pub member: MemberId,
+    pub version: String,
     pub phase: Phase,
     /// While it is `waiting`, the members that it has yet to hear from.
     pub waiting_for: Vec<MemberId>,
@@ -71,7 +72,7 @@ impl From<group::Status> for GroupStatus {
             silent_s: member.silence.map(|silence| silence.as_secs()),
         };
         let (failures_to_spare, members) = (status.failures_to_spare, status.members.into_iter().map(member).collect());
-        Self { member: status.member, phase, waiting_for, refusal, failures_to_spare, members }
+        Self { member: status.member, version: status.version, phase, waiting_for, refusal, failures_to_spare, members }
     }
 }
 

@@ -6,7 +6,7 @@ use super::replica::StoreReplica;
 use super::shared::Shared;
 use super::{fetcher, fitness};
 use crate::folder::Folder;
-use crate::net::{Transport, Waker, member_tls};
+use crate::net::{Transport, member_tls};
 use crate::runtime::{Fellows, Mailbox, News, Request};
 use crate::store::{self, Backups, DiskKey, Limits, Reader, Store};
 use anyhow::{Result, anyhow, bail};
@@ -25,7 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
     let disk_key = blake3::derive_key("splitmesh 3 group", &DiskKey::of(identity).0);
-    Ok(Config { seat, dir: folder.data_path().join("group"), tls: member_tls(identity)?, disk_key })
+    Ok(Config { seat, dir: folder.data_path().join("group"), tls: member_tls(identity)?, disk_key, wrap: None })
 }
 
 /// Makes a stopped office the first member of a group. Until the seat is written it is a plain office still.
@@ -54,8 +54,9 @@ impl Member {
         identity: &Identity,
         seat: Seat,
         (store, limits): (Store, Limits),
-        process: Waker,
+        transport: &impl Transport,
     ) -> Result<Self> {
+        let (process, wrap) = (transport.waker(), transport.wrap_member_sockets());
         let (to_api, questions) = tokio::sync::mpsc::unbounded_channel();
         let (shared, (to_applier, work)) = (Shared::new(seat.member, &store, to_api)?, mpsc::channel());
         let applier = Applier::new(store, Era::key_hash(identity.public()), shared.clone(), process.clone())?;
@@ -66,7 +67,7 @@ impl Member {
             outcome
         })?;
         let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), applier: to_applier.clone() };
-        let group = Group::start(config(folder, identity, seat)?, Arc::new(replica))?;
+        let group = Group::start(Config { wrap, ..config(folder, identity, seat)? }, Arc::new(replica))?;
         let fellows = Fellows::new(shared.member, group.clone(), shared.standing.subscribe(), questions);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)

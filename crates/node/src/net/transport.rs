@@ -47,6 +47,11 @@ pub trait Transport: Sized + Send + 'static {
     fn write(&mut self, socket: SocketId, bytes: &[u8]) -> io::Result<usize>;
 
     fn close(&mut self, socket: SocketId);
+
+    /// What stands between a member and its sockets to the other members.
+    fn wrap_member_sockets(&self) -> Option<splitmesh_group::Wrap> {
+        None
+    }
 }
 
 /// Ends a [`Transport::wait`] from any thread.

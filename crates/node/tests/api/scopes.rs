@@ -14,6 +14,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "exportRoster" | "updateRoster" | "audit" | "backup" | "foundGroup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],
+        "listTokens" | "createToken" | "revokeToken" => &[],
         "status" | "fleet" => &[Metrics, Admin],
         "showToken" | "describe" | "health" => &[Send, Read, Metrics, Admin],
         _ => panic!("say which rights {operation} needs"),

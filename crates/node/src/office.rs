@@ -42,6 +42,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let (data, owner) = (folder.data_path(), ((roster.network(), id), &DiskKey::of(&identity)));
     let (store, stored) =
         Store::open(&data, owner, incarnation, limits(&settings)).map_err(|error| explain(error, &data))?;
+    store.add_writers(settings.threads / 2)?;
     let (outbox, inbox, clock) = (stored.header.outbox_messages, stored.header.inbox_messages, store.clock());
     let office = Office::new(&identity, roster.clone(), config(&settings), incarnation, stored, clock.now())?;
 

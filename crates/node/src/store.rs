@@ -100,6 +100,11 @@ impl Store {
         Ok(self.bodies.file().disk(self.totals.space)?)
     }
 
+    /// One thread encrypts and writes large commits' content, until more are added.
+    pub fn add_writers(&self, count: u16) -> Result<()> {
+        Ok((0..count).try_for_each(|_| self.bodies.add_writer())?)
+    }
+
     pub fn reader(&self) -> Result<Reader> {
         Reader::open(&self.dir, self.db.cipher.clone(), self.limits.history_bytes)
     }

@@ -3,6 +3,7 @@
 use crate::{Error, Shape, Threads};
 use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
+use std::sync::Arc;
 
 /// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.
 pub trait Entropy {
@@ -29,7 +30,7 @@ impl Entropy for Threads<'_> {
 
 /// The `z` key pieces of one sharing, end to end. A key must never serve two payloads.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Key(Vec<u8>);
+pub struct Key(Arc<Vec<u8>>);
 
 impl Key {
     pub fn draw(shape: &Shape, entropy: &mut dyn Entropy) -> Result<Key, Error> {
@@ -39,20 +40,26 @@ impl Key {
         if is_planted(Bug::KeyUsedTwice) {
             bytes.iter_mut().zip((0..=u8::MAX).cycle()).for_each(|(byte, fixed)| *byte = fixed);
         }
-        Ok(Key(bytes))
+        Ok(Key::from_bytes(bytes))
     }
 
     /// Restores a key that was drawn earlier and stored.
     pub fn from_bytes(bytes: Vec<u8>) -> Key {
-        Key(bytes)
+        Key(Arc::new(bytes))
     }
 
     pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
-        &mut self.0
+        Arc::<Vec<u8>>::make_mut(&mut self.0)
     }
 
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl AsRef<[u8]> for Key {
+    fn as_ref(&self) -> &[u8] {
+        self.as_bytes()
     }
 }
 

@@ -5,8 +5,9 @@
 
 use super::cipher::{Cipher, TAG_LEN, random};
 use super::disk::Disk;
-use super::write_behind::WriteBehind;
+use super::write_behind::{BLOCK, Write, WriteBehind};
 use super::{Error, Result, database};
+use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
@@ -22,8 +23,6 @@ use std::sync::Arc;
 
 pub const FILE: &str = "bodies";
 
-/// Messages never share a block, so a torn write harms no neighbour.
-const BLOCK: u64 = 4096;
 /// Encrypted in one piece. With its tag it fills whole blocks, and the disk takes it while the next is encrypted.
 const CHUNK: usize = (128 << 10) - TAG_LEN;
 /// Commits wait while this much is zeroed.
@@ -153,6 +152,8 @@ pub type Pins = Arc<parking_lot::RwLock<()>>;
 pub struct Bodies {
     file: BodyFile,
     len: u64,
+    /// The disk has been seen to have room for a file this long, since the last sync.
+    allowed_len: u64,
     /// Reaches to the largest offset, so that growing the file is no special case.
     free: RangeSet<u64>,
     /// Free space waits a round before it is zeroed: under load, the next message overwrites it first.
@@ -169,9 +170,10 @@ impl Bodies {
         let file = BodyFile::open(dir, cipher)?;
         let len = file.file.metadata()?.len();
         Ok(Self {
-            writes: WriteBehind::start(file.file.try_clone()?)?,
+            writes: WriteBehind::start(file.file.try_clone()?, file.cipher.clone())?,
             file,
             len,
+            allowed_len: 0,
             free: used.gaps(&(0..u64::MAX)).collect(),
             // A crash may have come between freeing and erasing.
             just_freed: used.gaps(&(0..len)).collect(),
@@ -185,6 +187,10 @@ impl Bodies {
         &self.file
     }
 
+    pub fn add_writer(&self) -> io::Result<()> {
+        self.writes.add_thread()
+    }
+
     pub fn pins(&self) -> Pins {
         self.pins.clone()
     }
@@ -194,23 +200,22 @@ impl Bodies {
     }
 
     /// The bytes can be read only after a sync. An error also undoes the writes since the last one.
-    pub fn write(&mut self, bytes: &[u8]) -> io::Result<Extent> {
+    pub fn write(&mut self, bytes: &Bytes) -> io::Result<Extent> {
         self.write_with(bytes, None)
     }
 
     pub fn write_content(&mut self, content: &Content) -> io::Result<StoredContent> {
         let envelope = content.envelope.encode().map_err(io::Error::other)?;
-        Ok(StoredContent {
-            body: self.write_with(&content.body, Some(&envelope))?,
-            envelope_len: envelope.len() as u16,
-        })
+        let envelope_len = envelope.len() as u16;
+        Ok(StoredContent { body: self.write_with(&content.body, Some(envelope.into()))?, envelope_len })
     }
 
-    fn write_with(&mut self, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<Extent> {
-        let len = sealed_len(bytes.len()) + envelope.map_or(0, |envelope| sealed_len(envelope.len()));
+    fn write_with(&mut self, bytes: &Bytes, envelope: Option<Bytes>) -> io::Result<Extent> {
+        let len = sealed_len(bytes.len()) + envelope.as_ref().map_or(0, |envelope| sealed_len(envelope.len()));
         let (salt, blocks) = (random()?, self.allocate((len as u64).next_multiple_of(BLOCK)));
         let extent = Extent { offset: blocks.start, len: bytes.len() as u32, salt };
-        if let Err(error) = self.check_growth(blocks.end).and_then(|()| self.write_chunks(extent, bytes, envelope)) {
+        let fits = self.check_growth(blocks.end);
+        if let Err(error) = fits.and_then(|()| self.write_chunks((blocks.clone(), salt), bytes, envelope)) {
             self.abandon_writes();
             self.reclaim(blocks);
             return Err(error);
@@ -219,18 +224,19 @@ impl Bodies {
         Ok(extent)
     }
 
-    /// It writes whole blocks only, which spares the kernel a read and leaves nothing of the last owner.
-    fn write_chunks(&mut self, extent: Extent, bytes: &[u8], envelope: Option<&[u8]>) -> io::Result<()> {
-        let (key, mut offset) = (self.file.cipher.content_key(extent.salt), extent.offset);
-        for (index, start) in (0..).zip((0..=bytes.len()).step_by(CHUNK)) {
-            let chunk = &bytes[start..bytes.len().min(start + CHUNK)];
-            offset += self.writes.write(offset, |sealed| {
-                key.append_sealed(index, chunk, sealed);
-                if let Some(envelope) = envelope.filter(|_| chunk.len() < CHUNK) {
-                    key.append_sealed(ENVELOPE_NUMBER, envelope, sealed);
-                }
-                sealed.resize(sealed.len().next_multiple_of(BLOCK as usize), 0);
-            })? as u64;
+    fn write_chunks(
+        &mut self,
+        (mut blocks, salt): (Range<u64>, [u8; 16]),
+        bytes: &Bytes,
+        mut envelope: Option<Bytes>,
+    ) -> io::Result<()> {
+        for (number, start) in (0..).zip((0..=bytes.len()).step_by(CHUNK)) {
+            let chunk = bytes.slice(start..bytes.len().min(start + CHUNK));
+            let is_last = chunk.len() < CHUNK;
+            let end = if is_last { blocks.end } else { blocks.start + (CHUNK + TAG_LEN) as u64 };
+            let envelope = envelope.take_if(|_| is_last).map(|envelope| (ENVELOPE_NUMBER, envelope));
+            self.writes.write(Write { blocks: blocks.start..end, salt, chunks: [Some((number, chunk)), envelope] })?;
+            blocks.start = end;
         }
         Ok(())
     }
@@ -238,17 +244,17 @@ impl Bodies {
     /// Call when a write or its sync has failed, or is not wanted, and before releasing its space.
     pub fn abandon_writes(&mut self) {
         self.writes.abandon();
+        self.allowed_len = 0;
         self.len = self.file.file.metadata().map_or(self.len, |file| file.len());
     }
 
-    fn check_growth(&self, to: u64) -> io::Result<()> {
-        if to <= self.len {
-            return Ok(());
+    fn check_growth(&mut self, to: u64) -> io::Result<()> {
+        if to > self.len.max(self.allowed_len) {
+            // Writes that are still on their way have yet to take their share of the free disk.
+            let written_len = (&self.file.file).seek(SeekFrom::End(0))?;
+            self.allowed_len = written_len + self.file.disk(self.len)?.room_for_bodies();
         }
-        // Writes that are still on their way have yet to take their share of the free disk.
-        let growth = to.saturating_sub((&self.file.file).seek(SeekFrom::End(0))?);
-        let fits = self.file.disk(self.len)?.can_grow_bodies_by(growth);
-        if fits { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+        if to <= self.len.max(self.allowed_len) { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn allocate(&mut self, len: u64) -> Range<u64> {
@@ -261,7 +267,8 @@ impl Bodies {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.writes.finish(&self.file.file)?;
+        self.allowed_len = 0;
+        self.writes.finish()?;
         self.file.file.sync_data()
     }
 

@@ -11,6 +11,8 @@ use splitmesh_roster::Identity;
 use std::io;
 
 pub const TAG_LEN: usize = 16;
+/// Growing a buffer a byte at a time took longer than encrypting it.
+const USUAL_ROW: usize = 320;
 
 /// Opens an office's store, backups and roster, and cannot speak for the office. Written down, it is the recovery key.
 #[derive(Clone, PartialEq, Eq)]
@@ -155,7 +157,7 @@ pub fn shorten<const FROM: usize, const TO: usize>(bytes: [u8; FROM]) -> [u8; TO
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("rows hold only types that postcard can encode")
+    postcard::to_extend(value, Vec::with_capacity(USUAL_ROW)).expect("rows hold only types that postcard can encode")
 }
 
 /// For what must be read with no key.

@@ -41,8 +41,9 @@ impl Disk {
         self.reserve / 2
     }
 
-    pub(super) fn can_grow_bodies_by(self, bytes: u64) -> bool {
-        self.free >= bytes + self.reserve / 2
+    /// How much the file of bodies may grow.
+    pub(super) fn room_for_bodies(self) -> u64 {
+        self.free.saturating_sub(self.reserve / 2)
     }
 }
 
@@ -61,7 +62,7 @@ mod tests {
     fn new_messages_stop_before_keys_do_and_resume_in_reused_space() {
         let disk = |free, reusable| Disk { free, reusable, reserve: 64 };
         assert!(disk(70, 0).can_accept(6) && !disk(70, 0).can_accept(7));
-        assert!(disk(60, 0).can_grow_bodies_by(28) && !disk(60, 0).can_grow_bodies_by(29));
+        assert_eq!(disk(60, 0).room_for_bodies(), 28);
         assert!(disk(32, 100).can_accept(10) && !disk(7, 100).can_accept(0));
     }
 }

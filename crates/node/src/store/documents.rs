@@ -79,7 +79,7 @@ impl Commit<'_> {
             let place = match bytes {
                 None => continue,
                 Some(bytes) if bytes.len() <= LONGEST_IN_ROW => Place::InRow(bytes.clone()),
-                Some(bytes) => Place::InBodies(self.store.bodies.write(bytes)?),
+                Some(bytes) => Place::InBodies(self.store.bodies.write(&bytes.clone().into())?),
             };
             let document = Document { name: name.clone(), place };
             self.written.extend(document.stored_bytes());

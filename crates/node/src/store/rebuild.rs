@@ -51,8 +51,8 @@ pub fn rebuild(
 impl NewStore {
     /// What is damaged in the old store stays damaged in the new, here and in the next.
     pub fn copy_bytes(&mut self, read: Result<Vec<u8>>) -> Result<Extent> {
-        let bytes = unless_damaged(read)?;
-        let stored = self.bodies.write(bytes.as_deref().unwrap_or_default())?;
+        let bytes = unless_damaged(read)?.map(bytes::Bytes::from);
+        let stored = self.bodies.write(&bytes.clone().unwrap_or_default())?;
         self.totals.space += space(&[stored.bytes()]);
         Ok(if bytes.is_some() { stored } else { stored.spoilt() })
     }

@@ -4,6 +4,7 @@ use super::bodies::{StoredContent, space};
 use super::history::SPAN;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, as_column, deadline_column};
 use super::{Commit, Error, Result, keys};
+use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_protocol::store::{
@@ -126,7 +127,7 @@ impl Tables for Commit<'_> {
         let ledger = first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
-            let key = self.store.bodies.write(key.as_bytes())?;
+            let key = self.store.bodies.write(&Bytes::from_owner(key.clone()))?;
             self.written.push(key.bytes());
             row.keying =
                 Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });

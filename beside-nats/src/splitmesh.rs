@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures_util::TryStreamExt;
 use reqwest::{Client, Method, RequestBuilder};
 use serde::Deserialize;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio_util::io::StreamReader;
 
 use crate::{Job, Queue, Site, Tasks, trial::Trial};
@@ -47,22 +48,32 @@ pub fn start(job: &Job, trial: &Arc<Trial>, queues: Vec<Queue>, tasks: &mut Task
     Ok(())
 }
 
+/// The next batch is filled while the last is under way.
 async fn send(office: Office, to: String, mut queue: Queue, trial: Arc<Trial>) -> Result<()> {
     let head = format!("--{BOUNDARY}\r\nContent-Disposition: form-data; name=\"{to}\"\r\n\r\n");
-    let mut form = Vec::new();
-    while let Some(first) = queue.recv().await {
-        let (mut count, mut next) = (0, Some(first));
-        while let Some(body) = next {
-            [head.as_bytes(), &body, b"\r\n"].iter().for_each(|piece| form.extend_from_slice(piece));
-            count += 1;
-            next = if form.len() < BATCH_BYTES { queue.try_recv().ok() } else { None };
+    let (mut form, mut sent, mut count, mut under_way) = (BytesMut::new(), Bytes::new(), 0, JoinSet::new());
+    loop {
+        tokio::select! {
+            biased;
+            Some(accepted) = under_way.join_next() => trial.accepted(accepted??),
+            body = queue.recv(), if form.len() < BATCH_BYTES => {
+                let body = body.context("the trial has ended")?;
+                [head.as_bytes(), &body, b"\r\n"].iter().for_each(|piece| form.extend_from_slice(piece));
+                count += 1;
+            }
         }
-        form.extend_from_slice(format!("--{BOUNDARY}--\r\n").as_bytes());
-        let request = office.request(Method::POST, "/v1/batch").body(std::mem::take(&mut form));
-        answer(request.header("Content-Type", format!("multipart/form-data; boundary={BOUNDARY}"))).await?;
-        trial.accepted(count);
+        if under_way.is_empty() && count > 0 && (queue.is_empty() || form.len() >= BATCH_BYTES) {
+            form.extend_from_slice(format!("--{BOUNDARY}--\r\n").as_bytes());
+            // Two buffers take turns, since fresh memory is slow to touch.
+            let spare = sent.try_into_mut().unwrap_or_default();
+            sent = std::mem::replace(&mut form, spare).freeze();
+            form.clear();
+            let request = office.request(Method::POST, "/v1/batch").body(sent.clone());
+            let request = request.header("Content-Type", format!("multipart/form-data; boundary={BOUNDARY}"));
+            let count = std::mem::take(&mut count);
+            under_way.spawn(async move { answer(request).await.map(|_| count) });
+        }
     }
-    Ok(())
 }
 
 /// Reads many messages with each request, and collects the last ones meanwhile.

@@ -65,6 +65,7 @@ impl Download {
             if *sent == bytes.len() {
                 return Ok(());
             }
+            self.pending.reserve(CHUNK - self.pending.len());
             let end = bytes.len().min(*sent + CHUNK - self.pending.len());
             self.pending.extend_from_slice(&bytes[*sent..end]);
             *sent = end;

@@ -98,7 +98,12 @@ pub struct OfficeTuning {
     pub key_lead: Time,
     /// Transfers that are being split or keyed at once, for one peer and priority. What comes meanwhile joins a train.
     pub preparing: usize,
-    /// Full trains may go past those two limits, up to what the path has delivered in this long: a few commits of a busy disk.
+    /// In a steady stream, trains leave this far apart unless they have `prompt_train` bytes. Each costs a frame a lane.
+    pub train_gap: Time,
+    pub prompt_train: usize,
+    /// So many may leave with no gap, so that only a stream ever waits for company.
+    pub train_burst: u32,
+    /// Full trains may go past the limits of `key_lead` and `preparing`, up to what the path has delivered in this long: a few commits of a busy disk.
     pub pipeline_time: Time,
     /// For one peer, with a few more for each higher priority.
     pub transfers: usize,
@@ -199,6 +204,9 @@ impl Default for OfficeTuning {
             nominal_kbit_s: 100_000,
             key_lead: ms(50),
             preparing: 2,
+            train_gap: ms(10),
+            prompt_train: 512 * KIB,
+            train_burst: 8,
             pipeline_time: ms(200),
             transfers: 56,
             train_time: seconds(1),

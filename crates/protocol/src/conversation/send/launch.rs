@@ -39,7 +39,9 @@ impl Sender {
         }
         let (is_idle, kbit_s) = (may_launch && !self.has_work(), self.kbit_s(cx));
         let stock_due = self.stock.step(cx, is_idle.then_some((path.links, kbit_s)), &mut self.rng);
-        let retry_at = [self.planning.retry_at(), stock_due].into_iter().filter(|at| cx.now < *at);
+        let has_unsent = self.outbox.queues().iter().any(Queue::has_unsent);
+        let train_due = if has_unsent { self.next_train_at } else { Time::MAX };
+        let retry_at = [self.planning.retry_at(), stock_due, train_due].into_iter().filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
     }
 
@@ -100,7 +102,9 @@ impl Sender {
         let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
         let fills_pipeline =
             pipeline_room >= tuning.train_bytes && (queue.ready_bytes() >= train_bytes || queue.has_unloaded());
-        let is_due = (is_link_short || fills_pipeline)
+        let awaits_company =
+            cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
+        let is_due = (is_link_short && !awaits_company || fills_pipeline)
             && self.transfers.len()
                 < tuning.transfers + tuning.preparing * (Priority::Bulk as usize - priority as usize);
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
@@ -186,6 +190,8 @@ impl Sender {
             cx.emit(Event::Speculated(bytes.min(self.window.left.max(0) as usize)));
         }
         self.last_launched = Some(queue.id);
+        let (gap, burst) = (cx.tuning.train_gap, cx.tuning.train_burst);
+        self.next_train_at = (self.next_train_at.max(cx.now.saturating_sub(gap * burst))).min(cx.now) + gap;
         self.transfers.push(transfer);
         self.note_progress(cx.now);
     }

@@ -121,7 +121,7 @@ impl Planning {
         if let State::AwaitingLinks { until, .. } = self.state { until } else { Time::MAX }
     }
 
-    /// For the unkeyed messages at the front of `ready`. Nothing waits for company.
+    /// For the unkeyed messages at the front of `ready`.
     pub fn plan(
         &mut self,
         cx: &mut Context,

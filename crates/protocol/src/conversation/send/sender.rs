@@ -78,6 +78,8 @@ pub(crate) struct Sender {
     pub(super) wanted: Option<(Priority, usize)>,
     /// The stream that launched last, so that the next is another.
     pub(super) last_launched: Option<QueueId>,
+    /// A short train waits until then, unless it is urgent.
+    pub(super) next_train_at: Time,
     pub(super) stranded_at: Option<Time>,
     pub(super) please_link: Vec<Slot>,
     pub(super) polling: Polling,
@@ -105,6 +107,7 @@ impl Sender {
             paused: None,
             wanted: None,
             last_launched: None,
+            next_train_at: Time::ZERO,
             stranded_at: None,
             please_link: Vec::new(),
             polling: Polling::default(),

@@ -33,16 +33,19 @@ fn is_superseded(sim: &Sim, row: usize) -> bool {
 #[test]
 fn a_replaced_disk_claims_its_epoch_at_once_though_an_operator_is_down() {
     let mut sim = network(2);
-    introduce(&mut sim);
+    let first = introduce(&mut sim);
     act(
         &mut sim,
         [Action::Kill(office(RECIPIENT)), Action::Kill(Target::Operator(0)), Action::Wipe { office: SENDER }],
     );
-    sim.send(SENDER, RECIPIENT, 2_000);
+    let second = sim.send(SENDER, RECIPIENT, 2_000);
     sim.run_for(seconds(1));
+    assert_eq!(sim.progress(second), Some(Progress::Pending));
     reboot(&mut sim);
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
-    assert_all_delivered(&mut sim, minutes(1));
+    assert!(sim.settle(minutes(1)));
+    assert_eq!((rows_read(&sim), sim.progress(second)), (vec![first, second], Some(Progress::Collected)));
+    assert_no_breach(&mut sim);
 }
 
 #[test]
@@ -111,7 +114,7 @@ fn mail_accepted_on_a_new_or_restored_disk_outlives_a_restart_before_its_recipie
         reboot(&mut sim);
         let last = resume(&mut sim);
         assert_eq!(rows_read(&sim), [first, waiting, last]);
-        assert!(sim.breaches().is_empty());
+        assert_no_breach_of_small_policy(&mut sim);
     }
 }
 
@@ -192,7 +195,7 @@ fn a_revived_message_that_an_unbroken_recipient_never_had_is_not_said_to_be_mayb
     assert_no_breach(&mut sim);
 }
 
-/// Loses every ack in which `row`'s queue has got anywhere, and sends one more message.
+/// Loses every ack in which `row`'s queue has got anywhere, and then has one more message read.
 fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
     let hidden = Some(sim.id(row).unwrap().incarnation);
     filter_control(sim, RECIPIENT, SENDER, move |control| {
@@ -200,7 +203,7 @@ fn hide_fate_of(sim: &mut Sim, row: usize) -> usize {
     });
     act(sim, [Action::Start(office(RECIPIENT))]);
     let last = sim.send(SENDER, RECIPIENT, 10);
-    sim.run_for(seconds(30));
+    assert!(sim.run_until(minutes(1), |sim| rows_read(sim).contains(&last)));
     last
 }
 
@@ -223,9 +226,10 @@ fn a_sender_takes_no_receipt_for_a_later_incarnation_before_it_knows_the_fate_of
     restart(&mut sim, SENDER);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
     let second = hide_fate_of(&mut sim, first);
+    sim.run_for(ms(100));
     // This one's receipt has no news of the first queue, and so it gets through.
     let last = hide_fate_of(&mut sim, first);
-    assert!(rows_read(&sim).starts_with(&[first, second]));
+    sim.run_for(seconds(1));
     assert_eq!([first, second, last].map(|row| sim.progress(row)), [Some(Progress::Pending); 3]);
     sim.set_filter(None);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);

@@ -359,7 +359,10 @@ impl Host {
             other => format!("{other:x?}"),
         };
         let node = self.node;
-        self.context.trace(|| format!("{node:?} sends to {} by {}: {what}", to.0, lane.join(" ")));
+        let [up, down] = [self.sockets.up, self.sockets.down].map(|pipe| pipe.backlog(self.context.now()));
+        self.context.trace(|| {
+            format!("{node:?}, queued {up:.1?} up and {down:.1?} down, sends to {} by {}: {what}", to.0, lane.join(" "))
+        });
     }
 
     fn take_notice(&mut self, notice: Notice) {

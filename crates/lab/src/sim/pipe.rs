@@ -2,6 +2,7 @@
 
 use super::events::Nanos;
 use crate::shaper::wire_bytes;
+use std::time::Duration;
 
 pub const TLS_RECORD_PAYLOAD: usize = 16_384;
 const TLS_RECORD_OVERHEAD: usize = 22;
@@ -55,6 +56,10 @@ pub struct Pipe {
 impl Pipe {
     pub fn new(mbit_s: f64) -> Self {
         Self { mbit_s, free_at: 0, bytes: 0, frames: 0 }
+    }
+
+    pub fn backlog(&self, now: Nanos) -> Duration {
+        Duration::from_nanos(self.free_at.saturating_sub(now))
     }
 
     /// When the last byte of a packet that is offered at `now` is through.

@@ -33,16 +33,19 @@ fn is_superseded(sim: &Sim, row: usize) -> bool {
 #[test]
 fn a_replaced_disk_claims_its_epoch_at_once_though_an_operator_is_down() {
     let mut sim = network(2);
-    introduce(&mut sim);
+    let first = introduce(&mut sim);
     act(
         &mut sim,
         [Action::Kill(office(RECIPIENT)), Action::Kill(Target::Operator(0)), Action::Wipe { office: SENDER }],
     );
-    sim.send(SENDER, RECIPIENT, 2_000);
+    let row = sim.send(SENDER, RECIPIENT, 2_000);
     sim.run_for(seconds(1));
+    assert_eq!(sim.progress(row), Some(Progress::Pending));
     reboot(&mut sim);
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
-    assert_all_delivered(&mut sim, minutes(1));
+    assert!(sim.settle(minutes(1)));
+    assert_eq!((rows_read(&sim), sim.progress(row)), (vec![first, row], Some(Progress::Collected)));
+    assert_no_breach(&mut sim);
 }
 
 #[test]

@@ -68,7 +68,7 @@ pub(crate) enum Event {
     StoreIsBehind(Latest),
     /// A transfer that came without credit did not fit.
     Crowded,
-    /// So many bytes that came by this lane, reversed, were pushed out by their own sender's later ones.
+    /// So many bytes that came by this lane, reversed, belong to more unfinished transfers than an honest sender has.
     Wasted(Lane, usize),
     Repaired,
     Evicted,

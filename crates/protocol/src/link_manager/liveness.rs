@@ -56,7 +56,8 @@ impl LinkManager {
 
     /// Sends a ping that only measures, if `take_probe` has one due.
     pub(super) fn measure(&mut self, now: Time, slot: Slot, take_probe: impl FnOnce(&mut Self) -> Option<Probe>) {
-        let is_free = self.slots.get(&slot).is_some_and(|entry| entry.is_live() && entry.ping.is_none());
+        let is_free =
+            self.slots.get(&slot).is_some_and(|entry| entry.is_live() && entry.ping.is_none() && !entry.guesses);
         if is_free && let Some(probe) = take_probe(self) {
             self.send_ping(now, slot, Some(probe));
             let since = *self.watch.unanswered_since.get_or_insert(probe.leaves_at());
@@ -244,7 +245,7 @@ impl LinkManager {
         let operators: Vec<_> = self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator).collect();
         let quietest = |turn: usize| {
             let undoubted = operators[turn % operators.len()].iter().filter_map(|end| {
-                let entry = self.slots.get(&end.slot)?;
+                let entry = self.slots.get(&end.slot).filter(|entry| !entry.guesses)?;
                 entry.ping.is_none_or(|ping| ping.doubt == Doubt::None).then_some((entry.heard_at, end.slot))
             });
             Some((turn, undoubted.min()?.1))

@@ -40,9 +40,10 @@ impl LinkManager {
         }
     }
 
-    pub(super) fn report_standing(&mut self) {
-        if self.report.is_partial == self.standing.has_settled() {
-            self.report.is_partial = !self.standing.has_settled();
+    pub(super) fn report_standing(&mut self, is_short: bool) {
+        let standing = (!self.standing.has_settled(), is_short);
+        if (self.report.is_partial, self.report.is_short) != standing {
+            (self.report.is_partial, self.report.is_short) = standing;
             self.reissue_report();
         }
     }

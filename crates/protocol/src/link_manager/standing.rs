@@ -90,7 +90,7 @@ impl LinkManager {
         };
         self.changes.back_online |= matches!(self.standing, Standing::Linking(_)) && next != self.standing;
         self.standing = next;
-        self.report_standing();
+        self.report_standing(shortfall.silent + shortfall.missed > 0);
         if matches!(next, Standing::Linking(_)) { self.tuning.links.start.lull / 2 } else { Time::MAX }
     }
 

@@ -17,6 +17,8 @@ pub(super) struct Credits {
     leased: usize,
     unleased: usize,
     promised: usize,
+    /// The part of what is promised that may soon be on the downlink.
+    expected: usize,
     /// Delivered, and waiting for the disk: each command's number and bytes.
     unsynced: VecDeque<(u64, usize)>,
     unsynced_bytes: usize,
@@ -31,13 +33,14 @@ pub(super) struct Credits {
 impl Credits {
     pub fn new(limit: usize) -> Self {
         let (accounts, unsynced, line, under_way) = Default::default();
-        let [leased, unleased, promised, unsynced_bytes] = [0; 4];
+        let [leased, unleased, promised, expected, unsynced_bytes] = [0; 5];
         Self {
             limit,
             accounts,
             leased,
             unleased,
             promised,
+            expected,
             unsynced,
             unsynced_bytes,
             line,
@@ -77,6 +80,7 @@ impl Credits {
         *self.pool_of(old) -= old.held + old.promised;
         *self.pool_of(usage) += usage.held + usage.promised;
         self.promised = self.promised - old.promised + usage.promised;
+        self.expected = self.expected - old.expected + usage.expected;
 
         let ticket =
             self.line.key(peer).filter(|_| usage.turns == old.turns).map_or(self.tickets + 1, |(_, ticket)| ticket);
@@ -93,10 +97,10 @@ impl Credits {
         if usage.has_lease { &mut self.leased } else { &mut self.unleased }
     }
 
-    /// The next grant. All credit together covers no more than `downlink_bytes`.
+    /// The next grant. All credit that is in use covers no more than `downlink_bytes`.
     pub fn next_grant(&mut self, now: Time, downlink_bytes: usize, tuning: &OfficeTuning) -> Option<(OfficeId, usize)> {
         let (_, first) = self.line.first()?;
-        let downlink_left = downlink_bytes.max(tuning.least_credit).saturating_sub(self.promised);
+        let downlink_left = downlink_bytes.max(tuning.least_credit).saturating_sub(self.expected);
         let least_useful = |usage: &CreditUse| usage.to_finish.max(usage.wanted.min(tuning.least_credit / 2));
         let offer = |peer: OfficeId| {
             let usage = self.accounts[&peer];

@@ -1,4 +1,5 @@
 use crate::Time;
+use splitmesh_sharing::Priority;
 
 const KIB: usize = 1 << 10;
 
@@ -100,8 +101,9 @@ pub struct OfficeTuning {
     pub preparing: usize,
     /// Full trains may go past those two limits, up to what the path has delivered in this long: a few commits of a busy disk.
     pub pipeline_time: Time,
-    /// For one peer, with a few more for each higher priority.
-    pub transfers: usize,
+    /// For one peer, with a few more for each higher priority: one for so many bytes of its first window, within bounds.
+    pub transfers: std::ops::RangeInclusive<usize>,
+    pub window_bytes_a_transfer: usize,
     /// None of a train decodes before most of it has come, so its length is bounded in time and in bytes.
     pub train_time: Time,
     pub train_bytes: usize,
@@ -142,6 +144,13 @@ impl OfficeTuning {
     pub(crate) fn first_window_at(&self, downlink_kbit_s: Option<u32>) -> usize {
         let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
         carried.clamp(self.urgent_window / 2, self.first_window)
+    }
+
+    /// How many transfers may be under way to such a downlink. It is soon clear if a sender leaves more unfinished.
+    pub(crate) fn transfers_at(&self, downlink_kbit_s: Option<u32>, priority: Priority) -> usize {
+        let transfers = self.first_window_at(downlink_kbit_s) / self.window_bytes_a_transfer;
+        transfers.clamp(*self.transfers.start(), *self.transfers.end())
+            + self.preparing * (Priority::Bulk as usize - priority as usize)
     }
 }
 
@@ -200,7 +209,8 @@ impl Default for OfficeTuning {
             key_lead: ms(50),
             preparing: 2,
             pipeline_time: ms(200),
-            transfers: 56,
+            transfers: 6..=56,
+            window_bytes_a_transfer: 6 * KIB,
             train_time: seconds(1),
             train_bytes: 1024 * KIB,
             small_message: 64 * KIB,

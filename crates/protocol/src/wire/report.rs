@@ -22,6 +22,9 @@ pub struct LinkReport {
     /// The office is still linking, and will send a fuller report.
     #[cbor(n(4), default)]
     pub is_partial: bool,
+    /// It has lost links that it wants, and they may come back.
+    #[cbor(n(5), default)]
+    pub is_short: bool,
 }
 
 impl LinkReport {
@@ -80,8 +83,14 @@ mod tests {
         let slots = LinkReport::listing(
             [(1, 0), (1, 9), (4, 2)].map(|(id, index)| Slot { operator: OperatorId(id), index }).into_iter(),
         );
-        let report =
-            LinkReport { version: 3, slots, site_delays: vec![(7, 40)], downlink_kbit_s: Some(256), is_partial: true };
+        let report = LinkReport {
+            version: 3,
+            slots,
+            site_delays: vec![(7, 40)],
+            downlink_kbit_s: Some(256),
+            is_partial: true,
+            is_short: true,
+        };
         let mut bytes = minicbor::to_vec(&report).unwrap();
         assert_eq!(minicbor::decode::<LinkReport>(&bytes).unwrap(), report);
         bytes[0] += 1;

@@ -9,6 +9,8 @@ pub(crate) struct CreditUse {
     pub held: usize,
     /// Credit that it has yet to use.
     pub promised: usize,
+    /// The part of that which may come within the horizon.
+    pub expected: usize,
     /// Some of `held` came on credit, and so does not count against first windows.
     pub has_lease: bool,
     /// More credit that it could use, and the memory that must be free for its next transfer to finish.
@@ -125,10 +127,21 @@ impl Credit {
         self.unacked * 3 >= self.allowed.unwrap_or(0)
     }
 
-    fn path_window(&self, tuning: &OfficeTuning) -> usize {
+    /// What comes within the horizon at the path's pace.
+    fn carried(&self, tuning: &OfficeTuning) -> usize {
         let bytes = self.share_len as u128 * tuning.horizon.as_nanos();
-        let window = bytes.checked_div(self.gap.as_nanos()).and_then(|bytes| usize::try_from(bytes).ok());
-        window.unwrap_or(usize::MAX).max(tuning.least_credit)
+        bytes.checked_div(self.gap.as_nanos()).and_then(|bytes| usize::try_from(bytes).ok()).unwrap_or(usize::MAX)
+    }
+
+    fn path_window(&self, tuning: &OfficeTuning) -> usize {
+        self.carried(tuning).max(tuning.least_credit)
+    }
+
+    /// A slow or stopped sender must not hold the downlink with credit that it is not using. Senders that fill the
+    /// link between them still count for twice as much as it carries.
+    fn expected(&self, now: Time, tuning: &OfficeTuning) -> usize {
+        let has_stopped = self.idle_for(now) >= tuning.horizon;
+        if has_stopped { 0 } else { self.promised.min(self.carried(tuning).saturating_mul(2)) }
     }
 
     fn need(&self, holdings: Holdings) -> usize {
@@ -146,7 +159,8 @@ impl Credit {
         }
         self.promised = self.promised.min(self.need(holdings)).min(self.path_window(tuning));
         self.leased = self.leased.min(holdings.stored + self.promised);
-        if self.promised > 0 { now + (patience - idle_for) } else { Time::MAX }
+        let next = if idle_for < tuning.horizon { patience.min(tuning.horizon) } else { patience };
+        if self.promised > 0 { now + (next - idle_for) } else { Time::MAX }
     }
 
     pub fn usage(&self, now: Time, holdings: Holdings, tuning: &OfficeTuning) -> CreditUse {
@@ -159,6 +173,7 @@ impl Credit {
         CreditUse {
             held: holdings.held,
             promised: self.promised,
+            expected: self.expected(now, tuning),
             has_lease: self.leased > 0,
             wanted: if is_active && is_short { target - self.promised } else { 0 },
             to_finish: holdings.to_finish.unwrap_or(next).saturating_sub(self.promised),

@@ -176,6 +176,9 @@ impl Receiver {
             return Intake::NoRoom;
         }
 
+        if self.transfers.get(id).is_some_and(|partial| partial.is_excess) {
+            cx.emit(Event::Wasted(back, frame.data.len()));
+        }
         let completes_stripe = self.transfers.add(cx, id, frame);
         self.credit.on_share(cx.now, frame.data.len(), is_first, cx.tuning);
         self.holdings.stored += frame.data.len();
@@ -249,6 +252,9 @@ impl Receiver {
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
             self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
         }
+        let is_under_way = |other: &&Partial| other.is_arriving() && cx.now < other.progress_at + cx.tuning.idle_credit;
+        partial.is_excess = self.transfers.iter().filter(is_under_way).count()
+            >= cx.tuning.transfers_at(cx.links.downlink_kbit_s(), Priority::Urgent);
         self.transfers.begin(cx, id, partial);
         true
     }

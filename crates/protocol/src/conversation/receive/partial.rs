@@ -36,6 +36,8 @@ pub(super) struct Partial {
     /// The shares' bytes that may still come.
     to_come: usize,
     pub progress_at: Time,
+    /// Its sender had more under way than an honest one would.
+    pub is_excess: bool,
 }
 
 impl Partial {
@@ -56,6 +58,7 @@ impl Partial {
             reserved,
             to_come,
             progress_at: now,
+            is_excess: false,
         }
     }
 

@@ -101,8 +101,7 @@ impl Sender {
         let fills_pipeline =
             pipeline_room >= tuning.train_bytes && (queue.ready_bytes() >= train_bytes || queue.has_unloaded());
         let is_due = (is_link_short || fills_pipeline)
-            && self.transfers.len()
-                < tuning.transfers + tuning.preparing * (Priority::Bulk as usize - priority as usize);
+            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority);
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.

@@ -154,11 +154,11 @@ impl Planning {
             self.state = State::NoPlan(theirs.versions(cx.links));
             return None;
         };
-        // A ledger is final, and links that are few are usually on their way back. So a wasteful plan waits for as long
-        // as it would take to send.
+        // A ledger is final, and links that are lost are usually on their way back. So a wasteful plan waits for them,
+        // for as long as it would take to send.
         let shape = plan.train.shape();
         let is_wasteful = usize::from(shape.n) >= usize::from(shape.k) * cx.tuning.wasteful_copies
-            && usize::from(shape.n) < cx.links.fleet().ends().len()
+            && (cx.links.report().is_short || theirs.report.is_short)
             && cx.links.is_settled();
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
         let until = since + time_to_send(plan.share_bytes(), rate).min(cx.tuning.longest_wait_for_links);

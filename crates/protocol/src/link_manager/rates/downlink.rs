@@ -88,7 +88,8 @@ impl Downlink {
         if self.was_queued && is_expected {
             // With a queue, what arrives is all that the link carries, unless peers were asked for no more. A great
             // fall must have lasted, since the delay may be another's while peers have little to send.
-            let carried = self.recent_kbit_s;
+            // The recent rate may span a pause, which a queue cannot.
+            let carried = self.recent_kbit_s.max(seen_kbit_s);
             let is_near = carried >= self.peak.0 / 3 * 2;
             if self.peak.0 == 0 {
                 self.peak = (seen_kbit_s, now);

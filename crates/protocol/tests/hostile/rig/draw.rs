@@ -86,6 +86,7 @@ impl<'a> Draw<'a> {
             site_delays: self.some(|draw| (draw.any(), draw.number() as u16)),
             downlink_kbit_s: self.maybe(|draw| draw.number() as u32),
             is_partial: self.any(),
+            is_short: self.any(),
         }
     }
 

@@ -41,6 +41,8 @@ pub enum Warning {
     TakingOver,
     #[error("{0} floods this office with frames of no use, so the relays drop all that it sends here for {1} s")]
     Muted(OfficeName, u16),
+    #[error("the relay at slot {0} floods this office with answers that it never asked for, and is shut out for now")]
+    RelayShunned(Slot),
     #[error("this office's store is new, and takes the place of one that was lost, with any mail that only it held")]
     StoreReplaced,
     #[error(
@@ -80,6 +82,7 @@ impl Warning {
             Self::TwinStarted => "twin_started",
             Self::TakingOver => "taking_over",
             Self::Muted(..) => "muted",
+            Self::RelayShunned(_) => "relay_shunned",
             Self::StoreReplaced => "store_replaced",
             Self::OutboxLost { .. } => "outbox_lost",
             Self::SenderReplaced { .. } => "sender_replaced",

@@ -120,6 +120,11 @@ impl LinkManager {
             return true;
         };
         entry.wanted_at = now;
+        let is_live = entry.is_live();
+        if entry.shunned_until.take_if(|until| now >= *until || !is_live).is_some() {
+            entry.on_down(now, &tuning.dialling);
+            self.outdated = true;
+        }
         match entry.state {
             State::Down => {
                 let longest = if round.is_eager { tuning.dialling.eager_retry } else { Time::MAX };

@@ -11,7 +11,7 @@ use super::slot_link::{Doubt, Ping, SlotLink};
 use super::standing::Standing;
 use crate::links::jitter;
 use crate::wire::Frame;
-use crate::{LinkId, Time};
+use crate::{LinkId, Time, Warning};
 use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +43,7 @@ pub(super) struct Watch {
 impl LinkManager {
     /// Puts the slot in doubt until it answers. Returns false if it is already, or has no link.
     pub(super) fn ping(&mut self, now: Time, slot: Slot) -> bool {
-        let Some(entry) = self.slots.get(&slot) else { return false };
+        let Some(entry) = self.slots.get(&slot).filter(|entry| entry.shunned_until.is_none()) else { return false };
         let sent = entry.ping.is_none() && self.send_ping(now, slot, None);
         let rank = self.next_rank(now);
         let Some(entry) = self.slots.get_mut(&slot).filter(|entry| entry.is_live()) else { return sent };
@@ -88,7 +88,9 @@ impl LinkManager {
         let Some(entry) = self.slots.get_mut(&slot).filter(|entry| entry.link() == Some(link)) else { return };
         (entry.heard_at, self.watch.heard_at, self.watch.unanswered_since) = (now, now, None);
         let (answered, proven) = (entry.ping.take_if(|_| is_pong), entry.proven_round_trip());
-        entry.guesses |= is_pong && answered.is_none();
+        let is_guess = is_pong && answered.is_none();
+        entry.guesses |= is_guess;
+        let floods = is_guess && !entry.guess_limit.take(now, self.tuning.relay.floods.guesses);
         if !entry.is_live() && (answered.is_some() || entry.round_trip.is_some()) {
             self.on_live(now, slot, link);
         }
@@ -98,6 +100,20 @@ impl LinkManager {
                 .map(|time| time.unwrap_or(Time::MAX));
             self.outdated |= before.abs_diff(after) > NOTABLY_QUICKER;
         }
+        if floods {
+            self.shun(now, slot, link);
+        }
+    }
+
+    /// The slot stays in plans. Leaving it out could leave a thin fleet with none, and plans survive its silence.
+    fn shun(&mut self, now: Time, slot: Slot, link: LinkId) {
+        let has_room = self.slots.values().filter(|entry| entry.shunned_until.is_some()).count() < self.jammers();
+        if has_room && let Some(entry) = self.slots.get_mut(&slot) {
+            entry.shunned_until = Some(now + self.tuning.relay.floods.longest_mute);
+            self.slot_on.remove(&link);
+        }
+        self.links.close(link);
+        self.links.warn_sparingly(now, Warning::RelayShunned(slot));
     }
 
     fn time_pong(&mut self, now: Time, slot: Slot, ping: Ping) {

@@ -1,6 +1,7 @@
 //! What an office knows of one slot.
 
 use super::rates::Probe;
+use crate::links::RateLimit;
 use crate::tuning::{DialTuning, LivenessTuning};
 use crate::{LinkId, Time};
 use splitmesh_roster::PublicKey;
@@ -57,6 +58,9 @@ pub(super) struct SlotLink {
     unforeseen: [Time; 2],
     /// It has sent a pong that no ping asked for, so any other may be a guess too.
     pub guesses: bool,
+    pub guess_limit: RateLimit,
+    /// Its link is closed until then, for flooding. It counts as live, and as one of the jammers that plans allow for.
+    pub shunned_until: Option<Time>,
     /// From its last pong.
     pub roster_digest: Option<u64>,
     /// When it first failed, unless it has been live since.
@@ -82,6 +86,8 @@ impl SlotLink {
             round_trip: None,
             unforeseen: [Time::MAX; 2],
             guesses: false,
+            guess_limit: RateLimit::default(),
+            shunned_until: None,
             roster_digest: None,
             lost_at: None,
             was_live: false,
@@ -112,7 +118,7 @@ impl SlotLink {
     pub fn on_dial(&mut self, now: Time, link: LinkId) {
         self.state = if self.state == State::Down { State::Dialling(link) } else { State::Redialling(link) };
         (self.since, self.ping, self.round_trip, self.linked_at) = (now, None, None, None);
-        self.unforeseen = [Time::MAX; 2];
+        (self.unforeseen, self.shunned_until) = ([Time::MAX; 2], None);
     }
 
     pub fn on_live(&mut self, now: Time, link: LinkId) {

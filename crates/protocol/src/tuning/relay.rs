@@ -228,6 +228,8 @@ pub struct FloodTuning {
     pub longest_mute: Time,
     /// Mutes of lanes that an office asks of one relay.
     pub lane_mutes: Rate,
+    /// Pongs that no ping asked for. A relay that sends more is shut out for the longest mute.
+    pub guesses: Rate,
     /// What a relay keeps for one office.
     pub mutes_an_office: usize,
     /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
@@ -248,6 +250,7 @@ impl Default for FloodTuning {
             mute_growth: 8,
             longest_mute: Time::from_secs(600),
             lane_mutes: Rate { burst: 16, interval: Time::from_secs(1) },
+            guesses: Rate { burst: 8, interval: Time::from_secs(1) },
             mutes_an_office: 256,
             key_change_time: Time::from_secs(10),
         }

@@ -181,6 +181,9 @@ impl Trial<'_> {
                 .into_iter()
                 .try_for_each(|undo| sim.act(undo(Target::Node(node))))?;
         }
+        // What is queued on a slow link still crosses it at the old rate.
+        let queued = |peer| sim.pipes(Node::Office(peer)).1.backlog(sim.now);
+        sim.run_for((PAIR.len()..self.fleet.offices).map(queued).max().unwrap_or_default());
         self.thieves.iter().try_for_each(|(thief, ..)| sim.succeed(thief.office(), true))?;
         sim.declare_faults_over();
         Ok(())

@@ -33,6 +33,8 @@ pub(super) struct Holdings {
     pub limit: usize,
     /// What it may send without credit, or `None` while first windows are closed.
     pub first_window: Option<usize>,
+    /// What the downlink carries within the horizon, if that is known.
+    pub downlink: Option<usize>,
 }
 
 #[derive(Default)]
@@ -133,8 +135,9 @@ impl Credit {
         bytes.checked_div(self.gap.as_nanos()).and_then(|bytes| usize::try_from(bytes).ok()).unwrap_or(usize::MAX)
     }
 
-    fn path_window(&self, tuning: &OfficeTuning) -> usize {
-        self.carried(tuning).max(tuning.least_credit)
+    /// A sender that wanted more than the downlink's worth would never be satisfied, and never leave the line.
+    fn path_window(&self, holdings: Holdings, tuning: &OfficeTuning) -> usize {
+        self.carried(tuning).min(holdings.downlink.unwrap_or(usize::MAX)).max(tuning.least_credit)
     }
 
     /// A slow or stopped sender must not hold the downlink with credit that it is not using. Senders that fill the
@@ -157,7 +160,7 @@ impl Credit {
         if self.promised > 0 && idle_for >= patience {
             (self.promised, self.demand) = (0, Demand::default());
         }
-        self.promised = self.promised.min(self.need(holdings)).min(self.path_window(tuning));
+        self.promised = self.promised.min(self.need(holdings)).min(self.path_window(holdings, tuning));
         self.leased = self.leased.min(holdings.stored + self.promised);
         let next = if idle_for < tuning.horizon { patience.min(tuning.horizon) } else { patience };
         if self.promised > 0 { now + (next - idle_for) } else { Time::MAX }
@@ -165,7 +168,7 @@ impl Credit {
 
     pub fn usage(&self, now: Time, holdings: Holdings, tuning: &OfficeTuning) -> CreditUse {
         let need = self.need(holdings);
-        let target = need.min(self.path_window(tuning)).min(holdings.limit.saturating_sub(holdings.stored));
+        let target = need.min(self.path_window(holdings, tuning)).min(holdings.limit.saturating_sub(holdings.stored));
         // A sender that has fallen silent gets no more until it asks.
         let is_active = self.demand.all > 0 || self.idle_for(now) < tuning.idle_credit;
         let is_short = need > self.allowed.unwrap_or(tuning.first_window) && self.promised < target - target / 4;

@@ -65,6 +65,7 @@ impl LinkManager {
         let grace = if is_eager && !is_recovering { Time::ZERO } else { tuning.grace };
         let mut round = Round { now, is_eager, patience, grace, queue: Vec::new(), pause: tuning.idle_pause };
 
+        self.end_shuns(now);
         let quota = quota(self.config.links, &self.usable_counts(&round));
         let (mut shortfall, mut silent, mut under_way) = (Shortfall::default(), Vec::new(), 0);
         for operator in self.operators.keys().copied().collect::<Vec<_>>() {
@@ -86,6 +87,22 @@ impl LinkManager {
         self.shed_spares(&mut round);
         let is_calm = self.standing.has_settled() && !self.is_eager(now) && shortfall.missed * 2 <= self.ends.len();
         round.pause.max(if is_calm { tuning.calm_pause } else { tuning.shortest_pause })
+    }
+
+    /// A slot that was shut out stays in plans while it is dialled again.
+    fn end_shuns(&mut self, now: Time) {
+        let is_over = |entry: &SlotLink| entry.shunned_until.is_some_and(|until| now >= until || !entry.is_live());
+        let over: Vec<Slot> = self.slots.iter().filter(|(_, entry)| is_over(entry)).map(|(slot, _)| *slot).collect();
+        for slot in over {
+            let (was_live, round_trip) = (self.is_live(slot), self.slots[&slot].round_trip);
+            self.dial_slot(now, slot);
+            if was_live
+                && let Some(entry) = self.slots.get_mut(&slot)
+                && let Some(link) = entry.link()
+            {
+                (entry.state, entry.round_trip) = (State::Live(link), round_trip);
+            }
+        }
     }
 
     fn usable_counts(&self, round: &Round) -> Vec<usize> {
@@ -120,11 +137,6 @@ impl LinkManager {
             return true;
         };
         entry.wanted_at = now;
-        let is_live = entry.is_live();
-        if entry.shunned_until.take_if(|until| now >= *until || !is_live).is_some() {
-            entry.on_down(now, &tuning.dialling);
-            self.outdated = true;
-        }
         match entry.state {
             State::Down => {
                 let longest = if round.is_eager { tuning.dialling.eager_retry } else { Time::MAX };

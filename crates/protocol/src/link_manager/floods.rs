@@ -124,13 +124,11 @@ impl Floods {
         let tuning = &links.tuning().floods;
         self.muted.retain(|_, muted| now < muted.until + tuning.longest_mute);
         let Muted { until, times, key } = self.muted.entry(office).or_default();
-        if now >= *until {
-            let length = (tuning.first_mute * tuning.mute_growth.pow((*times).min(4))).min(tuning.longest_mute);
-            (*until, *times, *key) = (now + length, *times + 1, key_of(links, office));
-            let frame = mute_frame(MuteTarget::Office(office), length);
-            self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
-            links.warn_sparingly(now, Warning::Muted(OfficeName::of(links.roster(), office), length.as_secs() as u16));
-        }
+        let length = (tuning.first_mute * tuning.mute_growth.pow((*times).min(4))).min(tuning.longest_mute);
+        (*until, *times, *key) = (now + length, *times + 1, key_of(links, office));
+        let frame = mute_frame(MuteTarget::Office(office), length);
+        self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
+        links.warn_sparingly(now, Warning::Muted(OfficeName::of(links.roster(), office), length.as_secs() as u16));
     }
 
     pub fn note(&mut self, now: Time, links: &mut Links, junk: Junk, downlink_kbit_s: Option<u32>) {
@@ -138,9 +136,9 @@ impl Floods {
         if now >= self.window.ends_at {
             self.window = Window { ends_at: now + tuning.window, ..Window::default() };
         }
-        let Muted { until: muted_until, times, .. } = self.muted.get(&junk.from).copied().unwrap_or_default();
-        // It was on its way before the mute, or its relay is a jammer.
-        if now < muted_until {
+        let muted_until = self.muted.get(&junk.from).map_or(Time::ZERO, |muted| muted.until);
+        // It was on its way before the mute, or its relay is a jammer. Near the mute's end it shows a queue that lasts.
+        if now + tuning.first_mute / 2 < muted_until {
             return;
         }
         self.window.peak_bytes = self.window.peak_bytes.max(self.arrivals.bytes.iter().sum());
@@ -153,8 +151,10 @@ impl Floods {
         } else {
             self.window.count_lane(junk, tuning.most_lanes) > flood / tuning.lane_fraction
         };
-        let has_record = times > 0 && now < muted_until + tuning.window;
-        let allowed = if has_record { flood / tuning.lane_fraction } else { flood };
+        // Junk that comes as fast as the link carries is building a queue, behind which it is seen ever later.
+        let is_link_full = self.arrivals.bytes.iter().sum::<u64>() * 2 >= downlink && downlink_kbit_s.is_some();
+        let has_record = muted_until > Time::ZERO && now < muted_until + tuning.window;
+        let allowed = if has_record || is_link_full { flood / tuning.lane_fraction } else { flood };
         // A relay that this roster lacks cannot be discounted, and may be a jammer.
         let is_listed = junk.back.slots().all(|slot| links.roster().relay(slot).is_some());
         if is_listed && self.window.tally(junk.from, tuning.most_sources).add(junk, allowed, links.jammers()) {

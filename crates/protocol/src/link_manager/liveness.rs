@@ -109,7 +109,7 @@ impl LinkManager {
     fn shun(&mut self, now: Time, slot: Slot, link: LinkId) {
         let has_room = self.slots.values().filter(|entry| entry.shunned_until.is_some()).count() < self.jammers();
         if has_room && let Some(entry) = self.slots.get_mut(&slot) {
-            entry.shunned_until = Some(now + self.tuning.relay.floods.longest_mute);
+            entry.shunned_until = Some(now + self.tuning.relay.floods.shun);
             self.slot_on.remove(&link);
         }
         self.links.close(link);

@@ -126,6 +126,10 @@ impl Credits {
             (usage.to_finish <= free && bytes > 0 && bytes >= wanted.min(tuning.least_credit / 2))
                 .then_some((peer, bytes))
         };
+        // Only memory is freed by passing the first in line. For the downlink, all wait their turn.
+        if downlink_left < self.accounts[&first].wanted.min(tuning.least_credit / 2) {
+            return None;
+        }
         let grant = offer(first).or_else(|| self.under_way.iter().find_map(|peer| offer(*peer)))?;
         // Opening first windows again while senders still queue for credit would start it all over.
         if self.is_crowded(now) && self.line.iter().nth(1).is_some() {

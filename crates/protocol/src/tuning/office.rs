@@ -101,9 +101,10 @@ pub struct OfficeTuning {
     pub preparing: usize,
     /// Full trains may go past those two limits, up to what the path has delivered in this long: a few commits of a busy disk.
     pub pipeline_time: Time,
-    /// For one peer, with a few more for each higher priority: one for so many bytes of its first window, within bounds.
+    /// For one peer, with a few more for each higher priority: one for so many bytes that its downlink carries
+    /// within the horizon.
     pub transfers: std::ops::RangeInclusive<usize>,
-    pub window_bytes_a_transfer: usize,
+    pub horizon_bytes_a_transfer: usize,
     /// None of a train decodes before most of it has come, so its length is bounded in time and in bytes.
     pub train_time: Time,
     pub train_bytes: usize,
@@ -148,8 +149,8 @@ impl OfficeTuning {
 
     /// How many transfers may be under way to such a downlink. It is soon clear if a sender leaves more unfinished.
     pub(crate) fn transfers_at(&self, downlink_kbit_s: Option<u32>, priority: Priority) -> usize {
-        let transfers = self.first_window_at(downlink_kbit_s) / self.window_bytes_a_transfer;
-        transfers.clamp(*self.transfers.start(), *self.transfers.end())
+        let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon, rate));
+        (carried / self.horizon_bytes_a_transfer).clamp(*self.transfers.start(), *self.transfers.end())
             + self.preparing * (Priority::Bulk as usize - priority as usize)
     }
 }
@@ -209,8 +210,8 @@ impl Default for OfficeTuning {
             key_lead: ms(50),
             preparing: 2,
             pipeline_time: ms(200),
-            transfers: 6..=56,
-            window_bytes_a_transfer: 6 * KIB,
+            transfers: 4..=56,
+            horizon_bytes_a_transfer: 24 * KIB,
             train_time: seconds(1),
             train_bytes: 1024 * KIB,
             small_message: 64 * KIB,

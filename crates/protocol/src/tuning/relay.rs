@@ -228,8 +228,9 @@ pub struct FloodTuning {
     pub longest_mute: Time,
     /// Mutes of lanes that an office asks of one relay.
     pub lane_mutes: Rate,
-    /// Pongs that no ping asked for. A relay that sends more is shut out for the longest mute.
+    /// Pongs that no ping asked for. A relay that sends more is shut out, but for too short a time to strand a share.
     pub guesses: Rate,
+    pub shun: Time,
     /// What a relay keeps for one office.
     pub mutes_an_office: usize,
     /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
@@ -251,6 +252,7 @@ impl Default for FloodTuning {
             longest_mute: Time::from_secs(600),
             lane_mutes: Rate { burst: 16, interval: Time::from_secs(1) },
             guesses: Rate { burst: 8, interval: Time::from_secs(1) },
+            shun: Time::from_secs(60),
             mutes_an_office: 256,
             key_change_time: Time::from_secs(10),
         }

@@ -16,11 +16,18 @@ fn ask_for_the_whole_roster() -> Vec<u8> {
 
 #[test]
 fn false_digests_do_not_keep_a_revocation_from_an_office() {
-    let (mut world, mut network) = (field_office(), NETWORK.clone());
-    network.revoke(STOLEN).unwrap();
-    world.roster = network.roster;
-    keep_up(&mut world, 10, &mut |world| world.jam(&Frame::Pong { roster_digest: 0, clock_ms: None }.encode()));
-    assert!(world.victim.office.roster().office(STOLEN).unwrap().revoked);
+    // At one a second the jammer is not shut out.
+    for ticks_apart in [1, 50] {
+        let (mut world, mut network, mut ticks) = (field_office(), NETWORK.clone(), 0..);
+        network.revoke(STOLEN).unwrap();
+        world.roster = network.roster;
+        keep_up(&mut world, 10, &mut |world| {
+            if ticks.next().unwrap() % ticks_apart == 0 {
+                world.jam(&Frame::Pong { roster_digest: 0, clock_ms: None }.encode());
+            }
+        });
+        assert!(world.victim.office.roster().office(STOLEN).unwrap().revoked);
+    }
 }
 
 #[test]

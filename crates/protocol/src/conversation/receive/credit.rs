@@ -1,5 +1,6 @@
 //! How much one sender may have on its way: what it needs, up to what its path carries within the horizon.
 
+use crate::pacer::bytes_in;
 use crate::wire::Demand;
 use crate::{OfficeTuning, Time};
 
@@ -32,9 +33,8 @@ pub(super) struct Holdings {
     /// The most that the sender may have stored.
     pub limit: usize,
     /// What it may send without credit, or `None` while first windows are closed.
-    pub first_window: Option<usize>,
-    /// What the downlink carries within the horizon, if that is known.
-    pub downlink: Option<usize>,
+    pub first_window: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
 }
 
 #[derive(Default)]
@@ -137,7 +137,8 @@ impl Credit {
 
     /// A sender that wanted more than the downlink's worth would never be satisfied, and never leave the line.
     fn path_window(&self, holdings: Holdings, tuning: &OfficeTuning) -> usize {
-        self.carried(tuning).min(holdings.downlink.unwrap_or(usize::MAX)).max(tuning.least_credit)
+        let downlink = holdings.downlink_kbit_s.map_or(usize::MAX, |rate| bytes_in(tuning.horizon, rate));
+        self.carried(tuning).min(downlink).max(tuning.least_credit)
     }
 
     /// A slow or stopped sender must not hold the downlink with credit that it is not using. Senders that fill the
@@ -191,7 +192,7 @@ impl Credit {
         let first_window = if is_rationed {
             0
         } else {
-            holdings.first_window.unwrap_or(0).saturating_sub(self.unleased(holdings.stored))
+            (holdings.first_window.unwrap_or(0) as usize).saturating_sub(self.unleased(holdings.stored))
         };
         (self.allowed, self.unacked) = (Some(self.promised + first_window), 0);
         u32::try_from(self.promised + first_window).unwrap_or(u32::MAX)

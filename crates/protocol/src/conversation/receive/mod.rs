@@ -10,7 +10,6 @@ pub(crate) use credit::CreditUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
-use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox};
 use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
@@ -316,9 +315,10 @@ impl Receiver {
     }
 
     fn count_holdings(&mut self, cx: &Context) {
-        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(cx.links.downlink_kbit_s()));
-        let downlink = cx.links.downlink_kbit_s().map(|rate| bytes_in(cx.tuning.horizon, rate));
-        let mut holdings = Holdings { limit: cx.room.for_one_sender, first_window, downlink, ..Holdings::default() };
+        let downlink_kbit_s = cx.links.downlink_kbit_s();
+        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(downlink_kbit_s) as u32);
+        let mut holdings =
+            Holdings { limit: cx.room.for_one_sender, first_window, downlink_kbit_s, ..Holdings::default() };
         for partial in self.transfers.iter() {
             holdings.held += partial.held();
             holdings.stored += partial.stored();

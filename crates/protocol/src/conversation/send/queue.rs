@@ -117,6 +117,10 @@ impl Queue {
         !self.unloaded.is_empty()
     }
 
+    pub fn is_unloaded(&self, position: u64) -> bool {
+        self.unloaded.contains(position)
+    }
+
     pub fn unloaded(&self) -> u64 {
         self.unloaded.count()
     }

@@ -24,6 +24,13 @@ impl Sender {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
         }
+        // A message that is asked for again while it is being keyed must not be loaded without its key.
+        let is_requeued = |transfer: &&Transfer| {
+            let queue = self.outbox.get(transfer.queue).filter(|_| transfer.permit().is_none());
+            queue.is_some_and(|queue| transfer.positions.iter().any(|position| queue.is_unloaded(*position)))
+        };
+        let requeued: Vec<_> = self.transfers.iter().filter(is_requeued).map(|transfer| transfer.id).collect();
+        self.drop_transfers(|transfer| requeued.contains(&transfer.id));
         let bytes = |transfers: &[Transfer]| transfers.iter().map(Transfer::whole_bytes).sum::<usize>();
         let before = bytes(&self.transfers);
         self.land();

@@ -236,12 +236,14 @@ impl Sender {
 
     /// Ends the transfers of which nothing is owed.
     pub(super) fn land(&mut self) {
-        let outbox = &self.outbox;
-        self.transfers.retain(|transfer| {
-            outbox
-                .get(transfer.queue)
-                .is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
-        });
+        let is_over = |transfer: &mut Transfer| {
+            let queue = self.outbox.get(transfer.queue);
+            !queue.is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
+        };
+        // A stolen recipient can claim a message whose key is not yet stored, and then ask for it again.
+        for _ in self.transfers.extract_if(.., is_over).filter(Transfer::is_syncing) {
+            self.load_after = self.last_keying;
+        }
     }
 
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.

@@ -88,16 +88,15 @@ impl Downlink {
         if self.was_queued && is_expected {
             // With a queue, what arrives is all that the link carries, unless peers were asked for no more. A great
             // fall must have lasted, since the delay may be another's while peers have little to send.
-            // The recent rate may span a pause, which a queue cannot.
-            let carried = self.recent_kbit_s.max(seen_kbit_s);
+            let carried = self.recent_kbit_s;
             let is_near = carried >= self.peak.0 / 3 * 2;
             if self.peak.0 == 0 {
                 self.peak = (seen_kbit_s, now);
             } else if !is_in_use && (is_near || now >= self.peak.1 + tuning.peak_life) {
                 self.peak = (carried.max(self.peak.0 / 4), now);
             }
-            // Several senders can queue a link whose declared rate is right.
-            let is_news = self.peak.0 < percent_of(declared_kbit_s, tuning.drain_percent);
+            // Several senders can queue a link whose declared rate is right, and its peak may span their pauses.
+            let is_news = self.peak.0.max(seen_kbit_s) < percent_of(declared_kbit_s, tuning.drain_percent);
             let percent =
                 if delay > tuning.longest_delay / 2 { tuning.quick_drain_percent } else { tuning.drain_percent };
             let kbit_s = percent_of(self.peak.0, percent).max(tuning.least_kbit_s);

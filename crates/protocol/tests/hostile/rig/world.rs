@@ -22,6 +22,8 @@ pub struct World {
     pub thief: Thief,
     /// What the relays hold.
     pub roster: Roster,
+    /// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
+    jammer: Slot,
     in_transit: VecDeque<(Time, OfficeId, Slot, Vec<u8>)>,
 }
 
@@ -34,10 +36,12 @@ impl World {
             friend: Driver::new(network, 1, OfficeConfig::default()),
             thief: Thief::new(network),
             roster: network.roster.clone(),
+            jammer: network.roster.relays().next().unwrap().0,
             in_transit: VecDeque::new(),
         };
         world.run_for(Time::from_secs(1));
         assert!(world.victim.office.status(world.now).can_send);
+        world.jammer = *world.victim.links.keys().next().unwrap();
         world
     }
 
@@ -50,14 +54,9 @@ impl World {
         self.driver(from).accept(now, to, len)
     }
 
-    /// The relay that hostile frames come from. It forwards honestly, but answers no `Sync`.
-    fn jammer(&self) -> Slot {
-        *self.victim.links.keys().next().unwrap()
-    }
-
     /// Hands the victim a frame from the jammer, at once.
     pub fn jam(&mut self, frame: &[u8]) {
-        self.arrive(VICTIM, self.jammer(), frame);
+        self.arrive(VICTIM, self.jammer, frame);
         self.turn(VICTIM);
     }
 
@@ -140,7 +139,7 @@ impl World {
             Frame::Hello { serves: false, nonce: Some(_), .. } => {
                 self.enqueue(from, slot, &Frame::Vacancy { after_ms: 0 })
             }
-            Frame::Sync { versions, .. } if slot != self.jammer() => {
+            Frame::Sync { versions, .. } if slot != self.jammer => {
                 for update in self.roster.updates_since(&versions) {
                     self.enqueue(from, slot, &Frame::Update(Box::new(update)));
                 }

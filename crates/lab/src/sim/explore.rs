@@ -141,7 +141,10 @@ fn check_recovery(sim: &mut Sim) {
 
 /// Only a link that cannot carry its load in [`SETTLING_TIME`] earns more, and then only for that link's messages.
 fn settles(sim: &mut Sim, members: &[usize]) -> bool {
-    let (start, load) = (sim.now(), Load::of(sim, members));
+    let start = sim.now();
+    // What clients handed over before the last fault is part of the load.
+    sim.run_until(SETTLING_TIME / 40, |sim| members.iter().all(|&office| sim.office_node(office).requests.is_empty()));
+    let load = Load::of(sim, members);
     while sim.now() - start < SETTLING_TIME && first_unsettled(sim, members, |_| false).is_some() {
         discard_what_cannot_heal(sim, members);
         sim.run_until(SETTLING_TIME / 40, |sim| first_unsettled(sim, members, |_| false).is_none());

@@ -29,8 +29,20 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
 }
 
 #[test]
+fn the_seeds_that_held_up_a_healthy_pair_keep_the_bound() {
+    let flooded_with_unfinished_transfers = [314, 566, 1748];
+    let flooded_with_pongs = [338, 2258, 14234];
+    let waited_for_links_that_were_not_lost = [602, 1514, 6752];
+    let kept_from_credit = [1256, 3932, 5858];
+    explore_clean(
+        [flooded_with_unfinished_transfers, flooded_with_pongs, waited_for_links_that_were_not_lost, kept_from_credit]
+            .concat(),
+    );
+}
+
+#[test]
 fn a_seed_with_more_traffic_than_its_link_carries_in_the_settling_time_keeps_the_link_busy() {
-    explore_clean([109910]);
+    explore_clean([109910, 18805]);
 }
 
 #[test]

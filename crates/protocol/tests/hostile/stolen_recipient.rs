@@ -1,10 +1,12 @@
 //! A stolen office that the victim answers or writes to.
 
 use crate::rig::world::{STOLEN, VICTIM, World};
-use crate::{NETWORK, TICK, assert_friend_is_served, field_office};
+use crate::{NETWORK, TICK, assert_friend_is_served, field_office, keep_up};
 use splitmesh_flow::Slot;
-use splitmesh_protocol::wire::{Ack, Control, LinkReport};
-use splitmesh_protocol::{OfficeConfig, Time};
+use splitmesh_protocol::store::Command;
+use splitmesh_protocol::wire::{Ack, Control, LinkReport, QueueAck};
+use splitmesh_protocol::{OfficeConfig, Ranges, Stream, Time};
+use splitmesh_sharing::Envelope;
 
 /// Claims the first `slots` of each operator.
 fn report_links(world: &mut World, slots: u16, downlink_kbit_s: Option<u32>) {
@@ -87,4 +89,42 @@ fn false_reports_of_lost_links_cost_a_few_pings_and_no_link() {
     });
     let bytes_s = (upkeep(&world) - before) as usize / 60;
     assert!((100..crate::UPLINK_BYTES_S / 50).contains(&bytes_s), "{bytes_s} bytes a second");
+}
+
+/// The rig's store refuses a second key.
+#[test]
+fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice() {
+    for acks in [&[true][..], &[false, true]] {
+        let mut world = field_office();
+        report_links(&mut world, 10, None);
+        world.send(VICTIM, STOLEN, 100);
+        keep_up(&mut world, 1, &mut deny_everything);
+        world.victim.disk_stalled = true;
+        let id = world.send(VICTIM, STOLEN, 100);
+        keep_up(&mut world, 1, &mut deny_everything);
+        assert!(world.victim.unsynced.iter().any(|command| matches!(command, Command::Key { .. })));
+        for &is_damaged in acks {
+            let both = |is_so: bool| Ranges::from(0..if is_so { 2 } else { 0 });
+            let queue = QueueAck {
+                stream: Stream::of(&Envelope::default()),
+                ended: None,
+                next: 2,
+                uncollected: both(true),
+                collected: both(false),
+                skipped: both(false),
+                known_from: None,
+                audit_cut_at: None,
+                damaged: both(is_damaged),
+                latest: None,
+                is_overtaken: None,
+            };
+            let ack = Ack { queues: vec![queue], credit: u32::MAX, ..Ack::default() };
+            let body = world.thief.control(|control| control.ack = Some(ack));
+            world.inject(&body);
+            world.run_for(TICK);
+        }
+        world.victim.disk_stalled = false;
+        world.run_for(Time::from_secs(1));
+        assert!(world.victim.sent(id).keying.is_some());
+    }
 }

@@ -25,7 +25,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
     let disk_key = blake3::derive_key("splitmesh 3 group", &DiskKey::of(identity).0);
-    Ok(Config { seat, dir: folder.data_path().join("group"), tls: member_tls(identity)?, disk_key })
+    Ok(Config { seat, dir: folder.data_path().join("group"), tls: member_tls(identity)?, disk_key, wrap: None })
 }
 
 /// Makes a stopped office the first member of a group. Until the seat is written it is a plain office still.

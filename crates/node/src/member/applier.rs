@@ -192,7 +192,8 @@ impl Applier {
         }
         let has_collected = effects.changes.iter().any(|change| matches!(change, Change::Collected(_)));
         let (changes, store_time, standing) = (effects.changes, self.store.now(), effects.standing);
-        if self.is_current() {
+        // Hollow entries come only outside the view, where the office is about to lose its hand if it has one.
+        if self.is_current() && !effects.is_hollow {
             self.post([
                 Event::Logged { store_time, standing },
                 Event::Durable { changes, commands: durable_before, memory },

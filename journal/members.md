@@ -5,8 +5,9 @@
 ## The problem
 
 A fifth of all mail goes to headquarters. As one process it capped the network at 8 million messages an hour, stopped when its machine
-did, and lost accepted mail with its disk. Its profile (journal/hub-machine.md) is nearly all frames: 67 to 240 for each message, each with a
-TLS record, a tag and a decode. Storing the message is about a tenth of that. So frames had to be split, and storage only had to be safe.
+did, and lost accepted mail with its disk. What filled it was frames: at ten times the load its 1,540 messages a second are 165,000 of them
+([hub-threads.md](hub-threads.md)), while one store had taken 2,700 a second from one pair. So frames had to be split, and storage only
+had to be safe.
 
 ## Who gets a peer's frames
 

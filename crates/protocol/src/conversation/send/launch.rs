@@ -85,7 +85,7 @@ impl Sender {
         };
         // A queue that waits for memory keeps its turn.
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
-        let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last.stream));
+        let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last));
         waiting.chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
@@ -105,8 +105,7 @@ impl Sender {
         let awaits_company =
             cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
-            && self.transfers.len()
-                < tuning.transfers + tuning.preparing * (Priority::Bulk as usize - priority as usize);
+            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority);
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.
@@ -189,7 +188,7 @@ impl Sender {
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left.max(0) as usize)));
         }
-        self.last_launched = Some(queue.id);
+        self.last_launched = Some(queue.id.stream);
         let (gap, burst) = (cx.tuning.train_gap, cx.tuning.train_burst);
         self.next_train_at = (self.next_train_at.max(cx.now.saturating_sub(gap * burst))).min(cx.now) + gap;
         self.transfers.push(transfer);

@@ -13,7 +13,7 @@ use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_sharing::{Priority, TagKey};
 
@@ -77,7 +77,7 @@ pub(crate) struct Sender {
     pub(super) paused: Option<(Time, Reason)>,
     pub(super) wanted: Option<(Priority, usize)>,
     /// The stream that launched last, so that the next is another.
-    pub(super) last_launched: Option<QueueId>,
+    pub(super) last_launched: Option<Stream>,
     /// A short train waits until then, unless it is urgent.
     pub(super) next_train_at: Time,
     pub(super) stranded_at: Option<Time>,
@@ -239,12 +239,14 @@ impl Sender {
 
     /// Ends the transfers of which nothing is owed.
     pub(super) fn land(&mut self) {
-        let outbox = &self.outbox;
-        self.transfers.retain(|transfer| {
-            outbox
-                .get(transfer.queue)
-                .is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
-        });
+        let is_over = |transfer: &mut Transfer| {
+            let queue = self.outbox.get(transfer.queue);
+            !queue.is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
+        };
+        // A stolen recipient can claim a message whose key is not yet stored, and then ask for it again.
+        for _ in self.transfers.extract_if(.., is_over).filter(Transfer::is_syncing) {
+            self.load_after = self.last_keying;
+        }
     }
 
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.

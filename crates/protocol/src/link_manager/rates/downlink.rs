@@ -95,8 +95,8 @@ impl Downlink {
             } else if !is_in_use && (is_near || now >= self.peak.1 + tuning.peak_life) {
                 self.peak = (carried.max(self.peak.0 / 4), now);
             }
-            // Several senders can queue a link whose declared rate is right.
-            let is_news = self.peak.0 < percent_of(declared_kbit_s, tuning.drain_percent);
+            // Several senders can queue a link whose declared rate is right, and its peak may span their pauses.
+            let is_news = self.peak.0.max(seen_kbit_s) < percent_of(declared_kbit_s, tuning.drain_percent);
             let percent =
                 if delay > tuning.longest_delay / 2 { tuning.quick_drain_percent } else { tuning.drain_percent };
             let kbit_s = percent_of(self.peak.0, percent).max(tuning.least_kbit_s);

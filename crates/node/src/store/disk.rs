@@ -37,7 +37,7 @@ impl Disk {
 
     /// For a member, which holds each message twice for a moment.
     pub fn can_take_parcel(self, bytes: u64) -> bool {
-        self.can_grow_bodies_by(bytes) && self.free + self.reusable >= 2 * bytes + self.reserve * 3 / 4
+        bytes < self.room_for_bodies() && self.free + self.reusable >= 2 * bytes + self.reserve * 3 / 4
     }
 
     /// Leaves the office a reserve's worth for its own messages.

@@ -87,3 +87,21 @@ fn messages_keyed_on_a_grant_during_an_outage_are_all_taken_after_it() {
     act(&mut sim, struck().map(Action::Start));
     assert_all_delivered(&mut sim, minutes(15));
 }
+
+/// The first windows are eight times what the hub can hold, and arrive far faster than its downlink carries them.
+#[test]
+fn first_windows_that_a_crowded_hub_would_refuse_do_not_take_up_its_downlink() {
+    let (senders, bytes) = (100, 150_000);
+    let mut workload = uniform_workload(12, 120, 1 + senders);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (5.0, 100.0));
+    let frames_received = |memory_bytes| {
+        let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+        sim.configure(HUB, |config| config.memory_bytes = memory_bytes);
+        sim.bring_up();
+        (1..=senders).for_each(|sender| _ = sim.send(sender, HUB, bytes));
+        assert_all_delivered(&mut sim, minutes(1));
+        sim.status(HUB).unwrap().counters.received_frames
+    };
+    let (roomy, crowded) = (frames_received(256 << 20), frames_received(12 << 20));
+    assert!(crowded < roomy * 3 / 2, "{crowded} frames came, where {roomy} would do");
+}

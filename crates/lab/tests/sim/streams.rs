@@ -22,3 +22,16 @@ fn a_stream_does_not_wait_for_delayed_receipts() {
     assert!(sim.now() - began < ms(300), "{:?}", sim.now() - began);
     assert_all_delivered(&mut sim, minutes(1));
 }
+
+#[test]
+fn a_burst_on_a_long_fast_path_does_not_wait_a_round_trip_for_credit() {
+    let mut workload = uniform_workload(12, 240, 2);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (100.0, 100.0));
+    workload.offices[SENDER].delay_ms = 300.0;
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    sim.run_for(seconds(30));
+    let row = sim.send(SENDER, RECIPIENT, 2_000_000);
+    // Its shares take 230 ms to leave, and a round trip is over 600.
+    assert_read_within(&mut sim, row, ms(750));
+}

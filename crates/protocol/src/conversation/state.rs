@@ -259,7 +259,8 @@ impl Conversation {
     }
 
     pub fn usage(&mut self, cx: &Context) -> (MemoryUse, CreditUse) {
-        (self.sender.usage(), self.receiver.usage(cx))
+        let head_start = (self.their_links.report.nearest() * 2 * cx.tuning.head_start_trips).min(cx.tuning.crowding);
+        (self.sender.usage(), CreditUse { head_start, ..self.receiver.usage(cx) })
     }
 
     pub fn send_shares(&mut self, cx: &mut Context, priority: Priority, most: usize) -> Vec<ShareOut> {

@@ -54,6 +54,8 @@ pub struct OfficeTuning {
     // Credit.
     /// What a sender may have on its way without credit: about what a field link sends in one round trip.
     pub first_window: usize,
+    /// Credit takes up to two round trips to come. Meanwhile a sender keeps a long, fast path full, up to this much.
+    pub widest_first_window: usize,
     /// What urgent mail may have on its way, whatever the credit.
     pub urgent_window: usize,
     /// Credit covers this much time at the rate that a sender's shares arrive, and all credit as much of the downlink.
@@ -66,6 +68,8 @@ pub struct OfficeTuning {
     pub idle_transfer: Time,
     /// First windows are closed for this long after one did not fit, and senders remember that for as long.
     pub crowding: Time,
+    /// The round trips that a sender spends in a crowd: to open, to learn that its first window was shed, to ask, and to send.
+    pub head_start_trips: u32,
     /// Shares that stopped arriving less than this long ago may only be queued.
     pub stall: Time,
     /// Of an office's memory, the parts for sending and for stock, its own and its peers'. The rest is for receiving.
@@ -106,6 +110,8 @@ pub struct OfficeTuning {
     pub train_time: Time,
     pub train_bytes: usize,
     /// A message does not join a train if it is larger than this, and takes longer than `key_lead` to send.
+    pub largest_in_train: usize,
+    /// The least that is worth a read of the disk.
     pub small_message: usize,
     /// A transfer gives way to smaller ones that come up to this many times its own sending time later.
     pub patience: u32,
@@ -143,6 +149,12 @@ impl OfficeTuning {
         let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
         carried.clamp(self.urgent_window / 2, self.first_window)
     }
+
+    /// How far past its first window a sender may run ahead of credit. It must know the downlink's rate.
+    pub(crate) fn overdraft_at(&self, downlink_kbit_s: Option<u32>) -> usize {
+        let carried = downlink_kbit_s.map_or(0, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
+        carried.min(self.widest_first_window).saturating_sub(self.first_window)
+    }
 }
 
 impl Default for OfficeTuning {
@@ -176,12 +188,14 @@ impl Default for OfficeTuning {
             longest_probe_of_stranger: seconds(20),
 
             first_window: 384 * KIB,
+            widest_first_window: 4096 * KIB,
             urgent_window: 64 * KIB,
             horizon: seconds(2),
             least_credit: 128 * KIB,
             idle_credit: seconds(8),
             idle_transfer: seconds(180),
             crowding: seconds(5),
+            head_start_trips: 7,
             stall: ms(50),
             sending_percent: 25,
             stock_percent: [5, 15],
@@ -203,6 +217,7 @@ impl Default for OfficeTuning {
             transfers: 56,
             train_time: seconds(1),
             train_bytes: 1024 * KIB,
+            largest_in_train: 256 * KIB,
             small_message: 64 * KIB,
             patience: 4,
             turn_costs: [1, 16, 64],

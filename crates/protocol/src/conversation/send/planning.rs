@@ -131,7 +131,8 @@ impl Planning {
         seed: u64,
     ) -> Option<Plan> {
         let rate = kbit_s.unwrap_or(cx.tuning.nominal_kbit_s);
-        let (limit, largest) = (train_limit(cx, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.small_message));
+        let (limit, largest) =
+            (train_limit(cx, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.largest_in_train));
         let mut total = 0;
         let joins = |len: &usize| {
             let joins = total == 0 || *len <= largest && total + len <= limit;

@@ -262,7 +262,12 @@ impl Transfer {
     }
 
     /// The next frame, unless the shares that are left have no lanes or are not in memory.
-    pub fn next_frame(&mut self, routes: &Routes, key: &TagKey, rng: &mut fastrand::Rng) -> Option<ShareOut> {
+    pub fn next_frame(
+        &mut self,
+        (routes, is_unsolicited): (&Routes, bool),
+        key: &TagKey,
+        rng: &mut fastrand::Rng,
+    ) -> Option<ShareOut> {
         loop {
             let next @ (stripe, _) = self.next().filter(|next| self.share(*next).is_some())?;
             let Stage::Permitted(permit) = &self.stage else { return None };
@@ -270,8 +275,12 @@ impl Transfer {
             self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
             let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
             let data = &self.share(next)?[stocked..];
-            let frame =
-                ShareFrame::forward((&clearance, stripe as u16), (&self.encoded_manifest, data), self.queue.peer, key);
+            let frame = ShareFrame::forward(
+                (&clearance, stripe as u16),
+                (&self.encoded_manifest, data),
+                (self.queue.peer, is_unsolicited),
+                key,
+            );
             let out = ShareOut {
                 first: clearance.lane().first,
                 frame,

@@ -61,7 +61,7 @@ impl Office {
         self.conversations.remove(&peer);
         self.stock_memory.book(peer, [0; 2]);
         self.send_memory.book(peer, Default::default(), |_| Time::ZERO);
-        self.credits.book(peer, Default::default());
+        self.credits.book(self.now, peer, Default::default());
         self.turns.set(peer, [None; 3]);
         self.probes.set(peer, None);
         self.probes.refund(peer);

@@ -42,7 +42,7 @@ pub(super) struct Window {
     pub left: isize,
     /// No ack has come since this burst began. Until one does, `left` may fall below zero by `overdraft`.
     pub is_first: bool,
-    pub overdraft: isize,
+    pub overdraft: u32,
     pub was_closed: bool,
     pub heard_at: Time,
     /// The demand that the recipient has been told of, less what has been sent since.
@@ -303,13 +303,13 @@ impl Sender {
     }
 
     /// A recipient with room grants credit as soon as it sees the need. This covers the time until that is heard here.
-    pub(super) fn overdraft(&self, cx: &Context, path: &Path) -> isize {
+    pub(super) fn overdraft(&self, cx: &Context, path: &Path) -> u32 {
         if !self.window.is_first || path.is_stranger || !self.has_work() {
             return 0;
         }
         let two_round_trips = Routes::new(cx, &path.links.report).least_delay() * 4 + cx.tuning.receipt_grace;
         let carried = bytes_in(two_round_trips, self.assumed_kbit_s(cx));
-        carried.saturating_sub(cx.tuning.first_window).min(cx.tuning.overdraft_at(self.downlink.kbit_s())) as isize
+        carried.saturating_sub(cx.tuning.first_window).min(cx.tuning.overdraft_at(self.downlink.kbit_s())) as u32
     }
 
     /// The slower of this office's uplink and the recipient's downlink, if known.
@@ -341,7 +341,7 @@ impl Sender {
 
     pub(super) fn has_credit_for(&self, transfer: &Transfer, tuning: &OfficeTuning) -> bool {
         let urgent = self.transfers.iter().filter(|transfer| transfer.priority() == Priority::Urgent);
-        self.window.left + self.window.overdraft > 0
+        self.window.left + self.window.overdraft as isize > 0
             || transfer.is_finishing()
             || transfer.priority() == Priority::Urgent
                 && urgent.map(Transfer::bytes_on_their_way).sum::<usize>() < tuning.urgent_window

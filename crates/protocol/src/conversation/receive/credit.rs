@@ -1,6 +1,7 @@
 //! How much one sender may have on its way: what it needs, up to what its path carries within the horizon.
 
 use crate::conversation::context::Context;
+use crate::pacer::bytes_in;
 use crate::wire::Demand;
 use crate::{OfficeTuning, Time};
 
@@ -10,6 +11,8 @@ pub(crate) struct CreditUse {
     pub held: usize,
     /// Credit that it has yet to use.
     pub promised: usize,
+    /// The part of that which may come within the horizon.
+    pub expected: usize,
     /// Some of `held` came on credit, and so does not count against first windows.
     pub has_lease: bool,
     /// More credit that it could use, and the memory that must be free for its next transfer to finish.
@@ -33,7 +36,8 @@ pub(super) struct Holdings {
     /// The most that the sender may have stored.
     pub limit: usize,
     /// What it may send without credit, or `None` while first windows are closed.
-    pub first_window: Option<usize>,
+    pub first_window: Option<u32>,
+    pub downlink_kbit_s: Option<u32>,
 }
 
 #[derive(Default)]
@@ -129,10 +133,23 @@ impl Credit {
         self.unacked * 3 >= self.allowed.unwrap_or(0)
     }
 
-    fn path_window(&self, tuning: &OfficeTuning) -> usize {
+    /// What comes within the horizon at the path's pace.
+    fn carried(&self, tuning: &OfficeTuning) -> usize {
         let bytes = self.share_len as u128 * tuning.horizon.as_nanos();
-        let window = bytes.checked_div(self.gap.as_nanos()).and_then(|bytes| usize::try_from(bytes).ok());
-        window.unwrap_or(usize::MAX).max(tuning.least_credit)
+        bytes.checked_div(self.gap.as_nanos()).and_then(|bytes| usize::try_from(bytes).ok()).unwrap_or(usize::MAX)
+    }
+
+    /// A sender that wanted more than the downlink's worth would never be satisfied, and never leave the line.
+    fn path_window(&self, holdings: Holdings, tuning: &OfficeTuning) -> usize {
+        let downlink = holdings.downlink_kbit_s.map_or(usize::MAX, |rate| bytes_in(tuning.horizon, rate));
+        self.carried(tuning).min(downlink).max(tuning.least_credit)
+    }
+
+    /// A slow or stopped sender must not hold the downlink with credit that it is not using. Senders that fill the
+    /// link between them still count for twice as much as it carries.
+    fn expected(&self, now: Time, tuning: &OfficeTuning) -> usize {
+        let has_stopped = self.idle_for(now) >= tuning.horizon;
+        if has_stopped { 0 } else { self.promised.min(self.carried(tuning).saturating_mul(2)) }
     }
 
     fn need(&self, holdings: Holdings) -> usize {
@@ -148,14 +165,15 @@ impl Credit {
         if self.promised > 0 && idle_for >= patience {
             (self.promised, self.demand) = (0, Demand::default());
         }
-        self.promised = self.promised.min(self.need(holdings)).min(self.path_window(tuning));
+        self.promised = self.promised.min(self.need(holdings)).min(self.path_window(holdings, tuning));
         self.leased = self.leased.min(holdings.stored + self.promised);
-        if self.promised > 0 { now + (patience - idle_for) } else { Time::MAX }
+        let next = if idle_for < tuning.horizon { patience.min(tuning.horizon) } else { patience };
+        if self.promised > 0 { now + (next - idle_for) } else { Time::MAX }
     }
 
     pub fn usage(&self, now: Time, holdings: Holdings, tuning: &OfficeTuning) -> CreditUse {
         let need = self.need(holdings);
-        let target = need.min(self.path_window(tuning)).min(holdings.limit.saturating_sub(holdings.stored));
+        let target = need.min(self.path_window(holdings, tuning)).min(holdings.limit.saturating_sub(holdings.stored));
         // A sender that has fallen silent gets no more until it asks.
         let is_active = self.demand.all > 0 || self.idle_for(now) < tuning.idle_credit;
         let is_short = need > self.allowed.unwrap_or(tuning.first_window) && self.promised < target - target / 4;
@@ -163,6 +181,7 @@ impl Credit {
         CreditUse {
             held: holdings.held,
             promised: self.promised,
+            expected: self.expected(now, tuning),
             has_lease: self.leased > 0,
             wanted: if is_active && is_short { target - self.promised } else { 0 },
             to_finish: holdings.to_finish.unwrap_or(next).saturating_sub(self.promised),
@@ -178,7 +197,7 @@ impl Credit {
         let first_window = if is_rationed {
             0
         } else {
-            holdings.first_window.unwrap_or(0).saturating_sub(self.unleased(holdings.stored))
+            (holdings.first_window.unwrap_or(0) as usize).saturating_sub(self.unleased(holdings.stored))
         };
         (self.allowed, self.unacked) = (Some(self.promised + first_window), 0);
         u32::try_from(self.promised + first_window).unwrap_or(u32::MAX)

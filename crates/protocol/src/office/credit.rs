@@ -17,11 +17,13 @@ pub(super) struct Credits {
     leased: usize,
     unleased: usize,
     promised: usize,
+    /// The part of what is promised that may soon be on the downlink.
+    expected: usize,
     /// Delivered, and waiting for the disk: each command's number and bytes.
     unsynced: VecDeque<(u64, usize)>,
     unsynced_bytes: usize,
-    /// Urgent mail first, and then by ticket.
-    line: Line<(bool, u64)>,
+    /// Urgent mail first, and then by time and ticket.
+    line: Line<(bool, Time, u64)>,
     /// Those in line that are in the middle of a leased transfer.
     under_way: BTreeSet<OfficeId>,
     tickets: u64,
@@ -31,13 +33,14 @@ pub(super) struct Credits {
 impl Credits {
     pub fn new(limit: usize) -> Self {
         let (accounts, unsynced, line, under_way) = Default::default();
-        let [leased, unleased, promised, unsynced_bytes] = [0; 4];
+        let [leased, unleased, promised, expected, unsynced_bytes] = [0; 5];
         Self {
             limit,
             accounts,
             leased,
             unleased,
             promised,
+            expected,
             unsynced,
             unsynced_bytes,
             line,
@@ -70,18 +73,22 @@ impl Credits {
         self.limit / 3
     }
 
-    pub fn book(&mut self, peer: OfficeId, usage: CreditUse) {
+    pub fn book(&mut self, now: Time, peer: OfficeId, usage: CreditUse) {
         let is_idle = usage.held + usage.promised + usage.wanted == 0;
         let old =
             if is_idle { self.accounts.remove(&peer) } else { self.accounts.insert(peer, usage) }.unwrap_or_default();
         *self.pool_of(old) -= old.held + old.promised;
         *self.pool_of(usage) += usage.held + usage.promised;
         self.promised = self.promised - old.promised + usage.promised;
+        self.expected = self.expected - old.expected + usage.expected;
 
-        let ticket =
-            self.line.key(peer).filter(|_| usage.turns == old.turns).map_or(self.tickets + 1, |(_, ticket)| ticket);
+        let (since, ticket) = match self.line.key(peer) {
+            Some((_, since, ticket)) if usage.turns == old.turns => (since, ticket),
+            None if self.is_crowded(now) => (now.saturating_sub(usage.head_start), self.tickets + 1),
+            _ => (now, self.tickets + 1),
+        };
         self.tickets = self.tickets.max(ticket);
-        self.line.set(peer, (usage.wanted > 0).then_some((!usage.is_urgent, ticket)));
+        self.line.set(peer, (usage.wanted > 0).then_some((!usage.is_urgent, since, ticket)));
         if usage.wanted > 0 && usage.has_lease && usage.held > 0 {
             self.under_way.insert(peer);
         } else {
@@ -93,10 +100,10 @@ impl Credits {
         if usage.has_lease { &mut self.leased } else { &mut self.unleased }
     }
 
-    /// The next grant. All credit together covers no more than `downlink_bytes`.
+    /// The next grant. All credit that is in use covers no more than `downlink_bytes`.
     pub fn next_grant(&mut self, now: Time, downlink_bytes: usize, tuning: &OfficeTuning) -> Option<(OfficeId, usize)> {
         let (_, first) = self.line.first()?;
-        let downlink_left = downlink_bytes.max(tuning.least_credit).saturating_sub(self.promised);
+        let downlink_left = downlink_bytes.max(tuning.least_credit).saturating_sub(self.expected);
         let least_useful = |usage: &CreditUse| usage.to_finish.max(usage.wanted.min(tuning.least_credit / 2));
         let offer = |peer: OfficeId| {
             let usage = self.accounts[&peer];
@@ -122,6 +129,10 @@ impl Credits {
             (usage.to_finish <= free && bytes > 0 && bytes >= wanted.min(tuning.least_credit / 2))
                 .then_some((peer, bytes))
         };
+        // Only memory is freed by passing the first in line. For the downlink, all wait their turn.
+        if downlink_left < self.accounts[&first].wanted.min(tuning.least_credit / 2) {
+            return None;
+        }
         let grant = offer(first).or_else(|| self.under_way.iter().find_map(|peer| offer(*peer)))?;
         // Opening first windows again while senders still queue for credit would start it all over.
         if self.is_crowded(now) && self.line.iter().nth(1).is_some() {
@@ -186,12 +197,16 @@ mod tests {
     #[test]
     fn slow_transfers_share_memory_that_could_not_hold_them_all_whole_and_all_finish() {
         let (mut credits, mut held, mut most_at_once) = (Credits::new(16 * MB), [0; 20], 0);
-        (0..20).for_each(|peer| credits.book(OfficeId(peer), slow(0, 4 * MB)));
+        (0..20).for_each(|peer| credits.book(Time::ZERO, OfficeId(peer), slow(0, 4 * MB)));
         while let Some(peer) = next(&mut credits) {
             held[peer as usize] += MB / 4;
             let so_far = held[peer as usize];
-            credits.book(OfficeId(peer), CreditUse { wanted: 0, ..slow(so_far, 4 * MB) });
-            credits.book(OfficeId(peer), if so_far < 4 * MB { slow(so_far, 4 * MB) } else { CreditUse::default() });
+            credits.book(Time::ZERO, OfficeId(peer), CreditUse { wanted: 0, ..slow(so_far, 4 * MB) });
+            credits.book(
+                Time::ZERO,
+                OfficeId(peer),
+                if so_far < 4 * MB { slow(so_far, 4 * MB) } else { CreditUse::default() },
+            );
             most_at_once = most_at_once.max(held.iter().filter(|held| (1..4 * MB).contains(held)).count());
             assert!(credits.used() <= 12 * MB);
         }

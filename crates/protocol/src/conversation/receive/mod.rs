@@ -141,9 +141,7 @@ impl Receiver {
 
     pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
         match self.take_share(cx, (frame, back), key) {
-            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => {
-                Intake::Useless
-            }
+            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx, frame.data.len()) => Intake::Useless,
             intake => intake,
         }
     }
@@ -176,6 +174,9 @@ impl Receiver {
             return Intake::NoRoom;
         }
 
+        if self.transfers.get(id).is_some_and(|partial| partial.is_excess) {
+            cx.emit(Event::Wasted(back, frame.data.len()));
+        }
         let completes_stripe = self.transfers.add(cx, id, frame);
         self.credit.on_share(cx.now, frame.data.len(), is_first, cx.tuning);
         self.holdings.stored += frame.data.len();
@@ -249,6 +250,9 @@ impl Receiver {
         if self.is_offered(partial.manifest.incarnation) != Some(true) {
             self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
         }
+        let is_under_way = |other: &&Partial| other.is_arriving() && cx.now < other.progress_at + cx.tuning.idle_credit;
+        partial.is_excess = self.transfers.iter().filter(is_under_way).count()
+            >= cx.tuning.transfers_at(cx.links.downlink_kbit_s(), Priority::Urgent);
         self.transfers.begin(cx, id, partial);
         true
     }
@@ -257,11 +261,7 @@ impl Receiver {
         let speaker = Serial { incarnation: frame.header.incarnation, count: frame.header.start }.speaker();
         let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
         if !is_of_living || !self.stock.wants(cx, frame) {
-            return if self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) {
-                Intake::Spare
-            } else {
-                Intake::Useless
-            };
+            return if self.credit.tolerate(cx, frame.data.len()) { Intake::Spare } else { Intake::Useless };
         }
         if !frame.is_tagged_by(key) {
             return Intake::BadTag;
@@ -309,8 +309,10 @@ impl Receiver {
     }
 
     fn count_holdings(&mut self, cx: &Context) {
-        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(cx.links.downlink_kbit_s()));
-        let mut holdings = Holdings { limit: cx.room.for_one_sender, first_window, ..Holdings::default() };
+        let downlink_kbit_s = cx.links.downlink_kbit_s();
+        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(downlink_kbit_s) as u32);
+        let mut holdings =
+            Holdings { limit: cx.room.for_one_sender, first_window, downlink_kbit_s, ..Holdings::default() };
         for partial in self.transfers.iter() {
             holdings.held += partial.held();
             holdings.stored += partial.stored();

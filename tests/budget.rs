@@ -24,7 +24,7 @@ fn warnings_of_doctor(office: &Office) -> Vec<Value> {
 }
 
 #[test]
-fn a_spent_budget_holds_all_but_urgent_mail_both_ways_through_a_crash_but_not_in_another_month() {
+fn a_spent_budget_holds_all_but_urgent_mail_both_ways_through_a_crash_until_there_is_a_new_one() {
     let network = Network::up(2, 72);
     let (metered, peer) = network.pair();
     metered.stop();
@@ -63,6 +63,13 @@ fn a_spent_budget_holds_all_but_urgent_mail_both_ways_through_a_crash_but_not_in
 
     running.stop(Signal::TERM);
     fs::write(&counts, json!({ "1999-12": saved()[&month] }).to_string()).unwrap();
+    let delivered = peer.inbox().len();
+    running = metered.start();
+    eventually("a new month lets more through", || (peer.inbox().len() > delivered).then_some(()));
+    wait_for_reason(metered, &outward[16], "budget_spent");
+
+    running.stop(Signal::TERM);
+    metered.set("monthly_budget_mb", "200");
     let _running = metered.start();
     outward.iter().for_each(|id| metered.assert_delivered(id));
     peer.assert_delivered(&inward);

@@ -17,7 +17,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-const FOLDER: &str = "rebuilt";
+pub const FOLDER: &str = "rebuilt";
 
 pub struct NewStore {
     pub db: Database,
@@ -51,8 +51,8 @@ pub fn rebuild(
 impl NewStore {
     /// What is damaged in the old store stays damaged in the new, here and in the next.
     pub fn copy_bytes(&mut self, read: Result<Vec<u8>>) -> Result<Extent> {
-        let bytes = unless_damaged(read)?;
-        let stored = self.bodies.write(bytes.as_deref().unwrap_or_default())?;
+        let bytes = unless_damaged(read)?.map(bytes::Bytes::from);
+        let stored = self.bodies.write(&bytes.clone().unwrap_or_default())?;
         self.totals.space += space(&[stored.bytes()]);
         Ok(if bytes.is_some() { stored } else { stored.spoilt() })
     }
@@ -89,6 +89,8 @@ pub fn resume(dir: &Path) -> Result<()> {
         sync_folder(dir)?;
         shred(&dir.join(database::LOG_FILE))?;
         shred(&dir.join(commit_count::FILE))?;
+        // A reader of the old database may still have its index mapped, so the new one must get another.
+        shred(&dir.join(database::LOG_INDEX_FILE))?;
         for file in [bodies::FILE, database::FILE] {
             if new.join(file).try_exists()? {
                 shred(&dir.join(file))?;

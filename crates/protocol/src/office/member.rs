@@ -30,11 +30,6 @@ impl Office {
         }
     }
 
-    /// The deal that its commands are issued under.
-    pub fn deal_number(&self) -> u32 {
-        self.hand.number()
-    }
-
     /// Whether it has the links to carry its part of the mail.
     pub fn is_fit(&self) -> bool {
         self.links.is_settled() && self.can_plan()
@@ -61,7 +56,7 @@ impl Office {
         self.conversations.remove(&peer);
         self.stock_memory.book(peer, [0; 2]);
         self.send_memory.book(peer, Default::default(), |_| Time::ZERO);
-        self.credits.book(peer, Default::default());
+        self.credits.book(self.now, peer, Default::default());
         self.turns.set(peer, [None; 3]);
         self.probes.set(peer, None);
         self.probes.refund(peer);

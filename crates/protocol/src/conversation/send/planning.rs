@@ -121,7 +121,7 @@ impl Planning {
         if let State::AwaitingLinks { until, .. } = self.state { until } else { Time::MAX }
     }
 
-    /// For the unkeyed messages at the front of `ready`. Nothing waits for company.
+    /// For the unkeyed messages at the front of `ready`.
     pub fn plan(
         &mut self,
         cx: &mut Context,
@@ -131,7 +131,8 @@ impl Planning {
         seed: u64,
     ) -> Option<Plan> {
         let rate = kbit_s.unwrap_or(cx.tuning.nominal_kbit_s);
-        let (limit, largest) = (train_limit(cx, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.small_message));
+        let (limit, largest) =
+            (train_limit(cx, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.largest_in_train));
         let mut total = 0;
         let joins = |len: &usize| {
             let joins = total == 0 || *len <= largest && total + len <= limit;
@@ -154,11 +155,11 @@ impl Planning {
             self.state = State::NoPlan(theirs.versions(cx.links));
             return None;
         };
-        // A ledger is final, and links that are few are usually on their way back. So a wasteful plan waits for as long
-        // as it would take to send.
+        // A ledger is final, and links that are lost are usually on their way back. So a wasteful plan waits for them,
+        // for as long as it would take to send.
         let shape = plan.train.shape();
         let is_wasteful = usize::from(shape.n) >= usize::from(shape.k) * cx.tuning.wasteful_copies
-            && usize::from(shape.n) < cx.links.fleet().ends().len()
+            && (cx.links.report().is_short || theirs.report.is_short)
             && cx.links.is_settled();
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
         let until = since + time_to_send(plan.share_bytes(), rate).min(cx.tuning.longest_wait_for_links);

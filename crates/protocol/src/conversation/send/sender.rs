@@ -13,7 +13,7 @@ use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_sharing::{Priority, TagKey};
 
@@ -40,6 +40,9 @@ pub(crate) struct MemoryUse {
 pub(super) struct Window {
     /// What may still be sent, less what has been since. Repairs and urgent mail can overdraw it.
     pub left: isize,
+    /// No ack has come since this burst began. Until one does, `left` may fall below zero by `overdraft`.
+    pub is_first: bool,
+    pub overdraft: u32,
     pub was_closed: bool,
     pub heard_at: Time,
     /// The demand that the recipient has been told of, less what has been sent since.
@@ -79,7 +82,9 @@ pub(crate) struct Sender {
     pub(super) paused: Option<(Time, Reason)>,
     pub(super) wanted: Option<(Priority, usize)>,
     /// The stream that launched last, so that the next is another.
-    pub(super) last_launched: Option<QueueId>,
+    pub(super) last_launched: Option<Stream>,
+    /// A short train waits until then, unless it is urgent.
+    pub(super) next_train_at: Time,
     pub(super) stranded_at: Option<Time>,
     pub(super) please_link: Vec<Slot>,
     pub(super) polling: Polling,
@@ -94,7 +99,14 @@ impl Sender {
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::new(term),
-            window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
+            window: Window {
+                left: tuning.first_window as isize,
+                is_first: true,
+                overdraft: 0,
+                was_closed: false,
+                heard_at: now,
+                announced: 0,
+            },
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
             awaits_answer_to: Some(0),
@@ -108,6 +120,7 @@ impl Sender {
             paused: None,
             wanted: None,
             last_launched: None,
+            next_train_at: Time::ZERO,
             stranded_at: None,
             please_link: Vec::new(),
             polling: Polling::default(),
@@ -202,7 +215,7 @@ impl Sender {
             let is_closed = self.window.was_closed && cx.now < self.window.heard_at + cx.tuning.crowding;
             let is_recent = cx.now < self.window.heard_at + cx.tuning.stall;
             if !is_closed && !is_recent {
-                self.window.left = self.first_window(cx);
+                (self.window.left, self.window.is_first) = (self.first_window(cx), true);
             }
             self.window.announced = 0;
         }
@@ -240,12 +253,14 @@ impl Sender {
 
     /// Ends the transfers of which nothing is owed.
     pub(super) fn land(&mut self) {
-        let outbox = &self.outbox;
-        self.transfers.retain(|transfer| {
-            outbox
-                .get(transfer.queue)
-                .is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
-        });
+        let is_over = |transfer: &mut Transfer| {
+            let queue = self.outbox.get(transfer.queue);
+            !queue.is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
+        };
+        // A stolen recipient can claim a message whose key is not yet stored, and then ask for it again.
+        for _ in self.transfers.extract_if(.., is_over).filter(Transfer::is_syncing) {
+            self.load_after = self.last_keying;
+        }
     }
 
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.
@@ -296,6 +311,16 @@ impl Sender {
         cx.tuning.first_window_at(self.downlink.kbit_s()) as isize
     }
 
+    /// A recipient with room grants credit as soon as it sees the need. This covers the time until that is heard here.
+    pub(super) fn overdraft(&self, cx: &Context, path: &Path) -> u32 {
+        if !self.window.is_first || path.is_stranger || !self.has_work() {
+            return 0;
+        }
+        let two_round_trips = Routes::new(cx, &path.links.report).least_delay() * 4 + cx.tuning.receipt_grace;
+        let carried = bytes_in(two_round_trips, self.assumed_kbit_s(cx));
+        carried.saturating_sub(cx.tuning.first_window).min(cx.tuning.overdraft_at(self.downlink.kbit_s())) as u32
+    }
+
     /// The slower of this office's uplink and the recipient's downlink, if known.
     pub(super) fn kbit_s(&self, cx: &Context) -> Option<u32> {
         cx.links.uplink().kbit_s().into_iter().chain(self.downlink.kbit_s()).min()
@@ -325,7 +350,7 @@ impl Sender {
 
     pub(super) fn has_credit_for(&self, transfer: &Transfer, tuning: &OfficeTuning) -> bool {
         let urgent = self.transfers.iter().filter(|transfer| transfer.priority() == Priority::Urgent);
-        self.window.left > 0
+        self.window.left + self.window.overdraft as isize > 0
             || transfer.is_finishing()
             || transfer.priority() == Priority::Urgent
                 && urgent.map(Transfer::bytes_on_their_way).sum::<usize>() < tuning.urgent_window
@@ -362,13 +387,15 @@ impl Sender {
     ) -> Vec<ShareOut> {
         let Some(at) = self.next_to_send(priority, cx.tuning) else { return Vec::new() };
         let (routes, mut uplink) = (Routes::new(cx, &path.links.report), cx.links.uplink().clone());
+        // Small transfers are spared when a crowded recipient sheds the others, whatever their priority.
+        let is_unsolicited = self.window.is_first && self.transfers[at].whole_bytes() > cx.tuning.urgent_window;
         let (mut frames, mut cost) = (Vec::new(), 0);
         while cost < most
             && !uplink.is_full(cx.now)
             && !self.downlink.is_full(cx.now)
             && self.has_credit_for(&self.transfers[at], cx.tuning)
         {
-            let Some(out) = self.transfers[at].next_frame(&routes, key, &mut self.rng) else { break };
+            let Some(out) = self.transfers[at].next_frame((&routes, is_unsolicited), key, &mut self.rng) else { break };
             let bytes = crate::wire::cost_on_link(out.frame.len());
             [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
             self.window.left -= out.len as isize;

@@ -20,6 +20,14 @@ pub enum Bug {
     StockSpentTwice,
     /// A message spends stock whose lanes its ledger does not list.
     StockOffLedger,
+    /// Every start draws the same stock, as if a restore had brought it back.
+    StockComesBack,
+    /// Stock is kept when its recipient restarts.
+    StockOutlivesRecipient,
+    /// Where stock has fewer than `z` rows, zeros stand for the rest.
+    StockPaddedWithZeros,
+    /// All messages of a train have the first one's key.
+    TrainHasOneKey,
     /// A member's commands still count after their conversation has gone to another.
     DeposedOwnerCarriesOn,
 }

@@ -6,6 +6,7 @@
 use crate::codec::Codec;
 use crate::ramp::choose;
 use crate::{Envelope, Error, Key, Shape, Shares, Threads, payload};
+use splitmesh_planted::{Bug, is_planted};
 use std::ops::Range;
 
 /// The columns in a stripe. One frame carries one share's part of one stripe.
@@ -75,6 +76,7 @@ impl Train {
         }
         let (mut matrix, mut column) = (vec![0; self.shape().needed() * self.width], 0);
         for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
+            let key = if is_planted(Bug::TrainHasOneKey) { messages[0].0 } else { key };
             let (key, len) = (key.as_bytes(), shape.piece_len());
             if key.len() != shape.key_len() {
                 return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
@@ -114,6 +116,10 @@ impl Train {
         for (index, (difference, row)) in (0..).zip(differences.chunks_mut(columns).zip(stock)) {
             difference.copy_from_slice(row);
             add(difference, shares.get(index));
+        }
+        if is_planted(Bug::StockPaddedWithZeros) {
+            let unstocked = (0..).zip(differences.chunks_mut(columns)).skip(stock.len());
+            unstocked.for_each(|(index, difference)| add(difference, shares.get(index)));
         }
         // The key that gives those differences with no payload. The code is linear, so it can be added on.
         let known: Vec<(u16, &[u8])> = (0..).zip(differences.chunks(columns)).collect();

@@ -3,6 +3,8 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node, Target};
+use splitmesh_planted::{Bug, plant};
+use splitmesh_protocol::wire::{Body, Frame};
 
 /// Only a thin path is given stock.
 fn thin_network(relays: usize) -> Sim {
@@ -108,4 +110,49 @@ fn stock_on_relays_known_to_be_dead_does_not_weaken_a_first_wave() {
     let before = repairs(&mut sim);
     assert!(next_message_spends_stock(&mut sim));
     assert_eq!(repairs(&mut sim), before);
+}
+
+#[test]
+#[should_panic(expected = "sent the same stock twice")]
+fn stock_that_a_restore_brings_back_is_caught() {
+    plant(Some(Bug::StockComesBack));
+    stock_dies_with_either_offices_incarnation_and_no_restore_brings_it_back();
+}
+
+#[test]
+#[should_panic(expected = "from before its recipient restarted")]
+fn stock_that_outlives_its_recipients_incarnation_is_caught() {
+    plant(Some(Bug::StockOutlivesRecipient));
+    stock_dies_with_either_offices_incarnation_and_no_restore_brings_it_back();
+}
+
+#[test]
+fn stock_that_left_before_a_merger_is_not_spent() {
+    let mut sim = thin_network(72);
+    stock_up(&mut sim);
+    let merger = sim.merge_owners(0, 1).unwrap();
+    assert!(sim.hand_over(Node::Office(SENDER), &merger));
+    assert!(!next_message_spends_stock(&mut sim));
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+/// The relays that saw the stock, their successors and the holders of copies all count against the train.
+#[test]
+fn a_train_on_stock_stays_under_its_cap_when_every_relay_is_replaced_and_it_is_repaired() {
+    let mut sim = thin_network(120);
+    stock_up(&mut sim);
+    sim.set_filter(Some(Box::new(
+        |_, frame| !matches!(frame, Frame::Deliver { body, .. } if matches!(Body::parse(body), Ok(Body::Shares(_)))),
+    )));
+    let rows = send_many(&mut sim, 40, 4_000);
+    sim.run_for(seconds(5));
+    assert!(count_of(&sim, "message keyed with stock") >= rows.len() as u64);
+    for relay in 0..120 {
+        act(&mut sim, [Action::Leave { relay }]);
+        sim.replace(relay).unwrap();
+        sim.run_for(ms(300));
+    }
+    sim.set_filter(None);
+    assert_all_delivered(&mut sim, minutes(2));
+    assert!(count_of(&sim, "share sent to a copy") > 0);
 }

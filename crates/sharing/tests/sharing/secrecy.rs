@@ -4,6 +4,7 @@
 //! makes those shares uniform for every message. If some change of message lies outside its span, they leak.
 
 use crate::support::*;
+use splitmesh_planted::{Bug, plant};
 use splitmesh_sharing::{Entropy, Envelope, Error, Key, OsEntropy, Shape, Shares, Threads, Train, split};
 
 /// The linear span of some bit vectors.
@@ -267,4 +268,18 @@ fn any_z_shares_hide_a_train_that_spends_stock_in_stocked_and_fresh_columns_alik
             }
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "leaks to")]
+fn stock_that_is_padded_with_zeros_is_caught() {
+    plant(Some(Bug::StockPaddedWithZeros));
+    any_z_shares_hide_a_train_that_spends_stock_in_stocked_and_fresh_columns_alike();
+}
+
+#[test]
+#[should_panic(expected = "make other shares")]
+fn a_train_with_one_key_is_caught() {
+    plant(Some(Bug::TrainHasOneKey));
+    any_z_shares_hide_a_train_that_spends_stock_in_stocked_and_fresh_columns_alike();
 }

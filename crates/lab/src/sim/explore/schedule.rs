@@ -78,6 +78,21 @@ const CLEAN_FAULTS: [(Fault, usize); 6] = [
     (Schedule::echo_old_frames, 1),
 ];
 
+/// In others the pair keeps earning stock, which few seeds otherwise send enough for.
+const STOCK_FAULTS: [(Fault, usize); 11] = [
+    (Schedule::earn_stock, 6),
+    (Schedule::snapshot, 2),
+    (Schedule::restore, 2),
+    (Schedule::crash_between_steps, 2),
+    (Schedule::break_randomness, 1),
+    (Schedule::slow_down, 1),
+    (Schedule::churn, 3),
+    (Schedule::change_roster, 1),
+    (Schedule::change_impairment, 2),
+    (Schedule::jam, 2),
+    (Schedule::cancel, 2),
+];
+
 /// How to end a fault that lasts.
 enum Undo {
     Act(Action),
@@ -114,6 +129,7 @@ impl Schedule {
             0 => (ROLLBACK_FAULTS.to_vec(), true),
             4 => (CLEAN_FAULTS.to_vec(), true),
             6 => (FORK_FAULTS.to_vec(), true),
+            10 => (STOCK_FAULTS.to_vec(), true),
             _ => (chosen, false),
         };
         let faults = chosen.into_iter().flat_map(|(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
@@ -231,6 +247,15 @@ impl Schedule {
         for _ in 0..[1, 1, 1, 1, 2, 6][self.random.usize(..6)] {
             sim.send_as(from, to, bytes, mail);
         }
+    }
+
+    fn earn_stock(&mut self, sim: &mut Sim) -> Result<()> {
+        for _ in 0..4 {
+            let row = sim.send(self.focus.0, self.focus.1, 20_000);
+            sim.run_until(Duration::from_secs(10), |sim| sim.wait_of(row).is_some());
+        }
+        sim.run_for(Duration::from_secs(3));
+        Ok(())
     }
 
     fn mail(&mut self) -> Mail {

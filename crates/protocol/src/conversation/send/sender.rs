@@ -15,6 +15,7 @@ use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
 use splitmesh_flow::Slot;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 
 /// What the rest of the conversation knows of the way to the recipient.
@@ -252,7 +253,9 @@ impl Sender {
             (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
         }
         self.drop_transfers(|_| true);
-        self.stock.discard();
+        if !is_planted(Bug::StockOutlivesRecipient) {
+            self.stock.discard();
+        }
         for queue in self.outbox.queues_mut() {
             queue.unload(0);
             queue.reserved = 0;

@@ -150,7 +150,12 @@ impl OwnStock {
     /// `None` if the random source failed.
     pub fn on_drawn(&mut self, ticket: u64, bytes: Option<Vec<u8>>) {
         match (self.batches.back_mut().filter(|batch| batch.stage == Stage::Drawing { ticket }), bytes) {
-            (Some(batch), Some(bytes)) => (batch.bytes, batch.stage) = (bytes, Stage::Sending { next_row: 0 }),
+            (Some(batch), Some(mut bytes)) => {
+                if is_planted(Bug::StockComesBack) {
+                    fastrand::Rng::with_seed(batch.start).fill(&mut bytes);
+                }
+                (batch.bytes, batch.stage) = (bytes, Stage::Sending { next_row: 0 });
+            }
             (Some(_), None) => self.discard(),
             (None, _) => {}
         }

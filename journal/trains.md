@@ -16,7 +16,7 @@ Only the GF(2^8) code can do this. The other lays out each 64-byte block by its 
 We made the train the only unit of transfer, with a lone message as a train of one. The alternative, a second kind of frame beside the first,
 would have needed its own gathering, repair and credit.
 
-Nothing waits for company. Trains form from what queues while the link is busy, or while two earlier transfers wait for the disk. So they grow
+Only [a steady stream](beside-nats.md#cpu) waits for company. Otherwise trains form from what queues while the link is busy, or while two earlier transfers wait for the disk. So they grow
 with load, which is when frames are dear.
 
 ## Results

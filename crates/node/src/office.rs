@@ -76,6 +76,7 @@ impl Process {
         let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
         let (store, stored) =
             Store::open(&data, owner, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
+        store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
         let access = (store.reader()?, store.backups(), None);
@@ -99,6 +100,7 @@ impl Process {
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let (store, own_id) = (Store::open_replica(&data, owner, limits(settings)).map_err(explain)?, seat.member);
+        store.add_writers(settings.threads / 2)?;
         let mut member = Member::start(folder, identity, seat, (store, limits(settings)), transport.waker())?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };

@@ -114,7 +114,7 @@ impl Commit<'_> {
                 let Some(mut row) = self.outgoing(id)? else { return Ok(()) };
                 let Some(keying) = &mut row.keying else { return Ok(()) };
                 self.freed.push(keying.key.bytes());
-                keying.key = self.write_bytes(&copy.bytes)?;
+                keying.key = self.write_bytes(copy.bytes.into())?;
                 self.rewrite(&row)
             }
             Item::Incoming(id) => match self.incoming(id)? {

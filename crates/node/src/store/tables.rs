@@ -4,6 +4,7 @@ use super::bodies::{Extent, StoredContent, space};
 use super::history::SPAN;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, as_column, deadline_column};
 use super::{Commit, Error, Result, keys};
+use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_protocol::store::{
@@ -18,17 +19,20 @@ use std::sync::Arc;
 impl Commit<'_> {
     pub(super) fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
         if self.is_hollow {
-            return self.write_bytes(&[]).map(StoredContent::absent);
+            return self.write_bytes(Bytes::new()).map(StoredContent::absent);
         }
         let stored = self.store.bodies.write_content(content)?;
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
-    pub(super) fn write_bytes(&mut self, bytes: &[u8]) -> Result<Extent> {
+    pub(super) fn write_bytes(&mut self, bytes: Bytes) -> Result<Extent> {
         // An absent one has a block of its own, so that it is freed like any other.
-        let stored =
-            if self.is_hollow { self.store.bodies.write(&[])?.absent() } else { self.store.bodies.write(bytes)? };
+        let stored = if self.is_hollow {
+            self.store.bodies.write(&Bytes::new())?.absent()
+        } else {
+            self.store.bodies.write(&bytes)?
+        };
         self.written.push(stored.bytes());
         Ok(stored)
     }
@@ -140,7 +144,7 @@ impl Tables for Commit<'_> {
         let ledger = first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
-            let key = self.write_bytes(key.as_bytes())?;
+            let key = self.write_bytes(Bytes::from_owner(key.clone()))?;
             row.keying =
                 Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
             self.rewrite(&row)?;

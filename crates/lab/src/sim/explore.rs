@@ -6,7 +6,6 @@ mod isolation;
 mod load;
 mod schedule;
 
-use super::context::Event;
 use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
@@ -176,10 +175,7 @@ fn discard_what_cannot_heal(sim: &mut Sim, members: &[usize]) {
     let damaged = inboxes.filter(|received| received.message.damaged).map(|received| received.message.id);
     for id in damaged.filter(|id| !can_heal(*id)).collect::<Vec<_>>() {
         sim.checker.count("damaged at both ends");
-        sim.at_office(id.to.0 as usize, |node, context| {
-            node.discard(id);
-            context.events.after(0, Event::Serve);
-        });
+        sim.discard(id);
     }
 }
 

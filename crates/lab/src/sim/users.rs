@@ -106,6 +106,14 @@ impl Sim {
         });
     }
 
+    /// The recipient's application gives up on a message that it cannot read.
+    pub fn discard(&mut self, id: MessageId) {
+        self.at_office(id.to.0 as usize, |node, context| {
+            node.discard(id);
+            context.events.after(0, Event::Serve);
+        });
+    }
+
     pub fn answer_to(&self, row: usize) -> Answer {
         self.office_node(self.workload.traffic[row].from).answers.get(&row).copied().unwrap_or(Answer::Awaited)
     }

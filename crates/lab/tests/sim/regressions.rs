@@ -3,8 +3,9 @@
 
 use crate::explored::explore_clean;
 use crate::support::*;
-use splitmesh_lab::sim::{Options, Sim, uniform_workload};
+use splitmesh_lab::sim::{Options, Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::store::Progress;
 use splitmesh_protocol::wire::Frame;
 
 #[test]
@@ -109,4 +110,26 @@ fn one_stale_relay_does_not_keep_an_office_from_the_new_ones() {
     sim.set_filter(Some(Box::new(|at, frame| at != Node::Relay(0) || !matches!(frame, Frame::Update(_)))));
     sim.send(SENDER, RECIPIENT, 1_000);
     assert_all_delivered(&mut sim, minutes(5));
+}
+
+#[test]
+fn a_message_discarded_as_unreadable_before_any_receipt_came_is_reported_lost_and_not_superseded() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    filter_control(&mut sim, RECIPIENT, SENDER, |_| false);
+    let rows = send_many(&mut sim, 3, 100);
+    sim.run_for(seconds(1));
+    let id = sim.id(rows[1]).unwrap();
+    sim.damage(id);
+    sim.damage_in_inbox(id);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.run_for(ms(100));
+    sim.discard(id);
+    sim.run_for(ms(100));
+    sim.set_filter(None);
+    assert!(sim.settle(minutes(1)));
+    let expected = [Progress::Collected, Progress::DeliveredButLost, Progress::Collected];
+    assert_eq!(rows.into_iter().filter_map(|row| sim.progress(row)).collect::<Vec<_>>(), expected);
+    assert_eq!((count_of(&sim, "outbox_rolled_back"), sim.breaches().len()), (0, 0));
 }

@@ -68,7 +68,7 @@ pub fn collect<T: Tables>(tables: &mut T, ids: &[MessageId]) -> Result<Vec<Chang
         header.inbox_bytes -= u64::from(message.body_len);
         // Nobody could read it, so its sender must hear that it was lost, and not that it was collected.
         if message.damaged {
-            change_cursor(tables, message.queue(), |cursor| cursor.write_off(message.position..message.position + 1))?;
+            change_cursor(tables, message.queue(), |cursor| cursor.lose(message.position))?;
         }
         changes.push(Change::Collected(message));
     }

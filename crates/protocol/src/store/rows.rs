@@ -278,6 +278,8 @@ pub struct Cursor {
     pub next: u64,
     /// Never to be delivered from this store, or lost from it.
     pub skipped: Ranges,
+    /// The last few of those that were delivered, and then discarded as unreadable.
+    pub lost: Ranges,
     /// Below this, it no longer knows what it skipped.
     pub known_from: u64,
     /// Rises with each of the sender's queues that first delivers. Zero until then.
@@ -290,6 +292,7 @@ pub struct Cursor {
 
 impl Cursor {
     const SKIPPED_RANGES_KEPT: usize = 2048;
+    const LOST_RANGES_KEPT: usize = 32;
 
     /// Moves on to `position`, past all that lies before it.
     pub(crate) fn skip_to(&mut self, position: u64) {
@@ -301,6 +304,12 @@ impl Cursor {
     pub(crate) fn write_off(&mut self, positions: std::ops::Range<u64>) {
         self.skipped.insert(positions);
         self.known_from = self.known_from.max(self.skipped.keep_highest(Self::SKIPPED_RANGES_KEPT).unwrap_or(0));
+    }
+
+    pub(crate) fn lose(&mut self, position: u64) {
+        self.write_off(position..position + 1);
+        self.lost.insert(position..position + 1);
+        self.lost.keep_highest(Self::LOST_RANGES_KEPT);
     }
 
     pub(crate) fn deliver(&mut self, seq: u64, rank: u64, era: Era) {

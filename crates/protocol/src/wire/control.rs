@@ -224,6 +224,9 @@ pub struct QueueAck {
     /// `latest` came after a delivery from this queue.
     #[n(10)]
     pub is_overtaken: Option<bool>,
+    /// Of the skipped, those that were delivered first, and could not be read.
+    #[n(11)]
+    pub lost: Option<Ranges>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

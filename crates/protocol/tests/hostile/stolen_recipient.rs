@@ -113,6 +113,7 @@ fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice(
                 collected: both(false),
                 skipped: both(false),
                 known_from: None,
+                lost: None,
                 audit_cut_at: None,
                 damaged: both(is_damaged),
                 latest: None,

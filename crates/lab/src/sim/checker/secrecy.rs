@@ -77,7 +77,7 @@ fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: Sh
         (id, Part { index: shares.index, stripe: shares.stripe, stocked }, FxBuildHasher.hash_one(bytes))
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
-    let rows = manifest.spends.filter(|spend| spend.columns >= 8).map_or(0, |spend| spend.rows.count());
+    let rows = manifest.spends.filter(|spend| spend.columns >= 15).map_or(0, |spend| spend.rows.count());
     Some(Box::new(move |checker| {
         let first = (parts[0].0, manifest.sharing);
         if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {

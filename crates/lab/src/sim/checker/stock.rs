@@ -57,7 +57,11 @@ impl Checker {
         let mut stocked = 0;
         if let Ok(shares) = splitmesh_sharing::split(&keying.shape, &keying.key, &content.envelope, &content.body) {
             for index in 0..keying.shape.n {
-                let mut rest = shares.get(index);
+                let share = shares.get(index);
+                // Fewer than `UNIQUE_BYTES` of one row cannot be found, but the next row after them can.
+                let is_stock = |rest: &&[u8]| rest.first_chunk().is_some_and(|run| stock.places.contains_key(run));
+                let mut rest = (0..UNIQUE_BYTES).filter_map(|skip| share.get(skip..)).find(is_stock).unwrap_or(&[]);
+                stocked += usize::from(!rest.is_empty());
                 while let Some(&(row, offset)) = rest.first_chunk().and_then(|run| stock.places.get(run)) {
                     let row = &mut stock.rows[row as usize];
                     let len = rest.iter().zip(&row.bytes[offset.into()..]).take_while(|(a, b)| a == b).count();
@@ -73,7 +77,6 @@ impl Checker {
                     row.seen_by.iter().for_each(|(_, relay)| self.record_sighting((id, keying.sharing), *relay, index));
                     rest = &rest[len..];
                 }
-                stocked += usize::from(rest.len() < shares.get(index).len());
             }
         }
         self.stock.insert(id.from, stock);

@@ -117,6 +117,6 @@ impl Conversations {
 impl From<Place> for Cursor {
     fn from(Place { rank, next, passed, known_from }: Place) -> Self {
         let last_seq = Ranges::from(0..next).difference(&passed).end().saturating_sub(1);
-        Self { next, skipped: passed, known_from, rank, era: Era::default(), last_seq }
+        Self { next, skipped: passed, known_from, rank, last_seq, ..Self::default() }
     }
 }

@@ -100,9 +100,9 @@ impl Cursors {
     pub fn on_collected(&mut self, message: &Incoming) {
         self.change((message.stream, message.id.incarnation, message.position), |queue, position| {
             queue.inbox.uncollected.remove(position.clone());
-            queue.inbox.damaged.remove(position.clone());
+            queue.inbox.damaged.remove(position);
             if message.damaged {
-                queue.cursor.write_off(position);
+                queue.cursor.lose(message.position);
             }
         });
         self.rebook(message.stream, |bytes| bytes.saturating_sub(StoredInbox::disk_for(message.body_len as usize)));
@@ -289,6 +289,7 @@ impl Cursors {
             damaged: queue
                 .map(|queue| queue.inbox.damaged.excerpt(0, &mut { REPEATED as usize }).0)
                 .unwrap_or_default(),
+            lost: queue.map(|queue| queue.cursor.lost.clone()).filter(|lost| !lost.is_empty()),
             latest,
             is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
         }

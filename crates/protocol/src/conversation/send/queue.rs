@@ -357,7 +357,10 @@ impl Queue {
             .difference(&collected)
             .intersection(&self.unresolved);
 
-        let arrived_below = collected.end().max(present.end());
+        let lost = ack.lost.as_ref().map(|lost| lost.intersection(&skipped)).unwrap_or_default();
+        skipped.remove_all(&lost);
+
+        let arrived_below = collected.end().max(present.end()).max(lost.end());
         if arrived_below > self.rows.keyed_below
             || !skipped.intersection(&self.rows.offered).difference(&self.rows.delivered).is_empty()
         {
@@ -369,11 +372,12 @@ impl Queue {
         }
         self.delivered_below = self.delivered_below.max(arrived_below);
         let mut effect = Effect {
-            is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty()),
+            is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty() && lost.is_empty()),
             ..Effect::default()
         };
         // The recipient delivers nothing past a skipped message that the last offer still owed.
         effect.needs_ask = !skipped.intersection(&self.rows.offered).is_empty()
+            || !lost.is_empty()
             || first_untold.is_some_and(|position| position < ack.next);
 
         let forgotten_below = ack.known_from.unwrap_or(0);
@@ -385,8 +389,10 @@ impl Queue {
         ] {
             effect.withdrawal = effect.withdrawal.max(self.settle(cx, skipped.within(positions).collect(), verdict));
         }
-        let arrived: Ranges = present.iter().chain(collected.within(0..present.end())).collect();
+        let arrived: Ranges =
+            present.iter().chain(lost.iter()).chain(collected.within(0..present.end().max(lost.end()))).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
+        effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost, Verdict::Skipped { in_doubt: false }));
         effect.last_command = self.settle(cx, collected, Verdict::Collected);
         self.rows.delivered.insert_all(&present);
         self.rows.offered.insert_all(&present);

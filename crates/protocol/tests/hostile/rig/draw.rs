@@ -137,6 +137,7 @@ impl<'a> Draw<'a> {
             collected: draw.ranges(),
             skipped: draw.ranges(),
             known_from: draw.maybe(Self::number),
+            lost: draw.maybe(Self::ranges),
             audit_cut_at: draw.maybe(Self::number),
             damaged: draw.ranges(),
             latest: draw.maybe(Self::latest),

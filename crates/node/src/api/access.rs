@@ -12,7 +12,7 @@ use axum::body::HttpBody;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequestParts, Query, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -36,7 +36,7 @@ impl Access {
     }
 
     fn of_scoped(api: &Api, name: &str, digest: Digest) -> Result<Self> {
-        let found = api.scoped_tokens.find(name).map_err(|error| {
+        let found = api.find_token(name).map_err(|error| {
             tracing::error!(error = format!("{error:#}"), "cannot check a token");
             Error::new(Code::Internal, "this office cannot read that token's file: its log says why")
         })?;
@@ -191,10 +191,14 @@ pub async fn health(
     query: std::result::Result<Query<Challenge>, QueryRejection>,
 ) -> impl IntoResponse {
     let headers = query.ok().map(|Query(Challenge { challenge, token })| {
-        let scoped = token.and_then(|name| api.scoped_tokens.find(&name).ok().flatten());
+        let scoped = token.and_then(|name| api.find_token(&name).ok().flatten());
         let digest = scoped.map_or(api.own_token, |(digest, _)| digest);
         let ends = proof::describe_connection(connection.client, connection.office);
         [(PROOF_HEADER, proof::answer(&digest, &challenge, &ends)), (CONNECTION_HEADER, ends)]
     });
-    (headers, "ok\n")
+    if api.office.is_in_view() && api.group().is_none_or(|group| group.why_not().is_none()) {
+        (StatusCode::OK, headers, "ok\n").into_response()
+    } else {
+        (headers, super::fellows::not_serving(&api)).into_response()
+    }
 }

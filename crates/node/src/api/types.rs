@@ -1,5 +1,6 @@
 //! The JSON that the API reads and writes. The node, the command and the lab all use these types.
 
+use super::group::{GroupStatus, Phase, Role};
 use super::piece::Piece;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
@@ -163,6 +164,20 @@ pub struct AuditEntry {
     pub ledger: Option<Ledger>,
 }
 
+/// The body of `POST /v1/tokens`, and an item of `GET /v1/tokens`. A misspelt `channels` would open them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NamedToken {
+    pub name: String,
+    pub can: std::collections::BTreeSet<Right>,
+    pub channels: Option<std::collections::BTreeSet<String>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NewToken {
+    pub token: String,
+}
+
 /// The answer to `GET /v1/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -171,6 +186,8 @@ pub struct Status {
     #[serde(flatten)]
     pub office: OfficeStatus,
     pub store: StoreStatus,
+    /// `None` for a plain office.
+    pub group: Option<GroupStatus>,
     pub traffic: crate::traffic::TrafficStatus,
     /// Why changes to the roster are in force but not on disk.
     pub roster_error: Option<String>,
@@ -294,7 +311,7 @@ macro_rules! display_as_in_json {
         }
     )*};
 }
-display_as_in_json!(State, Right);
+display_as_in_json!(State, Right, Phase, Role);
 
 /// Reads an enum by the spelling that it has in JSON.
 pub fn parse_name<T: serde::de::DeserializeOwned>(name: &str) -> Result<T, serde::de::value::Error> {

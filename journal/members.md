@@ -72,7 +72,9 @@ All found by reading, before any test:
 ## What one member does for all
 
 Claims on the inbox and the staff page's index live in memory. The owner of shard 0, the *keeper*, has them, and the others pass those
-requests on. Putting leases through the log would have cost a commit for each poll. When the keeper changes, leases end as they do at a
-restart, and claims mark all that was then in the inbox.
+requests on. At first leases ended with the keeper, as they do at a restart, and the next keeper marked all that was in the inbox. The
+independent check objected before it had run: that gives a live worker's mail to a second one, which R15 forbids. Running each claim
+inside the log would have put a search of the inbox on every member's store thread. So the keeper decides, and notes each lease in the log before
+it answers. An empty poll costs nothing, and a note from a deposed keeper is refused.
 
 A plain office runs none of this. One voter would have cost it 20 wake-ups a second and a second sync for each commit.

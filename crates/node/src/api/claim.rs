@@ -1,12 +1,13 @@
 //! Deals the inbox out to workers, so that each message goes to one, and each sender's channel stays in order.
 
+use super::App;
 use super::access::Access;
 use super::error::{Error, Result};
+use super::fellows::not_serving;
 use super::inbox::{self, Selection};
-use super::leases::{Lease, Queue};
+use super::leases::{Lease, Queue, Table};
 use super::params::{Query, Seconds};
 use super::types::{InboxEntry, Messages};
-use super::{Api, App};
 use crate::store::{InboxFilter, InboxRow, Reader};
 use axum::Json;
 use futures_util::future::select;
@@ -43,62 +44,55 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
     let end = query.wait_s.end_of_wait();
     let (mut arrivals, mut collections) = (api.office.news.inbox.subscribe(), api.office.news.collected.subscribe());
     loop {
-        let now = Instant::now();
-        let rows = take(&api, &selection, limit, now, now + lease)?;
-        if !rows.is_empty() || now >= end {
+        let (term, now) = (api.office.keeper_term().ok_or_else(|| not_serving(&api))?, api.leases.now(&api.office));
+        let (rows, next_expiry) = {
+            let mut leases = api.leases.lock(&api.office, term)?;
+            (take(&api.office.reader(), &mut leases, &selection, limit, (now, lease))?, leases.next_expiry(now))
+        };
+        api.leases.note(&api.office, term).await?;
+        if !rows.is_empty() || Instant::now() >= end {
             return Ok(Json(Messages { messages: inbox::entries(&api, &rows).await? }));
         }
-        let next_expiry = api.leases.lock().values().map(|lease| lease.until).filter(|until| *until > now).min();
         let news = (pin!(arrivals.changed()), pin!(collections.changed()));
-        let _ = timeout_at(next_expiry.map_or(end, |expiry| expiry.min(end)), select(news.0, news.1)).await;
+        let _ =
+            timeout_at(next_expiry.map_or(end, |wait| end.min(Instant::now() + wait)), select(news.0, news.1)).await;
         access.confirm(&api)?;
     }
 }
 
 /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
-fn take(api: &Api, selection: &Selection, limit: usize, now: Instant, until: Instant) -> Result<Vec<InboxRow>> {
-    // Another member may have handed out what came before this one was the keeper.
-    let (_, handed_out_before) = api.office.keeping().ok_or_else(|| super::fellows::not_serving(api))?;
-    let (mut leases, reader) = (api.leases.lock(), api.office.reader());
-    forget_collected(&reader, &mut leases)?;
+fn take(
+    reader: &Reader,
+    leases: &mut Table,
+    selection: &Selection,
+    limit: usize,
+    (now, lease): (Duration, Duration),
+) -> Result<Vec<InboxRow>> {
+    let heads = reader.inbox_heads(selection.channels.as_deref())?.into_iter();
+    let heads: Vec<(Queue, u64)> =
+        heads.map(|head| ((head.message.id.from, head.channel), head.message.order)).collect();
+    let oldest: HashMap<_, _> = heads.iter().map(|(queue, order)| (queue, *order)).collect();
+    let is_listed = |queue: &Queue| selection.channels.as_ref().is_none_or(|channels| channels.contains(&queue.1));
+    leases.forget(|queue, lease| is_listed(queue) && oldest.get(queue).is_none_or(|order| *order > lease.furthest));
+
     let mut taken = Vec::new();
-    for head in reader.inbox_heads(selection.channels.as_deref())? {
-        let queue = (head.message.id.from, head.channel);
+    for (queue, oldest) in heads {
         let earlier = leases.get(&queue);
-        let is_held = earlier.is_some_and(|lease| !lease.messages.is_empty() && now < lease.until);
+        let is_held = earlier.is_some_and(|lease| oldest <= lease.last && now < Duration::from_millis(lease.until_ms));
         if taken.len() == limit || is_held || selection.from.is_some_and(|from| from != queue.0) {
             continue;
         }
         let channels = Some(std::slice::from_ref(&queue.1));
         let filter = InboxFilter { channels, from: Some(queue.0), ..InboxFilter::default() };
         let mut rows = reader.list_inbox(filter, limit - taken.len())?;
-        let handed_out = earlier.map(|lease| lease.furthest);
-        for row in &mut rows {
-            row.message.in_doubt |=
-                row.message.order <= handed_out.map_or(0, |(order, _)| order).max(handed_out_before);
-        }
-        if let Some(furthest) = rows.last().map(|row| (row.message.order, row.message.id)).max(handed_out) {
-            let messages = rows.iter().map(|row| row.message.id).collect();
-            leases.insert(queue, Lease { messages, until, furthest });
+        let handed_out = earlier.map_or(0, |lease| lease.furthest);
+        rows.iter_mut().for_each(|row| row.message.in_doubt |= row.message.order <= handed_out);
+        if let Some(last) = rows.last().map(|row| row.message.order) {
+            let until_ms = (now + lease).as_nanos().div_ceil(1_000_000) as u64;
+            leases.set(queue, Lease { last, furthest: last.max(handed_out), until_ms });
         }
         taken.extend(rows);
     }
     taken.sort_by_key(|row| row.message.order);
     Ok(taken)
-}
-
-fn forget_collected(reader: &Reader, leases: &mut HashMap<Queue, Lease>) -> Result<()> {
-    let mut finished = Vec::new();
-    for (queue, lease) in leases.iter_mut() {
-        while let Some(&id) = lease.messages.last()
-            && reader.in_inbox(id)?.is_none()
-        {
-            lease.messages.pop();
-        }
-        if lease.messages.is_empty() && reader.in_inbox(lease.furthest.1)?.is_none() {
-            finished.push(queue.clone());
-        }
-    }
-    finished.iter().for_each(|queue| drop(leases.remove(queue)));
-    Ok(())
 }

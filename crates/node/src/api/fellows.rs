@@ -66,7 +66,7 @@ pub async fn catch_up(api: &Api) -> Result<()> {
 
 /// For the paths whose state is in one member's memory: claims, and the staff page's index.
 pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Response> {
-    let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeping().is_none()) else {
+    let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeper_term().is_none()) else {
         return Ok(next.run(request).await);
     };
     let is_first_hop = request.extensions().get::<Forwarded>().is_none();

@@ -94,7 +94,7 @@ pub async fn saved(api: &Api) -> Result<Reports> {
         office.health_reports().clone()
     };
     let reports = api.office.ask(merge).await?;
-    if on_disk.as_ref() != Some(&reports) && api.office.keeping().is_some() {
+    if on_disk.as_ref() != Some(&reports) && api.office.keeper_term().is_some() {
         let bytes = serde_json::to_vec(&reports).expect("plain data always encodes");
         if api.office.edit_documents(vec![(DOCUMENT.into(), Some(bytes))]).await?.is_ok() {
             *on_disk = Some(reports.clone());

@@ -231,13 +231,7 @@ impl Applier {
         let hand = if is_serving { deal.hand_of(self.shared.member) } else { Hand::default() };
         let (header, is_in_view) = (self.store.totals().header, self.is_in_view);
         self.shared.standing.send_if_modified(|standing| {
-            let since = hand.keeper_since();
-            let kept = standing.keeping.filter(|(term, _)| Some(*term) == since);
-            let new = Standing {
-                is_in_view,
-                deal: deal.clone(),
-                keeping: kept.or(since.map(|term| (term, header.received))),
-            };
+            let new = Standing { is_in_view, deal: deal.clone(), keeper_term: hand.keeper_since() };
             std::mem::replace(standing, new.clone()) != new
         });
         if self.audience.is_some() && self.hand.as_ref() != Some(&hand) {

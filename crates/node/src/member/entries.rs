@@ -1,7 +1,7 @@
 //! Applies a batch of the log's entries to the store, in one commit.
 
-use super::proposal::{Action, Proposal, Wish};
-use crate::runtime::{Answer, answer_from};
+use super::proposal::{Action, Proposal};
+use crate::runtime::{Answer, Failure, Wish, answer_from};
 use crate::store::{Commit, Error, Replication, Result, Store};
 use splitmesh_group::{Delivery, MemberId};
 use splitmesh_protocol::store::{Change, Command, Standing};
@@ -68,11 +68,16 @@ impl Effects {
                     }
                 }
             }
+            Action::Client { wish: Wish::Note { term, .. }, .. }
+                if self.replication.deal.hand_of(from).keeper_since() != Some(term) =>
+            {
+                return Ok(Err(Failure::NotServing { may_have_effect: false }));
+            }
             Action::Client { wish, no_room } => {
                 commit.stall(no_room.as_deref());
                 let changes = match &wish {
                     Wish::Apply(command) => commit.apply_logged(context, command)?,
-                    Wish::EditDocuments(edits) => {
+                    Wish::EditDocuments(edits) | Wish::Note { edits, .. } => {
                         commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect()
                     }
                 };

@@ -1,6 +1,6 @@
 //! What a member proposes: an entry for the log, and a parcel with the content that must stay out of it.
 
-use crate::store::DocumentEdit;
+use crate::runtime::Wish;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -30,12 +30,6 @@ pub enum Action {
         no_room: Option<String>,
     },
     Fitness(bool),
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Wish {
-    Apply(Box<Command>),
-    EditDocuments(#[serde(with = "names_only")] Vec<DocumentEdit>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,7 +90,7 @@ impl Action {
             Self::Client { wish: Wish::EditDocuments(edits), .. } => {
                 return edits.iter_mut().filter_map(|(_, bytes)| bytes.as_mut()).map(Slot::Document).for_each(visit);
             }
-            Self::Fitness(_) => return,
+            Self::Client { wish: Wish::Note { .. }, .. } | Self::Fitness(_) => return,
         };
         commands.iter_mut().for_each(|command| command.visit_content(|secret| visit(Slot::Secret(secret))));
     }
@@ -126,20 +120,6 @@ fn pack(items: &[Bytes]) -> Bytes {
 fn unpack(parcel: Bytes) -> Option<Vec<Bytes>> {
     let (places, bytes) = postcard::take_from_bytes::<Vec<(usize, usize)>>(&parcel).ok()?;
     places.into_iter().map(|(start, len)| Some(parcel.slice_ref(bytes.get(start..start.checked_add(len)?)?))).collect()
-}
-
-mod names_only {
-    use super::DocumentEdit;
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(edits: &[DocumentEdit], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(edits.iter().map(|(name, bytes)| (name, bytes.is_some())))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<DocumentEdit>, D::Error> {
-        let names = Vec::<(String, bool)>::deserialize(deserializer)?;
-        Ok(names.into_iter().map(|(name, is_put)| (name, is_put.then(Vec::new))).collect())
-    }
 }
 
 #[cfg(test)]

@@ -1,9 +1,9 @@
 //! Turns the office's commands and its clients' requests into proposals.
 
 use super::applier::Work;
-use super::proposal::{Action, Proposal, Wish};
+use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
-use crate::runtime::{self, Client, Failure, Request};
+use crate::runtime::{Client, Failure, Request, Wish};
 use crate::store::Item;
 use bytes::Bytes;
 use splitmesh_group::{Group, ProposeError};
@@ -75,10 +75,6 @@ impl Proposer {
     }
 
     fn propose_for(&self, Client { wish, memory, reply }: Client) {
-        let wish = match wish {
-            runtime::Wish::Apply(command) => Wish::Apply(command),
-            runtime::Wish::EditDocuments(edits) => Wish::EditDocuments(edits),
-        };
         let mut proposal = Proposal::new(self.limits, Action::Client { wish, no_room: None });
         let (ticket, parcel) = (self.shared.ticket(Some(Proposed::Client { reply, memory })), proposal.parcel());
         let disk = *self.shared.disk.lock();

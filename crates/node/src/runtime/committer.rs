@@ -231,7 +231,9 @@ impl Committer {
         for client in clients.iter_mut() {
             let own = match &client.wish {
                 Wish::Apply(command) => commit.apply(command)?,
-                Wish::EditDocuments(edits) => commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect(),
+                Wish::EditDocuments(edits) | Wish::Note { edits, .. } => {
+                    commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect()
+                }
             };
             let answer = match (own.first(), stall) {
                 (Some(Change::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),

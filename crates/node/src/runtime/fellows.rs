@@ -33,8 +33,7 @@ impl Topic {
 pub struct Standing {
     pub is_in_view: bool,
     pub deal: Deal,
-    /// While it is the keeper: its term, and how many messages had been delivered when that began.
-    pub keeping: Option<(u32, u64)>,
+    pub keeper_term: Option<u32>,
 }
 
 pub struct Fellows {

@@ -53,9 +53,9 @@ impl Handle {
         self.fellows.as_ref().is_none_or(|fellows| fellows.standing.borrow().is_in_view)
     }
 
-    /// While this process does what only one member may: its term, and how many messages came before that.
-    pub fn keeping(&self) -> Option<(u32, u64)> {
-        self.fellows.as_ref().map_or(Some((0, 0)), |fellows| fellows.standing.borrow().keeping)
+    /// While this process does what only one member may: the term in which it began to.
+    pub fn keeper_term(&self) -> Option<u32> {
+        self.fellows.as_ref().map_or(Some(0), |fellows| fellows.standing.borrow().keeper_term)
     }
 
     /// For a member, whose store a snapshot can replace.
@@ -101,6 +101,11 @@ impl Handle {
 
     pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
         Ok(self.request(Wish::EditDocuments(edits), ()).await?.map(drop))
+    }
+
+    /// For a few bytes that hold no content. They need no room, and count only while this member is the keeper.
+    pub async fn note_as_keeper(&self, term: u32, edits: Vec<DocumentEdit>) -> Answer<()> {
+        Ok(self.request(Wish::Note { term, edits }, ()).await?.map(drop))
     }
 
     /// Runs `question` on the link thread, so it must be brief.

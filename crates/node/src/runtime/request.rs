@@ -1,6 +1,7 @@
 //! What the office and its clients ask of the store.
 
 use crate::store::DocumentEdit;
+use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Admission, Change, Command, Load, Refusal};
 use tokio::sync::oneshot;
@@ -30,9 +31,16 @@ pub struct Client {
     pub reply: Option<oneshot::Sender<Answer>>,
 }
 
+/// It is serialized without its content, and by position, so new variants go at the end.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Wish {
     Apply(Box<Command>),
-    EditDocuments(Vec<DocumentEdit>),
+    EditDocuments(#[serde(with = "names_only")] Vec<DocumentEdit>),
+    /// From the keeper of this term.
+    Note {
+        term: u32,
+        edits: Vec<DocumentEdit>,
+    },
 }
 
 /// Why a client's request was not carried out.
@@ -62,5 +70,19 @@ pub fn answer_from(changes: &[Change]) -> Answer {
         Some(Change::Refused(refusal)) => Err(Failure::Refused(refusal.clone())),
         Some(Change::Accepted(admissions)) => Ok(admissions.clone()),
         _ => Ok(Vec::new()),
+    }
+}
+
+mod names_only {
+    use super::DocumentEdit;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(edits: &[DocumentEdit], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(edits.iter().map(|(name, bytes)| (name, bytes.is_some())))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<DocumentEdit>, D::Error> {
+        let names = Vec::<(String, bool)>::deserialize(deserializer)?;
+        Ok(names.into_iter().map(|(name, is_put)| (name, is_put.then(Vec::new))).collect())
     }
 }

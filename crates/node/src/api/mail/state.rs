@@ -53,7 +53,7 @@ impl Mail {
     ) -> Result<T> {
         let consult = |mail: &Self, office: &Handle| {
             let mut slot = mail.catalog.lock();
-            slot.take_if(|catalog| catalog.keeping != office.keeping());
+            slot.take_if(|catalog| catalog.keeper_term != office.keeper_term());
             let catalog = match &mut *slot {
                 Some(catalog) => catalog,
                 None => slot.insert(Catalog::new(office)?),

@@ -21,7 +21,7 @@ pub async fn run(mail: Arc<Mail>) {
     let mut next_ms = 0;
     loop {
         // The second test notices a clock that has been set back.
-        if (now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms) && mail.api.office.keeping().is_some() {
+        if (now_ms() >= next_ms || now_ms() + UNDO_MS < next_ms) && mail.api.office.keeper_term().is_some() {
             next_ms = sweep(&mail).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot erase removed mail and old sent copies; will try again");
                 0

@@ -57,7 +57,7 @@ pub struct Catalog {
     round: u64,
     pub last_used: Instant,
     /// It misses what is written while another member is the keeper.
-    pub keeping: Option<(u32, u64)>,
+    pub keeper_term: Option<u32>,
 }
 
 impl Catalog {
@@ -75,7 +75,7 @@ impl Catalog {
             unread_letters: letters.into_iter().collect(),
             round: 0,
             last_used: Instant::now(),
-            keeping: office.keeping(),
+            keeper_term: office.keeper_term(),
         })
     }
 

@@ -4,7 +4,7 @@ use crate::api;
 use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
-use crate::runtime::{Committer, Driver, Fellows, Handle, Mailbox, News, Request, Workers};
+use crate::runtime::{Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, Workers};
 use crate::settings::OfficeSettings;
 use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
 use crate::traffic::{Saver, Traffic};
@@ -143,8 +143,10 @@ impl Process {
         let (to_driver, events) = Mailbox::new(transport.waker());
         let handle = Handle::new(*id, incarnation, access, news.clone(), to_store.clone(), to_driver.clone());
         let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);
+        let loader = handle.fellows.is_none().then(|| handle.reader().another()).transpose()?;
+        let loader = loader.map(|reader| Loader::start(reader, to_driver.clone())).transpose()?;
         let workers = Workers::start(settings.threads, &to_driver)?;
-        let mut driver = Driver::new(office, notices, to_store.clone(), workers, news.clone());
+        let mut driver = Driver::new(office, notices, to_store.clone(), loader, workers, news.clone());
         // The office's first command must come before any client's.
         driver.hand_out_tasks(clock.now());
         let reader = handle.shared_reader();

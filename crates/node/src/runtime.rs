@@ -1,8 +1,8 @@
 //! The threads that run an office, and the [`Handle`] through which its API reaches them.
 //!
 //! ```text
-//! handle ──accept, collect, cancel──▶ committer ◀──commands, loads── driver ◀──▶ links
-//!  │                                     └──────changes, messages──────▶ │ ◀──▶ workers
+//! handle ──accept, collect, cancel──▶ committer ◀─────commands────── driver ◀──▶ links
+//!  │                                     └───────────changes───────────▶ │ ◀──▶ workers, loader
 //!  └──reads the store through a connection of its own
 //! ```
 
@@ -11,6 +11,7 @@ mod driver;
 mod fellows;
 mod handle;
 mod heap;
+mod loader;
 mod mailbox;
 mod news;
 mod request;
@@ -21,6 +22,7 @@ pub use committer::Committer;
 pub use driver::Driver;
 pub use fellows::{Fellows, Question, Standing, Topic};
 pub use handle::{Handle, Stopping};
+pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};
 pub use news::{News, Stall};
 pub use request::{Answer, Client, Failure, Request, Wish, answer_from};

@@ -20,6 +20,7 @@ mod documents;
 mod error;
 mod history;
 mod keys;
+mod outbox_reading;
 mod prune;
 mod reader;
 mod rebuild;
@@ -130,8 +131,8 @@ impl Store {
         Backups::new(self.dir.clone(), self.db.cipher.clone(), self.bodies.pins())
     }
 
-    pub fn load(&mut self, request: &Load) -> Result<Loaded> {
-        store::load(&mut self.begin_as_is()?, request)
+    pub fn load(&self, request: &Load) -> Result<Loaded> {
+        outbox_reading::load(&self.db, self.bodies.file(), request)
     }
 
     pub fn is_checkpoint_due(&self) -> bool {

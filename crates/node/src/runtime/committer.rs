@@ -7,7 +7,7 @@ use super::upkeep::Upkeep;
 use crate::store::{Error, Result, Store};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Change, Command, Load, Refusal, Verdict};
+use splitmesh_protocol::store::{Change, Command, Refusal, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -41,7 +41,6 @@ pub struct Committer {
     stall: Option<Stall>,
     /// Whether the commit that is in doubt holds a client's request.
     is_client_in_doubt: bool,
-    has_load_failed: bool,
     commit_at: Option<Instant>,
     accepts_before_sync: bool,
 }
@@ -64,7 +63,6 @@ impl Committer {
             damaged: BTreeSet::new(),
             stall: None,
             is_client_in_doubt: false,
-            has_load_failed: false,
             commit_at: None,
             accepts_before_sync: is_planted(Bug::AcceptBeforeSync),
         };
@@ -103,15 +101,13 @@ impl Committer {
             Ok(first) => first,
             Err(error) => return (error == RecvTimeoutError::Disconnected).then_some(false),
         };
-        let mut loads = Vec::new();
         for request in first.into_iter().chain(requests.try_iter().flatten()) {
             match request {
                 Request::Apply(command) => {
                     self.commit_within(if self.can_linger(&command) { LINGER } else { Duration::ZERO });
                     self.commands.push_back(command);
                 }
-                Request::Deal(_) => {}
-                Request::Load(load) => loads.push(load),
+                Request::Deal(_) | Request::Load(_) => unreachable!("only a member asks this of its store"),
                 Request::Client(client) => self.clients.push(client),
                 Request::Damaged(id) => {
                     self.commit_within(Duration::ZERO);
@@ -120,7 +116,6 @@ impl Committer {
                 Request::Stop { is_clean } => return Some(is_clean),
             }
         }
-        loads.into_iter().for_each(|load| self.load(load));
         None
     }
 
@@ -136,17 +131,6 @@ impl Committer {
             let at = Instant::now() + delay;
             self.commit_at = Some(self.commit_at.map_or(at, |earlier| earlier.min(at)));
         }
-    }
-
-    fn load(&mut self, request: Load) {
-        let loaded = self.store.load(&request);
-        if let Err(error) = &loaded
-            && !self.has_load_failed
-        {
-            tracing::warn!(%error, "cannot read from the outbox yet");
-        }
-        self.has_load_failed = loaded.is_err();
-        self.driver.post([Event::Loaded(request, loaded.ok())]);
     }
 
     fn commit_next(&mut self) -> Result<()> {

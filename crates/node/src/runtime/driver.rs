@@ -1,6 +1,7 @@
-//! The machine's thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
+//! The machine's thread: feeds the protocol machine, and hands its tasks to the committer, the loader and the workers.
 
 use super::heap::Trimmer;
+use super::loader::Loader;
 use super::mailbox::Event;
 use super::news::News;
 use super::request::Request;
@@ -16,6 +17,8 @@ pub struct Driver {
     office: Office,
     notices: Notices,
     committer: mpsc::Sender<Vec<Request>>,
+    /// A member has none, since its applier knows what the others can heal.
+    loader: Option<Loader>,
     workers: Option<Workers>,
     news: Arc<News>,
 }
@@ -25,10 +28,11 @@ impl Driver {
         office: Office,
         notices: Notices,
         committer: mpsc::Sender<Vec<Request>>,
+        loader: Option<Loader>,
         workers: Option<Workers>,
         news: Arc<News>,
     ) -> Self {
-        let driver = Self { office, notices, committer, workers, news };
+        let driver = Self { office, notices, committer, loader, workers, news };
         driver.publish();
         driver
     }
@@ -85,7 +89,10 @@ impl Driver {
         while let Some(task) = self.office.poll_task() {
             match (task, &self.workers) {
                 (Task::Apply(command), _) => requests.push(Request::Apply(command)),
-                (Task::Load(load), _) => requests.push(Request::Load(load)),
+                (Task::Load(load), _) => match &self.loader {
+                    Some(loader) => loader.submit(load),
+                    None => requests.push(Request::Load(load)),
+                },
                 (Task::Work(job), Some(workers)) => workers.submit(job),
                 (Task::Work(job), None) => {
                     // The disk works while this thread does.

@@ -5,14 +5,12 @@ use super::rows::{Record, RecordKey, Totals};
 use super::shared_bodies::RepeatedBodies;
 use super::{Error, Result, Store};
 use rusqlite::Params;
-use splitmesh_flow::Ledger;
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor};
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 /// Dropping it undoes it, and after an error it must be dropped.
@@ -30,8 +28,6 @@ pub struct Commit<'a> {
     pub(super) backlogs: BTreeMap<OfficeId, Backlog>,
     /// Written at the end, since each delivery moves one.
     pub(super) cursors: BTreeMap<QueueId, Option<Cursor>>,
-    /// The messages of a train are read together.
-    pub(super) last_ledger: Option<(u64, Arc<Ledger>)>,
     /// Those in which a message has settled.
     pub(super) spans: BTreeSet<u64>,
     pub(super) progressed: Vec<MessageId>,
@@ -88,7 +84,6 @@ impl Store {
             freed: Vec::new(),
             backlogs: BTreeMap::new(),
             cursors: BTreeMap::new(),
-            last_ledger: None,
             spans: BTreeSet::new(),
             progressed: Vec::new(),
             repeated_bodies: RepeatedBodies::default(),

@@ -7,16 +7,18 @@ use super::disk::Disk;
 use super::documents::Document;
 use super::history::{self, SPAN, Settled};
 use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Stage, Totals, as_column};
-use super::{Error, Result};
+use super::{Error, Result, outbox_reading};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Load, Loaded};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::cell::RefCell;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub struct Reader {
+    dir: PathBuf,
     pub(super) db: Database,
     pub(super) bodies: BodyFile,
     history_limit: u64,
@@ -78,7 +80,14 @@ fn first_page<T>(mut rows: Vec<T>, order: impl Fn(&T) -> u64, newest_first: bool
 impl Reader {
     pub(super) fn open(dir: &Path, cipher: Arc<Cipher>, history_limit: u64) -> Result<Self> {
         let (db, bodies) = (Database::open(dir, cipher.clone())?, BodyFile::open(dir, cipher)?);
-        Ok(Self { db, bodies, history_limit, last_unpacked: RefCell::default(), on_damage: Box::new(drop) })
+        Ok(Self {
+            dir: dir.to_owned(),
+            db,
+            bodies,
+            history_limit,
+            last_unpacked: RefCell::default(),
+            on_damage: Box::new(drop),
+        })
     }
 
     /// `on_damage` hears of each inbox message whose content proves damaged.
@@ -89,6 +98,15 @@ impl Reader {
     /// Goes over to the store that `fresh` reads.
     pub fn replace_with(&mut self, fresh: Self) {
         (self.db, self.bodies, self.last_unpacked) = (fresh.db, fresh.bodies, fresh.last_unpacked);
+    }
+
+    /// Has a connection of its own.
+    pub fn another(&self) -> Result<Self> {
+        Self::open(&self.dir, self.db.cipher.clone(), self.history_limit)
+    }
+
+    pub fn load(&self, request: &Load) -> Result<Loaded> {
+        outbox_reading::load(&self.db, &self.bodies, request)
     }
 
     pub fn totals(&self) -> Result<Totals> {

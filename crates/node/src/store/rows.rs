@@ -15,6 +15,7 @@ use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The one row that every commit rewrites. Its counts expose a row that has gone missing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -178,6 +179,18 @@ impl From<Progress> for Stage {
             Progress::Collected => Self::Collected,
             Progress::Failed { .. } => Self::Failed,
         }
+    }
+}
+
+/// Spares reading a train's ledger again for each of its messages.
+#[derive(Default)]
+pub struct LastLedger(Option<(u64, Arc<Ledger>)>);
+
+impl LastLedger {
+    pub fn get(&mut self, db: &Database, number: u64) -> Result<Arc<Ledger>> {
+        let last = self.0.take().filter(|(last, _)| *last == number);
+        let ledger = last.map_or_else(|| db.ledger(number).map(Arc::new), |(_, ledger)| Ok(ledger))?;
+        Ok(self.0.insert((number, ledger)).1.clone())
     }
 }
 
@@ -348,6 +361,15 @@ impl Database {
     pub fn sent_by_order(&self, order: u64) -> Result<Option<OutboxRow>> {
         let query = ("SELECT row FROM sent WHERE ord = ?", [order]);
         self.find(query, OutboxRow::WHAT, |row: &OutboxRow| row.message.order == order)
+    }
+
+    /// The first `limit` that are unsettled, by position.
+    pub fn queued(&self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE queue = ? AND position >= ? AND position < ? ORDER BY position LIMIT ?";
+        let values = (self.cipher.queue_column(queue), as_column(positions.start), as_column(positions.end), limit);
+        self.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.queue() == queue && positions.contains(&message.position) && !message.progress.is_settled()
+        })
     }
 
     pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {

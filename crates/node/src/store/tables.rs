@@ -2,19 +2,17 @@
 
 use super::bodies::{Extent, StoredContent, space};
 use super::history::SPAN;
-use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, as_column, deadline_column};
+use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, deadline_column};
 use super::{Commit, Error, Result, keys};
 use bytes::Bytes;
 use rusqlite::params;
-use splitmesh_flow::{Exposure, Ledger};
+use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Outgoing, Progress, Start, Tables,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Key;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 impl Commit<'_> {
     pub(super) fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
@@ -41,20 +39,6 @@ impl Commit<'_> {
     pub(super) fn rewrite(&mut self, row: &OutboxRow) -> Result<()> {
         self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order))
             .map(drop)
-    }
-
-    fn read_message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
-        let id = row.message.id;
-        let content = row.read_content(self.store.bodies.file())?;
-        let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
-        let key = Key::from_bytes(self.store.bodies.file().read(key, format_args!("the key of message {id}"))?);
-        Ok((content, Some(Keying { sharing, shape, ledger: self.shared_ledger(ledger)?, key })))
-    }
-
-    pub(super) fn shared_ledger(&mut self, number: u64) -> Result<Arc<Ledger>> {
-        let last = self.last_ledger.take().filter(|(last, _)| *last == number);
-        let ledger = last.map_or_else(|| self.store.db.ledger(number).map(Arc::new), |(_, ledger)| Ok(ledger))?;
-        Ok(self.last_ledger.insert((number, ledger)).1.clone())
     }
 }
 
@@ -106,12 +90,7 @@ impl Tables for Commit<'_> {
     }
 
     fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
-        let sql = "SELECT row FROM sent WHERE queue = ? AND position >= ? AND position < ? ORDER BY position LIMIT ?";
-        let db = &self.store.db;
-        let values = (db.cipher.queue_column(queue), as_column(positions.start), as_column(positions.end), limit);
-        db.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
-            message.queue() == queue && positions.contains(&message.position) && !message.progress.is_settled()
-        })
+        self.store.db.queued(queue, positions, limit)
     }
 
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<OutboxRow>> {
@@ -150,20 +129,6 @@ impl Tables for Commit<'_> {
             self.rewrite(&row)?;
         }
         Ok(())
-    }
-
-    fn stored_len(&self, row: &OutboxRow) -> usize {
-        row.message.body_len as usize + row.keying.as_ref().map_or(0, |keying| keying.key.len as usize)
-    }
-
-    fn read_outgoing(&mut self, row: &OutboxRow) -> Result<Option<(Content, Option<Keying>)>> {
-        match self.read_message(row) {
-            Err(error @ Error::Damaged(_)) => {
-                tracing::error!(id = %row.message.id, %error, "a message in the outbox is damaged");
-                Ok(None)
-            }
-            read => read.map(Some),
-        }
     }
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {

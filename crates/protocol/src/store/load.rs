@@ -1,9 +1,10 @@
 //! Reads queued messages back. An office keeps only their positions in memory.
 
-use super::{Content, Keying, Tables};
+use super::{Content, Keying, Outgoing};
 use crate::{QueueId, Ranges};
 use splitmesh_sharing::{Envelope, payload_len};
 use std::borrow::Borrow;
+use std::ops::Range;
 
 /// Rows looked up at once. Most loads end at their limit in bytes long before their last position.
 const BATCH: usize = 64;
@@ -36,12 +37,25 @@ pub struct Loaded {
     pub next: Option<(u64, usize)>,
 }
 
+/// What a load needs of the tables. It may run beside a commit, and sees what is durable.
+pub trait Outbox {
+    type Error;
+    type Row: Borrow<Outgoing>;
+
+    /// The first `limit` that are unsettled, by position.
+    fn rows(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<Self::Row>, Self::Error>;
+    /// The bytes that [`Self::read`] would bring into memory.
+    fn stored_len(&self, row: &Self::Row) -> usize;
+    /// `None` only if a checksum is wrong. A read that fails is an error.
+    fn read(&mut self, row: &Self::Row) -> Result<Option<(Content, Option<Keying>)>, Self::Error>;
+}
+
 /// Changes nothing. After an error the office asks again later.
-pub fn load<T: Tables>(tables: &mut T, request: &Load) -> Result<Loaded, T::Error> {
+pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Error> {
     let (mut loaded, mut room) = (Loaded::default(), request.bytes);
     for mut range in request.positions.iter() {
         while !range.is_empty() {
-            let rows = tables.queued(request.queue, range.clone(), BATCH)?;
+            let rows = tables.rows(request.queue, range.clone(), BATCH)?;
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
                 let (seq, position) = (row.borrow().id.seq, row.borrow().position);
@@ -51,7 +65,7 @@ pub fn load<T: Tables>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
                     return Ok(Loaded { next: Some((position, len)), ..loaded });
                 };
                 room = left;
-                match tables.read_outgoing(&row)? {
+                match tables.read(&row)? {
                     Some((content, keying)) => loaded.messages.push(Message { seq, position, content, keying }),
                     None => loaded.damaged.push((position, seq)),
                 }

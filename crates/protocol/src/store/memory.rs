@@ -1,8 +1,8 @@
 //! Tables in memory, for simulations and tests. A clone is a snapshot of the disk.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Outgoing, Progress,
-    Start, Stored, Tables,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Outbox, Outgoing,
+    Progress, Start, Stored, Tables,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -140,15 +140,6 @@ impl Tables for MemoryTables {
         })
     }
 
-    fn stored_len(&self, row: &Outgoing) -> usize {
-        row.body_len as usize + self.sent[&row.id].keying.as_ref().map_or(0, |keying| keying.key.as_bytes().len())
-    }
-
-    fn read_outgoing(&mut self, row: &Outgoing) -> Result<Option<(Content, Option<Keying>)>> {
-        let sent = &self.sent[&row.id];
-        Ok(sent.content.clone().map(|content| (content, sent.keying.clone())))
-    }
-
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
         self.inbox_orders.insert(message.id, message.order);
         self.inbox.insert(message.order, Received { message: *message, content: Some(content.clone()) });
@@ -193,5 +184,23 @@ impl Tables for MemoryTables {
     fn put_start(&mut self, number: u64, start: Option<Start>) -> Result<()> {
         put(&mut self.starts, number, start);
         Ok(())
+    }
+}
+
+impl Outbox for MemoryTables {
+    type Error = Inconsistent;
+    type Row = Outgoing;
+
+    fn rows(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<Outgoing>> {
+        self.queued(queue, positions, limit)
+    }
+
+    fn stored_len(&self, row: &Outgoing) -> usize {
+        row.body_len as usize + self.sent[&row.id].keying.as_ref().map_or(0, |keying| keying.key.as_bytes().len())
+    }
+
+    fn read(&mut self, row: &Outgoing) -> Result<Option<(Content, Option<Keying>)>> {
+        let sent = &self.sent[&row.id];
+        Ok(sent.content.clone().map(|content| (content, sent.keying.clone())))
     }
 }

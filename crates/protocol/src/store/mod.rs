@@ -21,7 +21,7 @@ pub use apply::apply;
 pub use command::{
     Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
 };
-pub use load::{Load, Loaded, Message, load};
+pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 
 pub use rows::{

@@ -47,10 +47,6 @@ pub trait Tables {
         keyed: Vec<(Self::OutboxRow, &Keying)>,
         exposure: &Exposure,
     ) -> Result<(), Self::Error>;
-    /// The bytes that [`Self::read_outgoing`] would bring into memory.
-    fn stored_len(&self, row: &Self::OutboxRow) -> usize;
-    /// `None` only if a checksum is wrong. A read that fails is an error.
-    fn read_outgoing(&mut self, row: &Self::OutboxRow) -> Result<Option<(Content, Option<Keying>)>, Self::Error>;
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<(), Self::Error>;
     fn incoming(&mut self, id: MessageId) -> Result<Option<Self::InboxRow>, Self::Error>;

@@ -3,7 +3,7 @@
 use super::{Block, SPAN, Settled, orders};
 use crate::store::database::{Database, blob, for_each};
 use crate::store::error::unless_damaged;
-use crate::store::rows::{Filed, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
+use crate::store::rows::{Filed, LastLedger, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
 use crate::store::{Commit, Result};
 use rusqlite::params;
 use splitmesh_protocol::Time;
@@ -42,12 +42,12 @@ impl Commit<'_> {
         // A damaged block stays for someone to see, and later messages of its span stay beside it.
         let Some(mut messages) = unless_damaged(super::messages(&self.store.db, span))? else { return Ok(false) };
         let indexed = index(&messages);
-        let (mut added, mut ledger_users) = (Vec::new(), BTreeMap::new());
+        let (mut added, mut ledger_users, mut last_ledger) = (Vec::new(), BTreeMap::new(), LastLedger::default());
         for row in rows {
             let mut stored = None;
             if let Some(StoredKeying { sharing, shape, ledger, .. }) = row.keying {
                 *ledger_users.entry(ledger).or_insert(0) += 1;
-                let (id, ledger) = (row.message.id, unless_damaged(self.shared_ledger(ledger))?);
+                let (id, ledger) = (row.message.id, unless_damaged(last_ledger.get(&self.store.db, ledger))?);
                 stored = ledger.map(|ledger| LedgerRow { id, sharing, shape, ledger: (*ledger).clone() });
             }
             self.execute("DELETE FROM sent WHERE ord = ?", [row.message.order])?;

@@ -101,7 +101,7 @@ impl Process {
         };
         let (store, own_id) = (Store::open_replica(&data, owner, limits(settings)).map_err(explain)?, seat.member);
         store.add_writers(settings.threads / 2)?;
-        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), transport.waker())?;
+        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };
             let (living, clock) = (

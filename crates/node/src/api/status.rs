@@ -15,8 +15,9 @@ pub async fn json(api: App) -> Result<Json<Status>> {
         Some(cause) => Some(format!("this office cannot write to its disk: {cause}")),
         None => status.store.disk_full.then(|| "this office's disk is full: free some space".into()),
     };
-    if disk_trouble.is_some() && !status.office.revoked {
-        (status.office.can_send, status.office.why_not) = (false, disk_trouble);
+    let trouble = disk_trouble.or_else(|| status.group.as_ref()?.why_not());
+    if trouble.is_some() && !status.office.revoked {
+        (status.office.can_send, status.office.why_not) = (false, trouble);
     }
     Ok(Json(status))
 }
@@ -59,6 +60,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         version: env!("CARGO_PKG_VERSION").into(),
         office,
         store: store_status(api)?,
+        group: api.group(),
         traffic: api.traffic.status(),
         roster_error,
         warnings,
@@ -92,6 +94,7 @@ pub async fn metrics(api: &Api) -> Result<Metrics> {
     link_metrics(&mut metrics, &status.office);
     traffic_metrics(&mut metrics, &status.traffic);
     store_metrics(&mut metrics, &status.store);
+    status.group.iter().for_each(|group| group.add_metrics(&mut metrics));
     let warnings = status.warnings.iter().map(|warning| (&warning.kind, warning.count));
     metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);
     Ok(metrics)

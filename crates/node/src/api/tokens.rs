@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 
+/// On a member, what the file would hold is the document of this prefix and the name.
+pub(super) const DOCUMENT_PREFIX: &str = "token/";
 const LONGEST_NAME: usize = 64;
 
 /// A token's SHA-256.
@@ -38,10 +40,35 @@ pub struct Scope {
 /// An unknown key is refused, since a misspelt `channels` would open them all.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct TokenFile {
+pub(super) struct TokenFile {
     sha256: Digest,
     can: BTreeSet<Right>,
     channels: Option<BTreeSet<String>>,
+}
+
+impl TokenFile {
+    pub(super) fn into_parts(self) -> (Digest, Scope) {
+        (self.sha256, Scope { can: self.can, channels: self.channels })
+    }
+}
+
+/// A new token, and what is kept of it.
+pub(super) fn mint(name: &str, Scope { can, channels }: Scope, is_taken: bool) -> Result<(String, TokenFile)> {
+    check_name(name)?;
+    channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
+    ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
+    let token = format!("{name}.{}", hex::encode(secret));
+    let file = TokenFile { sha256: Digest::of(&token), can, channels };
+    Ok((token, file))
+}
+
+pub fn check_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    let fits = (1..=LONGEST_NAME).contains(&name.len());
+    ensure!(is_plain && fits, "a token's name has 1 to {LONGEST_NAME} of A-Z, a-z, 0-9, - and _");
+    Ok(())
 }
 
 pub struct TokenFiles {
@@ -54,14 +81,9 @@ impl TokenFiles {
     }
 
     /// Returns the token, which is stored nowhere.
-    pub fn create(&self, name: &str, Scope { can, channels }: Scope) -> Result<String> {
-        let path = self.checked_path(name)?;
-        channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
-        ensure!(!path.exists(), "there is a token named {name} already: revoke it first, or choose another name");
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-        let token = format!("{name}.{}", hex::encode(secret));
-        let file = TokenFile { sha256: Digest::of(&token), can, channels };
+    pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
+        let path = self.path(name)?;
+        let (token, file) = mint(name, scope, path.exists())?;
         let text = toml::to_string(&file)?;
         splitmesh_durable::create(&path, Access::Private, |file| file.write_all(text.as_bytes()))
             .with_context(|| format!("cannot create {}", path.display()))?;
@@ -69,7 +91,7 @@ impl TokenFiles {
     }
 
     pub fn revoke(&self, name: &str) -> Result<()> {
-        match std::fs::remove_file(self.checked_path(name)?) {
+        match std::fs::remove_file(self.path(name)?) {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
             removed => removed
                 .and_then(|()| std::fs::File::open(&self.dir)?.sync_all())
@@ -77,36 +99,45 @@ impl TokenFiles {
         }
     }
 
+    /// For a member, whose tokens are in its store.
+    pub fn remove_all(&self) -> Result<()> {
+        self.names()?.iter().try_for_each(|name| self.revoke(name))
+    }
+
     /// By name.
     pub fn list(&self) -> Result<Vec<(String, Scope)>> {
-        let mut tokens = Vec::new();
-        for entry in std::fs::read_dir(&self.dir).with_context(|| format!("cannot read {}", self.dir.display()))? {
-            let file = entry?.file_name();
-            if let Some(name) = file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(".toml")) {
-                tokens.extend(self.find(name)?.map(|(_, scope)| (name.to_owned(), scope)));
-            }
-        }
-        tokens.sort_by(|a, b| a.0.cmp(&b.0));
-        Ok(tokens)
+        Ok(self.read_all()?.into_iter().map(|(name, file)| (name, file.into_parts().1)).collect())
     }
 
     pub(super) fn find(&self, name: &str) -> Result<Option<(Digest, Scope)>> {
-        let Some(path) = self.path(name) else { return Ok(None) };
+        Ok(self.read(name)?.map(TokenFile::into_parts))
+    }
+
+    pub(super) fn read_all(&self) -> Result<Vec<(String, TokenFile)>> {
+        let read = |name: String| self.read(&name).map(|file| Some((name, file?))).transpose();
+        self.names()?.into_iter().filter_map(read).collect()
+    }
+
+    fn names(&self) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for entry in std::fs::read_dir(&self.dir).with_context(|| format!("cannot read {}", self.dir.display()))? {
+            let file = entry?.file_name();
+            let name = file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(".toml"));
+            names.extend(name.filter(|name| check_name(name).is_ok()).map(str::to_owned));
+        }
+        Ok(names)
+    }
+
+    fn read(&self, name: &str) -> Result<Option<TokenFile>> {
+        let Ok(path) = self.path(name) else { return Ok(None) };
         let text = match std::fs::read_to_string(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let TokenFile { sha256, can, channels } =
-            toml::from_str(&text).with_context(|| format!("{} is damaged: revoke that token", path.display()))?;
-        Ok(Some((sha256, Scope { can, channels })))
+        toml::from_str(&text).map(Some).with_context(|| format!("{} is damaged: revoke that token", path.display()))
     }
 
-    fn path(&self, name: &str) -> Option<PathBuf> {
-        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-        (is_plain && (1..=LONGEST_NAME).contains(&name.len())).then(|| self.dir.join(format!("token-{name}.toml")))
-    }
-
-    fn checked_path(&self, name: &str) -> Result<PathBuf> {
-        self.path(name).with_context(|| format!("a token's name has 1 to {LONGEST_NAME} of A-Z, a-z, 0-9, - and _"))
+    fn path(&self, name: &str) -> Result<PathBuf> {
+        check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
     }
 }

@@ -46,6 +46,7 @@ pub enum OfficeEvent {
     /// The first so many queued operations are on the disk.
     Synced(usize),
     Done(Box<Done>),
+    Loaded(Box<(Load, Option<Loaded>)>),
     Read,
     Cancel(MessageId),
 }
@@ -85,15 +86,11 @@ enum Issuer {
     Client,
 }
 
-enum Operation {
-    Apply(Issuer, Box<Command>),
-    Load(Load),
-}
+struct Operation(Issuer, Box<Command>);
 
 impl Operation {
     fn bytes(&self) -> usize {
-        let Self::Apply(_, command) = self else { return 0 };
-        match &**command {
+        match &*self.1 {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
             Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
             Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
@@ -103,10 +100,7 @@ impl Operation {
 }
 
 /// What the machine and the clients are told once a commit is durable.
-enum Outcome {
-    Applied(Issuer, Vec<Change>),
-    Loaded(Load, Option<Loaded>),
-}
+struct Outcome(Issuer, Vec<Change>);
 
 /// `None` fails.
 struct Randomness<'a>(Option<&'a mut fastrand::Rng>);
@@ -120,7 +114,7 @@ impl Entropy for Randomness<'_> {
 
 impl Process {
     fn issue(&mut self, issuer: Issuer, command: Command) {
-        self.queue.push_back(Operation::Apply(issuer, Box::new(command)));
+        self.queue.push_back(Operation(issuer, Box::new(command)));
     }
 
     fn store_context(&self, context: &Context) -> store::Context {
@@ -203,6 +197,7 @@ impl OfficeNode {
         match event {
             OfficeEvent::Synced(count) => self.synced(context, count)?,
             OfficeEvent::Done(done) => process.office.on_done(context.clock(), *done),
+            OfficeEvent::Loaded(answer) => process.office.on_loaded(context.clock(), &answer.0, answer.1),
             OfficeEvent::Read => self.read_inbox(context),
             OfficeEvent::Cancel(id) => process.issue(Issuer::Client, Command::Cancel(id)),
         }
@@ -217,14 +212,22 @@ impl OfficeNode {
         }
     }
 
-    /// Starts the machine's jobs, queues its commands and loads, and commits the queue unless a commit is under way.
+    /// Starts the machine's jobs and loads, queues its commands, and commits the queue unless a commit is under way.
     pub fn take_tasks(&mut self, context: &mut Context) -> Step {
         let (Some(process), faults) = (&mut self.process, self.faults) else { return Ok(()) };
         while let Some(task) = process.office.poll_task() {
             context.step()?;
             match task {
                 Task::Apply(command) => process.issue(Issuer::Office, command),
-                Task::Load(load) => process.queue.push_back(Operation::Load(load)),
+                Task::Load(load) => {
+                    // Commits may overtake it, so its answer can be out of date.
+                    let fails = context.random.f64() < faults.failing_reads;
+                    let loaded = store::load(&mut self.disk.tables, &load).ok().filter(|_| !fails);
+                    if fails {
+                        context.count("failed read");
+                    }
+                    faults.after_work(context, SYNC, OfficeEvent::Loaded(Box::new((load, loaded))));
+                }
                 Task::Work(job) => {
                     let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;
                     let done = job.run(&mut Randomness((!faults.no_randomness).then_some(&mut context.random)));
@@ -232,9 +235,7 @@ impl OfficeNode {
                 }
             }
         }
-        let can_go =
-            |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
-        let batch = process.queue.iter().take_while(can_go);
+        let batch = process.queue.iter().filter(|_| !process.syncing && !faults.disk_full);
         let (count, bytes) = batch.fold((0, 0), |(count, bytes), operation| (count + 1, bytes + operation.bytes()));
         if count > 0 {
             process.syncing = true;
@@ -271,29 +272,21 @@ impl OfficeNode {
         }
         let store = process.store_context(context);
         let apply = |operation| match operation {
-            Operation::Apply(issuer, command) if self.is_twin => {
+            Operation(issuer, command) if self.is_twin => {
                 if let Command::Key { .. } | Command::Deliver { .. } | Command::Skip(..) = *command {
                     let what = format!("a twin of office {} did not stand down", store.office.0);
                     context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
                 }
-                Outcome::Applied(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
+                Outcome(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
             }
-            Operation::Apply(issuer, command) => {
+            Operation(issuer, command) => {
                 let changes = commit::apply(disk, context, &store, process.office.roster(), &command);
                 if let (Issuer::Sender(row, at), [Change::Accepted(admissions)]) = (issuer, &changes[..])
                     && let [Admission::New(message, _)] = admissions[..]
                 {
                     context.report(move |checker| checker.admitted(&message, row, at));
                 }
-                Outcome::Applied(issuer, changes)
-            }
-            Operation::Load(load) if context.random.f64() < self.faults.failing_reads => {
-                context.count("failed read");
-                Outcome::Loaded(load, None)
-            }
-            Operation::Load(load) => {
-                let loaded = store::load(&mut disk.tables, &load).ok();
-                Outcome::Loaded(load, loaded)
+                Outcome(issuer, changes)
             }
         };
         process.queue.drain(..count).map(apply).collect()
@@ -301,10 +294,7 @@ impl OfficeNode {
 
     fn announce(&mut self, context: &mut Context, outcome: Outcome) {
         let (Some(process), now) = (&mut self.process, context.clock()) else { return };
-        let (issuer, changes) = match outcome {
-            Outcome::Loaded(load, loaded) => return process.office.on_loaded(now, &load, loaded),
-            Outcome::Applied(issuer, changes) => (issuer, changes),
-        };
+        let Outcome(issuer, changes) = outcome;
         let mut accepted = None;
         for change in changes {
             match change {

@@ -90,7 +90,7 @@ fn a_failed_read_of_a_queued_message_is_tried_again() {
             sender.batch("", &crate::harness::multipart((0..60).map(|_| ("To: office-2\r\n", vec![1])))).json(202);
         }
         sender.restart();
-        fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("store"));
+        fail_once(&disk, move |call| call.is(Kind::Read, file) && std::thread::current().name() == Some("loads"));
         let recipient = network.office(1);
 
         let outcome = sender.get(&format!("/v1/messages/{id}?wait_s=60")).json(200);

@@ -19,7 +19,7 @@ fn open(dir: &Path) -> Result<(Store, Stored)> {
 
 /// All that the store holds.
 fn contents(dir: &Path) -> String {
-    let (mut store, stored) = open(dir).unwrap();
+    let (store, stored) = open(dir).unwrap();
     let (reader, mut found) = (store.reader().unwrap(), format!("{stored:?}"));
     for row in reader.list_sent(Filter::default(), 999).unwrap() {
         found += &format!("{:?}", (row.id, row.progress, reader.ledger(&row).unwrap().map(|ledger| ledger.sharing)));

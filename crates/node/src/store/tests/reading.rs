@@ -76,3 +76,24 @@ fn a_reader_reports_a_damaged_body_and_reads_the_healed_one_through_the_old_row(
     apply(&mut store, [Command::Heal { id: incoming(0), content: content(1000) }]);
     assert_eq!(reader.body(&row).unwrap().unwrap(), content(1000).body);
 }
+
+#[test]
+fn a_load_takes_no_message_for_damaged_that_settles_while_it_is_read() {
+    let (_dir, mut store) = fresh();
+    let large =
+        |n| Draft { content: Content { body: noise("large", 1 << 20).into(), ..content(n) }, retry: None, ..draft(n) };
+    let (reader, mut queued) = (store.reader().unwrap(), accept_all(&mut store, (0..16).map(large).collect()));
+    let request = Load { ticket: 0, queue: queue(queued[0].id), positions: (0..u64::MAX).into(), bytes: usize::MAX };
+    std::thread::scope(|scope| {
+        // The last of a load's messages are read long after their rows.
+        let churning = scope.spawn(|| {
+            for n in 16..60 {
+                apply(&mut store, [settle(queued.pop().unwrap().id)]);
+                queued.extend(accept_all(&mut store, vec![large(n)]));
+            }
+        });
+        while !churning.is_finished() {
+            assert_eq!(reader.load(&request).unwrap().damaged, []);
+        }
+    });
+}

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 /// A crash loses the count of this long at most.
 const SAVE_PAUSE: Duration = Duration::from_secs(60);
 const MONTHS_KEPT: usize = 24;
-/// What the default number of links carry in a month without mail.
+/// Idle, 240 links carry about 70 MiB a month. The rest is for restarts and relays that come and go.
 const UPKEEP_MB: u64 = 200;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

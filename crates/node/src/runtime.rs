@@ -1,23 +1,30 @@
 //! The threads that run an office, and the [`Handle`] through which its API reaches them.
 //!
 //! ```text
-//! handle ──accept, collect, cancel──▶ committer ◀──commands, loads── driver ◀──▶ links
-//!  │                                     └──────changes, messages──────▶ │ ◀──▶ workers
+//! handle ──accept, collect, cancel──▶ committer ◀─────commands────── driver ◀──▶ links
+//!  │                                     └───────────changes───────────▶ │ ◀──▶ workers, loader
 //!  └──reads the store through a connection of its own
 //! ```
 
 mod committer;
 mod driver;
+mod fellows;
 mod handle;
 mod heap;
+mod loader;
 mod mailbox;
 mod news;
+mod request;
 mod upkeep;
 mod workers;
 
-pub use committer::{Committer, Failure, Request};
+pub use committer::Committer;
 pub use driver::Driver;
+pub use fellows::{Fellows, Question, Standing, Topic};
 pub use handle::{Handle, Stopping};
-pub use mailbox::Mailbox;
-pub use news::News;
+pub use loader::Loader;
+pub use mailbox::{Event, Mailbox};
+pub use news::{News, Stall};
+pub use request::{Answer, Client, Failure, Request, Wish, answer_from};
+pub use upkeep::Upkeep;
 pub use workers::Workers;

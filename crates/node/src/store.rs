@@ -13,17 +13,20 @@ mod bodies;
 mod cipher;
 mod commit;
 mod commit_count;
+mod copies;
 mod database;
 mod disk;
 mod documents;
 mod error;
 mod history;
 mod keys;
+mod outbox_reading;
 mod prune;
 mod reader;
 mod rebuild;
 mod recover;
 mod rekey;
+mod replica;
 mod rows;
 mod shared_bodies;
 mod tables;
@@ -37,6 +40,7 @@ pub use backup::{Backups, restore, verify_backup};
 pub use cipher::DiskKey;
 pub(crate) use cipher::{ValueKey, random};
 pub use commit::Commit;
+pub use copies::{Copy, Holding, Item};
 pub use disk::Disk;
 pub use documents::DocumentEdit;
 pub use error::{Error, Result};
@@ -44,7 +48,7 @@ pub use keys::{among, retry_key};
 pub use reader::{Filter, HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
-pub use rows::{InboxRow, LedgerRow, SentRow, Stage, Totals};
+pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
 
 use crate::net::Clock;
 use bodies::Bodies;
@@ -71,7 +75,8 @@ pub struct Limits {
 
 pub struct Store {
     dir: PathBuf,
-    incarnation: Incarnation,
+    /// `None` for a member's, whose incarnation and running time come from the log.
+    incarnation: Option<Incarnation>,
     limits: Limits,
     clock: Clock,
     db: Database,
@@ -92,12 +97,30 @@ impl Store {
         self.clock
     }
 
+    /// Running time.
+    pub fn now(&self) -> Duration {
+        if self.is_replica() { self.totals.running_time } else { self.clock.now() }
+    }
+
+    fn is_replica(&self) -> bool {
+        self.incarnation.is_none()
+    }
+
+    pub fn owner(&self) -> OfficeId {
+        self.totals.owner.1
+    }
+
     pub fn totals(&self) -> Totals {
         self.totals
     }
 
     pub fn disk(&self) -> Result<Disk> {
         Ok(self.bodies.file().disk(self.totals.space)?)
+    }
+
+    /// One thread encrypts and writes large commits' content, until more are added.
+    pub fn add_writers(&self, count: u16) -> Result<()> {
+        Ok((0..count).try_for_each(|_| self.bodies.add_writer())?)
     }
 
     pub fn reader(&self) -> Result<Reader> {
@@ -108,8 +131,8 @@ impl Store {
         Backups::new(self.dir.clone(), self.db.cipher.clone(), self.bodies.pins())
     }
 
-    pub fn load(&mut self, request: &Load) -> Result<Loaded> {
-        store::load(&mut self.begin_as_is()?, request)
+    pub fn load(&self, request: &Load) -> Result<Loaded> {
+        outbox_reading::load(&self.db, self.bodies.file(), request)
     }
 
     pub fn is_checkpoint_due(&self) -> bool {

@@ -6,7 +6,6 @@ mod isolation;
 mod load;
 mod schedule;
 
-use super::context::Event;
 use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
@@ -141,7 +140,10 @@ fn check_recovery(sim: &mut Sim) {
 
 /// Only a link that cannot carry its load in [`SETTLING_TIME`] earns more, and then only for that link's messages.
 fn settles(sim: &mut Sim, members: &[usize]) -> bool {
-    let (start, load) = (sim.now(), Load::of(sim, members));
+    let start = sim.now();
+    // What clients handed over before the last fault is part of the load.
+    sim.run_until(SETTLING_TIME / 40, |sim| members.iter().all(|&office| sim.office_node(office).requests.is_empty()));
+    let load = Load::of(sim, members);
     while sim.now() - start < SETTLING_TIME && first_unsettled(sim, members, |_| false).is_some() {
         discard_what_cannot_heal(sim, members);
         sim.run_until(SETTLING_TIME / 40, |sim| first_unsettled(sim, members, |_| false).is_none());
@@ -173,10 +175,7 @@ fn discard_what_cannot_heal(sim: &mut Sim, members: &[usize]) {
     let damaged = inboxes.filter(|received| received.message.damaged).map(|received| received.message.id);
     for id in damaged.filter(|id| !can_heal(*id)).collect::<Vec<_>>() {
         sim.checker.count("damaged at both ends");
-        sim.at_office(id.to.0 as usize, |node, context| {
-            node.discard(id);
-            context.events.after(0, Event::Serve);
-        });
+        sim.discard(id);
     }
 }
 
@@ -204,7 +203,9 @@ fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) ->
         if !sim.office_node(office).requests.is_empty() {
             return Some(format!("a client of office {office} never got an answer"));
         }
-        let activity = |sent: &Outgoing| sim.office_node(office).office().map(|office| office.activity(sent.id));
+        let activity = |sent: &Outgoing| {
+            sim.office_node(office).office().map(|office| office.activity(sent.id, sent.stream.priority()))
+        };
         let may_wait = |sent: &Outgoing| {
             let says_why = sent.progress == Progress::Pending
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));

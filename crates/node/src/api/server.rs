@@ -58,11 +58,16 @@ impl Server {
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let _tasks_go_here = runtime.enter();
+        if office.group().is_some() {
+            TokenFiles::of(folder).remove_all()?;
+        }
         let api = Arc::new(Api {
             office,
             traffic,
+            folder: folder.clone(),
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
+            making_a_token: Default::default(),
             uploads: Budget::new(budget, folder.data_path()),
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
@@ -71,7 +76,8 @@ impl Server {
         });
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
-        let router = router(api);
+        let router = router(api.clone());
+        runtime.spawn(super::fellows::answer_questions(api, router.clone()));
         // The links and the store need files too.
         let (most_files, _) = rlimit::Resource::NOFILE.get()?;
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);

@@ -57,6 +57,10 @@ impl Backups {
         Self { dir, cipher, pins }
     }
 
+    pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
+        super::Reader::open(&self.dir, self.cipher.clone(), history_limit)
+    }
+
     pub fn write(&self, mut out: impl Write) -> Result<()> {
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
         let _pin = self.pins.read();
@@ -153,7 +157,7 @@ pub fn restore(
     })
 }
 
-fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection)> {
+pub(super) fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connection)> {
     let mut backup = BufReader::new(backup);
     let format = read_format(&mut backup)?;
     let schema: Schema = upgrade::released_schema(format).unwrap_or(database::SCHEMA);

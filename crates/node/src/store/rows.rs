@@ -1,18 +1,21 @@
 //! What the tables hold, and the columns that find it.
 
-use super::bodies::{Extent, StoredContent};
+use super::bodies::{BodyFile, Extent, StoredContent};
 use super::cipher::Cipher;
-use super::database::{Database, FileId};
+use super::database::{Database, FileId, blob, for_each};
 use super::{Error, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
-use splitmesh_protocol::store::{Contact, Cursor, Deadline, Header, Incoming, Outgoing, Progress, Start};
-use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
+use splitmesh_protocol::store::{
+    Contact, Content, Cursor, Deadline, Header, Incoming, Numbering, Outgoing, Progress, Start, Stored,
+};
+use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The one row that every commit rewrites. Its counts expose a row that has gone missing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -80,6 +83,15 @@ impl OutboxRow {
     /// Its own, without a shared body. They are another's once it has settled.
     pub(super) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
         std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()))
+    }
+
+    pub(super) fn read_content(&self, bodies: &BodyFile) -> Result<Content> {
+        let id = self.message.id;
+        let mut content = bodies.read_content(id, self.content)?;
+        if let Some(body) = self.shared_body {
+            content.body = bodies.read(body, format_args!("the body of message {id}"))?.into();
+        }
+        Ok(content)
     }
 
     pub(super) fn stage(&self) -> Stage {
@@ -170,6 +182,18 @@ impl From<Progress> for Stage {
     }
 }
 
+/// Spares reading a train's ledger again for each of its messages.
+#[derive(Default)]
+pub struct LastLedger(Option<(u64, Arc<Ledger>)>);
+
+impl LastLedger {
+    pub fn get(&mut self, db: &Database, number: u64) -> Result<Arc<Ledger>> {
+        let last = self.0.take().filter(|(last, _)| *last == number);
+        let ledger = last.map_or_else(|| db.ledger(number).map(Arc::new), |(_, ledger)| Ok(ledger))?;
+        Ok(self.0.insert((number, ledger)).1.clone())
+    }
+}
+
 /// One message's sharing, as an audit shows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LedgerRow {
@@ -224,6 +248,20 @@ pub enum Record {
     Cursor(QueueId, Cursor),
     Contact(OfficeId, Contact),
     Start(Start),
+    Numbering(OfficeId, Numbering),
+    Replication(Replication),
+}
+
+/// Where a member's store stands in its office's log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Replication {
+    /// The log's own record of it.
+    pub checkpoint: Vec<u8>,
+    /// How many entries have been applied.
+    pub position: u64,
+    /// The number of the last view.
+    pub view: u32,
+    pub deal: Deal,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -231,6 +269,8 @@ pub enum RecordKey {
     Cursor(QueueId),
     Contact(OfficeId),
     Start(u64),
+    Numbering(OfficeId),
+    Replication,
 }
 
 impl Record {
@@ -239,6 +279,18 @@ impl Record {
             Self::Cursor(queue, _) => RecordKey::Cursor(*queue),
             Self::Contact(peer, _) => RecordKey::Contact(*peer),
             Self::Start(start) => RecordKey::Start(start.number),
+            Self::Numbering(to, _) => RecordKey::Numbering(*to),
+            Self::Replication(_) => RecordKey::Replication,
+        }
+    }
+
+    pub fn add_to(self, stored: &mut Stored) {
+        match self {
+            Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
+            Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
+            Self::Start(start) => stored.starts.push(start),
+            Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
+            Self::Replication(_) => {}
         }
     }
 }
@@ -311,6 +363,15 @@ impl Database {
         self.find(query, OutboxRow::WHAT, |row: &OutboxRow| row.message.order == order)
     }
 
+    /// The first `limit` that are unsettled, by position.
+    pub fn queued(&self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
+        let sql = "SELECT row FROM sent WHERE queue = ? AND position >= ? AND position < ? ORDER BY position LIMIT ?";
+        let values = (self.cipher.queue_column(queue), as_column(positions.start), as_column(positions.end), limit);
+        self.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
+            message.queue() == queue && positions.contains(&message.position) && !message.progress.is_settled()
+        })
+    }
+
     pub fn in_inbox(&self, id: MessageId) -> Result<Option<InboxRow>> {
         let query = ("SELECT row FROM inbox WHERE conversation = ? AND seq = ?", self.cipher.id_columns(id));
         self.find(query, InboxRow::WHAT, |row: &InboxRow| row.message.id == id)
@@ -319,6 +380,17 @@ impl Database {
     pub fn record(&self, key: RecordKey) -> Result<Option<Record>> {
         let query = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(key)]);
         self.find(query, Record::WHAT, |record: &Record| record.key() == key)
+    }
+
+    pub fn replication(&self) -> Result<Option<Replication>> {
+        let Some(Record::Replication(replication)) = self.record(RecordKey::Replication)? else { return Ok(None) };
+        Ok(Some(replication))
+    }
+
+    /// Every row of one table.
+    pub fn visit<T: Filed>(&self, mut visit: impl FnMut(T)) -> Result<()> {
+        let sql = format!("SELECT row FROM {}", T::TABLE);
+        for_each(self, (&sql, []), |columns| self.cipher.unseal(blob(columns, 0)?, T::WHAT).map(&mut visit))
     }
 
     pub fn ledger(&self, number: u64) -> Result<Ledger> {

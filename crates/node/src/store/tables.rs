@@ -1,42 +1,44 @@
 //! The protocol's [`Tables`], over the database and the file of bodies.
 
-use super::bodies::{StoredContent, space};
+use super::bodies::{Extent, StoredContent, space};
 use super::history::SPAN;
-use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, as_column, deadline_column};
+use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, deadline_column};
 use super::{Commit, Error, Result, keys};
+use bytes::Bytes;
 use rusqlite::params;
-use splitmesh_flow::{Exposure, Ledger};
+use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Outgoing, Progress, Start, Tables,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Key;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 
 impl Commit<'_> {
-    fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+    pub(super) fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+        if self.is_hollow {
+            return self.write_bytes(Bytes::new()).map(StoredContent::absent);
+        }
         let stored = self.store.bodies.write_content(content)?;
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
-    fn read_message(&mut self, row: &OutboxRow) -> Result<(Content, Option<Keying>)> {
-        let id = row.message.id;
-        let mut content = self.store.bodies.file().read_content(id, row.content)?;
-        if let Some(body) = row.shared_body {
-            content.body = self.store.bodies.file().read(body, format_args!("the body of message {id}"))?.into();
-        }
-        let Some(StoredKeying { sharing, shape, key, ledger, .. }) = row.keying else { return Ok((content, None)) };
-        let key = Key::from_bytes(self.store.bodies.file().read(key, format_args!("the key of message {id}"))?);
-        Ok((content, Some(Keying { sharing, shape, ledger: self.shared_ledger(ledger)?, key })))
+    pub(super) fn write_bytes(&mut self, bytes: Bytes) -> Result<Extent> {
+        // An absent one has a block of its own, so that it is freed like any other.
+        let stored = if self.is_hollow {
+            self.store.bodies.write(&Bytes::new())?.absent()
+        } else {
+            self.store.bodies.write(&bytes)?
+        };
+        self.written.push(stored.bytes());
+        Ok(stored)
     }
 
-    pub(super) fn shared_ledger(&mut self, number: u64) -> Result<Arc<Ledger>> {
-        let last = self.last_ledger.take().filter(|(last, _)| *last == number);
-        let ledger = last.map_or_else(|| self.store.db.ledger(number).map(Arc::new), |(_, ledger)| Ok(ledger))?;
-        Ok(self.last_ledger.insert((number, ledger)).1.clone())
+    /// For a change that none of its columns shows.
+    pub(super) fn rewrite(&mut self, row: &OutboxRow) -> Result<()> {
+        self.execute("UPDATE sent SET row = ? WHERE ord = ?", (self.store.db.cipher.seal(row), row.message.order))
+            .map(drop)
     }
 }
 
@@ -54,16 +56,16 @@ impl Tables for Commit<'_> {
     }
 
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>> {
-        if self.stall.is_some() {
+        // A member's own disk must not decide, or the members would differ.
+        if self.stall.is_some() || self.store.is_replica() {
             return Ok(self.stall.clone());
         }
         let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
-        Ok((!disk.can_accept(bytes.saturating_sub(self.repeated_bodies.saved_bytes)))
-            .then(|| format!("only {} KiB of the disk are free", disk.free >> 10)))
+        Ok((!disk.can_accept(bytes.saturating_sub(self.repeated_bodies.saved_bytes))).then(|| disk.describe_lack()))
     }
 
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
-        keys::first_use(&self.store.db, key)
+        keys::first_use(&self.store.db, key, self.now)
     }
 
     fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
@@ -88,12 +90,7 @@ impl Tables for Commit<'_> {
     }
 
     fn queued(&mut self, queue: QueueId, positions: Range<u64>, limit: usize) -> Result<Vec<OutboxRow>> {
-        let sql = "SELECT row FROM sent WHERE queue = ? AND position >= ? AND position < ? ORDER BY position LIMIT ?";
-        let db = &self.store.db;
-        let values = (db.cipher.queue_column(queue), as_column(positions.start), as_column(positions.end), limit);
-        db.find_all((sql, values), OutboxRow::WHAT, |OutboxRow { message, .. }| {
-            message.queue() == queue && positions.contains(&message.position) && !message.progress.is_settled()
-        })
+        self.store.db.queued(queue, positions, limit)
     }
 
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<OutboxRow>> {
@@ -126,30 +123,12 @@ impl Tables for Commit<'_> {
         let ledger = first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
-            let key = self.store.bodies.write(key.as_bytes())?;
-            self.written.push(key.bytes());
+            let key = self.write_bytes(Bytes::from_owner(key.clone()))?;
             row.keying =
                 Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
-            self.execute(
-                "UPDATE sent SET row = ? WHERE ord = ?",
-                (self.store.db.cipher.seal(&row), row.message.order),
-            )?;
+            self.rewrite(&row)?;
         }
         Ok(())
-    }
-
-    fn stored_len(&self, row: &OutboxRow) -> usize {
-        row.message.body_len as usize + row.keying.as_ref().map_or(0, |keying| keying.key.len as usize)
-    }
-
-    fn read_outgoing(&mut self, row: &OutboxRow) -> Result<Option<(Content, Option<Keying>)>> {
-        match self.read_message(row) {
-            Err(error @ Error::Damaged(_)) => {
-                tracing::error!(id = %row.message.id, %error, "a message in the outbox is damaged");
-                Ok(None)
-            }
-            read => read.map(Some),
-        }
     }
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {

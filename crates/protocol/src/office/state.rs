@@ -68,6 +68,7 @@ pub struct Office {
     pub(super) credits: Credits,
     pub(super) stock_memory: StockMemory,
     pub(super) inbox_room: u64,
+    pub(super) is_budget_spent: bool,
     planner: Planner,
     pub(super) events: Events,
     pub(super) tasks: VecDeque<Task>,
@@ -156,6 +157,7 @@ impl Office {
             credits: Credits::new(memory_bytes - sending - stock.iter().sum::<usize>()),
             stock_memory: StockMemory::new(stock),
             inbox_room: u64::MAX,
+            is_budget_spent: false,
             planner: Planner::default(),
             events: Events::default(),
             tasks: VecDeque::new(),
@@ -210,6 +212,7 @@ impl Office {
             is_crowded: self.credits.is_crowded(self.now),
             disk_is_behind: self.credits.is_disk_behind(),
             inbox: self.inbox_room,
+            is_budget_spent: self.is_budget_spent,
             may_send: !self.deadlines.is_catching_up(),
             may_probe: self.probes.may_probe(self.now, peer, allowance),
             may_speculate: self.probes.may_speculate(self.now, allowance),
@@ -258,7 +261,7 @@ impl Office {
         let (rate, patience) =
             (self.links.uplink().kbit_s().unwrap_or(self.tuning.office.nominal_kbit_s), self.tuning.office.patience);
         self.send_memory.book(peer, memory, |bytes| self.now + time_to_send(bytes, rate) * patience);
-        self.credits.book(peer, credit);
+        self.credits.book(self.now, peer, credit);
         result
     }
 
@@ -302,7 +305,10 @@ impl Office {
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
                 self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
             }
-            Event::Crowded => self.credits.note_crowding(now, &self.tuning.office),
+            Event::Crowded => {
+                self.credits.note_crowding(now, &self.tuning.office);
+                self.links.shed_first_windows(now);
+            }
             Event::Wasted(back, bytes) => self.links.note_useless(now, peer, back, bytes),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,

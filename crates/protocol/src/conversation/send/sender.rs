@@ -13,8 +13,9 @@ use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time};
 use splitmesh_flow::Slot;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 
 /// What the rest of the conversation knows of the way to the recipient.
@@ -40,6 +41,9 @@ pub(crate) struct MemoryUse {
 pub(super) struct Window {
     /// What may still be sent, less what has been since. Repairs and urgent mail can overdraw it.
     pub left: isize,
+    /// No ack has come since this burst began. Until one does, `left` may fall below zero by `overdraft`.
+    pub is_first: bool,
+    pub overdraft: u32,
     pub was_closed: bool,
     pub heard_at: Time,
     /// The demand that the recipient has been told of, less what has been sent since.
@@ -70,6 +74,8 @@ pub(crate) struct Sender {
     pub(super) resumable: Vec<TransferAck>,
     /// The recipient has no disk for this priority or a lower one.
     pub(super) full_from: Option<Priority>,
+    /// The recipient's last word. It outlasts a restart there, or each would draw a first window.
+    pub(in crate::conversation) is_their_budget_spent: bool,
     /// Nothing is loaded before this command is durable, so that a keyed message never passes for an unkeyed one.
     pub(super) last_keying: u64,
     pub(super) load_after: u64,
@@ -77,7 +83,9 @@ pub(crate) struct Sender {
     pub(super) paused: Option<(Time, Reason)>,
     pub(super) wanted: Option<(Priority, usize)>,
     /// The stream that launched last, so that the next is another.
-    pub(super) last_launched: Option<QueueId>,
+    pub(super) last_launched: Option<Stream>,
+    /// A short train waits until then, unless it is urgent.
+    pub(super) next_train_at: Time,
     pub(super) stranded_at: Option<Time>,
     pub(super) please_link: Vec<Slot>,
     pub(super) polling: Polling,
@@ -92,7 +100,14 @@ impl Sender {
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::new(term),
-            window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
+            window: Window {
+                left: tuning.first_window as isize,
+                is_first: true,
+                overdraft: 0,
+                was_closed: false,
+                heard_at: now,
+                announced: 0,
+            },
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
             awaits_answer_to: Some(0),
@@ -100,11 +115,13 @@ impl Sender {
             newest_ack: 0,
             resumable: Vec::new(),
             full_from: None,
+            is_their_budget_spent: false,
             last_keying: 0,
             load_after: 0,
             paused: None,
             wanted: None,
             last_launched: None,
+            next_train_at: Time::ZERO,
             stranded_at: None,
             please_link: Vec::new(),
             polling: Polling::default(),
@@ -177,28 +194,29 @@ impl Sender {
     pub(in crate::conversation) fn reason_to_wait(
         &self,
         now: Time,
+        priority: Priority,
         links: &PeerLinks,
         tuning: &OfficeTuning,
     ) -> Reason {
         match self.paused {
+            _ if self.is_their_budget_spent && priority != Priority::Urgent => Reason::RecipientBudgetSpent,
             _ if self.planning.has_no_plan() && links.basis == Basis::Report => Reason::NoSafePlan,
             _ if self.transfers.iter().any(|transfer| transfer.is_stalled(now, tuning)) => Reason::Stalled,
-            _ if self.full_from.is_some() => Reason::RecipientFull,
-
+            _ if !self.has_disk_for(priority) => Reason::RecipientFull,
             Some((until, reason)) if now < until => reason,
             _ => Reason::Queued,
         }
     }
 
     pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Content) {
-        if !self.has_work() {
+        if !self.has_work() || self.budgets_allow(cx, row.stream.priority()) && !self.has_work_within_budgets(cx) {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
             // Credit is for a burst. After it only a closed first window is remembered, and not for long.
             let is_closed = self.window.was_closed && cx.now < self.window.heard_at + cx.tuning.crowding;
             let is_recent = cx.now < self.window.heard_at + cx.tuning.stall;
             if !is_closed && !is_recent {
-                self.window.left = self.first_window(cx);
+                (self.window.left, self.window.is_first) = (self.first_window(cx), true);
             }
             self.window.announced = 0;
         }
@@ -236,12 +254,14 @@ impl Sender {
 
     /// Ends the transfers of which nothing is owed.
     pub(super) fn land(&mut self) {
-        let outbox = &self.outbox;
-        self.transfers.retain(|transfer| {
-            outbox
-                .get(transfer.queue)
-                .is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
-        });
+        let is_over = |transfer: &mut Transfer| {
+            let queue = self.outbox.get(transfer.queue);
+            !queue.is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
+        };
+        // A stolen recipient can claim a message whose key is not yet stored, and then ask for it again.
+        for _ in self.transfers.extract_if(.., is_over).filter(Transfer::is_syncing) {
+            self.load_after = self.last_keying;
+        }
     }
 
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.
@@ -250,7 +270,9 @@ impl Sender {
             (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
         }
         self.drop_transfers(|_| true);
-        self.stock.discard();
+        if !is_planted(Bug::StockOutlivesRecipient) {
+            self.stock.discard();
+        }
         for queue in self.outbox.queues_mut() {
             queue.unload(0);
             queue.reserved = 0;
@@ -292,6 +314,16 @@ impl Sender {
         cx.tuning.first_window_at(self.downlink.kbit_s()) as isize
     }
 
+    /// A recipient with room grants credit as soon as it sees the need. This covers the time until that is heard here.
+    pub(super) fn overdraft(&self, cx: &Context, path: &Path) -> u32 {
+        if !self.window.is_first || path.is_stranger || !self.has_work() {
+            return 0;
+        }
+        let two_round_trips = Routes::new(cx, &path.links.report).least_delay() * 4 + cx.tuning.receipt_grace;
+        let carried = bytes_in(two_round_trips, self.assumed_kbit_s(cx));
+        carried.saturating_sub(cx.tuning.first_window).min(cx.tuning.overdraft_at(self.downlink.kbit_s())) as u32
+    }
+
     /// The slower of this office's uplink and the recipient's downlink, if known.
     pub(super) fn kbit_s(&self, cx: &Context) -> Option<u32> {
         cx.links.uplink().kbit_s().into_iter().chain(self.downlink.kbit_s()).min()
@@ -321,7 +353,7 @@ impl Sender {
 
     pub(super) fn has_credit_for(&self, transfer: &Transfer, tuning: &OfficeTuning) -> bool {
         let urgent = self.transfers.iter().filter(|transfer| transfer.priority() == Priority::Urgent);
-        self.window.left > 0
+        self.window.left + self.window.overdraft as isize > 0
             || transfer.is_finishing()
             || transfer.priority() == Priority::Urgent
                 && urgent.map(Transfer::bytes_on_their_way).sum::<usize>() < tuning.urgent_window
@@ -358,13 +390,15 @@ impl Sender {
     ) -> Vec<ShareOut> {
         let Some(at) = self.next_to_send(priority, cx.tuning) else { return Vec::new() };
         let (routes, mut uplink) = (Routes::new(cx, &path.links.report), cx.links.uplink().clone());
+        // Small transfers are spared when a crowded recipient sheds the others, whatever their priority.
+        let is_unsolicited = self.window.is_first && self.transfers[at].whole_bytes() > cx.tuning.urgent_window;
         let (mut frames, mut cost) = (Vec::new(), 0);
         while cost < most
             && !uplink.is_full(cx.now)
             && !self.downlink.is_full(cx.now)
             && self.has_credit_for(&self.transfers[at], cx.tuning)
         {
-            let Some(out) = self.transfers[at].next_frame(&routes, key, &mut self.rng) else { break };
+            let Some(out) = self.transfers[at].next_frame((&routes, is_unsolicited), key, &mut self.rng) else { break };
             let bytes = crate::wire::cost_on_link(out.frame.len());
             [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
             self.window.left -= out.len as isize;
@@ -394,9 +428,13 @@ impl Sender {
         self.stock.on_drawn(ticket, bytes);
     }
 
-    /// Stock waits for every message.
-    pub fn has_stock_to_send(&self) -> bool {
-        self.stock.has_unsent() && !self.has_work()
+    pub fn has_stock_to_send(&self, cx: &Context) -> bool {
+        self.stock.has_unsent() && self.may_stock(cx)
+    }
+
+    /// Stock waits for every message, and for both offices' budgets.
+    pub(super) fn may_stock(&self, cx: &Context) -> bool {
+        !self.has_work() && self.budgets_allow(cx, Priority::Bulk)
     }
 
     pub fn send_stock(&mut self, cx: &Context, key: &TagKey) -> Option<(Slot, Vec<u8>)> {
@@ -412,7 +450,7 @@ impl Sender {
             Priority::ALL.into_iter().find_map(|priority| self.front(priority)).map(|at| &self.transfers[at])?;
         // What is still on disk is taken to be like what is under way.
         let per_message = front.whole_bytes() / front.positions.len();
-        let waiting = self.outbox.queues().iter().filter(|queue| self.has_disk_for(queue.id.stream.priority()));
+        let waiting = self.outbox.queues().iter().filter(|queue| self.may_go(cx, queue.id.stream.priority()));
         let backlog: usize = waiting
             .map(|queue| queue.ready_bytes() * 3 / 2 + (queue.unloaded() as usize).saturating_mul(per_message))
             .sum();
@@ -427,8 +465,29 @@ impl Sender {
         })
     }
 
-    pub(super) fn has_disk_for(&self, priority: Priority) -> bool {
+    fn has_disk_for(&self, priority: Priority) -> bool {
         self.full_from.is_none_or(|from| priority < from)
+    }
+
+    fn budgets_allow(&self, cx: &Context, priority: Priority) -> bool {
+        priority == Priority::Urgent || !(cx.room.is_budget_spent || self.is_their_budget_spent)
+    }
+
+    /// Mail that waits for a budget is not asked after as other work is, since polls would spend the reserve.
+    fn has_work_within_budgets(&self, cx: &Context) -> bool {
+        self.outbox.queues().iter().any(|queue| queue.has_work() && self.budgets_allow(cx, queue.id.stream.priority()))
+    }
+
+    pub(super) fn may_go(&self, cx: &Context, priority: Priority) -> bool {
+        self.has_disk_for(priority) && self.budgets_allow(cx, priority)
+    }
+
+    /// Leaves on disk all that may not go.
+    pub(super) fn hold_back(&mut self, cx: &Context) {
+        let Some(from) = Priority::ALL.into_iter().find(|priority| !self.may_go(cx, *priority)) else { return };
+        self.drop_transfers(|transfer| transfer.priority() >= from);
+        let held = self.outbox.queues_mut().iter_mut().filter(|queue| queue.id.stream.priority() >= from);
+        held.for_each(|queue| queue.unload(0));
     }
 
     /// When to send the recipient an offer, and ask for its ack.
@@ -436,7 +495,7 @@ impl Sender {
         if self.is_empty() || !cx.room.may_send {
             return Time::MAX;
         }
-        let (tuning, has_work, polling) = (cx.tuning, self.has_work(), self.polling);
+        let (tuning, has_work, polling) = (cx.tuning, self.has_work_within_budgets(cx), self.polling);
         let needs_credit = self.demand(cx).is_some_and(|demand| self.window.announced * 2 < demand.all as usize);
         let is_urgent =
             self.outbox.is_outdated || has_work && (self.awaits_answer_to.is_some() || needs_credit || needs_report);

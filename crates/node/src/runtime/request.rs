@@ -1,0 +1,88 @@
+//! What the office and its clients ask of the store.
+
+use crate::store::DocumentEdit;
+use serde::{Deserialize, Serialize};
+use splitmesh_protocol::MessageId;
+use splitmesh_protocol::store::{Admission, Change, Command, Load, Refusal};
+use tokio::sync::oneshot;
+
+/// There are admissions only for `Accept`.
+pub type Answer = Result<Vec<Admission>, Failure>;
+
+#[allow(clippy::large_enum_variant, reason = "most requests are commands")]
+pub enum Request {
+    Apply(Command),
+    /// A member's later commands are issued under this deal.
+    Deal(u32),
+    Load(Load),
+    Client(Client),
+    /// A reader found that this inbox message's checksum is wrong.
+    Damaged(MessageId),
+    /// With `is_clean`, the office has issued its last command.
+    Stop {
+        is_clean: bool,
+    },
+}
+
+pub struct Client {
+    pub wish: Wish,
+    /// Whatever keeps the request's memory charged. It is dropped once the office has taken the content.
+    pub memory: Box<dyn Send>,
+    pub reply: Option<oneshot::Sender<Answer>>,
+}
+
+/// It is serialized without its content, and by position, so new variants go at the end.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Wish {
+    Apply(Box<Command>),
+    EditDocuments(#[serde(with = "names_only")] Vec<DocumentEdit>),
+    /// From the keeper of this term.
+    Note {
+        term: u32,
+        edits: Vec<DocumentEdit>,
+    },
+}
+
+/// Why a client's request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    Refused(Refusal),
+    Damaged(String),
+    /// The disk failed, and the request took no effect.
+    Disk(String),
+    /// The disk failed in the commit, and the request may yet prove to have taken effect.
+    OutcomeUnknown(String),
+    /// This member is cut off from the others, or is catching up.
+    NotServing {
+        may_have_effect: bool,
+    },
+}
+
+impl Wish {
+    pub(super) fn is_accept(&self) -> bool {
+        matches!(self, Self::Apply(command) if matches!(**command, Command::Accept(_)))
+    }
+}
+
+/// `changes` are those of one wish.
+pub fn answer_from(changes: &[Change]) -> Answer {
+    match changes.first() {
+        Some(Change::Refused(refusal)) => Err(Failure::Refused(refusal.clone())),
+        Some(Change::Accepted(admissions)) => Ok(admissions.clone()),
+        _ => Ok(Vec::new()),
+    }
+}
+
+mod names_only {
+    use super::DocumentEdit;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(edits: &[DocumentEdit], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(edits.iter().map(|(name, bytes)| (name, bytes.is_some())))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<DocumentEdit>, D::Error> {
+        let names = Vec::<(String, bool)>::deserialize(deserializer)?;
+        Ok(names.into_iter().map(|(name, is_put)| (name, is_put.then(Vec::new))).collect())
+    }
+}

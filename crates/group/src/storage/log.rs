@@ -125,7 +125,7 @@ impl Log {
     pub fn append(&self, entries: impl Iterator<Item = Entry>) {
         let mut held = self.held.lock();
         for entry in entries {
-            self.queue(Job::Write(Change::Append(entry.clone())));
+            self.queue(Job::Write(Change::Append(entry.clone()).into()));
             self.hold(&mut held, entry);
         }
     }
@@ -136,7 +136,7 @@ impl Log {
         let position = held.position(index);
         held.total_weight = held.weight_before(position);
         held.entries.truncate(position);
-        self.queue(Job::Write(Change::Truncate(index)));
+        self.queue(Job::Write(Change::Truncate(index).into()));
         self.keep_memberships(|kept| kept < index);
     }
 
@@ -187,7 +187,7 @@ impl Log {
         let old = held.base.clone();
         change(&mut held.base);
         if held.base != old {
-            self.queue(Job::Write(Change::Base(held.base.clone())));
+            self.queue(Job::Write(Change::Base(held.base.clone()).into()));
         }
     }
 

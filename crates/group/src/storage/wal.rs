@@ -36,7 +36,7 @@ pub enum Change {
 }
 
 pub enum Job {
-    Write(Change),
+    Write(Box<Change>),
     /// Runs once all earlier changes are durable.
     Then(Box<dyn FnOnce() + Send>),
 }
@@ -92,7 +92,7 @@ impl Wal {
             let (mut changes, mut callbacks) = (Vec::new(), Vec::new());
             for job in batch.drain(..) {
                 match job {
-                    Job::Write(change) => changes.push(change),
+                    Job::Write(change) => changes.push(*change),
                     Job::Then(callback) => callbacks.push(callback),
                 }
             }

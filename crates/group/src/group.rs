@@ -80,7 +80,7 @@ impl Group {
     /// Takes its place in this process's order at the call, whether or not the future is ever polled.
     ///
     /// The future gives `Ok` once the local replica has applied it. A chained proposal waits for room, and fails only
-    /// if this process leaves the view, which fails all its later ones too.
+    /// if this process leaves the view, which fails all its later ones too. While it waits, unchained ones pass it.
     pub fn propose(
         &self,
         ticket: u64,

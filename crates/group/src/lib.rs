@@ -12,6 +12,8 @@ mod member;
 mod net;
 mod raft;
 mod replica;
+#[cfg(test)]
+mod sim;
 mod status;
 mod storage;
 mod system;

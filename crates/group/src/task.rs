@@ -1,7 +1,6 @@
 //! Where every task starts, the group's and Raft's, so that the simulator can order, pause and kill them.
 
 #[cfg(test)]
-#[expect(dead_code)]
 pub mod simulated;
 
 #[cfg(not(test))]

@@ -61,7 +61,14 @@ async fn prepare(process: &Process) -> Plan {
     let entries = loop {
         let committed = *commits.borrow_and_update();
         let entries = process.log.read(start..next_index(committed), process.tuning.batch_bytes);
-        if entries.first().is_some_and(|first| first.id.index == start) {
+        // A snapshot from an earlier era can land after its member has begun to follow, or to lead, a later one.
+        if plan
+            .checkpoint
+            .applied
+            .is_some_and(|applied| Some(applied) < committed && process.log.contains(applied) == Some(false))
+        {
+            process.end_as_diverged();
+        } else if entries.first().is_some_and(|first| first.id.index == start) {
             break entries;
         }
         _ = commits.changed().await;
@@ -129,8 +136,10 @@ async fn deliver(process: &Process, plan: Plan) {
     process.replica.apply(batch.deliveries, encode(&plan.checkpoint)).await;
     let is_news =
         process.is_own.send_replace(batch.view.is_own) != batch.view.is_own || batch.view.number != before.view;
+    let applied = plan.checkpoint.applied;
     publish(process, plan.checkpoint);
     if is_news {
+        tracing::info!(member = process.me, view = ?batch.view, ?applied, "the view has changed");
         report::publish(process);
     }
     outcomes.into_iter().for_each(|outcome| _ = outcome.send(Ok(())));

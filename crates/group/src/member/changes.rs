@@ -1,6 +1,7 @@
 //! Changes of members and of leader, as the leader makes them.
 
 use super::process::Process;
+use super::report::own_pulse;
 use crate::config::MemberId;
 use crate::entry::{Membership, is_majority, next_index};
 use crate::net::wire::Reply;
@@ -14,6 +15,12 @@ use tokio::time::timeout;
 /// The membership, if it is all applied here and no change is under way.
 fn settled(process: &Process) -> Option<Membership> {
     Some(process.membership()).filter(|latest| latest.voters.len() == 1 && latest.id == process.applied().membership.id)
+}
+
+/// Whether the member holds everything from before `membership`, and keeps up.
+fn is_ready(process: &Process, membership: &Membership, member: MemberId) -> bool {
+    let pulse = if member == process.me { Some(own_pulse(process)) } else { process.health.lock().pulse(member) };
+    pulse.is_some_and(|pulse| pulse.is_ready && pulse.applied >= next_index(membership.id))
 }
 
 async fn change(
@@ -70,6 +77,12 @@ pub async fn remove(process: &Process, member: MemberId) -> Option<Reply> {
     if !is_majority(&rest, |voter| !process.is_silent(voter)) {
         return Some(Reply::Refused(format!("without member {member}, too few of the voters are running")));
     }
+    // While the member still runs, the rest can get from it whatever they lack.
+    let is_running =
+        membership.is_voter(member) && (member == process.me || process.health.lock().pulse(member).is_some());
+    if is_running && !is_majority(&rest, |voter| is_ready(process, &membership, voter)) {
+        return None;
+    }
     if member == process.me {
         hand_over(process, &raft).await;
         return None;
@@ -81,11 +94,7 @@ pub async fn remove(process: &Process, member: MemberId) -> Option<Reply> {
 /// Promotes learners that are ready, or completes a change that an earlier leader left half made.
 pub fn advance(process: &Arc<Process>, raft: &Raft) {
     let membership = process.membership();
-    let is_ready = |&member: &MemberId| {
-        let pulse = process.health.lock().pulse(member);
-        !membership.is_voter(member)
-            && pulse.is_some_and(|pulse| pulse.is_ready && pulse.applied >= next_index(membership.id))
-    };
+    let is_ready = |&member: &MemberId| !membership.is_voter(member) && is_ready(process, &membership, member);
     let is_half_made = membership.voters.len() > 1;
     let ready: BTreeSet<_> = membership.addresses.keys().copied().filter(is_ready).filter(|_| !is_half_made).collect();
     if let Some(turn) = process.changing.clone().try_lock_owned().ok().filter(|_| is_half_made || !ready.is_empty()) {

@@ -5,7 +5,6 @@ use crate::entry::{LogId, Membership, Vote, next_index};
 use crate::net::wire::{RaftRequest, Reply};
 use crate::raft::Raft;
 use crate::raft::types::snapshot_meta;
-use crate::status::Phase;
 use openraft::Snapshot;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::timeout;
@@ -58,10 +57,7 @@ pub async fn answer(process: &Process, request: RaftRequest) -> Option<Reply> {
             if is_held {
                 process.standing.lock().vouched = Some(vote);
             } else {
-                process.end_as(Phase::Refused(
-                    "this member holds entries that its group has since lost; keep a copy of its data, and start it empty"
-                        .into(),
-                ));
+                process.end_as_diverged();
             }
             Some(Reply::Done)
         }

@@ -1,4 +1,7 @@
 //! This process's proposals, from `propose` until they are applied.
+//!
+//! Chained proposals that find no room are parked, so that those which would make room can pass. The first of them
+//! is offered again from time to time, and the rest follow once it is taken.
 
 use crate::entry::{Command, Item, LogId, ProposalId, Session};
 use crate::error::ProposeError;
@@ -18,6 +21,7 @@ pub struct Outbox {
     pub session: watch::Sender<Option<Session>>,
     has_proposals: Notify,
     has_spread: Notify,
+    pub has_parked: Notify,
 }
 
 #[derive(Default)]
@@ -30,6 +34,18 @@ struct Queue {
     membership: Option<LogId>,
     /// Those below it may be in some leader's log.
     submitted: u64,
+    parked: VecDeque<Proposal>,
+    /// The sequence of the one that was taken out of `parked` to try for room.
+    probe: Option<u64>,
+}
+
+impl Queue {
+    /// Withdraws every chained proposal from `position` on, to be proposed again later.
+    fn park(&mut self, position: usize) {
+        for proposal in self.proposals.range_mut(position..).rev().filter(|proposal| proposal.is_chained) {
+            self.parked.push_front(std::mem::replace(proposal, Proposal::withdrawn()));
+        }
+    }
 }
 
 struct Proposal {
@@ -41,6 +57,12 @@ struct Proposal {
     outcome: Option<Outcome>,
 }
 
+impl Proposal {
+    fn withdrawn() -> Self {
+        Self { ticket: 0, item: Item::Withdrawn, parcel: Bytes::new(), is_chained: false, outcome: None }
+    }
+}
+
 pub struct ToSpread {
     pub id: ProposalId,
     pub parcel: Bytes,
@@ -49,8 +71,8 @@ pub struct ToSpread {
 
 impl Outbox {
     pub fn new(tuning: Arc<Tuning>) -> Self {
-        let (queue, session, has_proposals, has_spread) = Default::default();
-        Self { tuning, queue, session, has_proposals, has_spread }
+        let (queue, session, has_proposals, has_spread, has_parked) = Default::default();
+        Self { tuning, queue, session, has_proposals, has_spread, has_parked }
     }
 
     pub fn session(&self) -> Option<Session> {
@@ -58,7 +80,8 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.lock().proposals.is_empty()
+        let queue = self.queue.lock();
+        queue.proposals.is_empty() && queue.parked.is_empty()
     }
 
     pub fn begin(&self, session: Session) {
@@ -71,7 +94,7 @@ impl Outbox {
         let mut locked = self.queue.lock();
         self.session.send_if_modified(|session| session.take().is_some());
         let queue = std::mem::take(&mut *locked);
-        for (sequence, proposal) in (queue.first..).zip(queue.proposals) {
+        for (sequence, proposal) in (queue.first..).zip(queue.proposals.into_iter().chain(queue.parked)) {
             let error = if sequence < queue.submitted { error } else { ProposeError::NotServing };
             _ = proposal.outcome.map(|outcome| outcome.send(Err(error)));
         }
@@ -94,7 +117,9 @@ impl Outbox {
             let mut queue = self.queue.lock();
             if self.session().is_some() {
                 let item = Item::Proposal { body, parcel_len: parcel.len() };
-                queue.proposals.push_back(Proposal { ticket, item, parcel, is_chained, outcome: Some(outcome) });
+                let must_wait = is_chained && (queue.probe.is_some() || !queue.parked.is_empty());
+                let line = if must_wait { &mut queue.parked } else { &mut queue.proposals };
+                line.push_back(Proposal { ticket, item, parcel, is_chained, outcome: Some(outcome) });
                 self.has_proposals.notify_one();
             } else {
                 _ = outcome.send(Err(ProposeError::NotServing));
@@ -117,7 +142,7 @@ impl Outbox {
                 let sequence = from.sequence.max(queue.first);
                 let proposal = queue.proposals.get((sequence - queue.first) as usize);
                 if let Some(proposal) = proposal.filter(|_| self.session() == Some(from.session)) {
-                    let may_withdraw = !proposal.is_chained && sequence >= queue.submitted;
+                    let may_withdraw = sequence >= queue.submitted;
                     return ToSpread {
                         id: ProposalId { sequence, ..from },
                         parcel: proposal.parcel.clone(),
@@ -131,15 +156,32 @@ impl Outbox {
 
     /// Called in order.
     pub fn note_spread(&self, id: ProposalId, has_room: bool) {
-        let mut queue = self.queue.lock();
+        let queue = &mut *self.queue.lock();
         let position = id.sequence.checked_sub(queue.first).filter(|_| self.session() == Some(id.session));
-        let Some(proposal) = position.and_then(|position| queue.proposals.get_mut(position as usize)) else { return };
-        if !has_room {
-            (proposal.item, proposal.parcel) = (Item::Withdrawn, Bytes::new());
-            _ = proposal.outcome.take().map(|outcome| outcome.send(Err(ProposeError::NoRoom)));
+        let Some(position) = position.map(|position| position as usize) else { return };
+        let is_probe = queue.probe.take_if(|probe| *probe == id.sequence).is_some();
+        if has_room && is_probe {
+            queue.proposals.append(&mut queue.parked);
+            self.has_proposals.notify_one();
+        } else if !has_room && queue.proposals[position].is_chained {
+            queue.park(position);
+            queue.probe = None;
+            self.has_parked.notify_one();
+        } else if !has_room {
+            let refused = std::mem::replace(&mut queue.proposals[position], Proposal::withdrawn());
+            _ = refused.outcome.map(|outcome| outcome.send(Err(ProposeError::NoRoom)));
         }
         queue.spread = id.sequence + 1;
         self.has_spread.notify_one();
+    }
+
+    pub fn offer_parked(&self) {
+        let queue = &mut *self.queue.lock();
+        if let Some(first) = queue.parked.pop_front_if(|_| queue.probe.is_none()) {
+            queue.probe = Some(queue.first + queue.proposals.len() as u64);
+            queue.proposals.push_back(first);
+            self.has_proposals.notify_one();
+        }
     }
 
     /// A batch from `next` on, which is moved past it, with the membership under which it was spread.

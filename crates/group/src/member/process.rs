@@ -224,6 +224,16 @@ impl Process {
         });
     }
 
+    pub fn end_as_diverged(&self) {
+        let why =
+            "this member holds entries that its group has since lost; keep a copy of its data, and start it empty";
+        self.end_as(Phase::Refused(why.into()));
+    }
+
+    pub fn end_as_superseded(&self) {
+        self.end_as(Phase::Refused(format!("another process runs as member {}", self.me)));
+    }
+
     pub fn barrier(&self) -> impl Future<Output = Result<(), NotServing>> + Send + use<> {
         let (passed, wait) = oneshot::channel();
         _ = self.barriers.send(passed);

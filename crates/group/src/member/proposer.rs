@@ -22,19 +22,29 @@ pub async fn run(process: Arc<Process>) {
         let session = *sessions.borrow_and_update();
         let serve = async {
             let Some(session) = session else { return std::future::pending().await };
-            tokio::join!(biased; spread_for_ever(&process, session), submit_for_ever(&process, session))
+            tokio::join!(biased; spread_for_ever(&process, session), submit_for_ever(&process, session), unpark(&process))
         };
         tokio::select! { biased; _ = sessions.changed() => {}, _ = serve => {} }
     }
 }
 
+async fn unpark(process: &Process) {
+    loop {
+        process.outbox.has_parked.notified().await;
+        sleep(process.tuning.tick).await;
+        process.outbox.offer_parked();
+    }
+}
+
 /// Takes a parcel from its proposer.
 pub fn receive(process: &Process, id: ProposalId, parcel: Bytes) -> impl Future<Output = Reply> + Send + use<> {
-    // The parcel that the log is waiting for must get past those that wait for it.
-    let is_next = process.applied().next_sequence(id.session) == Some(id.sequence);
-    let stored = if !process.replica.has_room(parcel.len()) {
+    // Only a replica that is behind pushes back. Any other may be waiting for this very parcel.
+    let is_behind = || process.applied().applied < *process.committed.borrow() || process.outbox.session().is_none();
+    let stored = if !process.spool.needs(id) {
+        Err(Reply::Done)
+    } else if !process.replica.has_room(parcel.len()) {
         Err(Reply::NoRoom)
-    } else if !is_next && process.spool.waiting_bytes() > process.tuning.spool_bytes {
+    } else if process.spool.waiting_bytes() > process.tuning.spool_bytes && is_behind() {
         Err(Reply::Unable)
     } else {
         process.spool.hold(id, parcel.clone());
@@ -45,7 +55,7 @@ pub fn receive(process: &Process, id: ProposalId, parcel: Bytes) -> impl Future<
             Ok(stored) => {
                 stored.await.map_or(Reply::Unable, |is_stored| if is_stored { Reply::Done } else { Reply::NoRoom })
             }
-            Err(refusal) => refusal,
+            Err(at_once) => at_once,
         }
     }
 }

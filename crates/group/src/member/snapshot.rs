@@ -46,7 +46,8 @@ pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Resul
 
 pub async fn open(process: &Process, outflow: &Outflow, last: LogId) -> Reply {
     let has_applied = timeout(process.tuning.disk_patience, process.has_applied(last)).await.is_ok();
-    if !has_applied || process.log.founding().is_some() {
+    // The taker will erase its spool, which may hold the last copy of what this replica lacks.
+    if !has_applied || process.log.founding().is_some() || !process.replica.is_whole() {
         return Reply::Unable;
     }
     let replica = process.replica.clone();

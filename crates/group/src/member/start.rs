@@ -13,6 +13,7 @@ use crate::raft::{self, Raft};
 use crate::status::Phase;
 use bytes::Bytes;
 use futures_util::future::join_all;
+use openraft::async_runtime::WatchReceiver;
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,10 +35,6 @@ pub async fn run(process: &Arc<Process>) {
         };
         let floor = verdict.floor;
         adopt(process, verdict, &answers);
-        let raft = match start_raft(process).await {
-            Ok(raft) => raft,
-            Err(error) => return process.end_as(Phase::Refused(error)),
-        };
         // Whoever set the floor may restart and lose it. Starting over is the one safe way to lower it.
         let floor_is_lost = async {
             while process.applied().applied < floor {
@@ -49,14 +46,38 @@ pub async fn run(process: &Arc<Process>) {
             poller.links.clear();
             false
         };
-        let failure = async {
-            let stop = raft.wait(None).metrics(|metrics| metrics.running_state.is_err(), "failure").await;
-            stop.map_or_else(|error| error.to_string(), |metrics| format!("Raft failed: {:?}", metrics.running_state))
-        };
         tokio::select! {
             biased;
-            error = failure => return process.end_as(Phase::Refused(error)),
+            error = run_raft(process) => return process.end_as(Phase::Refused(error)),
             true = floor_is_lost => stop_raft(process).await,
+        }
+    }
+}
+
+/// Returns why Raft has failed.
+async fn run_raft(process: &Process) -> String {
+    let mut applied = process.applied.subscribe();
+    loop {
+        let raft = match start_raft(process).await {
+            Ok(raft) => raft,
+            Err(error) => return error,
+        };
+        // Only a leader tells Raft of a snapshot. If that leader is gone, Raft learns of it by starting again.
+        let is_left_behind = async {
+            loop {
+                _ = applied.wait_for(|checkpoint| checkpoint.applied > process.log.last()).await;
+                sleep(process.tuning.tick).await;
+                if process.applied().applied > process.log.last() && !process.health.lock().hears_leader() {
+                    break;
+                }
+            }
+        };
+        let mut metrics = raft.server_metrics();
+        let has_stopped = async { while metrics.changed().await.is_ok() {} };
+        tokio::select! {
+            biased;
+            () = has_stopped => return format!("Raft has failed: {:?}", raft.metrics().borrow_watched().running_state),
+            () = is_left_behind => stop_raft(process).await,
         }
     }
 }
@@ -68,12 +89,8 @@ async fn look_for_twin(process: &Process) {
     if let Some((Reply::Pulse(pulse), _)) = link.call(&Request::Pulse, Bytes::new()).await
         && pulse.process != process.id
     {
-        process.end_as(superseded(process));
+        process.end_as_superseded();
     }
-}
-
-pub fn superseded(process: &Process) -> Phase {
-    Phase::Refused(format!("another process runs as member {}", process.me))
 }
 
 struct Poller<'a> {
@@ -103,7 +120,7 @@ impl Poller<'_> {
                 match reply {
                     Reply::Poll(answer) => answers.push(*answer),
                     Reply::Removed => process.end_as(Phase::Removed),
-                    Reply::Superseded => process.end_as(superseded(process)),
+                    Reply::Superseded => process.end_as_superseded(),
                     _ => {}
                 }
             }
@@ -160,6 +177,7 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
         ballot = Ballot { term: Term { era, count: 0 }, member: process.me };
         witnesses = answers.iter().map(|answer| answer.process).collect();
     }
+    tracing::info!(member = process.me, ?ballot, ?floor, is_in_doubt, "every other voter has answered");
     let mut standing = process.standing.lock();
     standing.floor = floor.filter(|_| !is_planted(Bug::VoteFromOldDisk));
     standing.witnesses = (ballot.term.era, witnesses);
@@ -168,9 +186,11 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
 }
 
 async fn start_raft(process: &Process) -> Result<Raft, String> {
-    process.log.synced().await.map_err(|error| error.to_string())?;
     let (applied, log) = (process.applied(), process.log.clone());
     log.continue_from(applied.applied);
+    let ballot = log.vote().ballot.max(applied.applied.map(|id| id.leader).unwrap_or_default());
+    log.set_vote(Vote { ballot, has_won: false });
+    log.synced().await.map_err(|error| error.to_string())?;
     let machine = CommitPoint::new(&applied, process.committed.clone());
     let clients = Clients { peers: process.peers.clone(), log: log.clone() };
     let storage = RaftLog { log, batch_bytes: process.tuning.batch_bytes };

@@ -4,7 +4,7 @@ use super::election::Election;
 use super::health::Heard;
 use super::leading::Leader;
 use super::process::Process;
-use super::{report, start};
+use super::report;
 use crate::config::MemberId;
 use crate::entry::{Membership, next_index};
 use crate::error::ProposeError;
@@ -76,7 +76,7 @@ async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64)
             process.standing.lock().declared_dead.remove(&member);
         }
         Some(Reply::Removed) => process.end_as(Phase::Removed),
-        Some(Reply::Superseded) => process.end_as(start::superseded(&process)),
+        Some(Reply::Superseded) => process.end_as_superseded(),
         _ if process.is_silent(member) => process.peers.hang_up(member),
         _ => {}
     }

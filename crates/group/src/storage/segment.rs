@@ -73,6 +73,8 @@ impl Segments {
                 offset = record.place.end;
                 records.push(record);
             }
+            // The last process may have died before it synced what was just read.
+            self.disk.write(&self.name(number), 0, Vec::new()).await?;
             visit(segment, records)?;
         }
         Ok(())

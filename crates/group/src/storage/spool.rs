@@ -100,16 +100,17 @@ impl Spool {
         }
     }
 
-    /// Answers whether the parcel is durable, or no longer needed.
+    /// Whether the parcel is neither durable here nor passed.
+    pub fn needs(&self, id: ProposalId) -> bool {
+        let held = self.held.lock();
+        !self.applied.borrow().has_passed(id) && !held.files.values().any(|file| file.places.contains_key(&id))
+    }
+
+    /// Answers whether the parcel became durable.
     pub fn store(&self, id: ProposalId, parcel: Bytes) -> oneshot::Receiver<bool> {
         let (done, wait) = oneshot::channel();
-        let mut held = self.held.lock();
-        if self.applied.borrow().has_passed(id) || held.files.values().any(|file| file.places.contains_key(&id)) {
-            _ = done.send(true);
-        } else {
-            held.to_write.push((id, parcel, done));
-            self.has_writes.notify_one();
-        }
+        self.held.lock().to_write.push((id, parcel, done));
+        self.has_writes.notify_one();
         wait
     }
 
@@ -198,17 +199,8 @@ impl Spool {
 
     /// First moves the parcels that still wait to the open file.
     async fn erase(&self, number: u64) {
-        let moves = {
-            let held = &mut *self.held.lock();
-            let mut moves = Vec::new();
-            for (&id, parcel) in held.files[&number].places.keys().filter_map(|id| held.waiting.get_key_value(id)) {
-                let (done, wait) = oneshot::channel();
-                held.to_write.push((id, parcel.clone(), done));
-                self.has_writes.notify_one();
-                moves.push(wait);
-            }
-            moves
-        };
+        let ids: Vec<ProposalId> = self.held.lock().files[&number].places.keys().copied().collect();
+        let moves = ids.into_iter().filter_map(|id| Some(self.store(id, self.waiting(id)?)));
         if join_all(moves).await.iter().all(|moved| *moved == Ok(true)) && self.segments.erase(number).await.is_ok() {
             self.held.lock().files.remove(&number);
         }

@@ -1,0 +1,23 @@
+//! Runs whole groups in simulated time, under faults drawn from a seed: docs/replication.md.
+
+mod disk;
+mod faults;
+mod machine;
+mod net;
+mod oracle;
+mod replica;
+mod scenarios;
+mod seeds;
+mod workload;
+mod world;
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+async fn pause(millis: RangeInclusive<u64>) {
+    tokio::time::sleep(Duration::from_millis(fastrand::u64(millis))).await;
+}
+
+fn chance(percent: u32) -> bool {
+    fastrand::u32(..100) < percent
+}

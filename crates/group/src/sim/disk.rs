@@ -1,0 +1,98 @@
+//! One machine's disk: the group's files, and the replica's store.
+
+use super::pause;
+use super::replica::Store;
+use crate::host::Disk;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+#[derive(Clone, Default)]
+pub struct Image {
+    pub files: BTreeMap<String, File>,
+    pub store: Store,
+}
+
+#[derive(Clone, Default)]
+pub struct File {
+    bytes: Vec<u8>,
+    synced: usize,
+}
+
+pub struct Drive {
+    pub image: Image,
+    /// For new parcels. Without it, a reserve is left until the disk is full.
+    pub has_room: bool,
+    pub is_full: bool,
+    pub sync_millis: RangeInclusive<u64>,
+}
+
+#[derive(Clone)]
+pub struct SimDisk(pub Arc<Mutex<Drive>>);
+
+impl SimDisk {
+    pub fn new(image: Image, sync_millis: RangeInclusive<u64>) -> Self {
+        Self(Arc::new(Mutex::new(Drive { image, has_room: true, is_full: false, sync_millis })))
+    }
+
+    /// Each file keeps some part of what was not synced.
+    pub fn lose_power(&self) {
+        for file in self.0.lock().image.files.values_mut() {
+            let kept = if fastrand::bool() { file.synced } else { fastrand::usize(file.synced..=file.bytes.len()) };
+            file.bytes.truncate(kept);
+            file.synced = kept;
+        }
+    }
+
+    pub async fn sync(&self) {
+        let millis = self.0.lock().sync_millis.clone();
+        pause(millis).await;
+    }
+
+    fn put(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<usize> {
+        let mut drive = self.0.lock();
+        let is_full = drive.is_full;
+        let file = drive.image.files.entry(name.into()).or_default();
+        let room = if is_full { file.bytes.len().saturating_sub(offset) + fastrand::usize(..40) } else { usize::MAX };
+        let end = offset + bytes.len().min(room);
+        file.bytes.resize(file.bytes.len().max(end), 0);
+        file.bytes[offset..end].copy_from_slice(&bytes[..end - offset]);
+        if bytes.len() > room { Err(io::ErrorKind::StorageFull.into()) } else { Ok(file.bytes.len()) }
+    }
+}
+
+impl Disk for SimDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().image.files.keys().cloned().collect())
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
+        let drive = self.0.lock();
+        let read = drive.image.files.get(name).ok_or(io::ErrorKind::NotFound.into()).map(|file| {
+            let end = range.end.min(file.bytes.len() as u64) as usize;
+            file.bytes[end.min(range.start as usize)..end].to_vec()
+        });
+        Box::pin(async {
+            pause(0..=1).await;
+            read
+        })
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
+        let (disk, name) = (self.clone(), name.to_owned());
+        Box::pin(async move {
+            let len = disk.put(&name, offset as usize, &bytes)?;
+            disk.sync().await;
+            disk.0.lock().image.files.entry(name).and_modify(|file| file.synced = len);
+            Ok(bytes)
+        })
+    }
+
+    fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>> {
+        let removed = self.0.lock().image.files.remove(name);
+        Box::pin(async { removed.map(drop).ok_or(io::ErrorKind::NotFound.into()) })
+    }
+}

@@ -1,0 +1,45 @@
+use crate::host::{Consumer, Machine, Pieces, Producer};
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use std::io;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+pub struct SimMachine {
+    pub epoch: Instant,
+}
+
+impl Machine for SimMachine {
+    fn random(&self, bytes: &mut [u8]) {
+        fastrand::fill(bytes);
+    }
+
+    /// Fast, because a disk cannot really be swapped within a second.
+    fn unix_seconds(&self) -> u64 {
+        self.epoch.elapsed().as_millis() as u64
+    }
+
+    fn produce(&self, producer: Producer) -> Pieces {
+        let ((sender, pieces), mut bytes) = (mpsc::channel(4), Vec::new());
+        if producer(&mut bytes).is_ok() {
+            for piece in bytes.chunks(bytes.len().div_ceil(3)).chain([&[][..]]) {
+                sender.try_send(Bytes::copy_from_slice(piece)).unwrap();
+            }
+        }
+        pieces
+    }
+
+    fn consume(&self, mut pieces: Pieces, consumer: Consumer) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async move {
+            let mut bytes = Vec::new();
+            loop {
+                let piece = pieces.recv().await.ok_or(io::ErrorKind::ConnectionAborted)?;
+                super::pause(0..=*fastrand::choice(&[5, 50, 700]).unwrap()).await;
+                if piece.is_empty() {
+                    return consumer(&mut &bytes[..]);
+                }
+                bytes.extend(piece);
+            }
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! Connections that behave as TCP's do: in order, stalled by a cut, and closed when a process dies.
+
+use super::pause;
+use crate::host::{Connection, Frame, Network};
+use crate::task::simulated::spawn_as;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use tokio::sync::{mpsc, watch};
+
+/// A machine.
+pub type Site = usize;
+
+#[derive(Default)]
+pub struct Cuts {
+    /// From the first to the second.
+    pub paths: BTreeSet<(Site, Site)>,
+    /// As `paths`, but only for new connections.
+    pub dials: BTreeSet<(Site, Site)>,
+    pub unpowered: BTreeSet<Site>,
+    /// Raising a site's count breaks its connections, and loses what is under way.
+    pub resets: BTreeMap<Site, u32>,
+}
+
+impl Cuts {
+    fn is_open(&self, from: Site, to: Site) -> bool {
+        !self.paths.contains(&(from, to)) && !self.unpowered.contains(&from) && !self.unpowered.contains(&to)
+    }
+}
+
+pub struct Net {
+    pub cuts: watch::Sender<Cuts>,
+    pub listeners: Mutex<BTreeMap<String, (Site, mpsc::UnboundedSender<Connection>)>>,
+    /// The longest delay of a frame, and of one with content, in milliseconds.
+    pub delays: Mutex<(u64, u64)>,
+}
+
+pub struct Port {
+    pub net: Arc<Net>,
+    pub site: Site,
+}
+
+impl Network for Port {
+    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (net, from, address) = (self.net.clone(), self.site, address.to_owned());
+        Box::pin(async move {
+            let delay = net.delays.lock().0;
+            pause(0..=3 * delay).await;
+            let (to, listener) = net.listeners.lock().get(&address).cloned().ok_or(io::ErrorKind::ConnectionRefused)?;
+            let is_open =
+                |cuts: &Cuts| cuts.is_open(from, to) && cuts.is_open(to, from) && !cuts.dials.contains(&(from, to));
+            _ = net.cuts.subscribe().wait_for(is_open).await;
+            let ((outgoing, far_incoming), (far_outgoing, incoming)) = (net.lay(from, to), net.lay(to, from));
+            let far = Connection { outgoing: far_outgoing, incoming: far_incoming };
+            listener.send(far).map_err(|_| io::ErrorKind::ConnectionRefused)?;
+            Ok(Connection { outgoing, incoming })
+        })
+    }
+}
+
+impl Net {
+    /// One direction of a connection.
+    fn lay(self: &Arc<Self>, from: Site, to: Site) -> (mpsc::UnboundedSender<Frame>, mpsc::Receiver<Frame>) {
+        let ((sender, mut sent), (arrived, receiver)) = (mpsc::unbounded_channel::<Frame>(), mpsc::channel(16));
+        let (net, mut cuts) = (self.clone(), self.cuts.subscribe());
+        let resets = move |cuts: &Cuts| [from, to].map(|site| cuts.resets.get(&site).copied());
+        let at_first = resets(&cuts.borrow());
+        spawn_as(0, async move {
+            let mut frames = Vec::new();
+            loop {
+                let is_closed = sent.recv_many(&mut frames, usize::MAX).await == 0;
+                let (delay, content_delay) = *net.delays.lock();
+                pause(0..=if frames.iter().all(|frame| frame.blob.is_empty()) { delay } else { content_delay }).await;
+                let now = resets(&cuts.wait_for(|cuts| cuts.is_open(from, to)).await.unwrap());
+                if is_closed || now != at_first {
+                    return;
+                }
+                for frame in frames.drain(..) {
+                    _ = arrived.send(frame).await;
+                }
+            }
+        });
+        (sender, receiver)
+    }
+}

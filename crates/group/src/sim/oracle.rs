@@ -1,0 +1,99 @@
+//! Knows all that was proposed, confirmed and delivered anywhere, and panics at the first broken promise.
+
+use super::replica::{Event, Store};
+use crate::config::MemberId;
+use crate::error::ProposeError;
+use std::collections::BTreeMap;
+
+/// Numbers the proposals of a run.
+pub type Tag = u64;
+
+/// A member, its incarnation, and the view in which it entered.
+pub type Stay = (MemberId, u64, u32);
+
+pub struct Proposal {
+    pub stay: Stay,
+    pub is_chained: bool,
+    /// The last chained one of the same stay, which must be delivered first.
+    pub after: Option<Tag>,
+    pub outcome: Option<Result<(), ProposeError>>,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    /// Whether a majority of disks may lose data. Promises then hold only within an incarnation.
+    pub is_lossy: bool,
+    /// Chained proposals may since have been overtaken.
+    pub has_lacked_room: bool,
+    pub proposals: Vec<Proposal>,
+    /// A digest of the history up to each position.
+    digests: BTreeMap<(u64, usize), u64>,
+    /// The longest history in which something was confirmed.
+    confirmed: BTreeMap<u64, usize>,
+    delivered: BTreeMap<Tag, u64>,
+}
+
+impl Oracle {
+    fn scope(&self, incarnation: u64) -> u64 {
+        if self.is_lossy { incarnation } else { 0 }
+    }
+
+    /// `store` has just taken `event` on.
+    pub fn note_event(&mut self, store: &Store, event: &Event) {
+        let known = *self.digests.entry((self.scope(store.incarnation), store.len)).or_insert(store.digest);
+        assert_eq!(known, store.digest, "history forks at position {} with {event:?}", store.len);
+    }
+
+    /// `store` is about to take the proposal on.
+    pub fn note_entry(&mut self, store: &Store, tag: Tag, from: MemberId) {
+        let Proposal { stay: (member, incarnation, entered), is_chained, after, .. } = self.proposals[tag as usize];
+        assert!(!store.positions.contains_key(&tag), "{tag} is repeated");
+        assert!(
+            member == from && incarnation == store.incarnation && store.serving.contains(&(member, entered)),
+            "{tag} is delivered from a deposed process"
+        );
+        let may_be_late = is_chained && self.has_lacked_room;
+        assert!(may_be_late || store.latest.get(&from) < Some(&tag), "{tag} is out of its proposer's order");
+        let after = after.filter(|_| is_chained || !self.has_lacked_room);
+        assert!(after.is_none_or(|after| store.positions.contains_key(&after)), "{tag} skips the chained {after:?}");
+        self.delivered.insert(tag, incarnation);
+    }
+
+    pub fn note_outcome(&mut self, store: &Store, tag: Tag, outcome: Result<(), ProposeError>) {
+        self.proposals[tag as usize].outcome = Some(outcome);
+        if outcome.is_ok() {
+            let position = *store.positions.get(&tag).unwrap_or_else(|| panic!("{tag} is confirmed, but not stored"));
+            assert!(!store.missing.contains(&tag), "{tag} is confirmed without its parcel");
+            let scope = self.scope(self.proposals[tag as usize].stay.1);
+            let longest = self.confirmed.entry(scope).or_default();
+            *longest = position.max(*longest);
+        }
+    }
+
+    /// To be taken before a barrier, and passed to [`Self::check_barrier`] after it.
+    pub fn confirmed(&self) -> BTreeMap<u64, usize> {
+        self.confirmed.clone()
+    }
+
+    pub fn check_barrier(&self, store: &Store, confirmed: &BTreeMap<u64, usize>) {
+        let due = confirmed.get(&self.scope(store.incarnation)).copied().unwrap_or(0);
+        assert!(store.len >= due, "a barrier passed at {} although {due} was confirmed", store.len);
+    }
+
+    /// Returns how many were confirmed.
+    pub fn check_end(&self, store: &Store) -> usize {
+        for (tag, proposal) in (0..).zip(&self.proposals) {
+            let is_promised = self.scope(proposal.stay.1) == self.scope(store.incarnation);
+            match proposal.outcome {
+                Some(Ok(())) if is_promised => {
+                    assert!(store.positions.contains_key(&tag), "{tag} was confirmed, and is lost");
+                }
+                Some(Err(ProposeError::NoRoom | ProposeError::NotServing)) if is_promised => {
+                    assert!(!self.delivered.contains_key(&tag), "{tag} was refused, and took effect");
+                }
+                _ => {}
+            }
+        }
+        self.proposals.iter().filter(|proposal| proposal.outcome == Some(Ok(()))).count()
+    }
+}

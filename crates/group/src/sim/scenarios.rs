@@ -1,0 +1,172 @@
+//! Single situations, with what must come of each. Times are simulated.
+
+use super::net::Site;
+use super::oracle::Oracle;
+use super::pause;
+use super::world::World;
+use crate::error::ProposeError;
+use crate::replica::View;
+use crate::status::Phase;
+use crate::task::simulated;
+use crate::tuning::Tuning;
+use futures_util::FutureExt;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Runs `scenario` on a loaded group of `count`, for each of some seeds.
+fn with_group<F: Future<Output = ()> + Send + 'static>(count: usize, seeds: u64, scenario: fn(Arc<World>) -> F) {
+    for seed in 0..seeds {
+        fastrand::seed(seed);
+        simulated::run(async move {
+            let world = World::grow(count, Tuning::default(), 1..=4, Oracle::default()).await;
+            *world.longest_gap.lock() = Some(200);
+            pause(1000..=2000).await;
+            scenario(world).await;
+        });
+    }
+}
+
+fn view(world: &World, site: Site) -> View {
+    world.node(site).unwrap().process.applied().view(false)
+}
+
+fn other_than(world: &World, site: Site) -> Site {
+    fastrand::choice(world.members().into_iter().filter(|&other| other != site).collect::<Vec<_>>()).unwrap()
+}
+
+async fn time_to_drop(world: &World, victim: Site) -> Duration {
+    let (start, witness) = (Instant::now(), other_than(world, victim));
+    let before = view(world, witness);
+    world.cut_power(victim);
+    world.until("the dead member is dropped", 30, || view(world, witness).serving.len() < before.serving.len()).await;
+    let after = view(world, witness);
+    assert_eq!((after.number, after.incarnation), (before.number + 1, before.incarnation), "others were disturbed");
+    start.elapsed()
+}
+
+#[test]
+fn a_dead_member_is_out_of_the_view_within_two_seconds() {
+    for count in [3, 6] {
+        with_group(count, 30, |world| async move {
+            let leader = world.leader().unwrap();
+            let victim = if fastrand::u8(..3) == 0 { other_than(&world, leader) } else { leader };
+            let time = time_to_drop(&world, victim).await;
+            println!("{time:?} to drop one of {}, leader: {}", world.members().len(), victim == leader);
+            assert!(time < Duration::from_secs(2), "{time:?}");
+        });
+    }
+}
+
+#[test]
+fn slow_disks_cause_no_failover_and_still_allow_one() {
+    with_group(3, 10, |world| async move {
+        let (leader, before) = (world.leader().unwrap(), view(&world, 0));
+        world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().sync_millis = 300..=900);
+        pause(30_000..=30_000).await;
+        assert_eq!((world.leader(), view(&world, 0)), (Some(leader), before));
+        assert!(time_to_drop(&world, leader).await < Duration::from_secs(15));
+    });
+}
+
+#[test]
+fn stalls_cause_no_failover() {
+    with_group(3, 10, |world| async move {
+        let (leader, before) = (world.leader(), view(&world, 0));
+        let owners: Vec<_> = world.members().into_iter().filter_map(|site| world.computer(site).owner).collect();
+        for _ in 0..20 {
+            // All of them for long, as when their host is suspended, or one of them briefly.
+            let (stalled, millis) =
+                if fastrand::bool() { (&owners[..], 5000) } else { (&owners[fastrand::usize(..3)..][..1], 500) };
+            stalled.iter().copied().for_each(simulated::pause);
+            pause(0..=millis).await;
+            stalled.iter().copied().for_each(simulated::resume);
+            pause(200..=600).await;
+        }
+        assert_eq!((world.leader(), view(&world, 0)), (leader, before));
+    });
+}
+
+#[test]
+fn a_rolling_restart_is_quick_and_keeps_the_incarnation() {
+    with_group(3, 10, |world| async move {
+        let before = view(&world, 0);
+        for site in world.members() {
+            let start = Instant::now();
+            world.stop(site).await;
+            assert_eq!(world.node(other_than(&world, site)).unwrap().propose(false).await, Ok(()));
+            assert!(start.elapsed() < Duration::from_millis(200), "{:?}", start.elapsed());
+            world.start(site);
+            world.until("it is back", 2, || world.all_serve()).await;
+        }
+        assert_eq!(view(&world, 0).incarnation, before.incarnation);
+    });
+}
+
+#[test]
+fn after_a_blackout_all_wait_for_the_last_and_return_as_a_new_incarnation() {
+    with_group(3, 10, |world| async move {
+        let before = view(&world, 0);
+        (0..3).for_each(|site| world.cut_power(site));
+        (0..2).for_each(|site| world.start(site));
+        pause(10_000..=10_000).await;
+        assert_eq!(world.node(0).unwrap().process.status.borrow().phase, Phase::Polling { waiting_for: vec![2] });
+        world.start(2);
+        world.until("all are back", 5, || world.all_serve()).await;
+        assert_ne!(view(&world, 0).incarnation, before.incarnation);
+    });
+}
+
+#[test]
+fn a_member_that_is_cut_off_soon_stops_serving_and_refuses() {
+    with_group(3, 10, |world| async move {
+        let site = fastrand::usize(..3);
+        let node = world.node(site).unwrap();
+        world.net.cuts.send_modify(|cuts| cuts.paths.extend((0..3).map(|other| (other, site))));
+        let (start, write) = (Instant::now(), node.propose(true));
+        assert!(!node.read().await && write.await.is_err());
+        world.until("it knows", 1, || node.toy.told.lock().stay.is_none()).await;
+        assert!(start.elapsed() < Duration::from_secs(4));
+        assert_eq!(node.process.status.borrow().phase, Phase::CutOff);
+        assert_eq!(node.propose(false).await, Err(ProposeError::NotServing));
+    });
+}
+
+#[test]
+fn without_room_chained_proposals_wait_and_the_others_pass_or_fail() {
+    with_group(3, 10, |world| async move {
+        *world.longest_gap.lock() = None;
+        world.oracle.lock().has_lacked_room = true;
+        let set_room = |has_room| (1..3).for_each(|site| world.computer(site).disk.0.lock().has_room = has_room);
+        set_room(false);
+        let node = world.node(fastrand::usize(..3)).unwrap();
+        let mut chained: Vec<_> = (0..5).map(|_| node.propose(true).boxed()).collect();
+        // One in five has no parcel.
+        let outcomes = futures_util::future::join_all((0..5).map(|_| node.propose(false))).await;
+        assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1);
+        assert_eq!(outcomes.iter().filter(|&&outcome| outcome == Err(ProposeError::NoRoom)).count(), 4);
+        pause(10_000..=10_000).await;
+        assert!(chained[4].as_mut().now_or_never().is_none());
+        set_room(true);
+        assert!(futures_util::future::join_all(chained).await.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn a_founder_whose_disk_dates_from_when_it_was_alone_rejoins_the_others() {
+    with_group(1, 10, |world| async move {
+        let alone = world.computer(0).disk.0.lock().image.clone();
+        for _ in 0..2 {
+            let seat = world.operator().add(&world.new_address()).await.unwrap();
+            world.start(world.buy(seat, Default::default(), true));
+        }
+        world.until("it has grown", 10, || world.all_serve()).await;
+        let before = view(&world, 1);
+        world.swap_disk(0, |image| *image = alone);
+        pause(0..=5000).await;
+        world.start(0);
+        pause(3000..=3000).await;
+        world.until("it is back", 10, || world.all_serve()).await;
+        assert_eq!(view(&world, 0).incarnation, before.incarnation);
+    });
+}

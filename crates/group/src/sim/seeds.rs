@@ -1,0 +1,162 @@
+//! One run for each seed: a group under load and faults, which must then heal and agree.
+
+use super::faults::Nemesis;
+use super::oracle::Oracle;
+use super::world::World;
+use super::{chance, pause};
+use crate::task::simulated;
+use crate::tuning::Tuning;
+use parking_lot::Mutex;
+use splitmesh_planted::{Bug, plant};
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::thread;
+
+#[derive(Debug, PartialEq)]
+struct Summary {
+    confirmed: usize,
+    digest: u64,
+}
+
+/// Small limits, so that a short run meets them.
+fn draw_tuning() -> Tuning {
+    let usual = Tuning::default();
+    let either = |small, usual| if fastrand::bool() { small } else { usual };
+    let log_bytes = either(5_000, usual.log_bytes);
+    Tuning {
+        log_bytes,
+        catch_up_bytes: log_bytes * 20,
+        spool_bytes: either(2_000, usual.spool_bytes),
+        window_bytes: either(1_000, usual.window_bytes),
+        batch_bytes: either(1_000, usual.batch_bytes),
+        purge_every: fastrand::u32(2..=10),
+        ..usual
+    }
+}
+
+async fn simulate() -> Summary {
+    let (count, mut oracle) = (*fastrand::choice(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 6]).unwrap(), Oracle::default());
+    oracle.is_lossy = chance(20);
+    let world = World::grow(count, draw_tuning(), 0..=*fastrand::choice(&[1, 5, 30]).unwrap(), oracle).await;
+    *world.longest_gap.lock() = Some(*fastrand::choice(&[60, 150, 300]).unwrap() * count as u64);
+    Nemesis::rage(world.clone(), fastrand::usize(2..=12)).await;
+    world.note("healed");
+    let all_serve = || {
+        settle_lost_parcels(&world);
+        world.all_serve()
+    };
+    world.until("all serve under load", 40, all_serve).await;
+    *world.longest_gap.lock() = None;
+
+    let nodes = || world.members().into_iter().filter_map(|site| world.node(site)).collect::<Vec<_>>();
+    let store_of = |site| world.computer(site).disk.0.lock().image.store.clone();
+    let is_erased = |site| {
+        let is_spooled = world.computer(site).disk.0.lock().image.files.keys().any(|name| name.ends_with("spool"));
+        !is_spooled && world.node(site).is_some_and(|node| node.process.spool.waiting_bytes() == 0)
+    };
+    let is_quiet = || all_serve() && nodes().iter().all(|node| node.process.outbox.is_empty());
+    world.until("the load has drained", 40, is_quiet).await;
+    world.until("the spools are empty", 10, || world.members().into_iter().all(is_erased)).await;
+    world.until("all serve at rest", 10, is_quiet).await;
+    for node in nodes() {
+        assert_eq!(node.propose(false).await, Ok(()), "a healed member cannot write");
+    }
+    for node in nodes() {
+        assert!(node.read().await, "a healed member cannot read");
+    }
+    let store = store_of(world.members()[0]);
+    assert!(world.members().into_iter().all(|site| store_of(site).digest == store.digest), "the replicas differ");
+    pause(2200..=2200).await;
+    assert!(world.members().into_iter().all(is_erased), "a parcel outlives its use");
+    let is_purged = || nodes().iter().all(|node| node.process.log.weight_of(0..u64::MAX) == 0);
+    world.until("the logs are purged", 10, is_purged).await;
+    let confirmed = world.oracle.lock().check_end(&store);
+    Summary { confirmed, digest: store.digest }
+}
+
+/// A parcel that every replica lacks is lost. That may be only where a majority of disks was.
+fn settle_lost_parcels(world: &World) {
+    let disks: Vec<_> = world.members().into_iter().map(|site| world.computer(site).disk.clone()).collect();
+    let missing = disks.iter().map(|disk| disk.0.lock().image.store.missing.clone());
+    let lost = missing.reduce(|lost, missing| &lost & &missing).unwrap();
+    if world.oracle.lock().is_lossy {
+        disks.iter().for_each(|disk| disk.0.lock().image.store.missing.clear());
+    } else {
+        assert!(lost.is_empty(), "the parcel of {lost:?} is on no disk");
+    }
+}
+
+fn run(seed: u64) -> Result<Summary, String> {
+    fastrand::seed(seed);
+    catch_unwind(|| simulated::run(simulate())).map_err(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        format!("seed {seed}: {:.150}", text.unwrap_or_default())
+    })
+}
+
+fn run_all(seeds: Range<u64>, threads: usize) {
+    let (seeds, failures, confirmed) = (Mutex::new(seeds), Mutex::new(Vec::new()), Mutex::new(0));
+    let next = || seeds.lock().next();
+    thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(seed) = next() {
+                    match run(seed) {
+                        Ok(summary) => *confirmed.lock() += summary.confirmed,
+                        Err(failure) => failures.lock().push(failure),
+                    }
+                }
+            });
+        }
+    });
+    println!("{} proposals were confirmed", confirmed.into_inner());
+    let failures = failures.into_inner();
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    run_all(0..300, 2);
+}
+
+/// `SEEDS=FIRST..END`, and `THREADS`. A single seed prints its log.
+#[test]
+#[ignore = "runs as many seeds as it is asked to"]
+fn chosen_seeds() {
+    let seeds = std::env::var("SEEDS").expect("SEEDS=FIRST..END");
+    let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|number| number.parse().unwrap());
+    if first + 1 == end {
+        tracing_subscriber::fmt().without_time().with_max_level(tracing::Level::INFO).init();
+    }
+    run_all(first..end, std::env::var("THREADS").map_or(2, |threads| threads.parse().unwrap()));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        assert_eq!(run(seed), run(seed));
+    }
+}
+
+fn assert_caught(bug: Bug, symptoms: &[&str]) {
+    plant(Some(bug));
+    let mut failures = (0..500).filter_map(|seed| run(seed).err());
+    let is_caught = failures.any(|failure| symptoms.iter().any(|symptom| failure.contains(symptom)));
+    plant(None);
+    assert!(is_caught);
+}
+
+#[test]
+fn a_vote_from_an_old_disk_is_caught() {
+    assert_caught(Bug::VoteFromOldDisk, &["history forks", "is Refused(\"this member holds entries"]);
+}
+
+#[test]
+fn confirming_on_one_copy_is_caught() {
+    assert_caught(Bug::ConfirmOnOneCopy, &["is on no disk"]);
+}
+
+#[test]
+fn a_deposed_member_that_carries_on_is_caught() {
+    assert_caught(Bug::DeposedMemberCarriesOn, &["from a deposed process"]);
+}

@@ -1,0 +1,262 @@
+//! The machines of one run, and the ways to start and stop what runs on them.
+
+use super::disk::{Image, SimDisk};
+use super::machine::SimMachine;
+use super::net::{Net, Port, Site};
+use super::oracle::Oracle;
+use super::pause;
+use super::replica::Toy;
+use super::workload::Node;
+use crate::config::Seat;
+use crate::member::{self, Parts};
+use crate::net::link::Dialler;
+use crate::net::operator::Operator;
+use crate::net::wire::Hello;
+use crate::replica::Boxing;
+use crate::status::Phase;
+use crate::task::simulated::{Owner, kill, spawn_as};
+use crate::task::spawn;
+use crate::tuning::Tuning;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+const DISK_KEY: [u8; 32] = [1; 32];
+/// Never cut off.
+const OPERATOR: Site = Site::MAX;
+
+pub struct Computer {
+    pub seat: Seat,
+    pub disk: SimDisk,
+    pub owner: Option<Owner>,
+    pub node: Option<Arc<Node>>,
+    /// Whether the group should count it, and its address leads to it.
+    pub is_member: bool,
+    /// Its disk is new, or has lost data, and it has not served since.
+    pub is_weak: bool,
+    /// Its removal has been asked for.
+    pub is_leaving: bool,
+    pub is_scrapped: bool,
+}
+
+pub struct World {
+    pub tuning: Arc<Tuning>,
+    pub sync_millis: RangeInclusive<u64>,
+    pub net: Arc<Net>,
+    pub oracle: Arc<Mutex<Oracle>>,
+    pub longest_gap: Arc<Mutex<Option<u64>>>,
+    computers: Mutex<Vec<Computer>>,
+    machine: Arc<SimMachine>,
+    owners: AtomicU64,
+}
+
+impl World {
+    /// A group of `count` that all serve.
+    pub async fn grow(count: usize, tuning: Tuning, sync_millis: RangeInclusive<u64>, oracle: Oracle) -> Arc<Self> {
+        let world = Arc::new(Self {
+            tuning: Arc::new(tuning),
+            sync_millis,
+            net: Arc::new(Net { cuts: Default::default(), listeners: Mutex::default(), delays: Mutex::new((1, 2)) }),
+            oracle: Arc::new(Mutex::new(oracle)),
+            longest_gap: Arc::default(),
+            computers: Mutex::default(),
+            machine: Arc::new(SimMachine { epoch: Instant::now() }),
+            owners: AtomicU64::new(1),
+        });
+        let seat = Seat { group: 7, member: 0, address: world.new_address(), listen: None, peers: Vec::new() };
+        let founder = world.buy(seat.clone(), Image::default(), true);
+        let disk = world.computer(founder).disk.clone();
+        disk.0.lock().image.store.is_founded = true;
+        member::found(&seat, &DISK_KEY, Arc::new(disk), world.machine.clone(), Duration::ZERO).await.unwrap();
+        world.start(founder);
+        spawn(world.clone().supervise());
+        for _ in 1..count {
+            let seat = world.operator().add(&world.new_address()).await.unwrap();
+            world.start(world.buy(seat, Image::default(), true));
+        }
+        world.until("the group has grown", 30, || world.all_serve()).await;
+        world
+    }
+
+    pub fn note(&self, what: impl std::fmt::Debug) {
+        tracing::warn!(at = ?self.machine.epoch.elapsed(), "{what:?}");
+    }
+
+    pub fn computer(&self, site: Site) -> MappedMutexGuard<'_, Computer> {
+        MutexGuard::map(self.computers.lock(), |computers| &mut computers[site])
+    }
+
+    pub fn node(&self, site: Site) -> Option<Arc<Node>> {
+        self.computer(site).node.clone()
+    }
+
+    pub fn sites(&self, test: impl Fn(&Computer) -> bool) -> Vec<Site> {
+        self.computers.lock().iter().enumerate().filter(|(_, computer)| test(computer)).map(|(site, _)| site).collect()
+    }
+
+    pub fn members(&self) -> Vec<Site> {
+        self.sites(|computer| computer.is_member)
+    }
+
+    pub fn leader(&self) -> Option<Site> {
+        let ballot = |site| Some(self.node(site).filter(|node| node.process.leading().is_some())?.process.log.vote());
+        self.members().into_iter().filter(|&site| ballot(site).is_some()).max_by_key(|&site| ballot(site))
+    }
+
+    pub fn all_serve(&self) -> bool {
+        let members = self.members();
+        members.iter().all(|&site| {
+            self.node(site).is_some_and(|node| {
+                let status = node.process.status.borrow();
+                status.phase == Phase::Serving
+                    && [status.view.serving.len(), status.members.len()] == [members.len(); 2]
+            })
+        })
+    }
+
+    pub async fn until(&self, what: &str, seconds: u64, mut test: impl FnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(seconds);
+        while !test() {
+            if Instant::now() >= deadline {
+                self.members().into_iter().for_each(|site| self.describe(site));
+                panic!("stuck before {what}");
+            }
+            pause(20..=20).await;
+        }
+    }
+
+    fn describe(&self, site: Site) {
+        let Some(node) = self.node(site) else { return self.note((site, "is down")) };
+        let (process, status) = (&node.process, node.process.status.borrow().clone());
+        self.note((site, status.member, status.phase, status.leader, status.view, process.membership().voters));
+        self.note(("  log", process.log.vote(), process.log.last(), process.standing.lock().floor));
+        self.note(("  applied", process.applied().applied, process.replica.is_whole(), *process.committed.borrow()));
+    }
+
+    pub fn new_address(&self) -> String {
+        format!("host{}:1", self.owners.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn buy(&self, seat: Seat, image: Image, is_member: bool) -> Site {
+        let (mut computers, disk) = (self.computers.lock(), SimDisk::new(image, self.sync_millis.clone()));
+        computers.push(Computer {
+            seat,
+            disk,
+            owner: None,
+            node: None,
+            is_member,
+            is_weak: true,
+            is_leaving: false,
+            is_scrapped: false,
+        });
+        computers.len() - 1
+    }
+
+    pub fn operator(&self) -> Operator {
+        let mut seat = self.computer(0).seat.clone();
+        seat.peers = self.members().into_iter().map(|site| self.computer(site).seat.address.clone()).collect();
+        let (network, tuning) = (Arc::new(Port { net: self.net.clone(), site: OPERATOR }), self.tuning.clone());
+        Operator { dialler: Dialler { network, hello: Hello { group: seat.group, speaker: None }, tuning }, seat }
+    }
+
+    /// Does nothing if a process already runs there.
+    pub fn start(self: &Arc<Self>, site: Site) {
+        let mut computer = self.computer(site);
+        if computer.owner.is_some() || computer.is_scrapped {
+            return;
+        }
+        let (owner, (listener, accepted)) = (self.owners.fetch_add(1, Ordering::Relaxed), mpsc::unbounded_channel());
+        let (seat, disk) = (computer.seat.clone(), computer.disk.clone());
+        computer.owner = Some(owner);
+        self.net.cuts.send_if_modified(|cuts| cuts.unpowered.remove(&site));
+        let mut listeners = self.net.listeners.lock();
+        if computer.is_member || listeners.get(&seat.address).is_some_and(|&(holder, _)| holder == site) {
+            listeners.insert(seat.address.clone(), (site, listener));
+        }
+        let toy = Toy { member: seat.member, disk: disk.clone(), oracle: self.oracle.clone(), told: Mutex::default() };
+        let (toy, world) = (Arc::new(toy), self.clone());
+        let parts = Parts {
+            seat,
+            disk_key: DISK_KEY,
+            tuning: self.tuning.clone(),
+            replica: Arc::new(Boxing(toy.clone())),
+            machine: self.machine.clone(),
+            network: Arc::new(Port { net: self.net.clone(), site }),
+            disk: Arc::new(disk),
+        };
+        spawn_as(owner, async move {
+            let process = member::launch(parts, accepted).await.unwrap();
+            let node = Arc::new(Node { process, toy, last_chained: Mutex::default() });
+            spawn(node.clone().load(world.longest_gap.clone()));
+            spawn(node.clone().repair());
+            world.computer(site).node = Some(node);
+        });
+    }
+
+    pub async fn stop(&self, site: Site) {
+        let (node, owner) = (self.node(site), self.computer(site).owner);
+        if let Some((node, owner)) = node.zip(owner) {
+            let (left, leaving) = oneshot::channel();
+            spawn_as(owner, async move {
+                member::leave(&node.process).await;
+                _ = left.send(());
+            });
+            _ = leaving.await;
+        }
+        self.kill(site);
+    }
+
+    pub fn kill(&self, site: Site) {
+        let (owner, node) = {
+            let mut computer = self.computer(site);
+            (computer.owner.take(), computer.node.take())
+        };
+        owner.into_iter().for_each(kill);
+        drop(node);
+    }
+
+    pub fn cut_power(&self, site: Site) {
+        self.kill(site);
+        self.computer(site).disk.lose_power();
+        self.net.cuts.send_modify(|cuts| {
+            cuts.unpowered.insert(site);
+            *cuts.resets.entry(site).or_default() += 1;
+        });
+    }
+
+    pub fn swap_disk(&self, site: Site, swap: impl FnOnce(&mut Image)) {
+        self.cut_power(site);
+        let mut computer = self.computer(site);
+        swap(&mut computer.disk.0.lock().image);
+        computer.is_weak = true;
+    }
+
+    /// As an init system and an operator would.
+    async fn supervise(self: Arc<Self>) {
+        loop {
+            pause(50..=150).await;
+            for (site, node) in self.members().into_iter().filter_map(|site| Some((site, self.node(site)?))) {
+                let (fate, must_restart) = (node.process.fate.borrow().clone(), node.toy.told.lock().must_restart);
+                if *node.process.is_own.borrow() {
+                    self.computer(site).is_weak = false;
+                }
+                match &fate {
+                    Some(Phase::Refused(why)) if why.contains("has since lost") && self.oracle.lock().is_lossy => {
+                        self.swap_disk(site, |image| *image = Image::default());
+                    }
+                    Some(Phase::Refused(why)) if why.contains("another process") => self.kill(site),
+                    Some(Phase::Removed) if self.computer(site).is_leaving => continue,
+                    Some(fate) => panic!("site {site} is {fate:?}"),
+                    None if must_restart => self.kill(site),
+                    None => continue,
+                }
+                self.note(("restart", site, fate));
+                self.start(site);
+            }
+        }
+    }
+}

@@ -20,6 +20,14 @@ pub enum Bug {
     StockSpentTwice,
     /// A message spends stock whose lanes its ledger does not list.
     StockOffLedger,
+    /// A parcel carries its message unsealed as well.
+    ParcelInTheClear,
+    /// Sealed mail is released whether or not its predecessor has come.
+    IgnorePredecessor,
+    /// Mail that was sealed for one store of its recipient is released by any.
+    IgnoreSealedEpoch,
+    /// A message counts as delivered once its mailbox holds it.
+    TrustMailbox,
     /// A member's commands still count after their conversation has gone to another.
     DeposedOwnerCarriesOn,
 }

@@ -12,11 +12,15 @@ pub struct OfficeConfig {
     pub downlink_kbit_s: Option<u32>,
     /// For messages in flight, both ways.
     pub memory_bytes: usize,
+    /// The name of the office that holds mail for this one.
+    pub mailbox: Option<String>,
+    /// What this office holds for each one that it is the mailbox of.
+    pub mailbox_quota_bytes: u64,
 }
 
 impl Default for OfficeConfig {
     fn default() -> Self {
-        Self { links: Some(240), uplink_kbit_s: None, downlink_kbit_s: None, memory_bytes: 40 << 20 }
+        Self { links: Some(240), uplink_kbit_s: None, downlink_kbit_s: None, memory_bytes: 40 << 20, mailbox: None, mailbox_quota_bytes: 1 << 30 }
     }
 }
 

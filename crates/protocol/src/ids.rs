@@ -2,15 +2,32 @@
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use splitmesh_roster::OfficeId;
+use splitmesh_roster::{Epoch, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{Envelope, Priority};
 use std::fmt;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 /// One start of an office. It is random, because a counter would repeat after a restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// One life of an office's store: a hash of its key and its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct StoreId(pub u64);
+
+impl StoreId {
+    pub fn new(key: PublicKey, epoch: Option<Epoch>) -> Self {
+        let Epoch { number, id } = epoch.unwrap_or(Epoch { number: 0, id: 0 });
+        Self(short_hash(&[&key.0[..], &number.to_le_bytes(), &id.to_le_bytes()].concat()))
+    }
+
+    pub fn in_roster(roster: &Roster, office: OfficeId) -> Option<Self> {
+        Some(Self::new(roster.office(office)?.key, roster.epoch(office)))
+    }
+}
 
 /// A channel at one priority: the unit of order. The low two bits are the priority, and the rest a hash of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
@@ -24,6 +41,12 @@ impl Stream {
     pub fn of(envelope: &Envelope) -> Self {
         let hash = |name: &String| short_hash(name.as_bytes());
         Self(envelope.channel.as_ref().map_or(0, hash) << 2 | envelope.priority as u64)
+    }
+
+    /// Its messages carry sealed mail or receipts between an office and a mailbox.
+    pub fn is_of_parcels(self) -> bool {
+        static PARCELS: LazyLock<Stream> = LazyLock::new(|| Stream::of(&Envelope::of_parcel(Priority::Urgent)));
+        self.0 >> 2 == PARCELS.0 >> 2
     }
 
     pub fn priority(self) -> Priority {

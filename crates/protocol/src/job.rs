@@ -1,10 +1,12 @@
-//! Splitting and joining, handed out so that a busy office can do them on other threads.
+//! Splitting, joining and sealing, handed out so that a busy office can do them on other threads.
 
 mod gathered;
 
 pub(crate) use gathered::Gathered;
 
 use crate::store::Content;
+use crate::wire::{Address, Docket, PairSecret};
+use bytes::Bytes;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train};
 
@@ -30,6 +32,15 @@ pub(crate) enum Work {
     Join(Train, Vec<Stripe>),
     /// So many random bytes, for stock.
     Draw(usize),
+    Seal(Box<Sealing>),
+}
+
+pub(crate) struct Sealing {
+    pub secret: PairSecret,
+    pub address: Address,
+    /// The recipient's.
+    pub public: Vec<u8>,
+    pub mail: Vec<(Docket, Content)>,
 }
 
 pub(crate) type Stock = Vec<Vec<u8>>;
@@ -44,6 +55,7 @@ pub(crate) enum Output {
     Decoded(Result<Vec<u8>, Error>),
     Joined(Result<Vec<Content>, Error>),
     Drawn(Result<Vec<u8>, Error>),
+    Sealed(Result<Vec<Bytes>, Error>),
 }
 
 impl Job {
@@ -53,6 +65,7 @@ impl Job {
             Work::Split(train, ..) | Work::Join(train, _) => train.shape().needed() * train.width(),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
             Work::Draw(bytes) => *bytes,
+            Work::Seal(sealing) => sealing.mail.iter().map(|(_, content)| content.body.len()).sum(),
         }
     }
 
@@ -68,6 +81,11 @@ impl Job {
             Work::Draw(len) => {
                 let mut bytes = vec![0; len];
                 Output::Drawn(entropy.fill(&mut bytes).map(|()| bytes))
+            }
+            Work::Seal(sealing) => {
+                let Sealing { secret, address, public, mail } = *sealing;
+                let seal = |(docket, content)| secret.seal_mail((address, &public), (&docket, &content), entropy);
+                Output::Sealed(mail.into_iter().map(seal).collect())
             }
             Work::Join(train, stripes) => Output::Joined(join(&train, threads, stripes)),
         };

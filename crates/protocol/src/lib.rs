@@ -24,11 +24,11 @@ pub mod wire;
 
 pub use deal::{Deal, Hand, Holder, MAX_MEMBERS};
 pub use driver::{Activity, OfficeConfig, Task};
-pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, Stream};
+pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream};
 pub use job::{Done, Job};
 pub use link_manager::{OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError};
-pub use office::{BytesByPurpose, Office, OfficeCounters, OfficeStatus};
+pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus};
 pub use ranges::Ranges;
 pub use relay::{Relay, RelayStats};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};

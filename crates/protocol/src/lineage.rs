@@ -1,6 +1,6 @@
 //! The incarnations that an office's store has been through, and what it can prove about one that is not among them.
 
-use crate::Incarnation;
+use crate::{Incarnation, StoreId};
 use crate::store::{Start, Stored};
 use crate::wire::Latest;
 use splitmesh_roster::OfficeId;
@@ -11,6 +11,10 @@ pub(crate) struct Lineage {
     pub living: Start,
     /// The highest epoch that the office has had, once its relays have confirmed the roster.
     pub highest_epoch: Option<u32>,
+    /// `None` while it has yet to claim an epoch.
+    pub store: Option<StoreId>,
+    /// The relays have shown that no other store has taken its place.
+    pub is_current: bool,
     ended: BTreeMap<Incarnation, Start>,
     /// Hashes of the office's keys, oldest first.
     keys: Vec<u64>,
@@ -22,7 +26,7 @@ impl Lineage {
         let ended =
             stored.starts.iter().chain(&stored.header.start).filter(|start| start.incarnation != living.incarnation);
         let ended = ended.map(|start| (start.incarnation, *start)).collect();
-        Self { office, living, highest_epoch: None, ended, keys }
+        Self { office, living, highest_epoch: None, store: None, is_current: false, ended, keys }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -36,6 +40,14 @@ impl Lineage {
     /// Whether this store holds all that `incarnation` ever did.
     pub fn vouches_for(&self, incarnation: Incarnation) -> bool {
         self.ended.get(&incarnation).is_some_and(|start| start.stopped_cleanly)
+    }
+
+    /// The incarnations with mail that this store went through before `start`, the latest first.
+    pub fn before(&self, start: &Start) -> Vec<Incarnation> {
+        let mut earlier: Vec<&Start> =
+            self.ended.values().filter(|ended| ended.had_mail && ended.number < start.number).collect();
+        earlier.sort_unstable_by_key(|ended| std::cmp::Reverse(ended.number));
+        earlier.into_iter().map(|ended| ended.incarnation).collect()
     }
 
     /// Whether `incarnation` surely began after the one that a recipient last had mail from.

@@ -65,6 +65,8 @@ pub enum Warning {
     InboxFull(OfficeName),
     #[error("message {0} could not be keyed, and waits: {1}")]
     KeyingFailed(MessageId, String),
+    #[error("mail to {0} could not be sealed for its mailbox, and waits: {1}")]
+    SealingFailed(OfficeName, String),
     #[error("message {0} is damaged in the store, and will not be sent")]
     Damaged(MessageId),
 }
@@ -90,6 +92,7 @@ impl Warning {
             Self::Stalled(_) => "stalled",
             Self::InboxFull(_) => "inbox_full",
             Self::KeyingFailed(..) => "keying_failed",
+            Self::SealingFailed(..) => "sealing_failed",
             Self::Damaged(_) => "damaged",
         }
     }

@@ -179,6 +179,13 @@ impl Founded {
         Ok((identity, self.set_office(self.roster.next_office_id(), entry)?))
     }
 
+    /// Lets every office be the mailbox of any other that names it.
+    pub fn allow_all_mailboxes(&mut self) -> Result<Vec<Update>, Error> {
+        let offices: Vec<OfficeId> = self.roster.offices().map(|(id, _)| id).collect();
+        let updates = self.roster.sign_serves_all(&self.delegate, &offices, true)?;
+        updates.into_iter().map(|update| self.applied(update)).collect()
+    }
+
     pub fn revoke(&mut self, office: OfficeId) -> Result<Update, Error> {
         self.set_office(office, OfficeEntry { revoked: true, ..self.office(office)?.clone() })
     }

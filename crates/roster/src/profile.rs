@@ -2,11 +2,11 @@
 
 use crate::claims::Content;
 use crate::error::require;
-use crate::{Error, OfficeEntry};
+use crate::{Error, OfficeEntry, OfficeId};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-/// Every node keeps every office's profile. This leaves room for a post-quantum public key.
+/// Every node keeps every office's profile. Most of it is the key that mail is sealed to.
 pub(crate) const MAX_PROFILE: usize = 2048;
 
 /// One life of an office's store. A store that is new, restored or found to be old claims the next number.
@@ -22,11 +22,33 @@ pub struct Epoch {
 }
 
 /// A field that is added must be optional, so that earlier profiles still decode.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
 pub(crate) struct Profile {
     #[n(0)]
-    pub epoch: Epoch,
+    pub epoch: Option<Epoch>,
+    #[n(1)]
+    pub mailbox: Option<NamedMailbox>,
+}
+
+/// The mailbox that an office asks for. It serves only if the delegate allows that too.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct NamedMailbox {
+    #[n(0)]
+    office: u32,
+    /// The public key that mail for the office is sealed to.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub key: Vec<u8>,
+}
+
+impl NamedMailbox {
+    pub fn new(office: OfficeId, key: Vec<u8>) -> Self {
+        Self { office: office.0, key }
+    }
+
+    pub fn office(&self) -> OfficeId {
+        OfficeId(self.office)
+    }
 }
 
 /// A [`Profile`] in CBOR. The signature covers these bytes, so unknown fields survive being passed on.
@@ -49,7 +71,7 @@ impl EncodedProfile {
 impl Content for EncodedProfile {
     const PURPOSE: &'static str = "splitmesh roster 1 profile";
     /// The epoch comes first, so that nothing an older store signs can displace a later one.
-    type Rank = (Epoch, u32);
+    type Rank = (Option<Epoch>, u32);
     type View = Profile;
 
     fn validate(&self) -> Result<(), Error> {

@@ -36,12 +36,28 @@ impl Roster {
 
     /// Makes an office an observer, or ends that. There is no update if it already is as asked.
     pub fn sign_observer(&self, delegate: &Identity, office: OfficeId, observes: bool) -> Result<Vec<Update>, Error> {
-        require!(self.office(office).is_some(), "there is no office {}", office.0);
         let has_room = self.named_observers().filter(|id| *id != office).count() < MAX_OBSERVERS;
         require!(has_room || !observes, "a network has at most {MAX_OBSERVERS} observers");
-        let old = self.roles.get(office.0).copied().unwrap_or_default();
-        let new = Roles(if observes { old.0 | OBSERVER } else { old.0 & !OBSERVER });
-        self.sign_roles(delegate, (new != old).then_some((office.0, new)).into_iter().collect())
+        self.change_roles(delegate, &[office], |bits| if observes { bits | OBSERVER } else { bits & !OBSERVER })
+    }
+
+    pub(crate) fn role_bits(&self, office: OfficeId) -> u64 {
+        self.roles.get(office.0).map_or(0, |roles| roles.0)
+    }
+
+    pub(crate) fn change_roles(
+        &self,
+        delegate: &Identity,
+        offices: &[OfficeId],
+        change: impl Fn(u64) -> u64,
+    ) -> Result<Vec<Update>, Error> {
+        let mut changed = BTreeMap::new();
+        for office in offices {
+            require!(self.office(*office).is_some(), "there is no office {}", office.0);
+            let old = self.role_bits(*office);
+            changed.extend((change(old) != old).then(|| (office.0, Roles(change(old)))));
+        }
+        self.sign_roles(delegate, changed)
     }
 
     /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.

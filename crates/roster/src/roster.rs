@@ -81,7 +81,7 @@ impl Roster {
 
     /// `None` until the office's present key has claimed one.
     pub fn epoch(&self, office: OfficeId) -> Option<Epoch> {
-        self.profiles.get(office).map(|held| held.view.epoch)
+        self.profiles.get(office)?.view.epoch
     }
 
     /// The entry as the delegate signed it, without the office's own card.

@@ -6,7 +6,7 @@ use crate::names::{Twins, check_new_name};
 use crate::profile::Profile;
 use crate::update::{Kind, Signed};
 use crate::{Card, Enrolment, Error, Identity, MAX_OFFICES, Member, OfficeEntry, OfficeId, Roster, Signer, Update};
-use crate::{Epoch, PublicKey};
+use crate::{Epoch, NamedMailbox, PublicKey};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,7 +18,19 @@ impl Roster {
 
     /// An office's claim of an epoch. It changes nothing in a roster that holds a higher one.
     pub fn sign_epoch(&self, identity: &Identity, epoch: Epoch) -> Result<Update, Error> {
-        self.sign_claim(identity, &self.profiles, Profile { epoch }.encode()).map(Kind::Profile).map(Update::new)
+        self.sign_profile(identity, |profile| profile.epoch = Some(epoch))
+    }
+
+    /// An office names its mailbox, or none.
+    pub fn sign_mailbox(&self, identity: &Identity, mailbox: Option<NamedMailbox>) -> Result<Update, Error> {
+        self.sign_profile(identity, |profile| profile.mailbox = mailbox)
+    }
+
+    fn sign_profile(&self, identity: &Identity, change: impl FnOnce(&mut Profile)) -> Result<Update, Error> {
+        let held = self.offices.with_key(identity.public()).and_then(|office| self.profiles.get(OfficeId(office)));
+        let mut profile = held.map(|held| held.view.clone()).unwrap_or_default();
+        change(&mut profile);
+        self.sign_claim(identity, &self.profiles, profile.encode()).map(Kind::Profile).map(Update::new)
     }
 
     fn sign_claim<T: Content + Eq>(

@@ -5,6 +5,9 @@
 use crate::Error;
 use serde::{Deserialize, Serialize};
 
+/// The channel of the messages that carry sealed mail to a mailbox and on from it. No client can name it.
+pub const PARCELS: &str = "\0";
+
 const FIELD_HEADER_LEN: usize = 2;
 const FILENAME: u8 = 1;
 const CONTENT_TYPE: u8 = 2;
@@ -67,6 +70,14 @@ pub struct Piece {
 }
 
 impl Envelope {
+    pub fn of_parcel(priority: Priority) -> Self {
+        Self { channel: Some(PARCELS.into()), priority, ..Self::default() }
+    }
+
+    pub fn is_parcel(&self) -> bool {
+        self.channel.as_deref() == Some(PARCELS)
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         self.encode().map(drop)
     }

@@ -31,6 +31,8 @@ pub enum Error {
     DigestMismatch,
     #[error("these sharings cannot travel as one train")]
     BadTrain,
+    #[error("the recipient's key for sealed mail is malformed")]
+    BadPublicKey,
     #[error("the sender's envelope is malformed")]
     MalformedEnvelope,
 }

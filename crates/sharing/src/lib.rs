@@ -19,6 +19,7 @@
 mod codec;
 mod envelope;
 mod error;
+mod kem;
 mod key;
 mod payload;
 mod ramp;
@@ -27,8 +28,9 @@ mod tag;
 mod threads;
 mod train;
 
-pub use envelope::{Envelope, Part, Piece, Priority};
+pub use envelope::{Envelope, PARCELS, Part, Piece, Priority};
 pub use error::Error;
+pub use kem::{CAPSULE_LEN, KemKey, encapsulate};
 pub use key::{Entropy, Key, OsEntropy};
 pub use payload::{MAX_BODY, payload_len};
 pub use ramp::{Shares, join, split};

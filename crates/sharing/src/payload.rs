@@ -12,16 +12,23 @@ use splitmesh_planted::{Bug, is_planted};
 pub const MAX_BODY: usize = 8 << 20;
 /// Every short message looks the same size.
 pub(crate) const MIN_PAYLOAD: usize = 4096;
-pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_BODY;
+pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_PARCEL;
 
 /// Leaves room for fields that a later version adds, so that this one still accepts its largest message.
 const MAX_ENVELOPE: usize = 4096;
+/// The largest message with its envelope, and all that seals it.
+const MAX_PARCEL: usize = MAX_BODY + 2 * MAX_ENVELOPE;
 const DIGEST_LEN: usize = blake3::OUT_LEN;
 const HEADER_LEN: usize = DIGEST_LEN + size_of::<u32>() + size_of::<u16>();
 
 /// How many bytes must be shared to carry this envelope and a body of `body_len` bytes.
 pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {
     (HEADER_LEN + envelope.encoded_len()).saturating_add(body_len).max(MIN_PAYLOAD)
+}
+
+fn check_len(envelope: &Envelope, body_len: usize) -> Result<(), Error> {
+    let most = if envelope.is_parcel() { MAX_PARCEL } else { MAX_BODY };
+    if body_len > most { Err(Error::BodyTooLarge(body_len)) } else { Ok(()) }
 }
 
 /// A payload, in which most of the body is not copied.
@@ -44,9 +51,7 @@ pub(crate) fn pack<'a>(
     envelope: &Envelope,
     body: &'a [u8],
 ) -> Result<Packed<'a>, Error> {
-    if body.len() > MAX_BODY {
-        return Err(Error::BodyTooLarge(body.len()));
-    }
+    check_len(envelope, body.len())?;
     let fields = envelope.encode()?;
     let (len, capacity) = (payload_len(envelope, body.len()), shape.capacity());
     if len > capacity {
@@ -66,10 +71,8 @@ pub(crate) fn unpack(threads: Threads, mut payload: Vec<u8>) -> Result<(Envelope
     if !intact && !is_planted(Bug::SkipTagsAndDigest) {
         return Err(Error::DigestMismatch);
     }
-    if body_end - body_start > MAX_BODY {
-        return Err(Error::BodyTooLarge(body_end - body_start));
-    }
     let envelope = Envelope::decode(&payload[HEADER_LEN..body_start]).ok_or(Error::MalformedEnvelope)?;
+    check_len(&envelope, body_end - body_start)?;
     payload.truncate(body_end);
     payload.drain(..body_start);
     Ok((envelope, payload))

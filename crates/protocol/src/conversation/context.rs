@@ -49,6 +49,10 @@ pub(crate) struct Room {
     /// To a peer that has not been heard from lately: an ask may go, and shares may go with it.
     pub may_probe: bool,
     pub may_speculate: bool,
+    /// One conversation at a time holds mail in memory to seal it.
+    pub may_seal: bool,
+    /// The office is fetching from its mailbox.
+    pub is_fetching: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most events are tasks")]

@@ -43,6 +43,7 @@ impl Conversation {
                     (frame.serial.incarnation, self.session.count()),
                     greeting.vouches_for,
                 );
+                frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
                 let disowned = unknown.map(|last| last.incarnation);
                 if std::mem::replace(&mut self.disowned, disowned) != disowned {
@@ -150,6 +151,7 @@ impl Conversation {
             vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),
             last_received: self.receiver.last_received(),
             disowns: self.disowned,
+            store: cx.lineage.store,
         }
     }
 

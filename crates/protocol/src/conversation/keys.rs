@@ -1,6 +1,6 @@
 //! The keys that tag what passes between this office and one other.
 
-use crate::wire::tag_key;
+use crate::wire::{PairSecret, tag_key};
 use splitmesh_roster::{Identity, Member, NetworkId, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::TagKey;
 use std::cell::OnceCell;
@@ -35,6 +35,10 @@ impl Keys {
 
     pub fn receiving(&self) -> &TagKey {
         self.receiving.get_or_init(|| tag_key(&self.secret, self.network, self.peer, self.own_id))
+    }
+
+    pub fn for_parcels(&self) -> PairSecret {
+        PairSecret { secret: self.secret, network: self.network }
     }
 
     pub(super) fn trim(&mut self) {

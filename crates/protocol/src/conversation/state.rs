@@ -5,7 +5,7 @@ use super::context::{Context, Event};
 use super::keys::Keys;
 use super::peer_links::{Basis, PeerLinks};
 use super::receive::{CreditUse, Intake, Receiver};
-use super::send::{MemoryUse, Path, Sender, ShareOut};
+use super::send::{MemoryUse, Path, SealingTurn, Sender, ShareOut};
 use super::session::Session;
 use crate::job::Output;
 use crate::pacer::Pacer;
@@ -29,6 +29,9 @@ pub(crate) struct Needs {
     pub disk: bool,
     pub inbox_room: bool,
     pub links: bool,
+    pub sealing: SealingTurn,
+    /// A parcel waits to be taken.
+    pub has_parcel: bool,
 }
 
 /// An answer that is owed: on the lane that the ask came by, and this many in all.
@@ -165,6 +168,7 @@ impl Conversation {
         // Nothing more goes to an old key, or counts from it.
         if has_new_key {
             self.sender.suspend(self.session.count());
+            self.sender.abandon_deposit();
             self.receiver.on_new_key();
             self.session.forget();
             self.asking.reset();
@@ -214,23 +218,28 @@ impl Conversation {
     }
 
     /// For the changes that concern one message that is already there.
-    pub fn on_change(&mut self, cx: &Context, change: &Change) {
+    pub fn on_change(&mut self, cx: &mut Context, change: &Change) {
         match change {
             Change::Withdrawn(row) => self.sender.on_withdrawn(row),
-            Change::Collected(row) => self.receiver.on_collected(cx, row),
+            Change::Collected(row) => self.on_collected(cx, row),
+            Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, (*queue, *position), *is_held),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Deadlines(_) => {}
         }
     }
 
     pub fn on_loaded(&mut self, cx: &mut Context, request: &Load, loaded: Option<Loaded>) {
-        self.sender.on_loaded(cx, request, loaded);
+        match self.keys.as_ref().filter(|_| self.sender.awaits_load_to_seal(request.ticket)) {
+            Some(keys) => self.sender.on_loaded_to_seal(cx, keys, request.queue, loaded),
+            None => self.sender.on_loaded(cx, request, loaded),
+        }
     }
 
     pub fn on_done(&mut self, cx: &mut Context, ticket: u64, output: Output) {
         match output {
             Output::Split(split) => self.sender.on_split(cx, ticket, split),
             Output::Drawn(bytes) => self.sender.on_drawn(ticket, bytes.ok()),
+            Output::Sealed(sealed) => self.sender.on_sealed(cx, ticket, sealed),
             other => self.receiver.on_done(cx, ticket, other),
         }
     }
@@ -286,6 +295,7 @@ impl Conversation {
         Activity::Waiting(match () {
             _ if self.sender.is_sending(id, now, tuning) => return Activity::Sending,
             _ if self.keys.is_none() => Reason::RecipientRevoked,
+            _ if self.asking.is_unreachable() && self.sender.is_refused_by_mailbox() => Reason::MailboxFull,
             _ if self.asking.tries() > 1 => Reason::RecipientUnreachable,
             _ => self.sender.reason_to_wait(now, &self.their_links, tuning),
         })
@@ -313,7 +323,7 @@ impl Conversation {
     /// Does all that is due.
     pub fn step(&mut self, cx: &mut Context) -> Needs {
         let mut wake_at = self.receiver.step(cx);
-        let mut needs = Needs { inbox_room: self.receiver.is_full(), ..Needs::default() };
+        let mut needs = Needs { inbox_room: self.receiver.is_full(), has_parcel: self.receiver.has_parcel, ..Needs::default() };
         if self.keys.is_some() && cx.links.is_usable() {
             self.update_their_links(cx);
             let is_stranger = self.is_stranger(cx.now, cx.tuning);
@@ -332,6 +342,7 @@ impl Conversation {
         if cx.links.roster().office(cx.peer).is_none_or(|office| office.revoked) {
             self.sender.on_recipient_revoked(cx);
         }
+        wake_at = wake_at.min(self.send_parcels(cx, &mut needs));
         needs.disk = self.withheld.is_some() || self.sender.awaits_disk(cx) || self.receiver.awaits_disk(cx);
         Needs { wake_at: (wake_at < Time::MAX).then_some(wake_at), links: self.sender.awaits_links(), ..needs }
     }

@@ -8,7 +8,7 @@ use crate::lineage::Lineage;
 use crate::link_manager::LinkManager;
 use crate::store::{Command, Epoch, Standing};
 use crate::wire::Latest;
-use crate::{OfficeTuning, Time};
+use crate::{OfficeTuning, StoreId, Time};
 use splitmesh_roster::Identity;
 
 pub(super) struct Claims {
@@ -52,6 +52,14 @@ impl Claims {
         }
     }
 
+    pub fn store(&self, identity: &Identity) -> Option<StoreId> {
+        match self.standing {
+            Standing::First => Some(StoreId::new(identity.public(), None)),
+            Standing::Holding(epoch) => Some(StoreId::new(identity.public(), Some(epoch))),
+            Standing::New | Standing::Old | Standing::Claiming(_) => None,
+        }
+    }
+
     fn set(&mut self, standing: Standing, events: &mut Events) {
         self.standing = standing;
         events.apply(Command::SetStanding(standing));
@@ -74,13 +82,14 @@ impl Claims {
             Standing::New | Standing::Old | Standing::Claiming(_) => false,
         };
         lineage.highest_epoch = lineage.highest_epoch.map(|known| known.max(highest));
-        if is_current && lineage.highest_epoch.is_some() || !links.can_reach_roster() || !links.is_member() {
+        lineage.is_current = is_current && lineage.highest_epoch.is_some();
+        if lineage.is_current || !links.can_reach_roster() || !links.is_member() {
             return;
         }
         if !links.roster_is_confirmed() {
             return links.confirm_roster(now);
         }
-        lineage.highest_epoch = Some(highest);
+        (lineage.highest_epoch, lineage.is_current) = (Some(highest), is_current);
         let Some(identity) = signer else { return };
         match self.standing {
             _ if is_current => {}

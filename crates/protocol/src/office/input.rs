@@ -42,6 +42,7 @@ impl Office {
             }
             Change::Refused(_) => return,
             Change::Withdrawn(row) => row.id.to,
+            Change::Deposited { queue, .. } => queue.peer,
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };
         if self.hand.holds(peer) {
@@ -157,6 +158,7 @@ impl Office {
             memory_bytes: self.send_memory.used() + self.credits.used() + self.stock_memory.used(),
             memory_budget_bytes: self.memory_bytes,
             counters,
+            mailbox: self.mailbox_status(),
         }
     }
 
@@ -167,7 +169,13 @@ impl Office {
             _ if !is_enrolled => Intake::Useless,
             // Relays hear of a new deal a moment after the members.
             _ if !self.hand.holds(from) => Intake::NoRoom,
-            Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame, back)),
+            Ok(Body::Shares(frame)) => {
+                let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
+                if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
+                    self.note_share_from(from);
+                }
+                intake
+            }
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame)),

@@ -66,5 +66,6 @@ impl Office {
         self.probes.set(peer, None);
         self.probes.refund(peer);
         self.waiting.remove(peer);
+        self.waiting.woken.extend(self.mailroom.leave(peer));
     }
 }

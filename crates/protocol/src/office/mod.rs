@@ -6,6 +6,7 @@ mod epoch;
 mod fleet;
 mod input;
 mod line;
+mod mailbox;
 mod member;
 mod probes;
 mod schedule;
@@ -16,4 +17,4 @@ mod stock_memory;
 mod uplink;
 
 pub use state::Office;
-pub use status::{BytesByPurpose, OfficeCounters, OfficeStatus};
+pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};

@@ -14,7 +14,13 @@ impl Office {
         self.links.advance(now);
         self.apply_link_changes();
         let signer = self.hand.keeper_since().map(|_| &self.identity);
+        let was_current = self.lineage.is_current;
         self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
+        if !was_current {
+            self.lineage.store = self.claims.store(&self.identity);
+            self.waiting.woken.extend(self.conversations.keys().filter(|_| self.lineage.is_current));
+        }
+        self.keep_profile_true();
         let deadline = if self.hand.is_empty() {
             Time::MAX
         } else {
@@ -60,6 +66,7 @@ impl Office {
         }
         if changes.back_online {
             self.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
+            self.greet_mailbox();
         } else if changes.lost_links {
             self.peers().into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx)));
         }
@@ -121,6 +128,10 @@ impl Office {
         }
         self.turns.set(peer, needs.turns);
         self.probes.set(peer, needs.probe);
+        self.waiting.woken.extend(self.mailroom.note_turn(peer, needs.sealing));
+        if needs.has_parcel {
+            self.take_parcels(peer);
+        }
     }
 
     /// Returns when there will be more to send.

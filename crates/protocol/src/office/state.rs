@@ -4,6 +4,7 @@ use super::credit::Credits;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
 use super::line::Line;
+use super::mailbox::Mailroom;
 use super::probes::{Allowance, Debt, Probes};
 use super::send_memory::SendMemory;
 use super::status::OfficeCounters;
@@ -15,7 +16,7 @@ use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::pacer::time_to_send;
-use crate::store::{Command, Standing, Start, Stored, StoredInbox};
+use crate::store::{Command, Handling, Standing, Start, Stored, StoredInbox};
 use crate::wire::forward_header;
 use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
@@ -59,6 +60,7 @@ pub struct Office {
     pub(super) lineage: Lineage,
     pub(super) claims: Claims,
     pub(super) health: HealthReports,
+    pub(super) mailroom: Mailroom,
     pub(super) deadlines: Deadlines,
     pub(super) conversations: FxHashMap<OfficeId, Box<Conversation>>,
     pub(super) waiting: Waiting,
@@ -133,7 +135,7 @@ impl Office {
         let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
         let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(seed));
         let rules = roster.rules().clone();
-        let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes } = config;
+        let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes, .. } = config;
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
         let sending = memory_bytes / 100 * tuning.office.sending_percent;
         let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
@@ -147,6 +149,7 @@ impl Office {
             lineage: Lineage::new(id, stored, living, former_keys),
             claims: Claims::new(now, stored.header.standing, rng.u64(..)),
             health: HealthReports::new(identity, id, seed),
+            mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),
             waiting: Waiting::default(),
@@ -211,6 +214,8 @@ impl Office {
             disk_is_behind: self.credits.is_disk_behind(),
             inbox: self.inbox_room,
             may_send: !self.deadlines.is_catching_up(),
+            may_seal: self.mailroom.may_seal(peer),
+            is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.probes.may_probe(self.now, peer, allowance),
             may_speculate: self.probes.may_speculate(self.now, allowance),
         }
@@ -323,6 +328,9 @@ impl Office {
                 self.credits.add_unsynced(self.issued, disk as usize);
                 self.inbox_room = self.inbox_room.saturating_sub(disk);
                 self.counters.messages_received += 1;
+            }
+            Task::Apply(Command::TakeParcel { handling: Handling::Forward(draft, _), .. }) => {
+                self.credits.add_unsynced(self.issued, draft.content.body.len());
             }
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}

@@ -26,6 +26,15 @@ pub struct OfficeStatus {
     pub memory_bytes: usize,
     pub memory_budget_bytes: usize,
     pub counters: OfficeCounters,
+    /// `None` unless its settings name one.
+    pub mailbox: Option<MailboxStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MailboxStatus {
+    pub name: String,
+    /// Why senders do not use it, if they do not.
+    pub problem: Option<String>,
 }
 
 /// Since the start.

@@ -1,7 +1,7 @@
 //! Takes new messages into the outbox: idempotency keys, limits and numbering.
 
 use super::{
-    Admission, Backlog, Change, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing, Progress, Refusal, Tables,
+    Admission, Backlog, Carriage, Change, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing, Progress, Refusal, Tables,
 };
 use crate::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
@@ -39,7 +39,7 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
         admissions.push(match original {
             Ok(id) => Admission::Repeat(id),
             Err(first) if first < index => Admission::Repeat(admissions[first].id()),
-            Err(_) => admit(tables, context, drafts[index].clone())?,
+            Err(_) => admit(tables, context, drafts[index].clone(), Carriage::Direct)?,
         });
     }
     Ok(Change::Accepted(admissions))
@@ -69,7 +69,7 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[&Draft]) -> Resu
             return Ok(Some(Refusal::RecipientFull(to)));
         }
         streams.extend(backlog.streams.keys());
-        let channels = |priority| streams.iter().filter(|stream| stream.priority() == priority).count();
+        let channels = |priority| streams.iter().filter(|stream| stream.priority() == priority && !stream.is_of_parcels()).count();
         if Priority::ALL.into_iter().any(|priority| channels(priority) > MAX_CHANNELS) {
             return Ok(Some(Refusal::TooManyChannels(to)));
         }
@@ -93,7 +93,7 @@ fn take_numbers(Backlog { numbering, streams, .. }: &mut Backlog, living: Incarn
     (seq, position)
 }
 
-fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft) -> Result<Admission, T::Error> {
+pub fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft, carriage: Carriage) -> Result<Admission, T::Error> {
     let body_len = draft.content.body.len() as u32;
     let header = tables.header();
     header.accepted += 1;
@@ -117,6 +117,7 @@ fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft) -> Resu
         },
         keyed: false,
         progress: Progress::Pending,
+        carriage,
     };
     backlog.add(&message);
     let envelope = &mut draft.content.envelope;

@@ -1,6 +1,6 @@
 //! Carries out one command.
 
-use super::{Change, Command, Context, Era, Standing, Start, Tables, accept, inbox, outbox};
+use super::{Change, Command, Context, Era, Standing, Start, Tables, accept, inbox, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
 const IDLE_STARTS_KEPT: u64 = 256;
@@ -14,6 +14,12 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Withdraw { queue, positions, reason } => {
             return outbox::withdraw(tables, context, *queue, positions, *reason);
         }
+        Command::Settle { queue, positions, verdict } => return outbox::settle(tables, *queue, positions, *verdict),
+        Command::Deposit(_, parcels) => return parcels::deposit(tables, context, parcels),
+        Command::Recall(queue, positions) => return parcels::recall(tables, context, *queue, positions),
+        Command::TakeParcel { parcel, rank, era, handling } => {
+            return parcels::take(tables, context, parcel, (*rank, *era), handling);
+        }
         Command::Collect(ids) => return inbox::collect(tables, ids),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
 
@@ -22,7 +28,6 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::SetStanding(standing) => set_standing(tables, *standing),
         Command::SetClock(offset) => tables.header().clock_offset = Some((*offset, true)),
         Command::Key { keyings, exposure } => outbox::key(tables, keyings, exposure)?,
-        Command::Settle { queue, positions, verdict } => outbox::settle(tables, *queue, positions, *verdict)?,
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
             inbox::deliver(tables, context, (*id, content), *in_doubt, (*rank, *era))?;

@@ -67,6 +67,28 @@ pub enum Command {
     /// Moves a cursor on to a position, past messages that are never to be delivered.
     Skip(QueueId, u64),
     ForgetCursor(QueueId),
+
+    /// Puts parcels for a peer into the outbox, each with the message of which it is a sealed copy, if it is one. It takes none
+    /// of them if one of those has been withdrawn, since the later ones name it as their predecessor.
+    Deposit(OfficeId, Vec<(Draft, Option<(QueueId, u64)>)>),
+    /// The sealed copies of these messages count no longer.
+    Recall(QueueId, Ranges),
+    /// Moves a queue of parcels on by one. A parcel never enters the inbox, and counts as collected at once.
+    TakeParcel {
+        parcel: Incoming,
+        rank: u64,
+        era: Era,
+        handling: Handling,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Handling {
+    /// It was for this office, and the commands before this one have acted on it.
+    Opened,
+    Refuse,
+    /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
+    Forward(Box<Draft>, u64),
 }
 
 impl Command {
@@ -76,7 +98,9 @@ impl Command {
             Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
-            Self::SetContact(peer, _) => Some(*peer),
+            Self::SetContact(peer, _) | Self::Deposit(peer, _) => Some(*peer),
+            Self::Recall(queue, _) => Some(queue.peer),
+            Self::TakeParcel { parcel, .. } => Some(parcel.id.from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } => None,
@@ -108,6 +132,12 @@ pub enum Change {
     Withdrawn(Outgoing),
     Collected(Incoming),
     Damaged(Incoming),
+    /// The mailbox has taken the sealed copy of the message at this position, or never will.
+    Deposited {
+        queue: QueueId,
+        position: u64,
+        is_held: bool,
+    },
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
 }

@@ -10,6 +10,7 @@ mod inbox;
 mod load;
 mod memory;
 mod outbox;
+mod parcels;
 mod rows;
 mod stored;
 mod tables;
@@ -17,12 +18,12 @@ mod tables;
 mod tests;
 
 pub use apply::apply;
-pub use command::{Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Verdict};
+pub use command::{Admission, Handling, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Verdict};
 pub use load::{Load, Loaded, Message, load};
 pub use memory::{MemoryTables, Received, Sent};
 pub use rows::{
-    Backlog, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing, Progress,
+    Backlog, Carriage, Route, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing, Progress,
     Reason, Standing, Start,
 };
-pub use stored::{Stored, StoredInbox, StoredQueue};
+pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

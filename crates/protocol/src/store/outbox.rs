@@ -1,6 +1,6 @@
 //! What becomes of an accepted message: it is keyed, given up on, or settled by the recipient's word.
 
-use super::{Change, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Tables, Verdict};
+use super::{Carriage, Change, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Tables, Verdict};
 use crate::{MessageId, QueueId, Ranges, Time};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
@@ -23,7 +23,7 @@ pub fn key<T: Tables>(tables: &mut T, keyings: &[(MessageId, Keying)], exposure:
 
 pub fn cancel<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Result<Vec<Change>, T::Error> {
     let Some(row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
-    Ok(give_up(tables, context, row, Reason::Cancelled)?.into_iter().collect())
+    give_up(tables, context, row, Reason::Cancelled)
 }
 
 pub fn withdraw<T: Tables>(
@@ -40,22 +40,22 @@ pub fn withdraw<T: Tables>(
     Ok(changes)
 }
 
-/// It fails at once only if no share of it can exist. An earlier incarnation may have keyed it on a later disk.
+/// It fails at once only if no share or sealed copy of it can exist. An earlier incarnation may have keyed it on a later disk.
 fn give_up<T: Tables>(
     tables: &mut T,
     context: &Context,
     row: T::OutboxRow,
     reason: Reason,
-) -> Result<Option<Change>, T::Error> {
+) -> Result<Vec<Change>, T::Error> {
     let message: Outgoing = *row.borrow();
     if message.progress != Progress::Pending {
-        return Ok(None);
+        return Ok(Vec::new());
     }
-    let may_be_out = message.keyed || message.id.incarnation != context.incarnation;
+    let may_be_out = message.has_left() || message.id.incarnation != context.incarnation;
     let progress =
         if may_be_out { Progress::Overdue(reason) } else { Progress::Failed { reason, maybe_delivered: false } };
-    set_progress(tables, row, progress)?;
-    Ok(Some(Change::Withdrawn(Outgoing { progress, ..message })))
+    let of_original = set_progress(tables, row, progress)?;
+    Ok([Change::Withdrawn(Outgoing { progress, ..message })].into_iter().chain(of_original).collect())
 }
 
 pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]) -> Result<Vec<Change>, T::Error> {
@@ -86,11 +86,12 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
     Ok(changes)
 }
 
-pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, verdict: Verdict) -> Result<(), T::Error> {
+pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, verdict: Verdict) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
     for_each(tables, queue, positions, |tables, row| {
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
         let may_have_arrived =
-            verdict == Verdict::Forgotten || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().keyed;
+            verdict == Verdict::Forgotten || verdict == Verdict::Skipped { in_doubt: true } && row.borrow().has_left();
         let progress = match (verdict, row.borrow().progress) {
             (Verdict::Delivered, _) => Progress::Delivered,
             (Verdict::Collected, _) => Progress::Collected,
@@ -102,14 +103,16 @@ pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, ver
             (Verdict::Unknowable, Progress::Overdue(_)) => failed(Reason::RecipientRevoked, true),
             (Verdict::Unknowable, unchanged) => unchanged,
         };
-        set_progress(tables, row, progress)
-    })
+        set_progress(tables, row, progress).map(|change| changes.extend(change))
+    })?;
+    Ok(changes)
 }
 
-fn set_progress<T: Tables>(tables: &mut T, mut row: T::OutboxRow, progress: Progress) -> Result<(), T::Error> {
+/// A parcel that settles changes the message that it is a copy of.
+fn set_progress<T: Tables>(tables: &mut T, mut row: T::OutboxRow, progress: Progress) -> Result<Option<Change>, T::Error> {
     let message: &mut Outgoing = row.borrow_mut();
     if std::mem::replace(&mut message.progress, progress) == progress {
-        return Ok(());
+        return Ok(None);
     }
     if progress.is_settled() {
         tables.backlog(message.id.to).remove(message);
@@ -117,10 +120,32 @@ fn set_progress<T: Tables>(tables: &mut T, mut row: T::OutboxRow, progress: Prog
         header.outbox_messages -= 1;
         header.outbox_bytes -= u64::from(message.body_len);
     }
-    tables.update_outgoing(row)
+    let Outgoing { id, carriage, .. } = *message;
+    tables.update_outgoing(row)?;
+    match carriage {
+        Carriage::CopyOf(queue, position) if progress.is_settled() => {
+            end_deposit(tables, id, (queue, position), progress == Progress::Collected)
+        }
+        _ => Ok(None),
+    }
 }
 
-fn for_each<T: Tables>(
+fn end_deposit<T: Tables>(
+    tables: &mut T,
+    parcel: MessageId,
+    (queue, position): (QueueId, u64),
+    is_held: bool,
+) -> Result<Option<Change>, T::Error> {
+    let original = tables.queued(queue, position..position + 1, 1)?.pop();
+    let Some(mut row) = original.filter(|row| row.borrow().carriage == Carriage::Deposited(parcel)) else {
+        return Ok(None);
+    };
+    row.borrow_mut().carriage = if is_held { Carriage::Held } else { Carriage::Lapsed };
+    tables.update_outgoing(row)?;
+    Ok(Some(Change::Deposited { queue, position, is_held }))
+}
+
+pub fn for_each<T: Tables>(
     tables: &mut T,
     queue: QueueId,
     positions: &Ranges,

@@ -1,14 +1,14 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
 use crate::ids::short_hash;
-use crate::{Incarnation, MessageId, QueueId, Ranges, Stream, Time};
+use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, Time};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Ledger;
 pub use splitmesh_roster::Epoch;
-use splitmesh_roster::PublicKey;
-use splitmesh_sharing::{Envelope, Key, Shape};
+use splitmesh_roster::{OfficeId, PublicKey};
+use splitmesh_sharing::{Envelope, Key, Priority, Shape};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -93,9 +93,38 @@ pub struct Outgoing {
     pub deadline: Deadline,
     pub keyed: bool,
     pub progress: Progress,
+    pub carriage: Carriage,
+}
+
+/// What a message has to do with mailboxes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Carriage {
+    #[default]
+    Direct,
+    /// A sealed copy is on its way to the recipient's mailbox, in this parcel.
+    Deposited(MessageId),
+    Held,
+    /// It needs another sealed copy. An earlier one may yet arrive.
+    Lapsed,
+    /// It is the parcel with the sealed copy of the message at this position.
+    CopyOf(QueueId, u64),
+    /// It is a parcel that this office holds as a mailbox, from that one.
+    HeldFor(OfficeId),
+}
+
+impl Carriage {
+    /// A sealed copy of it may exist.
+    pub fn was_sealed(self) -> bool {
+        matches!(self, Self::Deposited(_) | Self::Held | Self::Lapsed)
+    }
 }
 
 impl Outgoing {
+    /// Its recipient may have it.
+    pub fn has_left(&self) -> bool {
+        self.keyed || self.carriage.was_sealed()
+    }
+
     pub fn queue(&self) -> QueueId {
         QueueId { peer: self.id.to, stream: self.stream, incarnation: self.id.incarnation }
     }
@@ -152,6 +181,8 @@ pub enum Reason {
     RecipientFull,
     /// Its shares have stopped arriving, though the recipient answers.
     Stalled,
+    /// The recipient is away, and its mailbox takes no more from this office.
+    MailboxFull,
 }
 
 impl Reason {
@@ -170,6 +201,7 @@ impl Reason {
             Self::NoRandomness => "no_randomness",
             Self::RecipientFull => "recipient_full",
             Self::Stalled => "stalled",
+            Self::MailboxFull => "mailbox_full",
         }
     }
 }
@@ -205,6 +237,8 @@ pub struct Backlog {
     pub numbering: Numbering,
     /// The streams that have unsettled messages, and how many.
     pub(super) streams: BTreeMap<Stream, u64>,
+    /// The disk that the parcels take which this office holds as a mailbox, by sender and whether they are urgent.
+    pub(super) parcels: BTreeMap<(OfficeId, bool), u64>,
 }
 
 /// The next numbers for one recipient. Only members store it, since their incarnation outlives a process.
@@ -219,6 +253,7 @@ impl Backlog {
     pub(super) fn add(&mut self, message: &Outgoing) {
         (self.messages, self.bytes) = (self.messages + 1, self.bytes + u64::from(message.body_len));
         *self.streams.entry(message.stream).or_default() += 1;
+        self.book_parcel(message, u64::saturating_add);
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
@@ -226,6 +261,15 @@ impl Backlog {
         if *self.streams.entry(message.stream).and_modify(|messages| *messages -= 1).or_default() == 0 {
             self.streams.remove(&message.stream);
         }
+        self.book_parcel(message, u64::saturating_sub);
+    }
+
+    fn book_parcel(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
+        let Carriage::HeldFor(sender) = message.carriage else { return };
+        let account = (sender, message.stream.priority() == Priority::Urgent);
+        let held = self.parcels.remove(&account).unwrap_or(0);
+        let held = change(held, super::StoredInbox::disk_for(message.body_len as usize));
+        self.parcels.extend((held > 0).then_some((account, held)));
     }
 }
 
@@ -238,6 +282,20 @@ pub struct Contact {
     pub offered_by: u64,
     /// In each queue, an earlier incarnation may have shown the positions below this.
     pub doubts: Vec<(Stream, Incarnation, u64)>,
+    /// The recipient's store that mail was last offered or sealed to, if that had an epoch.
+    pub store: Option<StoreId>,
+    /// How mail was last deposited.
+    pub route: Option<Route>,
+    /// Rises whenever deposits are begun again, so that a refusal of the earlier ones can be told from one of the later.
+    pub round: u32,
+}
+
+/// The three stores that a deposit rests on. If any of them is replaced, the mail is sealed again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub sender: StoreId,
+    pub mailbox: StoreId,
+    pub recipient: StoreId,
 }
 
 /// A message in the inbox.

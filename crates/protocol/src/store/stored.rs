@@ -1,6 +1,6 @@
 //! What an office needs of its store at a start. Rows are added one at a time, and leave only ranges behind.
 
-use super::{Backlog, Contact, Cursor, Header, Incoming, Outgoing, Progress, Start};
+use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, Outgoing, Progress, Start};
 use crate::{QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
@@ -29,6 +29,18 @@ pub struct StoredQueue {
     pub keyed_below: u64,
     /// The order of one of its messages, which places it among the other queues of its stream.
     pub order: u64,
+    /// `None` unless some of it has been sealed for a mailbox.
+    pub sealed: Option<Box<StoredCopies>>,
+}
+
+/// The positions of a queue's messages that have sealed copies.
+#[derive(Clone, Debug, Default)]
+pub struct StoredCopies {
+    /// On their way to the mailbox, at it, and in need of another copy.
+    pub deposited: Ranges,
+    pub held: Ranges,
+    pub lapsed: Ranges,
+    pub below: u64,
 }
 
 /// The positions of a queue's uncollected messages.
@@ -70,6 +82,15 @@ impl StoredQueue {
         self.order = message.order;
         self.keyed_below = self.keyed_below.max(if message.keyed { position.end } else { 0 });
         self.unsettled.insert(position.clone());
+        if message.carriage.was_sealed() {
+            let copies = self.sealed.get_or_insert_default();
+            copies.below = copies.below.max(position.end);
+            match message.carriage {
+                Carriage::Held => copies.held.insert(position.clone()),
+                Carriage::Lapsed => copies.lapsed.insert(position.clone()),
+                _ => copies.deposited.insert(position.clone()),
+            }
+        }
         if message.progress == Progress::Delivered {
             self.delivered.insert(position.clone());
         }

@@ -122,6 +122,30 @@ pub struct OfficeTuning {
     /// After a failed read of the disk or of the random source.
     pub retry_pause: Time,
 
+    // Mailboxes.
+    /// How long an office tries to pass a parcel on. Mail that outlasts this is sealed again.
+    pub parcel_life: Time,
+    /// What is sealed at once. Two such batches may be on their way to a mailbox, for each recipient and priority.
+    pub deposit_bytes: usize,
+    /// The pauses before a mailbox that refused is tried again: the first and the longest.
+    pub deposit_pauses: [Time; 2],
+    /// A mailbox can lose mail or receipts without a trace, so a sender inquires: so long after it has found the
+    /// recipient away, and then after pauses that double from the first to the longest.
+    pub inquiry_lead: Time,
+    pub inquiry_pauses: [Time; 2],
+    /// A sealed receipt costs as much as a small message. It waits for more news: at least, and while mail is coming.
+    pub sealed_receipt_delays: [Time; 2],
+    /// A sender that was heard so lately gets its receipt directly.
+    pub direct_receipts_within: Time,
+    /// An office counts as fetching from its mailbox for this long after it comes online, or has a share from it.
+    pub fetching: Time,
+    /// The longest that a sender leaves its mail to such a mailbox, while none of it arrives.
+    pub longest_wait_for_mailbox: Time,
+    /// Tombstones that wait for their predecessors, from one sender, and that are sealed at once.
+    pub tombstones: usize,
+    /// What a mailbox holds for an office that it does not serve: the receipts from those that it does.
+    pub quota_for_receipts: u64,
+
     // Upkeep.
     /// How long after its start an office with a new or restored store keeps new mail waiting for its epoch.
     pub claim_wait_offline: Time,
@@ -212,6 +236,18 @@ impl Default for OfficeTuning {
             stranded_after: seconds(120),
             stalled_after: seconds(10),
             retry_pause: seconds(1),
+
+            parcel_life: seconds(30 * 24 * 3600),
+            deposit_bytes: 1024 * KIB,
+            deposit_pauses: [seconds(1), seconds(900)],
+            inquiry_lead: seconds(5),
+            inquiry_pauses: [seconds(2 * 3600), seconds(24 * 3600)],
+            sealed_receipt_delays: [ms(500), seconds(60)],
+            direct_receipts_within: seconds(30),
+            fetching: seconds(3),
+            longest_wait_for_mailbox: seconds(120),
+            tombstones: 64,
+            quota_for_receipts: 4 << 20,
 
             claim_wait_offline: seconds(5),
             claim_wait_online: seconds(20),

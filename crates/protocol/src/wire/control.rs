@@ -2,7 +2,7 @@
 
 use super::{Bits, LinkReport, TransferId};
 use crate::store::Era;
-use crate::{Incarnation, Ranges, Stream};
+use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
@@ -77,6 +77,9 @@ pub struct Greeting {
     /// Answers `last_received`: the speaker's store has no record of that incarnation.
     #[n(3)]
     pub disowns: Option<Incarnation>,
+    /// The speaker's store, unless it has yet to claim an epoch.
+    #[n(4)]
+    pub store: Option<StoreId>,
 }
 
 /// The last delivery from a sender, in one stream or in all.
@@ -180,6 +183,9 @@ pub struct Ack {
     pub full_from: Option<u8>,
     #[n(6)]
     pub stock: Option<StockAck>,
+    /// The recipient is fetching from its mailbox, so what is held there need not be sent as well.
+    #[n(9)]
+    pub is_fetching: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

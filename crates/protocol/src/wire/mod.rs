@@ -7,6 +7,7 @@ mod control;
 mod frame;
 mod health;
 mod manifest;
+mod parcel;
 mod report;
 
 pub use bits::Bits;
@@ -18,4 +19,5 @@ pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Post, Refusal, forward_header};
 pub use health::Health;
 pub use manifest::{Manifest, Spend, TransferId};
+pub use parcel::{Address, Docket, Item, Opened, PairSecret, Receipt};
 pub use report::LinkReport;

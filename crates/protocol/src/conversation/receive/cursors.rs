@@ -1,5 +1,9 @@
 //! The recipient's durable place in each of a sender's queues. It alone decides what is delivered, and in what order.
 
+mod sealed;
+
+pub(super) use sealed::Release;
+
 use super::transfers::Place;
 use crate::conversation::context::Context;
 use crate::store::{Command, Content, Cursor, Era, Incoming, StoredInbox};
@@ -127,17 +131,23 @@ impl Cursors {
         (id, content): (MessageId, Content),
         era: Era,
     ) {
+        let rank = self.pass(place, (id, content.body.len()), era);
+        self.last_command = cx.apply(Command::Deliver { id, content, in_doubt, rank, era });
+    }
+
+    /// Moves a cursor past the message that was due, and returns its queue's rank.
+    fn pass(&mut self, place: Place, (id, len): (MessageId, usize), era: Era) -> u64 {
         let is_same = self.latest.insert(place.0, place.1) == Some(place.1)
             && self.last_received.is_some_and(|last| last.incarnation == place.1);
         self.top_rank += u64::from(!is_same);
-        let (rank, len) = (self.top_rank, content.body.len());
+        let rank = self.top_rank;
         self.change(place, |queue, position| {
             queue.cursor.deliver(id.seq, rank, era);
             queue.inbox.uncollected.insert(position);
         });
         self.rebook(place.0, |bytes| bytes + StoredInbox::disk_for(len));
         self.last_received = Some(Latest { incarnation: id.incarnation, seq: id.seq, era });
-        self.last_command = cx.apply(Command::Deliver { id, content, in_doubt, rank, era });
+        rank
     }
 
     /// Skips all that one stream's part of an offer does not owe, and gives the message that must be delivered next.
@@ -220,7 +230,9 @@ impl Cursors {
                 queue.inbox.uncollected.is_empty() && !offered.contains(old) && !is_needed
             };
             let spent = self.queues.iter().filter(|(old, queue)| is_spent(old, queue));
-            let (&(stream, incarnation), _) = spent.min_by_key(|(_, queue)| queue.cursor.rank)?;
+            // Nothing but its cursor keeps a queue shut that has only skipped, and a mailbox may replay its mail.
+            let age = |queue: &Queue| (queue.cursor.rank == 0 && queue.cursor.next > 0, queue.cursor.rank);
+            let (&(stream, incarnation), _) = spent.min_by_key(|(_, queue)| age(queue))?;
             self.queues.remove(&(stream, incarnation));
             self.news.remove(&(stream, incarnation));
             if self.latest.get(&stream) == Some(&incarnation) {

@@ -2,20 +2,24 @@
 
 mod credit;
 mod cursors;
+mod parcels;
 mod partial;
+mod sealed;
 mod stock;
 mod transfers;
 
 pub(crate) use credit::CreditUse;
+pub(crate) use parcels::Arrival;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
 use crate::store::{Cursor, Era, Incoming, StoredInbox};
-use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
+use crate::wire::{Ack, Demand, Docket, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
 use partial::Partial;
+use sealed::Untold;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
@@ -58,6 +62,11 @@ pub(super) struct Receiver {
     holdings: Holdings,
     /// The office knows that the sender could use more credit.
     is_in_line: bool,
+    /// Those that wait for their predecessors.
+    tombstones: Vec<Docket>,
+    untold: Option<Box<Untold>>,
+    /// The last step found a parcel next in its stream.
+    pub has_parcel: bool,
     pub ack_at: Option<Time>,
     /// Shares wait for an offer, which the sender is then asked for.
     pub ask_at: Option<Time>,
@@ -99,7 +108,7 @@ impl Receiver {
     /// Nothing that came under the sender's old key counts.
     pub fn on_new_key(&mut self) {
         self.on_new_incarnation();
-        (self.transfers, self.credit) = Default::default();
+        (self.transfers, self.credit, self.tombstones, self.untold) = Default::default();
     }
 
     pub fn on_collected(&mut self, cx: &Context, message: &Incoming) {
@@ -353,6 +362,7 @@ impl Receiver {
                 self.ack_by(now);
             }
         }
+        self.has_parcel = false;
         if let Some(standing) = self.offer.take() {
             for stream in standing.offer.queues.chunk_by(|a, b| a.stream == b.stream) {
                 self.deliver(cx, stream, &standing);
@@ -400,7 +410,8 @@ impl Receiver {
                     .unwrap_or(due.place);
             }
             let Some(len) = self.transfers.body_len(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
-            if !self.deliver_one(cx, due, StoredInbox::disk_for(len), standing.era) {
+            self.has_parcel |= name.is_of_parcels();
+            if name.is_of_parcels() || !self.deliver_one(cx, due, StoredInbox::disk_for(len), standing.era) {
                 break;
             }
         }
@@ -455,6 +466,7 @@ impl Receiver {
             transfers,
             is_receiving: self.credit.is_receiving(now, tuning),
             full_from: self.full.map(|(from, _)| from as u8),
+            is_fetching: cx.room.is_fetching.then_some(true),
             stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }
     }

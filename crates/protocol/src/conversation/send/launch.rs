@@ -78,6 +78,7 @@ impl Sender {
             };
             queue.id.stream.priority() == priority
                 && queue.has_unsent()
+                && !(cx.now < self.leave_to_mailbox_until && queue.is_next_held())
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
         };

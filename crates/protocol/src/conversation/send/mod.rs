@@ -1,5 +1,6 @@
 //! The sender's side of a conversation: turns queued messages into transfers, and sends them within its credit.
 
+mod deposit;
 mod launch;
 mod outbox;
 mod planning;
@@ -11,5 +12,7 @@ mod throughput;
 mod transfer;
 mod wave;
 
+pub(crate) use deposit::SealingTurn;
+pub(super) use deposit::parcel_for;
 pub(crate) use sender::{MemoryUse, Path, Sender};
 pub(crate) use transfer::ShareOut;

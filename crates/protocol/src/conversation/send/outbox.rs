@@ -1,10 +1,12 @@
 //! All that a sender holds for one recipient: what it offers, and what the recipient's word makes of it.
 
-use super::queue::Queue;
+mod sealed;
+
+use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Message, Outgoing, Reason, StoredQueue};
 use crate::wire::{Ack, Control, Known, QueueOffer};
-use crate::{Incarnation, QueueId, Ranges};
+use crate::{Incarnation, QueueId, Ranges, StoreId};
 
 /// Streams with no mail stay in the offer, so that their next message needs no new one.
 const IDLE_QUEUES_KEPT: usize = 16;
@@ -16,12 +18,19 @@ pub(super) struct Outbox {
     /// As it is stored.
     contact: Contact,
     adopted: Option<Incarnation>,
+    /// The store of that incarnation.
+    their_store: Option<StoreId>,
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
     pub last_withdrawal: u64,
     last_settlement: u64,
+}
+
+fn was_offered(cx: &Context, contact: &Contact, queue: &Queue) -> bool {
+    contact.incarnation.is_some()
+        && cx.lineage.start(queue.id.incarnation).is_none_or(|start| start.number <= contact.offered_by)
 }
 
 impl Outbox {
@@ -112,27 +121,35 @@ impl Outbox {
         // Whatever the one adopted before had forgotten is in doubt already.
         let is_enough = |vouched: &Option<Incarnation>| vouched.is_some() && [last, self.adopted].contains(vouched);
         let may_have_forgotten = last.is_some() && last != Some(theirs) && !vouched_for.iter().any(is_enough);
-        self.adopted = Some(theirs);
+        if self.adopted.replace(theirs) != Some(theirs) {
+            self.their_store = None;
+        }
         for queue in &mut self.queues {
-            let was_offered =
-                cx.lineage.start(queue.id.incarnation).is_none_or(|start| start.number <= self.contact.offered_by);
-            if may_have_forgotten && was_offered {
+            if may_have_forgotten && was_offered(cx, &self.contact, queue) {
                 queue.doubt_keyed();
             }
         }
         (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
     }
 
+    /// Stores it with the queues' doubts, if either is news.
+    fn store_contact(&mut self, cx: &mut Context, contact: Contact) {
+        let doubtful = self.queues.iter().filter(|queue| queue.doubt_below > 0);
+        let doubts: Vec<_> = doubtful.map(|queue| (queue.id.stream, queue.id.incarnation, queue.doubt_below)).collect();
+        if contact != self.contact || !doubts.iter().all(|doubt| contact.doubts.contains(doubt)) {
+            self.contact = Contact { doubts, ..contact };
+            self.last_withdrawal = cx.apply(Command::SetContact(cx.peer, self.contact.clone()));
+        }
+    }
+
     /// Notes durably who may now show the mail, and lists each stream's queues as far as one frame has room.
     pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Vec<QueueOffer> {
         let (offered_by, living) = (cx.lineage.living.number, cx.incarnation());
-        let doubtful = self.queues.iter().filter(|queue| queue.doubt_below > 0);
-        let doubts: Vec<_> = doubtful.map(|queue| (queue.id.stream, queue.id.incarnation, queue.doubt_below)).collect();
-        let is_noted = doubts.iter().all(|doubt| self.contact.doubts.contains(doubt));
-        if !is_noted || (self.contact.incarnation, self.contact.offered_by) != (Some(to), offered_by) {
-            self.contact = Contact { incarnation: Some(to), offered_by, doubts };
-            self.last_withdrawal = cx.apply(Command::SetContact(cx.peer, self.contact.clone()));
+        if self.their_store.is_none() || self.their_store != self.contact.store {
+            self.queues.iter_mut().for_each(Queue::doubt_sealed);
         }
+        let store = self.their_store;
+        self.store_contact(cx, Contact { incarnation: Some(to), offered_by, store, ..self.contact.clone() });
         self.queues.retain(|queue| queue.id.incarnation == living || !queue.is_empty());
 
         let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
@@ -187,13 +204,18 @@ impl Outbox {
             let is_next = self.earlier(at).all(Queue::is_resolved);
             let effect = self.queues[at].on_ack(cx, told, is_next);
             let audit_goes_on = ack.answers.is_some() && self.queues[at].on_audit(told) && !self.queues[at].has_work();
-            self.last_withdrawal = self.last_withdrawal.max(effect.withdrawal);
-            self.last_settlement = self.last_settlement.max(effect.last_command);
-            self.is_outdated |= effect.needs_ask || audit_goes_on;
+            self.note(effect);
+            self.is_outdated |= audit_goes_on;
             is_news |= effect.is_news;
         }
         self.is_outdated |= self.was_cut && is_news;
         is_news
+    }
+
+    fn note(&mut self, effect: Effect) {
+        self.last_withdrawal = self.last_withdrawal.max(effect.withdrawal);
+        self.last_settlement = self.last_settlement.max(effect.last_command);
+        self.is_outdated |= effect.needs_ask;
     }
 
     pub fn trim(&mut self) {

@@ -1,5 +1,7 @@
 //! One queue of a sender's outbox. Its messages stay on disk, and only their positions are kept here.
 
+mod sealed;
+
 use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
@@ -39,6 +41,19 @@ pub(super) struct Queue {
     delivered_below: u64,
     /// The recipient's latest incarnation in this stream, once this queue is proved to be later.
     after: Option<Incarnation>,
+    /// The withdrawn positions that have had tombstones.
+    buried: Ranges,
+    /// A parcel has asked after it since the last round of inquiries.
+    pub is_asked: bool,
+}
+
+/// What the recipient says became of some unsettled messages.
+struct Fates {
+    skipped: Ranges,
+    collected: Ranges,
+    present: Ranges,
+    /// The first open position that it says nothing of. What it says of later ones does not count.
+    first_untold: Option<u64>,
 }
 
 /// What an ack did to a queue.
@@ -81,6 +96,8 @@ impl Queue {
             doubt_below: 0,
             delivered_below,
             after: None,
+            buried: Ranges::default(),
+            is_asked: false,
         }
     }
 
@@ -153,7 +170,12 @@ impl Queue {
 
     /// No incarnation of the recipient can have what it would send next.
     pub fn is_next_unkeyed(&self) -> bool {
-        self.ready.front().map(|message| message.position).or(self.unloaded.first()) >= Some(self.rows.keyed_below)
+        self.ready.front().map(|message| message.position).or(self.unloaded.first()) >= Some(self.left_below())
+    }
+
+    /// No message from here on has been keyed or sealed.
+    fn left_below(&self) -> u64 {
+        self.rows.keyed_below.max(self.sealed_below())
     }
 
     pub fn note_keyed(&mut self, position: u64) {
@@ -162,10 +184,14 @@ impl Queue {
 
     /// An incarnation of the recipient may have shown all that is keyed, and its successor not know.
     pub fn doubt_keyed(&mut self) {
+        self.doubt(self.rows.keyed_below);
+    }
+
+    fn doubt(&mut self, below: u64) {
         self.doubt_below = match () {
             _ if is_planted(Bug::FalseMarks) => u64::MAX,
             _ if is_planted(Bug::MissingMarks) => 0,
-            _ => self.doubt_below.max(self.rows.keyed_below),
+            _ => self.doubt_below.max(below),
         };
     }
 
@@ -289,6 +315,7 @@ impl Queue {
         let StoredQueue { unsettled, offered, delivered, .. } = &mut self.rows;
         [unsettled, offered, delivered, &mut self.unresolved].into_iter().for_each(|set| set.remove_all(settled));
         self.stop_sending(settled);
+        self.forget_copies(settled);
     }
 
     /// Nobody is left to say what became of the messages that are overdue.
@@ -330,15 +357,29 @@ impl Queue {
         }
     }
 
-    /// With `is_next`, no earlier queue of its stream is unresolved. Fates are recorded in order, so that no message
-    /// stays pending behind one that is known to have arrived.
+    /// With `is_next`, no earlier queue of its stream is unresolved.
     pub fn on_ack(&mut self, cx: &mut Context, ack: &QueueAck, is_next: bool) -> Effect {
+        let fates = self.read(ack, &self.unresolved, is_next);
+        if ack.next < self.delivered_below && self.unresolved.first().is_some_and(|first| first < self.delivered_below)
+        {
+            cx.warn_about_peer(Warning::RecipientRolledBack);
+        }
+        let mut effect = self.record(cx, ack, &fates);
+        self.unresolved.remove_all(&fates.present);
+        self.stop_sending(&fates.present);
+        self.on_damage(&ack.damaged);
+        self.prove_order(cx, ack, &mut effect);
+        effect
+    }
+
+    /// Fates are recorded in order, so that no `open` message stays pending behind one that is known to have arrived.
+    fn read(&self, ack: &QueueAck, open: &Ranges, is_next: bool) -> Fates {
         let told: Ranges =
             [&ack.uncollected, &ack.collected, &ack.skipped].into_iter().flat_map(Ranges::iter).collect();
         let first_untold = if is_next {
-            self.unresolved.iter().find_map(|range| Ranges::from(range).difference(&told).first())
+            open.iter().find_map(|range| Ranges::from(range).difference(&told).first())
         } else {
-            self.unresolved.first()
+            open.first()
         };
         let known = Ranges::from(0..first_untold.unwrap_or(u64::MAX).min(ack.next));
         let among_unsettled = |facts: &Ranges| facts.intersection(&known).intersection(&self.rows.unsettled);
@@ -348,29 +389,26 @@ impl Queue {
         let mut collected = forgotten.intersection(&self.rows.delivered).difference(&self.damaged);
         skipped.remove_all(&collected);
         collected.insert_all(&among_unsettled(&ack.collected).difference(&skipped));
-        let present = among_unsettled(&ack.uncollected)
-            .difference(&skipped)
-            .difference(&collected)
-            .intersection(&self.unresolved);
+        let present = among_unsettled(&ack.uncollected).difference(&skipped).difference(&collected).intersection(open);
+        Fates { skipped, collected, present, first_untold }
+    }
 
-        let arrived_below = collected.end().max(present.end());
-        if arrived_below > self.rows.keyed_below
-            || !skipped.intersection(&self.rows.offered).difference(&self.rows.delivered).is_empty()
-        {
+    fn record(&mut self, cx: &mut Context, ack: &QueueAck, fates: &Fates) -> Effect {
+        let Fates { skipped, collected, present, first_untold } = fates;
+        let (arrived_below, skipped_unasked) =
+            (collected.end().max(present.end()), skipped.intersection(&self.rows.offered));
+        // A mailbox refuses a parcel by skipping it.
+        let is_refusal = self.id.stream.is_of_parcels();
+        if arrived_below > self.left_below() || !is_refusal && !skipped_unasked.difference(&self.rows.delivered).is_empty() {
             cx.warn_about_peer(Warning::OutboxRolledBack);
-        }
-        if ack.next < self.delivered_below && self.unresolved.first().is_some_and(|first| first < self.delivered_below)
-        {
-            cx.warn_about_peer(Warning::RecipientRolledBack);
         }
         self.delivered_below = self.delivered_below.max(arrived_below);
         let mut effect = Effect {
             is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty()),
+            // The recipient delivers nothing past a skipped message that the last offer still owed.
+            needs_ask: !skipped_unasked.is_empty() || first_untold.is_some_and(|position| position < ack.next),
             ..Effect::default()
         };
-        // The recipient delivers nothing past a skipped message that the last offer still owed.
-        effect.needs_ask = !skipped.intersection(&self.rows.offered).is_empty()
-            || first_untold.is_some_and(|position| position < ack.next);
 
         let forgotten_below = ack.known_from.unwrap_or(0);
         let doubt_below = self.doubt_below.max(forgotten_below);
@@ -383,14 +421,10 @@ impl Queue {
         }
         let arrived: Ranges = present.iter().chain(collected.within(0..present.end())).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
-        effect.last_command = self.settle(cx, collected, Verdict::Collected);
-        self.rows.delivered.insert_all(&present);
-        self.rows.offered.insert_all(&present);
-        self.unresolved.remove_all(&present);
-        self.stop_sending(&present);
-
-        self.on_damage(&ack.damaged);
-        self.prove_order(cx, ack, &mut effect);
+        effect.last_command = self.settle(cx, collected.clone(), Verdict::Collected);
+        self.rows.delivered.insert_all(present);
+        self.rows.offered.insert_all(present);
+        self.forget_copies(present);
         effect
     }
 

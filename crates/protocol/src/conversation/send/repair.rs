@@ -20,7 +20,9 @@ impl Sender {
         self.discount_waiting(cx);
         self.stock.on_ack(ack.stock.take().unwrap_or_default());
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
-        if self.outbox.on_ack(cx, &ack) {
+        let is_news = self.outbox.on_ack(cx, &ack);
+        self.note_fetching(cx, ack.is_fetching.is_some(), is_news);
+        if is_news {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
         }

@@ -1,5 +1,6 @@
 //! What a sender has under way, which share goes next, and when to ask after it all.
 
+use super::deposit::Deposits;
 use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;
@@ -13,7 +14,7 @@ use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time};
 use splitmesh_flow::Slot;
 use splitmesh_sharing::{Priority, TagKey};
 
@@ -59,6 +60,9 @@ pub(crate) struct Sender {
     pub(super) transfers: Vec<Transfer>,
     pub(super) planning: Planning,
     pub(super) stock: OwnStock,
+    pub(super) deposits: Option<Box<Deposits>>,
+    /// Until then, mail that is held at the recipient's mailbox is not sent directly.
+    pub(super) leave_to_mailbox_until: Time,
     pub(super) window: Window,
     pub(super) downlink: Pacer,
     pub(super) delivered: Throughput,
@@ -92,6 +96,8 @@ impl Sender {
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::new(term),
+            deposits: None,
+            leave_to_mailbox_until: Time::MAX,
             window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
@@ -144,7 +150,7 @@ impl Sender {
     }
 
     pub fn awaits_disk(&self, cx: &Context) -> bool {
-        self.transfers.iter().any(Transfer::is_syncing) || self.load_after > cx.durable
+        self.transfers.iter().any(Transfer::is_syncing) || self.load_after > cx.durable || self.is_storing_deposit()
     }
 
     pub fn awaits_links(&self) -> bool {
@@ -213,6 +219,10 @@ impl Sender {
         });
         self.land();
         self.polling.since_progress = 0;
+    }
+
+    pub fn on_store_named(&mut self, store: Option<StoreId>) {
+        self.outbox.on_store_named(store);
     }
 
     pub fn on_recipient_revoked(&mut self, cx: &mut Context) {

@@ -1,0 +1,124 @@
+//! This peer's mail when it comes sealed, by way of a mailbox, and the receipts that go back for it.
+
+use super::cursors::{Due, Release};
+use super::{Receiver, incoming_id};
+use crate::conversation::context::Context;
+use crate::store::{Content, Era, Incoming, StoredInbox};
+use crate::wire::{Control, Docket, Item, Receipt};
+use crate::{Incarnation, Stream, Time, Warning};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+/// What the next receipt must tell.
+pub(super) struct Untold {
+    /// The mailbox that the mail came by, or else this office's own.
+    came_by: OfficeId,
+    since: Time,
+    /// For each queue, the first position.
+    asked: BTreeMap<(Stream, Incarnation), u64>,
+    refused: BTreeMap<Stream, u32>,
+    /// The sender has inquired, so it has not heard directly.
+    is_awaited: bool,
+}
+
+impl Untold {
+    fn ask(&mut self, key: (Stream, Incarnation), from: u64) {
+        if self.asked.len() < Control::MAX_QUEUES || self.asked.contains_key(&key) {
+            self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
+        }
+    }
+}
+
+impl Receiver {
+    fn untold(&mut self, cx: &Context, came_by: OfficeId) -> &mut Untold {
+        let (asked, refused, is_awaited) = Default::default();
+        self.untold.get_or_insert_with(|| Box::new(Untold { came_by, since: cx.now, asked, refused, is_awaited }))
+    }
+
+    /// `key` is the hash of the sender's key. Returns whether a message was released.
+    pub fn on_sealed(&mut self, cx: &mut Context, (docket, content): (Docket, Content), came_by: OfficeId, key: u64) -> bool {
+        let (outcome, is_inquiry) = match docket.item {
+            Item::Message { seq, in_doubt } => (self.release(cx, &docket, (seq, in_doubt, content), key), false),
+            Item::Inquiry => ((self.cursors.has_predecessor(&docket) && !self.cursors.has_damage_in(&docket)).then_some(false), true),
+            Item::Tombstone(_) => {
+                self.tombstones.retain(|kept| (kept.stream, kept.incarnation, kept.item) != (docket.stream, docket.incarnation, docket.item));
+                self.tombstones.truncate(cx.tuning.tombstones - 1);
+                self.tombstones.push(docket.clone());
+                (Some(false), false)
+            }
+        };
+        self.apply_tombstones(cx, came_by);
+        let untold = self.untold(cx, came_by);
+        docket.asks.iter().for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from));
+        if outcome.is_none() && untold.refused.len() < Control::MAX_QUEUES {
+            untold.refused.insert(docket.stream, docket.round);
+        }
+        untold.is_awaited |= is_inquiry;
+        outcome == Some(true)
+    }
+
+    /// A tombstone can overtake the mail before it, and then waits for that.
+    fn apply_tombstones(&mut self, cx: &mut Context, came_by: OfficeId) {
+        while let Some(at) = self.tombstones.iter().position(|docket| self.cursors.has_predecessor(docket)) {
+            let docket = self.tombstones.remove(at);
+            if let Item::Tombstone(end) = docket.item
+                && self.cursors.skip_for(cx, &docket, end).is_some()
+            {
+                let untold = self.untold(cx, came_by);
+                docket.asks.iter().for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from));
+            }
+        }
+    }
+
+    /// `None` if it is refused, and otherwise whether it is new.
+    fn release(&mut self, cx: &mut Context, docket: &Docket, (seq, in_doubt, content): (u64, bool, Content), key: u64) -> Option<bool> {
+        let place = (docket.stream, docket.incarnation, content.envelope.position.unwrap_or(seq));
+        let (id, disk) = (incoming_id(cx, place, seq), StoredInbox::disk_for(content.body.len()));
+        (place.2.max(seq) < u64::MAX).then_some(())?;
+        let may_be_forgotten = match self.cursors.judge(cx, (docket, place.2), key) {
+            Release::Due(may_be_forgotten) => may_be_forgotten,
+            Release::Refused => return None,
+            Release::Passed => {
+                if self.cursors.is_damaged(place) {
+                    self.cursors.heal(cx, place, id, content);
+                }
+                return Some(false);
+            }
+        };
+        if self.cursors.uncollected_bytes(place.0.priority()) + disk > cx.room.inbox {
+            cx.warn_about_peer(Warning::InboxFull);
+            return None;
+        }
+        self.cursors.skip_for(cx, docket, place.2)?;
+        cx.room.inbox -= disk;
+        let due = Due { place, in_doubt: in_doubt || may_be_forgotten };
+        self.cursors.deliver(cx, due, (id, content), Era { key, epoch: docket.epoch });
+        // The same message may be on its way directly.
+        self.transfers.take(place);
+        self.transfers.note_finished(place.1, seq..seq + 1);
+        Some(true)
+    }
+
+    pub fn is_in_offer(&self, incarnation: Incarnation) -> bool {
+        self.is_offered(incarnation) == Some(true)
+    }
+
+    /// The sender may never be online to hear of it directly.
+    pub fn tell_by_mailbox(&mut self, cx: &Context, message: &Incoming, mailbox: OfficeId) {
+        self.untold(cx, mailbox).ask((message.stream, message.id.incarnation), message.position);
+    }
+
+    /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
+    pub fn sealed_receipt(&mut self, cx: &Context, is_in_touch: bool) -> Result<(Receipt, OfficeId), Time> {
+        let [least, most] = cx.tuning.sealed_receipt_delays;
+        let since = self.untold.as_ref().ok_or(Time::MAX)?.since;
+        if cx.now < since + if cx.room.is_fetching { most } else { least } {
+            return Err(cx.now + least);
+        }
+        let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
+        let goes_directly = is_in_touch && self.offer.is_some();
+        let untold = self.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        let queues = self.cursors.tell(untold.asked.into_iter());
+        Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect() }, untold.came_by))
+    }
+}

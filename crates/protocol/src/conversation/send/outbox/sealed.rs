@@ -1,0 +1,113 @@
+//! The outbox on the route through a mailbox: the dockets that chain its mail, and the receipts that settle it.
+
+use super::{Outbox, was_offered};
+use crate::conversation::context::Context;
+use crate::conversation::send::queue::Queue;
+use crate::store::{Contact, Route};
+use crate::wire::{Docket, Item, Receipt};
+use crate::{QueueId, StoreId, Stream};
+
+/// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
+const SHORT_PROOF: usize = 8;
+
+impl Outbox {
+    /// The recipient's living incarnation has said which store it is on.
+    pub fn on_store_named(&mut self, store: Option<StoreId>) {
+        self.their_store = store;
+    }
+
+    pub fn route(&self) -> (Option<Route>, u32) {
+        (self.contact.route, self.contact.round)
+    }
+
+    /// Call before each deposit. What went by another route goes again.
+    pub fn take_route(&mut self, cx: &mut Context, route: Route) {
+        let (store, is_new_route) = (Some(route.recipient), self.contact.route != Some(route));
+        let is_new_store = self.contact.store != store;
+        if !is_new_route && !is_new_store {
+            return;
+        }
+        for queue in &mut self.queues {
+            if is_new_store {
+                queue.doubt_sealed();
+                if was_offered(cx, &self.contact, queue) {
+                    queue.doubt_keyed();
+                }
+            }
+            queue.recall_from(cx, 0, is_new_store);
+        }
+        let round = self.contact.round.wrapping_add(1);
+        self.store_contact(cx, Contact { store, route: Some(route), round, ..self.contact.clone() });
+    }
+
+    /// For an item at `position` in the queue at `at`.
+    pub fn docket(&self, cx: &Context, (at, position): (usize, u64), item: Item) -> Option<Docket> {
+        let queue = &self.queues[at];
+        let last_in = |queue: &Queue, end| Some((queue.id.incarnation, queue.last_offered_before(end)?));
+        let own = last_in(queue, position);
+        let start = cx.lineage.start(queue.id.incarnation);
+        let earlier = start.into_iter().flat_map(|start| cx.lineage.before(start));
+        let proof_len = match item {
+            Item::Message { .. } if own.is_some() => SHORT_PROOF,
+            Item::Message { .. } => Docket::MAX_FOLLOWS,
+            Item::Tombstone(_) | Item::Inquiry => 0,
+        };
+        // Those with pending mail come first, since nothing after them can settle before they do.
+        let in_stream = || self.queues.iter().filter(|other| other.id.stream == queue.id.stream);
+        let asked = in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
+        Some(Docket {
+            store: self.contact.route?.recipient,
+            round: self.contact.round,
+            stream: queue.id.stream,
+            incarnation: queue.id.incarnation,
+            item,
+            predecessor: own.or_else(|| self.earlier(at).find_map(|earlier| last_in(earlier, u64::MAX))),
+            follows: queue.after().into_iter().chain(earlier).take(proof_len).collect(),
+            began: start.map(|start| start.era).unwrap_or_default(),
+            epoch: cx.lineage.highest_epoch?,
+            asks: (asked.filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
+                .take(Docket::MAX_ASKS)
+                .collect(),
+        })
+    }
+
+    pub fn note_asked(&mut self, stream: Stream) {
+        self.queues.iter_mut().filter(|queue| queue.id.stream == stream).for_each(|queue| queue.is_asked = true);
+    }
+
+    /// The mailbox has refused this message, so the recipient could release none that follows it.
+    pub fn recall_from(&mut self, cx: &mut Context, id: QueueId, position: u64) {
+        let at = self.index(id).unwrap_or_else(|| self.queues.partition_point(|queue| queue.id.stream < id.stream));
+        for queue in self.queues[at..].iter_mut().take_while(|queue| queue.id.stream == id.stream) {
+            queue.recall_from(cx, if queue.id == id { position } else { 0 }, false);
+        }
+    }
+
+    /// Returns whether it told anything new.
+    pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) -> bool {
+        // Doubts are noted against the store in the contact, so no other's word on what it skipped is good.
+        if self.contact.store != Some(receipt.store) {
+            return false;
+        }
+        let told_of = |id: QueueId| {
+            receipt.queues.iter().find(|told| (told.stream, told.ended) == (id.stream, Some(id.incarnation)))
+        };
+        let (mut is_news, mut is_refused) = (false, false);
+        for at in 0..self.queues.len() {
+            let (id, is_next) = (self.queues[at].id, !self.earlier(at).any(Queue::has_pending));
+            if let Some(told) = told_of(id) {
+                let effect = self.queues[at].on_receipt(cx, told, is_next);
+                self.note(effect);
+                is_news |= effect.is_news;
+            }
+            if receipt.refused.contains(&(id.stream, self.contact.round)) {
+                self.queues[at].on_refused(cx, told_of(id));
+                is_refused = true;
+            }
+        }
+        if is_refused {
+            self.store_contact(cx, Contact { round: self.contact.round.wrapping_add(1), ..self.contact.clone() });
+        }
+        is_news
+    }
+}

@@ -1,0 +1,147 @@
+//! A queue's mail on the route through a mailbox: which of it has sealed copies, and what receipts say of it.
+
+use super::{Effect, Queue};
+use crate::conversation::context::Context;
+use crate::store::{Command, StoredCopies, Verdict};
+use crate::wire::QueueAck;
+use crate::{Incarnation, Ranges};
+use splitmesh_planted::{Bug, is_planted};
+
+impl Queue {
+    fn copies(&self) -> Option<&StoredCopies> {
+        self.rows.sealed.as_deref()
+    }
+
+    pub(super) fn sealed_below(&self) -> u64 {
+        self.copies().map_or(0, |copies| copies.below)
+    }
+
+    /// Another store of the recipient may have shown all that has been sealed.
+    pub fn doubt_sealed(&mut self) {
+        self.doubt(self.sealed_below());
+    }
+
+    fn pending(&self) -> Ranges {
+        self.rows.offered.difference(&self.rows.delivered)
+    }
+
+    pub fn has_pending(&self) -> bool {
+        !self.pending().is_empty()
+    }
+
+    /// The positions that need a sealed copy.
+    pub fn to_deposit(&self) -> Ranges {
+        let Some(copies) = self.copies() else { return self.pending() };
+        let mut due = self.pending().difference(&copies.deposited).difference(&copies.held);
+        due.insert_all(&copies.lapsed.intersection(&self.rows.offered));
+        due
+    }
+
+    /// How many copies are on their way to the mailbox.
+    pub fn depositing(&self) -> u64 {
+        self.copies().map_or(0, |copies| copies.deposited.count())
+    }
+
+    /// What it would send next is at the mailbox.
+    pub fn is_next_held(&self) -> bool {
+        let next = self.ready.front().map(|message| message.position).or(self.unloaded.first());
+        self.copies().zip(next).is_some_and(|(copies, next)| copies.held.contains(next))
+    }
+
+    pub fn is_offered(&self, position: u64) -> bool {
+        self.rows.offered.contains(position)
+    }
+
+    pub fn last_offered_before(&self, position: u64) -> Option<u64> {
+        self.rows.offered.within(0..position).last().map(|range| range.end - 1)
+    }
+
+    pub fn first_unsettled(&self) -> Option<u64> {
+        self.rows.unsettled.first()
+    }
+
+    /// The recipient's latest incarnation in this stream, once this queue is proved to be later.
+    pub fn after(&self) -> Option<Incarnation> {
+        self.after
+    }
+
+    /// The withdrawn positions that need a tombstone.
+    pub fn to_bury(&self) -> Ranges {
+        self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered).difference(&self.buried)
+    }
+
+    pub fn note_buried(&mut self, below: u64) {
+        self.buried.insert_all(&self.to_bury().within(0..below).collect());
+    }
+
+    /// Tombstones and inquiries may have been lost, so they go again.
+    pub fn ask_again(&mut self) {
+        (self.buried, self.is_asked) = Default::default();
+    }
+
+    pub fn note_deposited(&mut self, position: u64) {
+        let copies = self.rows.sealed.get_or_insert_default();
+        copies.below = copies.below.max(position + 1);
+        copies.lapsed.remove(position..position + 1);
+        copies.deposited.insert(position..position + 1);
+    }
+
+    pub fn note_held(&mut self, cx: &mut Context, position: u64) {
+        if let Some(copies) = self.rows.sealed.as_mut().filter(|copies| copies.deposited.contains(position)) {
+            copies.deposited.remove(position..position + 1);
+            copies.held.insert(position..position + 1);
+        }
+        if is_planted(Bug::TrustMailbox) {
+            self.settle(cx, (position..position + 1).into(), Verdict::Delivered);
+        }
+    }
+
+    pub(super) fn forget_copies(&mut self, positions: &Ranges) {
+        if let Some(StoredCopies { deposited, held, lapsed, .. }) = self.rows.sealed.as_deref_mut() {
+            [deposited, held, lapsed].into_iter().for_each(|set| set.remove_all(positions));
+        }
+    }
+
+    /// The messages from `position` on need new copies, the delivered ones too if the recipient has lost them.
+    pub fn recall_from(&mut self, cx: &mut Context, position: u64, has_lost_inbox: bool) {
+        let mut positions: Ranges = self.rows.unsettled.within(position..u64::MAX).collect();
+        if !has_lost_inbox {
+            positions.remove_all(&self.rows.delivered);
+        }
+        self.recall(cx, &positions);
+        self.ask_again();
+    }
+
+    fn recall(&mut self, cx: &mut Context, positions: &Ranges) {
+        let mut lapsed = positions.intersection(&self.rows.delivered);
+        for copied in self.copies().into_iter().flat_map(|copies| [&copies.deposited, &copies.held]) {
+            lapsed.insert_all(&positions.intersection(copied));
+        }
+        if !lapsed.is_empty() {
+            self.forget_copies(&lapsed);
+            self.rows.sealed.get_or_insert_default().lapsed.insert_all(&lapsed);
+            cx.apply(Command::Recall(self.id, lapsed));
+        }
+    }
+
+    /// A receipt may be old, so unlike an ack it never shows what the living recipient holds. With `is_next`, no
+    /// earlier queue of its stream has pending mail.
+    pub fn on_receipt(&mut self, cx: &mut Context, told: &QueueAck, is_next: bool) -> Effect {
+        let pending = self.pending();
+        // Overdue mail may have arrived too, but need not be told of before what follows it.
+        let mut fates = self.read(told, &pending, is_next);
+        let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
+        let undelivered = self.rows.unsettled.difference(&self.rows.delivered);
+        fates.present = told.uncollected.within(known).collect::<Ranges>().intersection(&undelivered);
+        fates.present = fates.present.difference(&fates.skipped).difference(&fates.collected);
+        let mut effect = self.record(cx, told, &fates);
+        self.prove_order(cx, told, &mut effect);
+        effect
+    }
+
+    /// The recipient could not go on in this stream. `told` is where it stands in this queue, if it has said.
+    pub fn on_refused(&mut self, cx: &mut Context, told: Option<&QueueAck>) {
+        self.recall_from(cx, told.map_or(0, |told| told.next), told.is_some());
+        told.into_iter().for_each(|told| self.recall(cx, &told.damaged));
+    }
+}

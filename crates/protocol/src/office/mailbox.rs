@@ -1,0 +1,144 @@
+//! An office's part in mailboxes: it names its own, opens the parcels that are for it, and holds those of others.
+
+use super::state::Office;
+use super::status::MailboxStatus;
+use crate::conversation::SealingTurn;
+use crate::store::{Content, Draft, Handling};
+use crate::wire::Address;
+use crate::{OfficeConfig, Time};
+use splitmesh_roster::{Identity, NamedMailbox, OfficeId};
+use splitmesh_sharing::{Envelope, KemKey};
+use std::collections::VecDeque;
+
+pub(super) struct Mailroom {
+    /// As the settings give it.
+    name: Option<String>,
+    quota_bytes: u64,
+    key: KemKey,
+    /// The roster in which its profile was last found true.
+    checked_digest: Option<u64>,
+    fetching_until: Time,
+    /// The conversation whose turn it is to seal, and those that wait.
+    sealing: Option<OfficeId>,
+    line: VecDeque<OfficeId>,
+}
+
+impl Mailroom {
+    pub fn new(identity: &Identity, config: &OfficeConfig) -> Self {
+        let (checked_digest, fetching_until, sealing, line) = Default::default();
+        let (name, quota_bytes) = (config.mailbox.clone(), config.mailbox_quota_bytes);
+        Self { name, quota_bytes, key: KemKey::derive(&identity.seed()), checked_digest, fetching_until, sealing, line }
+    }
+
+    pub fn may_seal(&self, peer: OfficeId) -> bool {
+        self.sealing.is_none_or(|sealing| sealing == peer)
+    }
+
+    pub fn is_fetching(&self, now: Time) -> bool {
+        now < self.fetching_until
+    }
+
+    pub fn leave(&mut self, peer: OfficeId) -> Option<OfficeId> {
+        self.line.retain(|waiting| *waiting != peer);
+        self.note_turn(peer, SealingTurn::Unwanted)
+    }
+
+    /// Returns a conversation that should be woken for its turn.
+    pub fn note_turn(&mut self, peer: OfficeId, turn: SealingTurn) -> Option<OfficeId> {
+        match turn {
+            SealingTurn::InUse => self.sealing = Some(peer),
+            SealingTurn::Wanted if !self.line.contains(&peer) => self.line.push_back(peer),
+            _ => _ = self.sealing.take_if(|sealing| *sealing == peer),
+        }
+        self.line.pop_front_if(|_| self.sealing.is_none())
+    }
+}
+
+impl Office {
+    fn own_mailbox(&self) -> Option<OfficeId> {
+        self.mailroom.name.as_ref().and_then(|_| self.roster().named_mailbox(self.id())).map(NamedMailbox::office)
+    }
+
+    pub(super) fn greet_mailbox(&mut self) {
+        if let Some(mailbox) = self.own_mailbox().filter(|mailbox| self.hand.holds(*mailbox)) {
+            self.note_share_from(mailbox);
+            self.wake(mailbox, |it, _| it.greet());
+        }
+    }
+
+    pub(super) fn note_share_from(&mut self, peer: OfficeId) {
+        if self.own_mailbox() == Some(peer) {
+            self.mailroom.fetching_until = self.now + self.tuning.office.fetching;
+        }
+    }
+
+    /// Makes the office's profile name the mailbox that its settings do. One that has been renamed stays named.
+    pub(super) fn keep_profile_true(&mut self) {
+        let (roster, mailroom) = (self.links.roster(), &mut self.mailroom);
+        let may_sign = self.lineage.is_current && self.hand.keeper_since().is_some() && !self.links.is_standing_down();
+        if !may_sign || mailroom.checked_digest.replace(roster.digest()) == Some(roster.digest()) {
+            return;
+        }
+        let named = roster.named_mailbox(self.lineage.office);
+        let wanted = match mailroom.name.as_ref().map(|name| roster.office_named(name)) {
+            Some(None) => return,
+            found => found.flatten().filter(|mailbox| *mailbox != self.lineage.office),
+        };
+        if wanted != named.map(NamedMailbox::office)
+            && let Ok(update) =
+                roster.sign_mailbox(&self.identity, wanted.map(|id| NamedMailbox::new(id, mailroom.key.public())))
+        {
+            // If it is refused, the status says that the mailbox is not published.
+            let _ = self.links.submit_update(self.now, &update);
+        }
+    }
+
+    pub(super) fn mailbox_status(&self) -> Option<MailboxStatus> {
+        let (name, roster, own) = (self.mailroom.name.clone()?, self.roster(), self.id());
+        let problem = match roster.find_office(&name) {
+            Err(error) => Some(error.to_string()),
+            Ok(mailbox) if mailbox == own => Some("an office cannot be its own mailbox".into()),
+            Ok(mailbox) if roster.office(mailbox).is_some_and(|entry| entry.revoked) => Some("it is revoked".into()),
+            Ok(mailbox) if !roster.may_serve(mailbox, own) => {
+                Some("the delegate has not allowed it to serve this office".into())
+            }
+            Ok(mailbox) if self.own_mailbox() != Some(mailbox) || !self.links.roster_is_confirmed() => {
+                Some("the relays have yet to be told of it".into())
+            }
+            Ok(_) => None,
+        };
+        Some(MailboxStatus { name, problem })
+    }
+
+    /// Takes all that have come from `carrier` and are next in their streams.
+    pub(super) fn take_parcels(&mut self, carrier: OfficeId) {
+        while let Some(arrival) = self.call(carrier, |it, cx| it.next_parcel(cx)) {
+            let handling = self.handle_parcel(carrier, &arrival.content);
+            self.wake(carrier, |it, cx| it.finish_parcel(cx, arrival, handling));
+        }
+    }
+
+    fn handle_parcel(&mut self, carrier: OfficeId, Content { envelope, body }: &Content) -> Handling {
+        let (own, roster) = (self.id(), self.roster());
+        let is_known = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
+        let address = Address::of(body).filter(|Address { from, to }| from != to && is_known(*from) && is_known(*to));
+        let Some(Address { from, to }) = address else { return Handling::Refuse };
+        if to == own {
+            // Another member holds that conversation. Members are always on, so the two offices will meet directly.
+            if self.hand.holds(from) {
+                let key = self.mailroom.key.clone();
+                self.wake(from, |it, cx| it.open_parcel(cx, &key, body, carrier));
+            }
+            return Handling::Opened;
+        }
+        let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
+        let quota = match () {
+            _ if from != carrier => return Handling::Refuse,
+            _ if serves(to) => self.mailroom.quota_bytes,
+            _ if serves(from) => self.mailroom.quota_bytes.min(self.tuning.office.quota_for_receipts),
+            _ => return Handling::Refuse,
+        };
+        let content = Content { envelope: Envelope::of_parcel(envelope.priority), body: body.clone() };
+        Handling::Forward(Box::new(Draft { to, content, deadline: self.tuning.office.parcel_life, retry: None }), quota)
+    }
+}

@@ -1,0 +1,184 @@
+//! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
+//!
+//! ```text
+//! mail:    from: u32 LE | to: u32 LE | 0 | capsule | encrypted(docket | envelope | body) | tag
+//! receipt: from: u32 LE | to: u32 LE | 1 | encrypted(receipt) | tag
+//! ```
+
+use super::{Control, QueueAck, cbor};
+use crate::store::{Content, Era};
+use crate::{Incarnation, StoreId, Stream};
+use bytes::Bytes;
+use minicbor::bytes::ByteSlice;
+use minicbor::{Decode, Decoder, Encode};
+use splitmesh_planted::{Bug, is_planted};
+use splitmesh_roster::{NetworkId, OfficeId};
+use splitmesh_sharing::{CAPSULE_LEN, Entropy, Envelope, Error, KemKey, MAX_BODY, TAG_LEN, TagKey, encapsulate};
+
+const MAIL: u8 = 0;
+const RECEIPT: u8 = 1;
+const ADDRESS_LEN: usize = 2 * size_of::<u32>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Address {
+    pub from: OfficeId,
+    pub to: OfficeId,
+}
+
+/// What a sender says of one item of mail. It stands in for the offer that no living sender is there to make.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Docket {
+    /// No other store of the recipient acts on it.
+    #[n(0)]
+    pub store: StoreId,
+    /// A refusal names it.
+    #[n(1)]
+    pub round: u32,
+    #[n(2)]
+    pub stream: Stream,
+    #[n(3)]
+    pub incarnation: Incarnation,
+    #[n(4)]
+    pub item: Item,
+    /// The last message before it in its stream that is still owed. Those between the two are skipped.
+    #[n(5)]
+    pub predecessor: Option<(Incarnation, u64)>,
+    /// Two proofs of order: incarnations that are earlier than this queue's, and the era that its own held.
+    #[n(6)]
+    pub follows: Vec<Incarnation>,
+    #[n(7)]
+    pub began: Era,
+    /// The highest epoch that the sender knows its office to have had.
+    #[n(8)]
+    pub epoch: u32,
+    /// For queues of this stream, the sender asks what became of the positions from these on.
+    #[n(9)]
+    pub asks: Vec<(Incarnation, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Item {
+    #[n(0)]
+    Message {
+        #[n(0)]
+        seq: u64,
+        /// An earlier store of the recipient may have shown it.
+        #[n(1)]
+        in_doubt: bool,
+    },
+    /// The messages from the predecessor up to this position have been withdrawn.
+    #[n(1)]
+    Tombstone(#[n(0)] u64),
+    /// It only asks for a receipt.
+    #[n(2)]
+    Inquiry,
+}
+
+/// What one store of a recipient has done. Each fact stays true, so a receipt that comes late or twice does no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Receipt {
+    #[n(0)]
+    pub store: StoreId,
+    #[n(1)]
+    pub queues: Vec<QueueAck>,
+    /// The streams whose mail it lacks or could not release, each with the round in which it found that.
+    #[n(2)]
+    pub refused: Vec<(Stream, u32)>,
+}
+
+#[allow(clippy::large_enum_variant, reason = "most parcels are mail")]
+pub enum Opened {
+    /// Only a message has content.
+    Mail(Docket, Content),
+    Receipt(Receipt),
+}
+
+/// What two offices have agreed from their keys in the roster. It shows who made a parcel.
+#[derive(Clone)]
+pub struct PairSecret {
+    pub secret: [u8; 32],
+    pub network: NetworkId,
+}
+
+impl Address {
+    pub fn of(parcel: &[u8]) -> Option<Self> {
+        let (from, rest) = parcel.split_first_chunk()?;
+        Some(Self { from: OfficeId(u32::from_le_bytes(*from)), to: OfficeId(u32::from_le_bytes(*rest.first_chunk()?)) })
+    }
+
+    fn begin(self, kind: u8) -> Vec<u8> {
+        [&self.from.0.to_le_bytes()[..], &self.to.0.to_le_bytes(), &[kind]].concat()
+    }
+}
+
+impl Docket {
+    /// These keep the largest message within the largest parcel.
+    pub const MAX_FOLLOWS: usize = 128;
+    pub const MAX_ASKS: usize = 32;
+}
+
+impl PairSecret {
+    /// `head` is all that precedes the ciphertext.
+    fn key(&self, head: &[u8], encapsulated: &[u8]) -> TagKey {
+        TagKey::derive(&self.secret, &[b"parcel", &self.network.0[..], head, encapsulated].concat())
+    }
+
+    /// `public` is the key in the recipient's profile.
+    pub fn seal_mail(
+        &self,
+        (address, public): (Address, &[u8]),
+        (docket, content): (&Docket, &Content),
+        entropy: &mut dyn Entropy,
+    ) -> Result<Bytes, Error> {
+        let (capsule, encapsulated) = encapsulate(public, entropy)?;
+        let mut parcel = [&address.begin(MAIL)[..], &capsule].concat();
+        let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
+        cbor::append(&(docket, <&ByteSlice>::from(&content.envelope.encode()?[..])), &mut parcel);
+        parcel.reserve_exact(content.body.len() + TAG_LEN);
+        parcel.extend_from_slice(&content.body);
+        key.seal(&[], &mut parcel, start);
+        if is_planted(Bug::ParcelInTheClear) {
+            parcel.extend_from_slice(&content.body);
+        }
+        Ok(parcel.into())
+    }
+
+    pub fn seal_receipt(&self, address: Address, receipt: &Receipt) -> Bytes {
+        let mut parcel = address.begin(RECEIPT);
+        let (key, start) = (self.key(&parcel, &[]), parcel.len());
+        cbor::append(receipt, &mut parcel);
+        key.seal(&[], &mut parcel, start);
+        parcel.into()
+    }
+
+    /// `None` unless the other office of this pair made it, for this one, and within the limits.
+    pub fn open(&self, own: &KemKey, parcel: &[u8]) -> Option<Opened> {
+        match *parcel.get(ADDRESS_LEN)? {
+            MAIL => {
+                let (head, sealed) = parcel.split_at_checked(ADDRESS_LEN + 1 + CAPSULE_LEN)?;
+                read_mail(self.key(head, &own.decapsulate(head.last_chunk()?)).open(&[], sealed)?.into())
+            }
+            RECEIPT => {
+                let (head, sealed) = parcel.split_at(ADDRESS_LEN + 1);
+                let plain = self.key(head, &[]).open(&[], sealed).filter(|plain| plain.len() <= crate::MAX_FRAME)?;
+                let receipt: Receipt = minicbor::decode(&plain).ok()?;
+                (receipt.queues.len().max(receipt.refused.len()) <= Control::MAX_QUEUES)
+                    .then_some(Opened::Receipt(receipt))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn read_mail(plain: Bytes) -> Option<Opened> {
+    let mut decoder = Decoder::new(&plain[..plain.len().min(crate::MAX_FRAME)]);
+    let (docket, envelope): (Docket, &ByteSlice) = decoder.decode().ok()?;
+    let content = Content { envelope: Envelope::decode(envelope)?, body: plain.slice(decoder.position()..) };
+    let is_in_stream = !matches!(docket.item, Item::Message { .. }) || Stream::of(&content.envelope) == docket.stream;
+    let is_within_limits = docket.follows.len() <= Docket::MAX_FOLLOWS
+        && docket.asks.len() <= Docket::MAX_ASKS
+        && content.body.len() <= MAX_BODY;
+    (is_in_stream && is_within_limits && !docket.stream.is_of_parcels()).then_some(Opened::Mail(docket, content))
+}

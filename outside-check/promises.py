@@ -11,7 +11,7 @@ from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, Claim, Fault, History
 
 Breaches = Iterator[str]
 ARRIVED = ("delivered", "collected")
-MOVING = {"waiting", "sending", "overdue", "delivered", "collected", "failed"}
+MOVING = {"waiting", "sending", "held", "overdue", "delivered", "collected", "failed"}
 MAY_FOLLOW = {
     "waiting": MOVING,
     "sending": MOVING,

@@ -119,6 +119,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         if findings.iter().all(|finding| finding.problem.is_none()) {
             findings.push(office::sending(status, &roster, settings.links));
         }
+        findings.extend(office::mailbox(status));
         findings.extend(office::roster_saved(status));
         let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
         findings.extend(office::held_mail(&waiting.messages));

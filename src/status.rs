@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
-const STATES: [&str; 6] = ["waiting", "sending", "overdue", "delivered", "collected", "failed"];
+const STATES: [&str; 7] = ["waiting", "sending", "held", "overdue", "delivered", "collected", "failed"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,6 +67,7 @@ fn show_message(client: &Client, message: &Message) -> Result<()> {
     }
     match &message.exposure {
         Some(exposure) => say!("{}", describe::picture(exposure)),
+        None if message.state == State::Held => say!("It went sealed, in a parcel whose ledger is in the audit."),
         None => say!("This office has no record of any share of it leaving."),
     }
     Ok(())
@@ -96,6 +97,10 @@ fn show_office(status: &Status) -> Result<()> {
     say!("memory  {} of {}", HumanBytes(office.memory_bytes as u64), HumanBytes(office.memory_budget_bytes as u64));
     let (month, bytes) = (plain(&status.traffic.month), status.traffic.this_month);
     say!("links   {} sent and {} received in {month}", HumanBytes(bytes.sent_bytes), HumanBytes(bytes.received_bytes));
+    if let Some(mailbox) = &office.mailbox {
+        let problem = mailbox.problem.as_ref().map(|problem| format!(", not in use: {}", plain(problem)));
+        say!("mailbox {}{}", plain(&mailbox.name), problem.unwrap_or_default());
+    }
     let width = office.operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
     say!("\n{:width$}  relays  linked  down  bad shares", "operator");
     for operator in &office.operators {

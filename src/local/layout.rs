@@ -110,7 +110,8 @@ fn create(dir: &Path, size: Size) -> Result<Claim> {
     }
     let (claim, addresses) = Claim::fresh(usize::from(size.relays) + usize::from(size.offices))?;
     let (listeners, apis) = addresses.split_at(size.relays.into());
-    let network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+    let mut network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+    network.allow_all_mailboxes()?;
 
     save_signers(dir, &network)?;
     let relay = |&n: &u16| {

@@ -4,7 +4,7 @@ use crate::workload::{Office, Relay, Workload};
 use anyhow::Result;
 use splitmesh_flow::{OperatorId, Policy, Slot};
 use splitmesh_roster::founding::{Blueprint, Founded, Keys, OfficeSpec, OperatorSpec, RelaySpec};
-use splitmesh_roster::{Card, Identity};
+use splitmesh_roster::{Card, Identity, OfficeId};
 
 const FIELD_MEMORY_MB: u32 = 40;
 const HUB_MEMORY_MB: u32 = 256;
@@ -76,6 +76,13 @@ impl Deployment {
         let mut network = Founded::new(&blueprint, Keys::Seeded(seed))?;
         for (id, operator) in workload.operators.iter().enumerate().filter(|(id, operator)| operator.owner != *id) {
             network.merge_owners(operator_id(id), operator_id(operator.owner))?;
+        }
+        let served = |mailbox| (0..).zip(&workload.offices).filter(move |(_, office)| office.mailbox == Some(mailbox));
+        for mailbox in (0..workload.offices.len()).filter(|mailbox| served(*mailbox).next().is_some()) {
+            let offices: Vec<_> = served(mailbox).map(|(id, _)| OfficeId(id)).collect();
+            let allowed =
+                network.roster.sign_allowed_mailbox(&network.delegate, &offices, Some(OfficeId(mailbox as u32)))?;
+            network.roster.apply_all(&allowed)?;
         }
         Ok(Self { network, offices })
     }

@@ -1,7 +1,7 @@
 //! What a node's `settings.toml` may say. Unknown keys and impossible values are refused.
 
 use crate::net::Proxy;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -58,6 +58,10 @@ pub struct OfficeSettings {
     pub downlink_kbit_s: Option<u32>,
     /// The URL of an HTTP or SOCKS5 proxy, or "none". Without it, the environment decides.
     pub proxy: Option<String>,
+    /// The always-on office that holds mail and receipts for this one while it is away.
+    pub mailbox: Option<String>,
+    /// What this office holds for each one that it is the mailbox of.
+    pub mailbox_mb_per_office: u64,
     /// The budget for messages in flight.
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
@@ -83,6 +87,8 @@ impl Default for OfficeSettings {
             uplink_kbit_s: None,
             downlink_kbit_s: None,
             proxy: None,
+            mailbox: None,
+            mailbox_mb_per_office: 1024,
             memory_mb: 40,
             threads: 0,
             outbox_mb: 40_960,
@@ -105,6 +111,12 @@ impl Settings for OfficeSettings {
         ensure!(self.uplink_kbit_s != Some(0), "`uplink_kbit_s` must be at least 1; leave it out if it is unknown");
         ensure!(self.downlink_kbit_s != Some(0), "`downlink_kbit_s` must be at least 1; leave it out if it is unknown");
         self.proxy.as_deref().map(Proxy::from_setting).transpose()?;
+        self.mailbox
+            .as_deref()
+            .map(splitmesh_roster::check_name)
+            .transpose()
+            .context("`mailbox` must name an office")?;
+        ensure!(self.mailbox_mb_per_office >= 1, "`mailbox_mb_per_office` must be at least 1");
         ensure!(self.memory_mb >= 1, "`memory_mb` must be at least 1");
         ensure!(self.threads <= 256, "`threads` must be at most 256");
         ensure!(self.outbox_mb >= 1, "`outbox_mb` must be at least 1");
@@ -161,6 +173,8 @@ mod tests {
             "links = \"many\"",
             "api = \"here\"",
             "memory_mb = -1",
+            "mailbox = \"\"",
+            "mailbox_mb_per_office = 0",
             "tls_key = \"api.key\"",
             "proxy = \"ftp://gate\"",
         ] {

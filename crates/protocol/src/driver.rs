@@ -20,7 +20,14 @@ pub struct OfficeConfig {
 
 impl Default for OfficeConfig {
     fn default() -> Self {
-        Self { links: Some(240), uplink_kbit_s: None, downlink_kbit_s: None, memory_bytes: 40 << 20, mailbox: None, mailbox_quota_bytes: 1 << 30 }
+        Self {
+            links: Some(240),
+            uplink_kbit_s: None,
+            downlink_kbit_s: None,
+            memory_bytes: 40 << 20,
+            mailbox: None,
+            mailbox_quota_bytes: 1 << 30,
+        }
     }
 }
 
@@ -34,7 +41,7 @@ pub enum Task {
 }
 
 /// The live view of a pending message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Activity {
     Sending,
     Waiting(Reason),

@@ -1,8 +1,8 @@
 //! The incarnations that an office's store has been through, and what it can prove about one that is not among them.
 
-use crate::{Incarnation, StoreId};
 use crate::store::{Start, Stored};
 use crate::wire::Latest;
+use crate::{Incarnation, StoreId};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 

@@ -49,7 +49,12 @@ impl Roster {
     }
 
     /// Allows these mailboxes to serve every office that names them, or ends that.
-    pub fn sign_serves_all(&self, delegate: &Identity, mailboxes: &[OfficeId], may: bool) -> Result<Vec<Update>, Error> {
+    pub fn sign_serves_all(
+        &self,
+        delegate: &Identity,
+        mailboxes: &[OfficeId],
+        may: bool,
+    ) -> Result<Vec<Update>, Error> {
         self.change_roles(delegate, mailboxes, |bits| if may { bits | SERVES_ALL } else { bits & !SERVES_ALL })
     }
 }

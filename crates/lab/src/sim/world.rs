@@ -102,6 +102,8 @@ impl Sim {
             uplink_kbit_s: setup.uplink_kbit_s,
             downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
+            mailbox: self.workload.mailbox_of(index),
+            ..OfficeConfig::default()
         };
         let node = OfficeNode::new(OfficeId(index as u32), config, self.options.thorough);
         self.add_office_host(index, node, self.deployment.network.offices[index].clone());

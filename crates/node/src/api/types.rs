@@ -30,6 +30,7 @@ pub struct Messages<T> {
 pub enum State {
     Waiting,
     Sending,
+    Held,
     Overdue,
     Delivered,
     Collected,

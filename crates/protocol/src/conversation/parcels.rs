@@ -34,7 +34,8 @@ impl Conversation {
             None => {}
             Some(Opened::Receipt(receipt)) => self.sender.on_receipt(cx, &receipt),
             // Its sender seals it again once it sees this store's epoch.
-            Some(Opened::Mail(docket, _)) if Some(docket.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
+            Some(Opened::Mail(docket, _))
+                if Some(docket.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
             Some(Opened::Mail(docket, content)) => {
                 let (incarnation, key) = (docket.incarnation, short_hash(&keys.theirs.0));
                 let is_released = self.receiver.on_sealed(cx, (docket, content), came_by, key);
@@ -63,7 +64,8 @@ impl Conversation {
     pub(super) fn send_parcels(&mut self, cx: &mut Context, needs: &mut Needs) -> Time {
         let Some(keys) = &self.keys else { return Time::MAX };
         let deposit_at;
-        (deposit_at, needs.sealing) = self.sender.deposit(cx, keys, self.asking.is_unreachable() && cx.links.is_usable());
+        (deposit_at, needs.sealing) =
+            self.sender.deposit(cx, keys, self.asking.is_unreachable() && cx.links.is_usable());
         let is_in_touch = self.heard_at.is_some_and(|at| cx.now < at + cx.tuning.direct_receipts_within);
         let (receipt, came_by) = match self.receiver.sealed_receipt(cx, is_in_touch) {
             Ok(due) => due,

@@ -222,9 +222,11 @@ impl Conversation {
         match change {
             Change::Withdrawn(row) => self.sender.on_withdrawn(row),
             Change::Collected(row) => self.on_collected(cx, row),
-            Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, (*queue, *position), *is_held),
+            Change::Deposited { queue, position, is_held } => {
+                self.sender.on_deposited(cx, (*queue, *position), *is_held)
+            }
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
-            Change::Accepted(_) | Change::Refused(_) | Change::Deadlines(_) => {}
+            Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
         }
     }
 
@@ -323,7 +325,8 @@ impl Conversation {
     /// Does all that is due.
     pub fn step(&mut self, cx: &mut Context) -> Needs {
         let mut wake_at = self.receiver.step(cx);
-        let mut needs = Needs { inbox_room: self.receiver.is_full(), has_parcel: self.receiver.has_parcel, ..Needs::default() };
+        let mut needs =
+            Needs { inbox_room: self.receiver.is_full(), has_parcel: self.receiver.has_parcel, ..Needs::default() };
         if self.keys.is_some() && cx.links.is_usable() {
             self.update_their_links(cx);
             let is_stranger = self.is_stranger(cx.now, cx.tuning);

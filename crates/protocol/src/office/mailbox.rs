@@ -118,17 +118,24 @@ impl Office {
         }
     }
 
+    pub(super) fn open_parcel(&mut self, from: OfficeId, carrier: OfficeId, parcel: &[u8]) {
+        if self.hand.holds(from) && self.lineage.is_current {
+            let key = self.mailroom.key.clone();
+            self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, carrier));
+        }
+    }
+
     fn handle_parcel(&mut self, carrier: OfficeId, Content { envelope, body }: &Content) -> Handling {
         let (own, roster) = (self.id(), self.roster());
         let is_known = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
         let address = Address::of(body).filter(|Address { from, to }| from != to && is_known(*from) && is_known(*to));
         let Some(Address { from, to }) = address else { return Handling::Refuse };
+        let content = Content { envelope: Envelope::of_parcel(envelope.priority), body: body.clone() };
         if to == own {
-            // Another member holds that conversation. Members are always on, so the two offices will meet directly.
-            if self.hand.holds(from) {
-                let key = self.mailroom.key.clone();
-                self.wake(from, |it, cx| it.open_parcel(cx, &key, body, carrier));
+            if !self.hand.holds(from) {
+                return Handling::HandOver(from, content);
             }
+            self.open_parcel(from, carrier, body);
             return Handling::Opened;
         }
         let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
@@ -138,7 +145,6 @@ impl Office {
             _ if serves(from) => self.mailroom.quota_bytes.min(self.tuning.office.quota_for_receipts),
             _ => return Handling::Refuse,
         };
-        let content = Content { envelope: Envelope::of_parcel(envelope.priority), body: body.clone() };
         Handling::Forward(Box::new(Draft { to, content, deadline: self.tuning.office.parcel_life, retry: None }), quota)
     }
 }

@@ -16,7 +16,7 @@ use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::pacer::time_to_send;
-use crate::store::{Command, Handling, Standing, Start, Stored, StoredInbox};
+use crate::store::{Command, Standing, Start, Stored, StoredInbox};
 use crate::wire::forward_header;
 use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
@@ -329,8 +329,8 @@ impl Office {
                 self.inbox_room = self.inbox_room.saturating_sub(disk);
                 self.counters.messages_received += 1;
             }
-            Task::Apply(Command::TakeParcel { handling: Handling::Forward(draft, _), .. }) => {
-                self.credits.add_unsynced(self.issued, draft.content.body.len());
+            Task::Apply(command @ Command::TakeParcel { .. }) => {
+                self.credits.add_unsynced(self.issued, command.content_len());
             }
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}

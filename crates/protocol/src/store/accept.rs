@@ -1,7 +1,8 @@
 //! Takes new messages into the outbox: idempotency keys, limits and numbering.
 
 use super::{
-    Admission, Backlog, Carriage, Change, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing, Progress, Refusal, Tables,
+    Admission, Backlog, Carriage, Change, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing, Progress,
+    Refusal, Tables,
 };
 use crate::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
@@ -69,7 +70,8 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[&Draft]) -> Resu
             return Ok(Some(Refusal::RecipientFull(to)));
         }
         streams.extend(backlog.streams.keys());
-        let channels = |priority| streams.iter().filter(|stream| stream.priority() == priority && !stream.is_of_parcels()).count();
+        let channels =
+            |priority| streams.iter().filter(|stream| stream.priority() == priority && !stream.is_of_parcels()).count();
         if Priority::ALL.into_iter().any(|priority| channels(priority) > MAX_CHANNELS) {
             return Ok(Some(Refusal::TooManyChannels(to)));
         }
@@ -93,7 +95,12 @@ fn take_numbers(Backlog { numbering, streams, .. }: &mut Backlog, living: Incarn
     (seq, position)
 }
 
-pub fn admit<T: Tables>(tables: &mut T, context: &Context, mut draft: Draft, carriage: Carriage) -> Result<Admission, T::Error> {
+pub fn admit<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    mut draft: Draft,
+    carriage: Carriage,
+) -> Result<Admission, T::Error> {
     let body_len = draft.content.body.len() as u32;
     let header = tables.header();
     header.accepted += 1;

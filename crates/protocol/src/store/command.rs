@@ -1,14 +1,17 @@
 //! What can be asked of a store, and what it answers.
 
-use super::{Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing};
+use super::{Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing, outline};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
+use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
+use splitmesh_sharing::Key;
 
 /// For one recipient and priority, with unsettled mail at once.
 pub const MAX_CHANNELS: usize = 100;
 
-#[derive(Clone, Debug)]
+/// It is serialized without its content, and by position, so new variants go at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// From a client: all of the drafts, or none.
     Accept(Vec<Draft>),
@@ -34,6 +37,7 @@ pub enum Command {
     },
     /// The messages of one train. One that has settled meanwhile is left out.
     Key {
+        #[serde(with = "outline::keyings")]
         keyings: Vec<(MessageId, Keying)>,
         exposure: Exposure,
     },
@@ -54,6 +58,7 @@ pub enum Command {
     /// Puts the message at its queue's cursor into the inbox, and moves the cursor on.
     Deliver {
         id: MessageId,
+        #[serde(with = "outline::content")]
         content: Content,
         in_doubt: bool,
         rank: u64,
@@ -62,14 +67,15 @@ pub enum Command {
     /// Replaces the content of a damaged inbox message.
     Heal {
         id: MessageId,
+        #[serde(with = "outline::content")]
         content: Content,
     },
     /// Moves a cursor on to a position, past messages that are never to be delivered.
     Skip(QueueId, u64),
     ForgetCursor(QueueId),
 
-    /// Puts parcels for a peer into the outbox, each with the message of which it is a sealed copy, if it is one. It takes none
-    /// of them if one of those has been withdrawn, since the later ones name it as their predecessor.
+    /// Puts parcels for a peer into the outbox, each with the message of which it is a sealed copy, if it is one. It
+    /// takes none if one of those has been withdrawn, since the later ones name it as their predecessor.
     Deposit(OfficeId, Vec<(Draft, Option<(QueueId, u64)>)>),
     /// The sealed copies of these messages count no longer.
     Recall(QueueId, Ranges),
@@ -82,16 +88,61 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "the command that holds it is as large as any")]
 pub enum Handling {
     /// It was for this office, and the commands before this one have acted on it.
     Opened,
+    /// It is for this office, and another member holds the conversation with the office that it is from.
+    HandOver(OfficeId, #[serde(with = "outline::content")] Content),
     Refuse,
     /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
     Forward(Box<Draft>, u64),
 }
 
+/// What a serialized command leaves out.
+pub enum Secret<'a> {
+    Content(&'a mut Content),
+    Key(&'a mut Key),
+}
+
 impl Command {
+    pub fn visit_content(&mut self, mut visit: impl FnMut(Secret)) {
+        match self {
+            Self::Accept(drafts) => drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content))),
+            Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
+            Self::Deliver { content, .. } | Self::Heal { content, .. } => visit(Secret::Content(content)),
+            Self::Deposit(_, parcels) => {
+                parcels.iter_mut().for_each(|(draft, _)| visit(Secret::Content(&mut draft.content)))
+            }
+            Self::TakeParcel { handling: Handling::Forward(draft, _), .. } => {
+                visit(Secret::Content(&mut draft.content))
+            }
+            Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
+            Self::TakeParcel { .. } | Self::Recall(..) => {}
+            Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
+            Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } | Self::SetContact(..) => {}
+            Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
+        }
+    }
+
+    /// The bytes of bodies and keys in one of the office's own commands.
+    pub fn content_len(&self) -> usize {
+        match self {
+            Self::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
+            Self::Deliver { content, .. } | Self::Heal { content, .. } => content.body.len(),
+            Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
+            Self::TakeParcel { parcel, handling: Handling::Forward(..) | Handling::HandOver(..), .. } => {
+                parcel.body_len as usize
+            }
+            _ => 0,
+        }
+    }
+
+    pub fn adds_to_inbox(&self) -> bool {
+        matches!(self, Self::Deliver { .. } | Self::Heal { .. })
+    }
+
     /// The peer whose conversation issues it. Among members, only that conversation's owner may.
     pub fn conversation(&self) -> Option<OfficeId> {
         match self {
@@ -108,7 +159,7 @@ impl Command {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Delivered,
     Collected,
@@ -138,6 +189,12 @@ pub enum Change {
         position: u64,
         is_held: bool,
     },
+    /// A parcel has come for the conversation with `from`.
+    Parcel {
+        from: OfficeId,
+        carrier: OfficeId,
+        content: Content,
+    },
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
 }
@@ -155,7 +212,7 @@ pub struct Context {
 }
 
 /// On the outbox. Urgent mail may go an eighth past each, so that other mail cannot shut it out.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {
     pub messages: u64,
     pub bytes: u64,
@@ -164,9 +221,10 @@ pub struct Limits {
 }
 
 /// A message that a client has handed over.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Draft {
     pub to: OfficeId,
+    #[serde(with = "outline::content")]
     pub content: Content,
     /// From now.
     pub deadline: Time,
@@ -174,7 +232,7 @@ pub struct Draft {
 }
 
 /// An idempotency key's hash, and a hash of the message under that key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetryKey {
     pub key: [u8; 16],
     pub fingerprint: [u8; 16],

@@ -10,6 +10,7 @@ mod inbox;
 mod load;
 mod memory;
 mod outbox;
+mod outline;
 mod parcels;
 mod rows;
 mod stored;
@@ -18,12 +19,15 @@ mod tables;
 mod tests;
 
 pub use apply::apply;
-pub use command::{Admission, Handling, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Verdict};
+pub use command::{
+    Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
+};
 pub use load::{Load, Loaded, Message, load};
 pub use memory::{MemoryTables, Received, Sent};
+
 pub use rows::{
-    Backlog, Carriage, Route, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing, Progress,
-    Reason, Standing, Start,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing,
+    Progress, Reason, Route, Standing, Start,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

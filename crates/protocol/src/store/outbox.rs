@@ -86,7 +86,12 @@ pub fn expire<T: Tables>(tables: &mut T, context: &Context, revoked: &[OfficeId]
     Ok(changes)
 }
 
-pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, verdict: Verdict) -> Result<Vec<Change>, T::Error> {
+pub fn settle<T: Tables>(
+    tables: &mut T,
+    queue: QueueId,
+    positions: &Ranges,
+    verdict: Verdict,
+) -> Result<Vec<Change>, T::Error> {
     let mut changes = Vec::new();
     for_each(tables, queue, positions, |tables, row| {
         let failed = |reason, maybe_delivered| Progress::Failed { reason, maybe_delivered };
@@ -109,7 +114,11 @@ pub fn settle<T: Tables>(tables: &mut T, queue: QueueId, positions: &Ranges, ver
 }
 
 /// A parcel that settles changes the message that it is a copy of.
-fn set_progress<T: Tables>(tables: &mut T, mut row: T::OutboxRow, progress: Progress) -> Result<Option<Change>, T::Error> {
+fn set_progress<T: Tables>(
+    tables: &mut T,
+    mut row: T::OutboxRow,
+    progress: Progress,
+) -> Result<Option<Change>, T::Error> {
     let message: &mut Outgoing = row.borrow_mut();
     if std::mem::replace(&mut message.progress, progress) == progress {
         return Ok(None);

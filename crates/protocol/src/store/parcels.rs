@@ -81,6 +81,9 @@ pub fn take<T: Tables>(
         let carriage = Carriage::HeldFor(parcel.id.from);
         changes.push(Change::Accepted(vec![admit(tables, context, Draft::clone(draft), carriage)?]));
     }
+    if let Handling::HandOver(from, content) = handling {
+        changes.push(Change::Parcel { from: *from, carrier: parcel.id.from, content: content.clone() });
+    }
     let is_refused = changes.is_empty() && !matches!(handling, Handling::Opened);
     if is_refused {
         cursor.write_off(parcel.position..parcel.position + 1);

@@ -47,7 +47,7 @@ fn is_settled(sent: &Sent, notes: &Notes) -> bool {
         State::Collected | State::Failed | State::Refused => true,
         State::Unknown => !is_unanswered(sent),
         State::Delivered => notes.collected.contains_key(&sent.id),
-        State::Waiting | State::Sending | State::Overdue => false,
+        State::Waiting | State::Sending | State::Held | State::Overdue => false,
     }
 }
 

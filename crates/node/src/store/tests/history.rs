@@ -63,7 +63,7 @@ fn assert_all_is_found(store: &Store, all: &[Settled]) {
         for newest_first in [false, true] {
             let mut listed: Vec<u64> = Vec::new();
             for _ in 0..=expected.len() / 50 {
-                let filter = Filter { stage, to, after: listed.last().copied(), newest_first, channels: None };
+                let filter = Filter { stage, to, after: listed.last().copied(), newest_first, ..Filter::default() };
                 listed.extend(reader.list_sent(filter, 50).unwrap().iter().map(|row| row.order));
             }
             assert_eq!(listed, expected, "{stage:?} {to:?} {newest_first}");

@@ -2,9 +2,9 @@
 
 use super::cursors::Due;
 use super::{Receiver, incoming_id};
+use crate::MessageId;
 use crate::conversation::context::Context;
 use crate::store::{Content, Era, Handling};
-use crate::MessageId;
 
 /// The parcel that was next in its stream. Its cursor moves only after all that it causes, so no crash loses it.
 pub(crate) struct Arrival {
@@ -19,7 +19,8 @@ impl Receiver {
     pub fn next_parcel(&mut self, cx: &mut Context) -> Option<Arrival> {
         let standing = self.offer.as_deref().filter(|_| cx.lineage.is_current && !cx.room.disk_is_behind)?;
         let (queues, living) = (&standing.offer.queues, standing.serial.incarnation);
-        let mut streams = queues.chunk_by(|a, b| a.stream == b.stream).filter(|stream| stream[0].stream.is_of_parcels());
+        let mut streams =
+            queues.chunk_by(|a, b| a.stream == b.stream).filter(|stream| stream[0].stream.is_of_parcels());
         streams.find_map(|stream| {
             let due = self.cursors.seek(cx, stream, queues, living)?;
             let (seq, content) = self.transfers.take(due.place)?;

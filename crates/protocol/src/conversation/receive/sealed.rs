@@ -36,12 +36,22 @@ impl Receiver {
     }
 
     /// `key` is the hash of the sender's key. Returns whether a message was released.
-    pub fn on_sealed(&mut self, cx: &mut Context, (docket, content): (Docket, Content), came_by: OfficeId, key: u64) -> bool {
+    pub fn on_sealed(
+        &mut self,
+        cx: &mut Context,
+        (docket, content): (Docket, Content),
+        came_by: OfficeId,
+        key: u64,
+    ) -> bool {
         let (outcome, is_inquiry) = match docket.item {
             Item::Message { seq, in_doubt } => (self.release(cx, &docket, (seq, in_doubt, content), key), false),
-            Item::Inquiry => ((self.cursors.has_predecessor(&docket) && !self.cursors.has_damage_in(&docket)).then_some(false), true),
+            Item::Inquiry => {
+                ((self.cursors.has_predecessor(&docket) && !self.cursors.has_damage_in(&docket)).then_some(false), true)
+            }
             Item::Tombstone(_) => {
-                self.tombstones.retain(|kept| (kept.stream, kept.incarnation, kept.item) != (docket.stream, docket.incarnation, docket.item));
+                self.tombstones.retain(|kept| {
+                    (kept.stream, kept.incarnation, kept.item) != (docket.stream, docket.incarnation, docket.item)
+                });
                 self.tombstones.truncate(cx.tuning.tombstones - 1);
                 self.tombstones.push(docket.clone());
                 (Some(false), false)
@@ -71,7 +81,13 @@ impl Receiver {
     }
 
     /// `None` if it is refused, and otherwise whether it is new.
-    fn release(&mut self, cx: &mut Context, docket: &Docket, (seq, in_doubt, content): (u64, bool, Content), key: u64) -> Option<bool> {
+    fn release(
+        &mut self,
+        cx: &mut Context,
+        docket: &Docket,
+        (seq, in_doubt, content): (u64, bool, Content),
+        key: u64,
+    ) -> Option<bool> {
         let place = (docket.stream, docket.incarnation, content.envelope.position.unwrap_or(seq));
         let (id, disk) = (incoming_id(cx, place, seq), StoredInbox::disk_for(content.body.len()));
         (place.2.max(seq) < u64::MAX).then_some(())?;

@@ -56,7 +56,18 @@ impl Deposits {
     fn new(cx: &Context, mailbox: OfficeId) -> Self {
         let (stage, begun_in, last_batch, next_len, setbacks, paused_until, inquiries) = Default::default();
         let (last_stream, inquire_at) = (Stream(0), cx.now + cx.tuning.inquiry_lead);
-        Self { stage, mailbox, begun_in, last_batch, last_stream, next_len, setbacks, paused_until, inquire_at, inquiries }
+        Self {
+            stage,
+            mailbox,
+            begun_in,
+            last_batch,
+            last_stream,
+            next_len,
+            setbacks,
+            paused_until,
+            inquire_at,
+            inquiries,
+        }
     }
 
     fn pause(&mut self, cx: &Context) {
@@ -81,7 +92,12 @@ pub(in crate::conversation) fn parcel_for(cx: &Context, to: OfficeId, priority: 
 
 impl Sender {
     /// Returns when it next has something to do unprompted.
-    pub(in crate::conversation) fn deposit(&mut self, cx: &mut Context, keys: &Keys, is_away: bool) -> (Time, SealingTurn) {
+    pub(in crate::conversation) fn deposit(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        is_away: bool,
+    ) -> (Time, SealingTurn) {
         if let Some(deposits) = &mut self.deposits {
             match deposits.stage {
                 Stage::Idle => {}
@@ -160,7 +176,8 @@ impl Sender {
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
     fn next_to_deposit(&self, deposits: &Deposits) -> Option<&Queue> {
         Priority::ALL.into_iter().find_map(|priority| {
-            let own = || self.outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
+            let own =
+                || self.outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
             let window = if deposits.setbacks > 0 { 0 } else { deposits.last_batch[priority as usize] };
             let due = || own().filter(|queue| !queue.to_deposit().is_empty());
             let next = due().find(|queue| queue.id.stream > deposits.last_stream).or_else(|| due().next());
@@ -172,7 +189,13 @@ impl Sender {
         self.deposits.as_ref().is_some_and(|deposits| matches!(deposits.stage, Stage::Loading(own) if own == ticket))
     }
 
-    pub(in crate::conversation) fn on_loaded_to_seal(&mut self, cx: &mut Context, keys: &Keys, id: QueueId, loaded: Option<Loaded>) {
+    pub(in crate::conversation) fn on_loaded_to_seal(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        id: QueueId,
+        loaded: Option<Loaded>,
+    ) {
         let Some(mut deposits) = self.deposits.take() else { return };
         deposits.stage = Stage::Idle;
         let at = self.outbox.queues().iter().position(|queue| queue.id == id);
@@ -199,7 +222,13 @@ impl Sender {
         self.deposits = Some(deposits);
     }
 
-    fn seal(&mut self, cx: &mut Context, keys: &Keys, deposits: &mut Deposits, mail: Vec<(Docket, Content, Option<(QueueId, u64)>)>) {
+    fn seal(
+        &mut self,
+        cx: &mut Context,
+        keys: &Keys,
+        deposits: &mut Deposits,
+        mail: Vec<(Docket, Content, Option<(QueueId, u64)>)>,
+    ) {
         let Some(named) = cx.links.roster().named_mailbox(cx.peer).filter(|_| !mail.is_empty()) else { return };
         let (mut parcels, mut items) = (Vec::new(), Vec::new());
         for (docket, content, original) in mail {

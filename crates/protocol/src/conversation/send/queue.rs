@@ -399,7 +399,9 @@ impl Queue {
             (collected.end().max(present.end()), skipped.intersection(&self.rows.offered));
         // A mailbox refuses a parcel by skipping it.
         let is_refusal = self.id.stream.is_of_parcels();
-        if arrived_below > self.left_below() || !is_refusal && !skipped_unasked.difference(&self.rows.delivered).is_empty() {
+        if arrived_below > self.left_below()
+            || !is_refusal && !skipped_unasked.difference(&self.rows.delivered).is_empty()
+        {
             cx.warn_about_peer(Warning::OutboxRolledBack);
         }
         self.delivered_below = self.delivered_below.max(arrived_below);

@@ -91,7 +91,13 @@ impl<'a> Draw<'a> {
 
     pub fn greeting(&mut self) -> Greeting {
         let [knew, vouches_for] = [(); 2].map(|()| [self.maybe(Self::incarnation), self.maybe(Self::incarnation)]);
-        Greeting { knew, vouches_for, last_received: self.maybe(Self::latest), disowns: self.maybe(Self::incarnation) }
+        Greeting {
+            knew,
+            vouches_for,
+            last_received: self.maybe(Self::latest),
+            disowns: self.maybe(Self::incarnation),
+            store: None,
+        }
     }
 
     fn latest(&mut self) -> Latest {
@@ -156,6 +162,7 @@ impl<'a> Draw<'a> {
             transfers,
             is_receiving: self.any(),
             full_from,
+            is_fetching: self.maybe(|_| true),
             stock: self.maybe(|draw| StockAck {
                 room_kib: draw.pick(&[0, 64, u16::MAX]),
                 batches: draw.some(|draw| (draw.column(), draw.bits())),

@@ -34,7 +34,8 @@ impl Cursors {
         let follows = |other: &Key| {
             let era = self.queues.get(other).map(|queue| queue.cursor.era).unwrap_or_default();
             // A key that has been replaced never comes back.
-            let is_later_era = if era.key == docket.began.key { docket.began.epoch > era.epoch } else { docket.began.key == key };
+            let is_later_era =
+                if era.key == docket.began.key { docket.began.epoch > era.epoch } else { docket.began.key == key };
             other.1 == docket.incarnation || docket.follows.contains(&other.1) || is_later_era
         };
         let latest = self.latest.get(&docket.stream).map(|latest| (docket.stream, *latest));
@@ -80,7 +81,13 @@ impl Cursors {
     }
 
     /// Call only for what [`Self::seek`] has given.
-    pub fn take_parcel(&mut self, cx: &mut Context, (due, id, len): (Due, MessageId, usize), era: Era, handling: Handling) {
+    pub fn take_parcel(
+        &mut self,
+        cx: &mut Context,
+        (due, id, len): (Due, MessageId, usize),
+        era: Era,
+        handling: Handling,
+    ) {
         let (stream, _, position) = due.place;
         let parcel = Incoming {
             id,

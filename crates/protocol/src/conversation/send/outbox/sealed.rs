@@ -54,7 +54,8 @@ impl Outbox {
         };
         // Those with pending mail come first, since nothing after them can settle before they do.
         let in_stream = || self.queues.iter().filter(|other| other.id.stream == queue.id.stream);
-        let asked = in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
+        let asked =
+            in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
         Some(Docket {
             store: self.contact.route?.recipient,
             round: self.contact.round,

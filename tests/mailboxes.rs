@@ -42,7 +42,7 @@ fn parcels_in(office: &Office) -> u64 {
 fn offices_that_are_never_on_together_get_their_mail_and_their_receipts() {
     let network = Network::up(4, 48);
     let [day, night, its_mailbox, own_mailbox] = &network.offices[..] else { unreachable!() };
-    [day, night].map(Office::kill);
+    [day, night].into_iter().for_each(Office::kill);
     start_with_mailbox(night, its_mailbox).stop(Signal::TERM);
 
     let mut daytime = start_with_mailbox(day, own_mailbox);
@@ -90,7 +90,7 @@ fn offices_that_are_never_on_together_get_their_mail_and_their_receipts() {
 fn mail_outlives_a_mailboxs_quota_its_disk_and_its_replacement() {
     let network = Network::up(4, 48);
     let [sender, recipient, first, second] = &network.offices[..] else { unreachable!() };
-    [recipient, first].map(Office::kill);
+    [recipient, first].into_iter().for_each(Office::kill);
     set(first, "mailbox_mb_per_office", "1");
     let mut first_running = first.start();
     start_with_mailbox(recipient, first).stop(Signal::TERM);

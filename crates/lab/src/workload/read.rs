@@ -143,6 +143,7 @@ impl Reader {
         let members = if members.is_empty() { 1 } else { parse("members", members)? };
         ensure!((1..=MAX_MEMBERS).contains(&members), "members is {members}, and must be from 1 to {MAX_MEMBERS}");
         let office = Office {
+            mailbox: None,
             name: self.name(name, Target::Node(Node::Office(self.workload.offices.len())))?,
             region: self.region(region)?,
             up_mbit_s: rate("up_mbit_s", up)?,

@@ -1,15 +1,15 @@
 use super::*;
 use anyhow::Result;
 
-/// Offices `a`, `b`, `c` and `hq` (of 3 members), and relays `r0` and up, dealt over operators `op0` to `op11`.
+/// Offices `a`, `b`, `c` and its mailbox `hq` (of 3 members), and relays `r0` and up, dealt over operators `op0` to `op11`.
 pub fn parse(relays: usize, traffic: &str, faults: &str) -> Result<Workload> {
     let dir = tempfile::tempdir()?;
     let relays: String = (0..relays).map(|i| format!("r{i},op{},north,100\n", i % 12)).collect();
-    let offices = "a,north,10,80,20,,\nb,south,0.256,8,300,,\nc,south,5,5,5,op0 op1,1\nhq,north,1,1,1,,3\n";
+    let offices = "a,north,10,80,20,,,\nb,south,0.256,8,300,,,\nc,south,5,5,5,op0 op1,1,hq\nhq,north,1,1,1,,3,\n";
     for (name, header, rows) in [
         ("regions", &read::REGIONS[..], "north,north,4\nnorth,south,50\nsouth,south,4\n"),
         ("relays", &read::RELAYS, &relays),
-        ("offices", &[&read::OFFICES[..], &read::MEMBERS].concat(), offices),
+        ("offices", &[&read::OFFICES[..], &read::OFFICE_EXTRAS].concat(), offices),
         ("traffic", &read::TRAFFIC, traffic),
         ("faults", &read::FAULTS, faults),
     ] {

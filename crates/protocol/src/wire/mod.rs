@@ -11,6 +11,7 @@ mod parcel;
 mod report;
 
 pub use bits::Bits;
+pub(crate) use body::UNSOLICITED_SHARES;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, tag_key};
 pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, StockAck, TransferAck,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_roster::{Epoch, OfficeId, PublicKey, Roster};
 use splitmesh_sharing::{Envelope, Priority};
 use std::fmt;
+use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
@@ -16,12 +17,12 @@ pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 /// One life of an office's store: a hash of its key and its epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
-pub struct StoreId(pub u64);
+pub struct StoreId(NonZeroU64);
 
 impl StoreId {
     pub fn new(key: PublicKey, epoch: Option<Epoch>) -> Self {
         let Epoch { number, id } = epoch.unwrap_or(Epoch { number: 0, id: 0 });
-        Self(short_hash(&[&key.0[..], &number.to_le_bytes(), &id.to_le_bytes()].concat()))
+        Self(NonZeroU64::MIN | short_hash(&[&key.0[..], &number.to_le_bytes(), &id.to_le_bytes()].concat()))
     }
 
     pub fn in_roster(roster: &Roster, office: OfficeId) -> Option<Self> {

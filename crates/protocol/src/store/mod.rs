@@ -27,7 +27,7 @@ pub use memory::{MemoryTables, Received, Sent};
 
 pub use rows::{
     Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing,
-    Progress, Reason, Route, Standing, Start,
+    Progress, Reason, Round, Route, Standing, Start,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

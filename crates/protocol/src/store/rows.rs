@@ -284,10 +284,15 @@ pub struct Contact {
     pub doubts: Vec<(Stream, Incarnation, u64)>,
     /// The recipient's store that mail was last offered or sealed to, if that had an epoch.
     pub store: Option<StoreId>,
-    /// How mail was last deposited.
-    pub route: Option<Route>,
-    /// Rises whenever deposits are begun again, so that a refusal of the earlier ones can be told from one of the later.
-    pub round: u32,
+    /// `None` until mail is first deposited.
+    pub round: Option<Box<Round>>,
+}
+
+/// Deposits are begun again in a new round, so that a refusal of the earlier ones is not taken for one of the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    pub number: u32,
+    pub route: Route,
 }
 
 /// The three stores that a deposit rests on. If any of them is replaced, the mail is sealed again.

@@ -41,6 +41,8 @@ pub struct StoredCopies {
     pub held: Ranges,
     pub lapsed: Ranges,
     pub below: u64,
+    /// Withdrawn, and given tombstones since the start.
+    pub buried: Ranges,
 }
 
 /// The positions of a queue's uncollected messages.

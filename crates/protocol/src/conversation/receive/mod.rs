@@ -14,12 +14,12 @@ pub(crate) use parcels::Arrival;
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
 use crate::store::{Cursor, Era, Incoming, StoredInbox};
-use crate::wire::{Ack, Demand, Docket, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
+use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
 use partial::Partial;
-use sealed::Untold;
+use sealed::SealedMail;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
@@ -62,9 +62,7 @@ pub(super) struct Receiver {
     holdings: Holdings,
     /// The office knows that the sender could use more credit.
     is_in_line: bool,
-    /// Those that wait for their predecessors.
-    tombstones: Vec<Docket>,
-    untold: Option<Box<Untold>>,
+    sealed: Option<Box<SealedMail>>,
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
     pub ack_at: Option<Time>,
@@ -108,7 +106,7 @@ impl Receiver {
     /// Nothing that came under the sender's old key counts.
     pub fn on_new_key(&mut self) {
         self.on_new_incarnation();
-        (self.transfers, self.credit, self.tombstones, self.untold) = Default::default();
+        (self.transfers, self.credit, self.sealed) = Default::default();
     }
 
     pub fn on_collected(&mut self, cx: &Context, message: &Incoming) {

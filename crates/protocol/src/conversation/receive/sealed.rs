@@ -9,8 +9,15 @@ use crate::{Incarnation, Stream, Time, Warning};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
+#[derive(Default)]
+pub(super) struct SealedMail {
+    /// Those that wait for their predecessors.
+    tombstones: Vec<Docket>,
+    untold: Option<Untold>,
+}
+
 /// What the next receipt must tell.
-pub(super) struct Untold {
+struct Untold {
     /// The mailbox that the mail came by, or else this office's own.
     came_by: OfficeId,
     since: Time,
@@ -32,7 +39,13 @@ impl Untold {
 impl Receiver {
     fn untold(&mut self, cx: &Context, came_by: OfficeId) -> &mut Untold {
         let (asked, refused, is_awaited) = Default::default();
-        self.untold.get_or_insert_with(|| Box::new(Untold { came_by, since: cx.now, asked, refused, is_awaited }))
+        self.sealed.get_or_insert_default().untold.get_or_insert(Untold {
+            came_by,
+            since: cx.now,
+            asked,
+            refused,
+            is_awaited,
+        })
     }
 
     /// `key` is the hash of the sender's key. Returns whether a message was released.
@@ -49,11 +62,12 @@ impl Receiver {
                 ((self.cursors.has_predecessor(&docket) && !self.cursors.has_damage_in(&docket)).then_some(false), true)
             }
             Item::Tombstone(_) => {
-                self.tombstones.retain(|kept| {
+                let tombstones = &mut self.sealed.get_or_insert_default().tombstones;
+                tombstones.retain(|kept| {
                     (kept.stream, kept.incarnation, kept.item) != (docket.stream, docket.incarnation, docket.item)
                 });
-                self.tombstones.truncate(cx.tuning.tombstones - 1);
-                self.tombstones.push(docket.clone());
+                tombstones.truncate(cx.tuning.tombstones - 1);
+                tombstones.push(docket.clone());
                 (Some(false), false)
             }
         };
@@ -69,8 +83,10 @@ impl Receiver {
 
     /// A tombstone can overtake the mail before it, and then waits for that.
     fn apply_tombstones(&mut self, cx: &mut Context, came_by: OfficeId) {
-        while let Some(at) = self.tombstones.iter().position(|docket| self.cursors.has_predecessor(docket)) {
-            let docket = self.tombstones.remove(at);
+        while let Some(SealedMail { tombstones, .. }) = self.sealed.as_deref_mut()
+            && let Some(at) = tombstones.iter().position(|docket| self.cursors.has_predecessor(docket))
+        {
+            let docket = tombstones.remove(at);
             if let Item::Tombstone(end) = docket.item
                 && self.cursors.skip_for(cx, &docket, end).is_some()
             {
@@ -127,13 +143,16 @@ impl Receiver {
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
     pub fn sealed_receipt(&mut self, cx: &Context, is_in_touch: bool) -> Result<(Receipt, OfficeId), Time> {
         let [least, most] = cx.tuning.sealed_receipt_delays;
-        let since = self.untold.as_ref().ok_or(Time::MAX)?.since;
+        let sealed = self.sealed.as_mut().ok_or(Time::MAX)?;
+        let since = sealed.untold.as_ref().ok_or(Time::MAX)?.since;
         if cx.now < since + if cx.room.is_fetching { most } else { least } {
             return Err(cx.now + least);
         }
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
         let goes_directly = is_in_touch && self.offer.is_some();
-        let untold = self.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        let untold = sealed.untold.take();
+        self.sealed.take_if(|sealed| sealed.tombstones.is_empty());
+        let untold = untold.filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
         let queues = self.cursors.tell(untold.asked.into_iter());
         Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect() }, untold.came_by))
     }

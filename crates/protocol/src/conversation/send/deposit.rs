@@ -6,7 +6,7 @@ use crate::conversation::context::{Context, Event};
 use crate::conversation::keys::Keys;
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
-use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Route};
+use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Round, Route};
 use crate::wire::{Address, Docket, Item, Receipt};
 use crate::{QueueId, StoreId, Stream, Task, Time, Warning};
 use bytes::Bytes;
@@ -24,13 +24,15 @@ pub(crate) enum SealingTurn {
     InUse,
 }
 
+/// The message that a parcel is a sealed copy of, unless it is a tombstone or an inquiry.
+type Original = Option<(QueueId, u64)>;
+
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
     Loading(u64),
-    /// With each parcel's priority, and the message that it is a copy of.
-    Sealing(u64, Vec<(Priority, Option<(QueueId, u64)>)>),
+    Sealing(u64, Vec<(Priority, Original)>),
     /// Until this command is durable.
     Storing(u64),
 }
@@ -38,8 +40,8 @@ enum Stage {
 pub(super) struct Deposits {
     stage: Stage,
     mailbox: OfficeId,
-    /// The route and round in which the batch under way was begun.
-    begun_in: (Option<Route>, u32),
+    /// The round in which the batch under way was begun.
+    begun_in: Option<Round>,
     /// The messages in each priority's last batch, and the stream of the very last.
     last_batch: [u64; 3],
     last_stream: Stream,
@@ -110,11 +112,11 @@ impl Sender {
             return (Time::MAX, SealingTurn::Unwanted);
         };
         let mut deposits = self.deposits.take().unwrap_or_else(|| Box::new(Deposits::new(cx, mailbox)));
-        if self.outbox.route().0 != Some(route) {
+        if self.outbox.round().is_none_or(|round| round.route != route) {
             (deposits.setbacks, deposits.paused_until) = Default::default();
         }
         self.outbox.take_route(cx, route);
-        (deposits.mailbox, deposits.begun_in) = (mailbox, self.outbox.route());
+        (deposits.mailbox, deposits.begun_in) = (mailbox, self.outbox.round());
         let next = self.begin_batch(cx, keys, &mut deposits);
         self.deposits = Some(deposits);
         next
@@ -222,13 +224,7 @@ impl Sender {
         self.deposits = Some(deposits);
     }
 
-    fn seal(
-        &mut self,
-        cx: &mut Context,
-        keys: &Keys,
-        deposits: &mut Deposits,
-        mail: Vec<(Docket, Content, Option<(QueueId, u64)>)>,
-    ) {
+    fn seal(&mut self, cx: &mut Context, keys: &Keys, deposits: &mut Deposits, mail: Vec<(Docket, Content, Original)>) {
         let Some(named) = cx.links.roster().named_mailbox(cx.peer).filter(|_| !mail.is_empty()) else { return };
         let (mut parcels, mut items) = (Vec::new(), Vec::new());
         for (docket, content, original) in mail {
@@ -261,7 +257,7 @@ impl Sender {
             cx.emit(Event::WarnSparingly(Warning::SealingFailed(cx.peer_name(), error.to_string())));
             deposits.pause(cx);
         });
-        let Some(bodies) = sealed.ok().filter(|_| deposits.begun_in == self.outbox.route() && originals().all(is_owed))
+        let Some(bodies) = sealed.ok().filter(|_| deposits.begun_in == self.outbox.round() && originals().all(is_owed))
         else {
             return self.outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
         };

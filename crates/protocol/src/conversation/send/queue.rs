@@ -41,8 +41,6 @@ pub(super) struct Queue {
     delivered_below: u64,
     /// The recipient's latest incarnation in this stream, once this queue is proved to be later.
     after: Option<Incarnation>,
-    /// The withdrawn positions that have had tombstones.
-    buried: Ranges,
     /// A parcel has asked after it since the last round of inquiries.
     pub is_asked: bool,
 }
@@ -96,7 +94,6 @@ impl Queue {
             doubt_below: 0,
             delivered_below,
             after: None,
-            buried: Ranges::default(),
             is_asked: false,
         }
     }

@@ -3,7 +3,7 @@
 use super::{Outbox, was_offered};
 use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
-use crate::store::{Contact, Route};
+use crate::store::{Contact, Round, Route};
 use crate::wire::{Docket, Item, Receipt};
 use crate::{QueueId, StoreId, Stream};
 
@@ -16,15 +16,20 @@ impl Outbox {
         self.their_store = store;
     }
 
-    pub fn route(&self) -> (Option<Route>, u32) {
-        (self.contact.route, self.contact.round)
+    pub fn round(&self) -> Option<Round> {
+        self.contact.round.as_deref().copied()
+    }
+
+    fn begin_round(&mut self, cx: &mut Context, route: Route) {
+        let round = Round { number: self.round().map_or(0, |last| last.number.wrapping_add(1)), route };
+        let contact = Contact { store: Some(route.recipient), round: Some(Box::new(round)), ..self.contact.clone() };
+        self.store_contact(cx, contact);
     }
 
     /// Call before each deposit. What went by another route goes again.
     pub fn take_route(&mut self, cx: &mut Context, route: Route) {
-        let (store, is_new_route) = (Some(route.recipient), self.contact.route != Some(route));
-        let is_new_store = self.contact.store != store;
-        if !is_new_route && !is_new_store {
+        let is_new_store = self.contact.store != Some(route.recipient);
+        if !is_new_store && self.round().is_some_and(|round| round.route == route) {
             return;
         }
         for queue in &mut self.queues {
@@ -36,8 +41,7 @@ impl Outbox {
             }
             queue.recall_from(cx, 0, is_new_store);
         }
-        let round = self.contact.round.wrapping_add(1);
-        self.store_contact(cx, Contact { store, route: Some(route), round, ..self.contact.clone() });
+        self.begin_round(cx, route);
     }
 
     /// For an item at `position` in the queue at `at`.
@@ -57,8 +61,8 @@ impl Outbox {
         let asked =
             in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
         Some(Docket {
-            store: self.contact.route?.recipient,
-            round: self.contact.round,
+            store: self.round()?.route.recipient,
+            round: self.round()?.number,
             stream: queue.id.stream,
             incarnation: queue.id.incarnation,
             item,
@@ -93,6 +97,7 @@ impl Outbox {
         let told_of = |id: QueueId| {
             receipt.queues.iter().find(|told| (told.stream, told.ended) == (id.stream, Some(id.incarnation)))
         };
+        let round = self.round().filter(|round| round.route.recipient == receipt.store);
         let (mut is_news, mut is_refused) = (false, false);
         for at in 0..self.queues.len() {
             let (id, is_next) = (self.queues[at].id, !self.earlier(at).any(Queue::has_pending));
@@ -101,13 +106,13 @@ impl Outbox {
                 self.note(effect);
                 is_news |= effect.is_news;
             }
-            if receipt.refused.contains(&(id.stream, self.contact.round)) {
+            if round.is_some_and(|round| receipt.refused.contains(&(id.stream, round.number))) {
                 self.queues[at].on_refused(cx, told_of(id));
                 is_refused = true;
             }
         }
-        if is_refused {
-            self.store_contact(cx, Contact { round: self.contact.round.wrapping_add(1), ..self.contact.clone() });
+        if let Some(round) = round.filter(|_| is_refused) {
+            self.begin_round(cx, round.route);
         }
         is_news
     }

@@ -67,16 +67,20 @@ impl Queue {
 
     /// The withdrawn positions that need a tombstone.
     pub fn to_bury(&self) -> Ranges {
-        self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered).difference(&self.buried)
+        let mut overdue = self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered);
+        self.copies().into_iter().for_each(|copies| overdue.remove_all(&copies.buried));
+        overdue
     }
 
     pub fn note_buried(&mut self, below: u64) {
-        self.buried.insert_all(&self.to_bury().within(0..below).collect());
+        let buried = self.to_bury().within(0..below).collect();
+        self.rows.sealed.get_or_insert_default().buried.insert_all(&buried);
     }
 
     /// Tombstones and inquiries may have been lost, so they go again.
     pub fn ask_again(&mut self) {
-        (self.buried, self.is_asked) = Default::default();
+        self.rows.sealed.iter_mut().for_each(|copies| copies.buried = Ranges::default());
+        self.is_asked = false;
     }
 
     pub fn note_deposited(&mut self, position: u64) {
@@ -97,8 +101,8 @@ impl Queue {
     }
 
     pub(super) fn forget_copies(&mut self, positions: &Ranges) {
-        if let Some(StoredCopies { deposited, held, lapsed, .. }) = self.rows.sealed.as_deref_mut() {
-            [deposited, held, lapsed].into_iter().for_each(|set| set.remove_all(positions));
+        if let Some(StoredCopies { deposited, held, lapsed, buried, .. }) = self.rows.sealed.as_deref_mut() {
+            [deposited, held, lapsed, buried].into_iter().for_each(|set| set.remove_all(positions));
         }
     }
 

@@ -14,7 +14,7 @@ use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_sharing::{Priority, TagKey};
 
@@ -84,7 +84,9 @@ pub(crate) struct Sender {
     pub(super) paused: Option<(Time, Reason)>,
     pub(super) wanted: Option<(Priority, usize)>,
     /// The stream that launched last, so that the next is another.
-    pub(super) last_launched: Option<QueueId>,
+    pub(super) last_launched: Option<Stream>,
+    /// A short train waits until then, unless it is urgent.
+    pub(super) next_train_at: Time,
     pub(super) stranded_at: Option<Time>,
     pub(super) please_link: Vec<Slot>,
     pub(super) polling: Polling,
@@ -121,6 +123,7 @@ impl Sender {
             paused: None,
             wanted: None,
             last_launched: None,
+            next_train_at: Time::ZERO,
             stranded_at: None,
             please_link: Vec::new(),
             polling: Polling::default(),

@@ -22,7 +22,7 @@ mod users;
 mod world;
 
 pub use context::CrashPoint;
-pub use explore::{ExploreArgs, Findings, explore, explore_seed};
+pub use explore::{ExploreArgs, Findings, explore, explore_seed, has_mailboxes};
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};
 pub use pipe::Pipe;

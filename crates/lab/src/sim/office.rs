@@ -2,6 +2,7 @@
 
 mod clients;
 mod commit;
+mod mailbox;
 
 pub use clients::{Answer, Reader};
 
@@ -40,6 +41,8 @@ pub struct MachineFaults {
     /// Each sync and job takes up to this much longer.
     pub slowness: Duration,
     pub reader: Reader,
+    /// The chance that, as a mailbox, it drops or alters a parcel.
+    pub cheating: f64,
 }
 
 pub enum OfficeEvent {
@@ -63,6 +66,7 @@ pub struct OfficeNode {
     thorough: bool,
     /// A copy that was started while the office itself runs.
     is_twin: bool,
+    hoard: mailbox::Hoard,
     process: Option<Process>,
 }
 
@@ -95,9 +99,7 @@ impl Operation {
         let Self::Apply(_, command) = self else { return 0 };
         match &**command {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
-            Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
-            Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
-            _ => 0,
+            other => other.content_len(),
         }
     }
 }
@@ -137,8 +139,8 @@ impl Process {
 
 impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
-        let (disk, snapshot, faults, requests, answers, process) = Default::default();
-        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, process }
+        let (disk, snapshot, faults, requests, answers, hoard, process) = Default::default();
+        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, hoard, process }
     }
 
     /// A copy of its folder, on a machine with no clients.
@@ -223,7 +225,12 @@ impl OfficeNode {
         while let Some(task) = process.office.poll_task() {
             context.step()?;
             match task {
-                Task::Apply(command) => process.issue(Issuer::Office, command),
+                Task::Apply(mut command) => {
+                    if self.thorough {
+                        self.hoard.tamper(context, &mut command, faults.cheating);
+                    }
+                    process.issue(Issuer::Office, command);
+                }
                 Task::Load(load) => process.queue.push_back(Operation::Load(load)),
                 Task::Work(job) => {
                     let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;

@@ -239,8 +239,8 @@ impl Conversation {
     fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
         let is_routine = !is_searching && count == cx.tuning.few_lanes;
         let versions = self.their_links.versions(cx.links);
-        let usual = self.usual_lanes.take().filter(|(picked_with, _)| is_routine && *picked_with == versions);
-        let usual = usual.map(|(_, lanes)| lanes).unwrap_or_default();
+        let usual = self.usual_lanes.take().filter(|usual| is_routine && usual.0 == versions);
+        let usual = usual.map(|usual| usual.1).unwrap_or_default();
         let mut lanes: Vec<Lane> =
             owed.map(|owed| owed.lane).filter(|lane| cx.links.is_live(lane.first)).into_iter().collect();
         let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
@@ -253,7 +253,7 @@ impl Conversation {
             &mut self.rng,
         );
         if is_routine && self.rng.u8(..cx.tuning.lane_reuses) > 0 {
-            self.usual_lanes = Some((versions, if usual.is_empty() { lanes.clone() } else { usual }));
+            self.usual_lanes = Some(Box::new((versions, if usual.is_empty() { lanes.clone() } else { usual })));
         }
         lanes
     }

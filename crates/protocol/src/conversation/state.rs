@@ -94,7 +94,7 @@ pub(crate) struct Conversation {
     pub(super) unproven: Vec<Unproven>,
     pub(super) withheld: Option<Box<Withheld>>,
     /// The last routine frame's lanes, and what was known when they were picked. Picking walks the whole fleet.
-    pub(super) usual_lanes: Option<([u64; 3], Vec<Lane>)>,
+    pub(super) usual_lanes: Option<Box<([u64; 3], Vec<Lane>)>>,
     /// Control frames go ahead of shares, so each kind is held to a part of the uplink.
     pub(super) control_pacer: Pacer,
     pub(super) challenge_pacer: Pacer,

@@ -61,7 +61,7 @@ pub fn recall<T: Tables>(
     Ok(changes)
 }
 
-/// A parcel that is refused is written off, which tells its sender that it is not held.
+/// A parcel that is refused counts as lost, which tells its sender that it is not held.
 pub fn take<T: Tables>(
     tables: &mut T,
     context: &Context,
@@ -86,7 +86,7 @@ pub fn take<T: Tables>(
     }
     let is_refused = changes.is_empty() && !matches!(handling, Handling::Opened);
     if is_refused {
-        cursor.write_off(parcel.position..parcel.position + 1);
+        cursor.lose(parcel.position);
     }
     tables.put_cursor(parcel.queue(), Some(cursor))?;
     changes.push(Change::Collected(Incoming { damaged: is_refused, ..*parcel }));

@@ -3,7 +3,7 @@
 use super::{Checker, Report};
 use crate::check::Promise;
 use crate::sim::disk::Disk;
-use splitmesh_protocol::store::{Era, Progress, Stored};
+use splitmesh_protocol::store::{Era, Progress, Standing, Stored};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,8 @@ pub struct IncarnationFacts {
 }
 
 pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnation: Incarnation) -> Report {
-    let sent = disk.tables.sent.iter().map(|(id, sent)| (*id, sent.message.progress)).collect();
+    let sent = disk.tables.sent.iter().filter(|(_, sent)| !sent.message.stream.is_of_parcels());
+    let sent = sent.map(|(id, sent)| (*id, sent.message.progress)).collect();
     let met: Vec<_> =
         stored.contacts.iter().filter_map(|(peer, contact)| Some((*peer, contact.incarnation?))).collect();
     let eras: Vec<_> =
@@ -34,6 +35,7 @@ pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnati
 impl Checker {
     pub fn rolled_back(&mut self, office: usize, to: &Disk) {
         self.offices[office].went_back_after = Some(self.offices[office].starts);
+        self.offices[office].copied_back |= !matches!(to.tables.header.standing, Standing::New | Standing::Old);
         for (id, facts) in &mut self.messages {
             facts.recipient_went_back |= id.to.0 as usize == office && facts.delivered.is_some();
             if id.from.0 as usize == office {

@@ -1,5 +1,7 @@
 //! Draws traffic and faults. Each seed uses only some kinds of fault, so that none drowns out the others.
 
+mod mailboxes;
+
 use super::fleet::Fleet;
 use crate::sim::disk::Disk;
 use crate::sim::{CrashPoint, Impairment, MachineFaults, Mail, Reader, Sim};
@@ -78,12 +80,28 @@ const CLEAN_FAULTS: [(Fault, usize); 6] = [
     (Schedule::echo_old_frames, 1),
 ];
 
+/// In others the pair keeps earning stock, which few seeds otherwise send enough for.
+const STOCK_FAULTS: [(Fault, usize); 11] = [
+    (Schedule::earn_stock, 6),
+    (Schedule::snapshot, 2),
+    (Schedule::restore, 2),
+    (Schedule::crash_between_steps, 2),
+    (Schedule::break_randomness, 1),
+    (Schedule::slow_down, 1),
+    (Schedule::churn, 3),
+    (Schedule::change_roster, 1),
+    (Schedule::change_impairment, 2),
+    (Schedule::jam, 2),
+    (Schedule::cancel, 2),
+];
+
 /// How to end a fault that lasts.
 enum Undo {
     Act(Action),
     Replace(usize),
     Machine(usize, fn(&mut MachineFaults)),
     Impairment,
+    Quota(usize),
     HandOver(Box<Update>),
 }
 
@@ -110,12 +128,15 @@ impl Schedule {
     pub fn draw(fleet: Fleet, mut random: Rng, seed: u64) -> Self {
         let density = [0.15, 0.3, 0.6][random.usize(..3)];
         let chosen = FAULTS.into_iter().filter(|_| random.f64() < density).collect();
-        let (chosen, steady) = match seed % 12 {
+        // Seeds with mailboxes take their turns at each kind of faults too.
+        let (mut chosen, steady) = match if fleet.has_mailboxes { seed / 12 % 7 } else { seed % 12 } {
             0 => (ROLLBACK_FAULTS.to_vec(), true),
             4 => (CLEAN_FAULTS.to_vec(), true),
             6 => (FORK_FAULTS.to_vec(), true),
+            10 => (STOCK_FAULTS.to_vec(), true),
             _ => (chosen, false),
         };
+        chosen.extend(mailboxes::MAILBOX_FAULTS.into_iter().filter(|_| fleet.has_mailboxes));
         let faults = chosen.into_iter().flat_map(|(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
         let (patient, (undos, revoked, updates, copies)) = (random.u8(..4) == 0, Default::default());
         let has_channels = random.bool();
@@ -173,6 +194,7 @@ impl Schedule {
             Undo::Act(action) => sim.act(action)?,
             Undo::Replace(relay) => _ = sim.replace(relay)?,
             Undo::Machine(office, undo) => sim.set_faults(office, undo),
+            Undo::Quota(mailbox) => mailboxes::set_quota(sim, mailbox, None)?,
             Undo::Impairment => sim.set_impairment(Impairment::default()),
             Undo::HandOver(update) => _ = sim.hand_over(self.node(sim), &update),
         }
@@ -231,6 +253,15 @@ impl Schedule {
         for _ in 0..[1, 1, 1, 1, 2, 6][self.random.usize(..6)] {
             sim.send_as(from, to, bytes, mail);
         }
+    }
+
+    fn earn_stock(&mut self, sim: &mut Sim) -> Result<()> {
+        for _ in 0..4 {
+            let row = sim.send(self.focus.0, self.focus.1, 20_000);
+            sim.run_until(Duration::from_secs(10), |sim| sim.wait_of(row).is_some());
+        }
+        sim.run_for(Duration::from_secs(3));
+        Ok(())
     }
 
     fn mail(&mut self) -> Mail {

@@ -37,14 +37,15 @@ enum Stage {
     Storing(u64),
 }
 
+#[derive(Default)]
 pub(super) struct Deposits {
     stage: Stage,
-    mailbox: OfficeId,
+    mailbox: Option<OfficeId>,
     /// The round in which the batch under way was begun.
     begun_in: Option<Round>,
     /// The messages in each priority's last batch, and the stream of the very last.
     last_batch: [u64; 3],
-    last_stream: Stream,
+    last_stream: Option<Stream>,
     /// The size of the message that the last load had no room for.
     next_len: usize,
     /// Since a parcel was last held.
@@ -52,26 +53,11 @@ pub(super) struct Deposits {
     paused_until: Time,
     inquire_at: Time,
     inquiries: u32,
+    /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
+    left_to_mailbox_until: Option<Time>,
 }
 
 impl Deposits {
-    fn new(cx: &Context, mailbox: OfficeId) -> Self {
-        let (stage, begun_in, last_batch, next_len, setbacks, paused_until, inquiries) = Default::default();
-        let (last_stream, inquire_at) = (Stream(0), cx.now + cx.tuning.inquiry_lead);
-        Self {
-            stage,
-            mailbox,
-            begun_in,
-            last_batch,
-            last_stream,
-            next_len,
-            setbacks,
-            paused_until,
-            inquire_at,
-            inquiries,
-        }
-    }
-
     fn pause(&mut self, cx: &Context) {
         let [first, longest] = cx.tuning.deposit_pauses;
         (self.paused_until, self.setbacks) = (cx.now + backoff(first, self.setbacks, longest), self.setbacks + 1);
@@ -111,12 +97,15 @@ impl Sender {
         let Some((mailbox, route)) = (is_away && cx.room.may_send && has_mail()).then(|| route(cx)).flatten() else {
             return (Time::MAX, SealingTurn::Unwanted);
         };
-        let mut deposits = self.deposits.take().unwrap_or_else(|| Box::new(Deposits::new(cx, mailbox)));
+        let mut deposits = self.deposits.take().unwrap_or_default();
+        if deposits.mailbox.replace(mailbox).is_none() {
+            deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
+        }
         if self.outbox.round().is_none_or(|round| round.route != route) {
             (deposits.setbacks, deposits.paused_until) = Default::default();
         }
         self.outbox.take_route(cx, route);
-        (deposits.mailbox, deposits.begun_in) = (mailbox, self.outbox.round());
+        deposits.begun_in = self.outbox.round();
         let next = self.begin_batch(cx, keys, &mut deposits);
         self.deposits = Some(deposits);
         next
@@ -182,7 +171,7 @@ impl Sender {
                 || self.outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
             let window = if deposits.setbacks > 0 { 0 } else { deposits.last_batch[priority as usize] };
             let due = || own().filter(|queue| !queue.to_deposit().is_empty());
-            let next = due().find(|queue| queue.id.stream > deposits.last_stream).or_else(|| due().next());
+            let next = due().find(|queue| Some(queue.id.stream) > deposits.last_stream).or_else(|| due().next());
             next.filter(|_| own().map(Queue::depositing).sum::<u64>() <= window)
         })
     }
@@ -216,7 +205,7 @@ impl Sender {
                     Some((docket, message.content, Some((id, message.position))))
                 });
                 let mail: Vec<_> = mail.collect();
-                (deposits.next_len, deposits.last_stream) = (loaded.next.map_or(0, |(_, len)| len), id.stream);
+                (deposits.next_len, deposits.last_stream) = (loaded.next.map_or(0, |(_, len)| len), Some(id.stream));
                 deposits.last_batch[id.stream.priority() as usize] = mail.len() as u64;
                 self.seal(cx, keys, &mut deposits, mail);
             }
@@ -246,7 +235,7 @@ impl Sender {
     }
 
     pub fn on_sealed(&mut self, cx: &mut Context, ticket: u64, sealed: Result<Vec<Bytes>, Error>) {
-        let Some(deposits) = self.deposits.as_mut() else { return };
+        let Some((Some(mailbox), deposits)) = self.deposits.as_mut().map(|it| (it.mailbox, it)) else { return };
         let parcels = match std::mem::take(&mut deposits.stage) {
             Stage::Sealing(own, parcels) if own == ticket => parcels,
             other => return deposits.stage = other,
@@ -264,16 +253,15 @@ impl Sender {
         for (id, position) in originals() {
             self.outbox.get_mut(id).into_iter().for_each(|queue| queue.note_deposited(position));
         }
-        let draft = |(&(priority, original), body)| (parcel_for(cx, deposits.mailbox, priority, body), original);
+        let draft = |(&(priority, original), body)| (parcel_for(cx, mailbox, priority, body), original);
         let command = Command::Deposit(cx.peer, parcels.iter().zip(bodies).map(draft).collect());
         deposits.stage = Stage::Storing(cx.apply(command));
     }
 
     pub fn on_deposited(&mut self, cx: &mut Context, (id, position): (QueueId, u64), is_held: bool) {
         if is_held {
-            self.deposits.iter_mut().for_each(|deposits| deposits.setbacks = 0);
+            self.deposits.iter_mut().for_each(|it| (it.setbacks, it.left_to_mailbox_until) = (0, None));
             self.outbox.get_mut(id).into_iter().for_each(|queue| queue.note_held(cx, position));
-            self.leave_to_mailbox_until = Time::MAX;
         } else {
             self.deposits.iter_mut().filter(|deposits| deposits.paused_until <= cx.now).for_each(|it| it.pause(cx));
             self.outbox.recall_from(cx, id, position);
@@ -294,11 +282,16 @@ impl Sender {
 
     /// The recipient has answered directly. While it fetches from its mailbox, what is held there is not sent as well.
     pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool, is_news: bool) {
-        if !is_fetching {
-            self.leave_to_mailbox_until = Time::ZERO;
-        } else if is_news || self.leave_to_mailbox_until == Time::MAX {
-            self.leave_to_mailbox_until = cx.now + cx.tuning.longest_wait_for_mailbox;
+        if self.outbox.queues().iter().any(Queue::is_next_held) {
+            let until = &mut self.deposits.get_or_insert_default().left_to_mailbox_until;
+            let renewed = cx.now + cx.tuning.longest_wait_for_mailbox;
+            *until = Some(if is_fetching { until.filter(|_| !is_news).unwrap_or(renewed) } else { Time::ZERO });
         }
+    }
+
+    pub(super) fn leaves_to_mailbox(&self, cx: &Context, queue: &Queue) -> bool {
+        let until = self.deposits.as_ref().and_then(|deposits| deposits.left_to_mailbox_until);
+        queue.is_next_held() && until.is_none_or(|until| cx.now < until)
     }
 
     pub fn abandon_deposit(&mut self) {

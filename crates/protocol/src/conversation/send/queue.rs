@@ -48,6 +48,7 @@ pub(super) struct Queue {
 /// What the recipient says became of some unsettled messages.
 struct Fates {
     skipped: Ranges,
+    lost: Ranges,
     collected: Ranges,
     present: Ranges,
     /// The first open position that it says nothing of. What it says of later ones does not count.
@@ -391,25 +392,25 @@ impl Queue {
         skipped.remove_all(&collected);
         collected.insert_all(&among_unsettled(&ack.collected).difference(&skipped));
         let present = among_unsettled(&ack.uncollected).difference(&skipped).difference(&collected).intersection(open);
-        Fates { skipped, collected, present, first_untold }
+        let lost = ack.lost.as_ref().map(|lost| lost.intersection(&skipped)).unwrap_or_default();
+        skipped.remove_all(&lost);
+        Fates { skipped, lost, collected, present, first_untold }
     }
 
     fn record(&mut self, cx: &mut Context, ack: &QueueAck, fates: &Fates) -> Effect {
-        let Fates { skipped, collected, present, first_untold } = fates;
-        let (arrived_below, skipped_unasked) =
-            (collected.end().max(present.end()), skipped.intersection(&self.rows.offered));
-        // A mailbox refuses a parcel by skipping it.
-        let is_refusal = self.id.stream.is_of_parcels();
-        if arrived_below > self.left_below()
-            || !is_refusal && !skipped_unasked.difference(&self.rows.delivered).is_empty()
-        {
+        let Fates { skipped, lost, collected, present, first_untold } = fates;
+        let arrived_below = collected.end().max(present.end()).max(lost.end());
+        let skipped_though_owed = skipped.intersection(&self.rows.offered);
+        if arrived_below > self.left_below() || !skipped_though_owed.difference(&self.rows.delivered).is_empty() {
             cx.warn_about_peer(Warning::OutboxRolledBack);
         }
         self.delivered_below = self.delivered_below.max(arrived_below);
         let mut effect = Effect {
-            is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty()),
+            is_news: !(skipped.is_empty() && collected.is_empty() && present.is_empty() && lost.is_empty()),
             // The recipient delivers nothing past a skipped message that the last offer still owed.
-            needs_ask: !skipped_unasked.is_empty() || first_untold.is_some_and(|position| position < ack.next),
+            needs_ask: !skipped_though_owed.is_empty()
+                || !lost.is_empty()
+                || first_untold.is_some_and(|position| position < ack.next),
             ..Effect::default()
         };
 
@@ -422,8 +423,10 @@ impl Queue {
         ] {
             effect.withdrawal = effect.withdrawal.max(self.settle(cx, skipped.within(positions).collect(), verdict));
         }
-        let arrived: Ranges = present.iter().chain(collected.within(0..present.end())).collect();
+        let arrived: Ranges =
+            present.iter().chain(lost.iter()).chain(collected.within(0..present.end().max(lost.end()))).collect();
         self.settle(cx, arrived.difference(&self.rows.delivered), Verdict::Delivered);
+        effect.withdrawal = effect.withdrawal.max(self.settle(cx, lost.clone(), Verdict::Skipped { in_doubt: false }));
         effect.last_command = self.settle(cx, collected.clone(), Verdict::Collected);
         self.rows.delivered.insert_all(present);
         self.rows.offered.insert_all(present);

@@ -16,6 +16,7 @@ use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 
 /// What the rest of the conversation knows of the way to the recipient.
@@ -64,8 +65,6 @@ pub(crate) struct Sender {
     pub(super) planning: Planning,
     pub(super) stock: OwnStock,
     pub(super) deposits: Option<Box<Deposits>>,
-    /// Until then, mail that is held at the recipient's mailbox is not sent directly.
-    pub(super) leave_to_mailbox_until: Time,
     pub(super) window: Window,
     pub(super) downlink: Pacer,
     pub(super) delivered: Throughput,
@@ -102,7 +101,6 @@ impl Sender {
             planning: Planning::default(),
             stock: OwnStock::new(term),
             deposits: None,
-            leave_to_mailbox_until: Time::MAX,
             window: Window {
                 left: tuning.first_window as isize,
                 is_first: true,
@@ -275,7 +273,9 @@ impl Sender {
             (self.awaits_answer_to, self.outbox.is_outdated) = (Some(count + 1), true);
         }
         self.drop_transfers(|_| true);
-        self.stock.discard();
+        if !is_planted(Bug::StockOutlivesRecipient) {
+            self.stock.discard();
+        }
         for queue in self.outbox.queues_mut() {
             queue.unload(0);
             queue.reserved = 0;

@@ -137,7 +137,7 @@ impl Queue {
         let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
         let undelivered = self.rows.unsettled.difference(&self.rows.delivered);
         fates.present = told.uncollected.within(known).collect::<Ranges>().intersection(&undelivered);
-        fates.present = fates.present.difference(&fates.skipped).difference(&fates.collected);
+        fates.present = fates.present.difference(&told.skipped).difference(&told.collected);
         let mut effect = self.record(cx, told, &fates);
         self.prove_order(cx, told, &mut effect);
         effect

@@ -126,6 +126,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         }
         findings.extend(office::mailbox(status));
         findings.extend(office::roster_saved(status));
+        findings.extend(office::budget(status));
         if status.group.as_ref().is_none_or(|group| group.why_not().is_none()) {
             let waiting: Messages<Message> = client.get("messages", &[("state", "waiting"), ("limit", "1000")])?;
             findings.extend(office::held_mail(&waiting.messages));

@@ -121,6 +121,9 @@ fn show_office(status: &Status) -> Result<()> {
     say!("memory  {} of {}", HumanBytes(office.memory_bytes as u64), HumanBytes(office.memory_budget_bytes as u64));
     let (month, bytes) = (plain(&status.traffic.month), status.traffic.this_month);
     say!("links   {} sent and {} received in {month}", HumanBytes(bytes.sent_bytes), HumanBytes(bytes.received_bytes));
+    if let Some(budget) = describe::budget(&status.traffic) {
+        say!("budget  {budget}");
+    }
     if let Some(mailbox) = &office.mailbox {
         let problem = mailbox.problem.as_ref().map(|problem| format!(", not in use: {}", plain(problem)));
         say!("mailbox {}{}", plain(&mailbox.name), problem.unwrap_or_default());

@@ -169,6 +169,10 @@ export default {
     recipient_full: "The other office has no room. It will go by itself when that office makes some.",
     mailbox_full: "The other office is away, and its mailbox takes no more for now. It will go by itself.",
     stalled: "The relays that it uses are not passing it on. This office keeps trying.",
+    budget_spent:
+      "This office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
+    recipient_budget_spent:
+      "The other office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",
     no_randomness: "This computer cannot make a secret key just now. Tell whoever looks after it.",
   },
   whyStopped: {

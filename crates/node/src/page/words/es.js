@@ -166,6 +166,10 @@ export default {
     recipient_full: "La otra oficina no tiene espacio. Saldrá solo cuando lo libere.",
     mailbox_full: "La otra oficina está ausente y su buzón no admite más por ahora. Saldrá solo.",
     stalled: "Los repetidores que usa no lo están pasando. Esta oficina sigue intentándolo.",
+    budget_spent:
+      "Esta oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
+    recipient_budget_spent:
+      "La otra oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",
     no_randomness: "Este equipo no puede crear ahora una clave secreta. Avise a quien lo administra.",
   },
   whyStopped: {

@@ -28,6 +28,12 @@ pub enum Bug {
     IgnoreSealedEpoch,
     /// A message counts as delivered once its mailbox holds it.
     TrustMailbox,
+    /// A member that has restarted votes on the strength of its own disk.
+    VoteFromOldDisk,
+    /// A proposal is logged when only its proposer holds the parcel.
+    ConfirmOnOneCopy,
+    /// Proposals of a member that has left the view are delivered.
+    DeposedMemberCarriesOn,
     /// Every start draws the same stock, as if a restore had brought it back.
     StockComesBack,
     /// Stock is kept when its recipient restarts.

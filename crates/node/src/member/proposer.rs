@@ -7,11 +7,14 @@ use crate::runtime::{Client, Failure, Request, Wish};
 use crate::store::Item;
 use bytes::Bytes;
 use splitmesh_group::{Group, ProposeError};
-use splitmesh_protocol::store::{Command, Limits, Refusal};
+use splitmesh_protocol::store::{Command, Limits, Refusal, Verdict};
 use std::sync::{Arc, mpsc};
 
 /// One proposal takes no more of the office's commands once it has this much, so that the next can be on its way.
 const PARCEL_BYTES: usize = 2 << 20;
+/// A key that has no room would hold up for ever the very commands that make room, so those then go ahead of it. That a
+/// message was collected is true whatever came before, and applying it again in its turn changes nothing.
+const STUCK_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Proposer {
@@ -65,13 +68,26 @@ impl Proposer {
         if chain.commands.is_empty() {
             return;
         }
+        let (deal, commands) = (chain.deal, std::mem::take(&mut chain.commands));
         chain.bytes = 0;
-        let action = Action::Commands { deal: chain.deal, commands: std::mem::take(&mut chain.commands) };
-        let (mut proposal, ticket) =
-            (Proposal::new(self.limits, action), self.shared.ticket(Some(Proposed::Office(chain.count))));
-        let (outcome, shared) =
-            (self.group.propose(ticket, proposal.entry(), proposal.parcel(), true), self.shared.clone());
-        self.runtime.spawn(async move { outcome.await.map_err(|_| drop(shared.proposed.lock().remove(&ticket))) });
+        let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
+        let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
+        let mut proposal = Proposal::new(self.limits, Action::Commands { deal, commands });
+        let ticket = self.shared.ticket(Some(Proposed::Office(chain.count)));
+        let (outcome, proposer) = (self.group.propose(ticket, proposal.entry(), proposal.parcel(), true), self.clone());
+        self.runtime.spawn(async move {
+            let mut outcome = std::pin::pin!(outcome);
+            let outcome = match tokio::time::timeout(STUCK_AFTER, &mut outcome).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
+                    if !settlements.is_empty() {
+                        proposer.propose_aside(Action::Commands { deal, commands: settlements });
+                    }
+                    outcome.await
+                }
+            };
+            outcome.map_err(|_| drop(proposer.shared.proposed.lock().remove(&ticket)))
+        });
     }
 
     fn propose_for(&self, Client { wish, memory, reply }: Client) {

@@ -1,11 +1,12 @@
 //! Plays any bytes as the moves of a stolen office and a jammer against a real office, which also has honest mail.
 
 use super::draw::Draw;
+use super::thief::queue_offer;
 use super::world::{FRIEND, STOLEN, VICTIM, World};
 use super::{SMALL_NETWORK, heap_of};
 use arbitrary::Unstructured;
 use splitmesh_protocol::store::{Command, Progress};
-use splitmesh_protocol::wire::{Serial, StockFrame, StockHeader};
+use splitmesh_protocol::wire::{Ack, LinkReport, Offer, Serial, StockFrame, StockHeader};
 use splitmesh_protocol::{MessageId, OfficeConfig, Time};
 use splitmesh_roster::{Card, Update};
 use splitmesh_sharing::Shape;
@@ -66,7 +67,8 @@ impl Play<'_> {
         let noise = |world: &World, draw: &mut Draw| {
             world.thief.noise(&draw.manifest(), draw.number() as u16, draw.pick(&[0, 0, 0, 1, 2, u16::MAX]))
         };
-        match draw.below(18) {
+        match draw.below(20) {
+            18 | 19 => self.play_along(),
             16 | 17 => {
                 let (header, data) = (draw.stock_header(), vec![7; draw.pick(&[1024, 1024, 4096, 1, 60_000])]);
                 for row in (header.row..=u16::MAX).take(draw.pick(&[1, 6])) {
@@ -120,6 +122,20 @@ impl Play<'_> {
             control.is_budget_spent = (draw.below(8) == 7).then_some(true);
             control.offer = draw.maybe(Draw::offer);
             control.ack = draw.maybe(|draw| draw.ack(offer, &transfers));
+        });
+        world.inject(&body);
+    }
+
+    /// Random frames seldom get a transfer going, so at times the thief says what an honest office would.
+    fn play_along(&mut self) {
+        let world = &mut self.world;
+        world.introduce_thief();
+        let slots = LinkReport::listing(world.roster.relays().map(|(slot, _)| slot));
+        let report = LinkReport { version: world.thief.serial.count as u32, slots, ..LinkReport::default() };
+        let ack = Ack { answers: world.thief.offer_heard, credit: u32::MAX, ..Ack::default() };
+        let offer = Offer { queues: vec![queue_offer(None, 0..0, 0)], epoch: Some(0), ..Offer::default() };
+        let body = world.thief.control(|control| {
+            (control.report, control.ack, control.offer) = (Some(report), Some(ack), Some(offer));
         });
         world.inject(&body);
     }

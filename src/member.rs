@@ -121,7 +121,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let credentials = Credentials::required(&Folder::at(office.dir))?;
             Survey::take(&credentials)?.find(member)?;
             admin::remove(&credentials.seat, &credentials.tls, member)?;
-            say!("Member {member} is removed. Its folder still holds the office's key and mail, so erase it.");
+            say!(
+                "Member {member} is removed. It erases its mail and exits. Its folder keeps the office's key, so erase that too."
+            );
         }
         Command::List { office, json } => {
             let survey = Survey::take(&Credentials::required(&Folder::at(&office.dir))?)?;

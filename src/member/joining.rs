@@ -6,6 +6,7 @@ use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use splitmesh_group::{MemberId, Phase, Seat, admin};
 use splitmesh_node::folder::Folder;
+use splitmesh_node::net::member_tls;
 use splitmesh_node::settings::OfficeSettings;
 use std::fs::{self, DirBuilder, File};
 use std::net::SocketAddr;
@@ -63,8 +64,8 @@ pub fn replace(folder: &Folder, credentials: &Credentials, member: MemberId, new
 fn found(folder: &Folder, address: &str, listen: Option<SocketAddr>) -> Result<()> {
     let _progress = output::spinner("restarting this office as member 1");
     let body = serde_json::json!({ "address": address, "listen": listen });
-    Client::open(folder.path())?.post_json("members", &body)?;
-    let Credentials { seat, tls } = Credentials::required(folder)?;
+    let seat: Seat = serde_json::from_slice(&Client::open(folder.path())?.post_json("members", &body)?)?;
+    let tls = member_tls(&folder.identity()?)?;
     let started = Instant::now();
     while !admin::list(&seat, &tls).is_ok_and(|statuses| statuses.iter().any(|it| it.phase == Phase::Serving)) {
         ensure!(started.elapsed() < FOUNDING, "the office has not come back as member 1 at {address}: see its log");

@@ -134,8 +134,7 @@ impl Survey {
                 (Phase::CutOff, _) => {
                     ("no_majority", "Start the other members, or mend the network between them.".into())
                 }
-                (Phase::Removed, _) => ("member_removed", "Stop it, and erase its folder.".into()),
-                (Phase::Refused, _) => ("member_refused", "Stop it, and read its log.".into()),
+                (Phase::Removed | Phase::Refused, _) => ("member_ending", "It is about to exit: read its log.".into()),
                 _ => ("catching_up", "It serves by itself once it has.".into()),
             };
             concerns.push(Concern { name, is_problem: answer.phase != Phase::CatchingUp, detail, advice });
@@ -149,6 +148,11 @@ impl Survey {
                 _ => format!("member {id} does not answer at {address}, so any other that restarts will wait for it"),
             };
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
+        }
+        if self.serving && self.own().is_none() && self.find(self.own).is_err() {
+            let (detail, advice) =
+                (format!("this folder's member {} has been removed", self.own), "Erase the folder.".into());
+            concerns.push(Concern { name: "member_removed", is_problem: true, detail, advice });
         }
         if self.serving && self.failures_to_spare == 0 {
             let detail = "no member can be spared".to_owned();

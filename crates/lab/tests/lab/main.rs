@@ -1,6 +1,7 @@
 //! The lab's commands, on real processes.
 
 mod hosts;
+mod members;
 mod planted;
 mod reports;
 mod runs;

@@ -234,10 +234,10 @@ fn members_restart_one_at_a_time_and_one_is_wiped_under_load() {
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());
     under_load(&members, &field, || {
-        for place in 0..3 {
+        for (place, member) in members.iter().enumerate() {
             group.stop(place, Signal::TERM);
             group.start(place);
-            wait_until_serving(&members[place], 3);
+            wait_until_serving(member, 3);
         }
         let leader = group.leader();
         group.stop(leader, Signal::KILL);

@@ -6,7 +6,7 @@ import itertools
 import math
 import random
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import mission
@@ -16,6 +16,8 @@ STRAGGLE_MS = 600_000
 REJOIN_MS = 20_000
 RESTARTS = 12
 RESTART_MS = 4_000
+# A short day for `office-hours`. All are on before the first, to name their mailboxes.
+DAY_MS, SHIFT_MS, FIRST_DAY_MS = 150_000, 50_000, 10_000
 FILE_BYTES = 2_097_152
 # (share of the field offices, up Mbit/s, down Mbit/s, one-way delay in ms)
 SLOW_LINKS = [(0.1, 0.384, 1, 300), (0.2, 1, 4, 150), (0.3, 3, 10, 40), (0.4, 8, 30, 25)]
@@ -31,6 +33,7 @@ class Draft:
     offices: list[Office]
     traffic: list[Row]
     faults: list[Row]
+    mailboxes: dict[str, str] = field(default_factory=dict)
 
     @property
     def end_ms(self) -> int:
@@ -276,13 +279,31 @@ def cunning_jammers(draft: Draft) -> None:
         draft.faults += [(0, action, name, arg) for action, arg in tricks]
 
 
+def office_hours(draft: Draft) -> None:
+    """Half the field offices are on for a third of each day, in two shifts that never meet, and name mailboxes."""
+    field_offices = [office for office in draft.offices if office.name.startswith("field")]
+    part_time = draft.rng.sample(field_offices, len(field_offices) // 2)
+    opens = {office.name: FIRST_DAY_MS + place % 2 * DAY_MS // 2 for place, office in enumerate(part_time)}
+    draft.traffic = [
+        row for row in draft.traffic if row[1] not in opens or (row[0] - opens[row[1]]) % DAY_MS < SHIFT_MS * 0.8
+    ]
+    # Two more days with no new mail carry the last of it, and its receipts.
+    for name, first in opens.items():
+        draft.faults += [(FIRST_DAY_MS, "kill", name, "clean")] if first > FIRST_DAY_MS else []
+        for at in range(first, draft.end_ms + 2 * DAY_MS, DAY_MS):
+            draft.faults += [(at, "start", name, "")] if at > FIRST_DAY_MS else []
+            draft.faults.append((at + SHIFT_MS, "kill", name, "clean"))
+    if not draft.args.no_mailboxes:
+        draft.mailboxes = {office.name: draft.offices[office.parent].name for office in part_time}
+
+
 VARIANTS: dict[str, Callable[[Draft], None]] = {
     variant.__name__.replace("_", "-"): variant
     for variant in (
         *(plain, mass_loss, silent_tenth, power_cuts, partitions, retries, headquarters, stragglers, roll_call),
         *(hub_part, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
         *(field_links, long_bursts, bulletins, large_operator, outages, queued_notes, regular_files, pair_bursts),
-        *(cold_start, urgent, fan_in, cunning_jammers),
+        *(cold_start, urgent, fan_in, cunning_jammers, office_hours),
     )
 }
 
@@ -307,6 +328,7 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--members", type=int, default=1, help="of headquarters")
     parser.add_argument("--kill-member", type=int, metavar="N", help="it dies halfway; the first leads at the start")
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
+    parser.add_argument("--no-mailboxes", action="store_true", help="for `office-hours`")
     parser.add_argument("--no-faults", action="store_true", help="the same traffic with no faults")
     args = parser.parse_args()
     if min(args.seconds, args.load, args.rate, args.links, args.mbit_s) <= 0:
@@ -342,11 +364,10 @@ def main() -> None:
     mission.write(args.out / "regions.csv", "a,b,delay_ms", mission.make_regions())
     write_padded(args.out / "relays.csv", "name,operator,region,mbit_s,claimed_site,claimed_mbit_s", relays, 4)
     rows: list[Row] = [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices]
-    if args.members > 1:
-        rows[0] += (args.members,)
-    write_padded(
-        args.out / "offices.csv", "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members", rows, 6
-    )
+    if args.members > 1 or draft.mailboxes:
+        rows = [(*row, args.members if row is rows[0] else 1, draft.mailboxes.get(row[0], "")) for row in rows]
+    columns = "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members,mailbox"
+    write_padded(args.out / "offices.csv", columns, rows, 6)
     traffic = sorted(draft.traffic, key=lambda row: row[0])
     write_padded(args.out / "traffic.csv", "at_ms,from,to,bytes,channel,priority", traffic, 4)
     mission.write(args.out / "faults.csv", "at_ms,action,target,arg", sorted(draft.faults, key=lambda row: row[0]))

@@ -36,6 +36,13 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_cases() {
         "inbox_rolled_back",
         "outbox_rolled_back",
         "recipient_rolled_back",
+        "delivered by way of a mailbox",
+        "refused by a mailbox",
+        "parcel altered by its mailbox",
+        "parcel kept back by its mailbox",
+        "parcel replayed by its mailbox",
+        "sealed mail recalled",
+        "settled apart within 3 days",
     ];
     let missed: Vec<_> = rare_cases.into_iter().filter(|case| !findings.counts.contains_key(case)).collect();
     assert!(missed.is_empty(), "{missed:?}");

@@ -12,6 +12,7 @@ mod hostile;
 mod isolation;
 mod limits;
 mod links;
+mod mailboxes;
 mod marks;
 mod planted;
 mod recovery;

@@ -1,17 +1,26 @@
 //! Each planted bug must be caught, as a breach of its own promise, by seeds that pass without it.
 
 use splitmesh_lab::check::Promise;
-use splitmesh_lab::sim::explore_seed;
+use splitmesh_lab::sim::{explore_seed, has_mailboxes};
 use splitmesh_planted::{Bug, plant};
 
 #[track_caller]
 fn assert_caught(bug: Bug, promise: Promise) {
+    // The seeds that test isolation draw no crashes.
+    assert_caught_by((0..150).filter(|seed| seed % 6 != 2), bug, promise);
+}
+
+#[track_caller]
+fn assert_caught_with_mailboxes(bug: Bug, promise: Promise) {
+    assert_caught_by((0..600).filter(|seed| has_mailboxes(*seed)), bug, promise);
+}
+
+#[track_caller]
+fn assert_caught_by(mut seeds: impl Iterator<Item = u64>, bug: Bug, promise: Promise) {
     plant(Some(bug));
     let breaks_it =
         |&seed: &u64| explore_seed(seed, false).unwrap().breaches.iter().any(|(_, breach)| breach.promise == promise);
-    // The seeds that test isolation draw no crashes.
-    let seed =
-        (0..150).filter(|seed| seed % 6 != 2).find(breaks_it).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
+    let seed = seeds.find(breaks_it).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
     plant(None);
     assert!(explore_seed(seed, false).unwrap().breaches.is_empty());
 }
@@ -69,4 +78,24 @@ fn stock_that_is_spent_twice_is_caught() {
 #[test]
 fn stock_that_is_left_off_its_messages_ledger_is_caught() {
     assert_caught(Bug::StockOffLedger, Promise::Secrecy);
+}
+
+#[test]
+fn a_parcel_that_its_mailbox_can_read_is_caught() {
+    assert_caught_with_mailboxes(Bug::ParcelInTheClear, Promise::Secrecy);
+}
+
+#[test]
+fn sealed_mail_that_is_released_ahead_of_its_predecessor_is_caught() {
+    assert_caught_with_mailboxes(Bug::IgnorePredecessor, Promise::ExactlyOnce);
+}
+
+#[test]
+fn sealed_mail_that_is_replayed_to_a_new_store_is_caught() {
+    assert_caught_with_mailboxes(Bug::IgnoreSealedEpoch, Promise::ExactlyOnce);
+}
+
+#[test]
+fn taking_a_mailboxs_word_for_a_delivery_is_caught() {
+    assert_caught_with_mailboxes(Bug::TrustMailbox, Promise::ExactlyOnce);
 }

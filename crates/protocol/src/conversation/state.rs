@@ -301,7 +301,7 @@ impl Conversation {
         Activity::Waiting(match () {
             _ if self.sender.is_sending(id, now, tuning) => return Activity::Sending,
             _ if self.keys.is_none() => Reason::RecipientRevoked,
-            _ if self.asking.is_unreachable() && self.sender.is_refused_by_mailbox() => Reason::MailboxFull,
+            _ if self.asking.is_unreachable() && self.sender.is_refused_by_mailbox(priority) => Reason::MailboxFull,
             _ if self.asking.tries() > 1 => Reason::RecipientUnreachable,
             _ => self.sender.reason_to_wait(now, priority, &self.their_links, tuning),
         })

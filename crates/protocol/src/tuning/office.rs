@@ -143,6 +143,10 @@ pub struct OfficeTuning {
     pub deposit_bytes: usize,
     /// The pauses before a mailbox that refused is tried again: the first and the longest.
     pub deposit_pauses: [Time; 2],
+    /// Those tries take no more than this, on average: a tenth of the thinnest field link.
+    pub refused_kbit_s: u32,
+    /// After sealing has failed. A recipient can make it fail at will, with a malformed key.
+    pub sealing_pause: Time,
     /// A mailbox can lose mail or receipts without a trace, so a sender inquires: so long after it has found the
     /// recipient away, and then after pauses that double from the first to the longest.
     pub inquiry_lead: Time,
@@ -274,6 +278,8 @@ impl Default for OfficeTuning {
             parcel_life: seconds(30 * 24 * 3600),
             deposit_bytes: 1024 * KIB,
             deposit_pauses: [seconds(1), seconds(900)],
+            refused_kbit_s: 32,
+            sealing_pause: seconds(30),
             inquiry_lead: seconds(5),
             inquiry_pauses: [seconds(2 * 3600), seconds(24 * 3600)],
             sealed_receipt_delays: [ms(500), seconds(60)],

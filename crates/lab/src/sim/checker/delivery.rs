@@ -53,8 +53,8 @@ impl Checker {
             self.furthest.insert(channel, id);
         } else if self.messages[&id].resurrected {
             self.count("first shown after later ones that both disks forgot");
-        } else if self.messages[&id].let_go && self.may_be_replayed(id) {
-            self.count("withdrawn, and replayed to a folder that was copied back");
+        } else if (self.messages[&id].let_go || self.messages[&id].forgotten) && self.may_be_replayed(id) {
+            self.count("given up, and replayed to a folder that was copied back");
         } else {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
         }

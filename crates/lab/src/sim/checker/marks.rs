@@ -30,6 +30,14 @@ impl Checker {
         self.contacts.get(&(id.from, id.to)).map_or(0, |contacts| contacts.last)
     }
 
+    /// It has been keyed, or sealed for a mailbox.
+    pub(super) fn note_left(&mut self, id: MessageId) {
+        let met = self.last_start_met(id);
+        self.messages.entry(id).and_modify(|facts| {
+            facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
+        });
+    }
+
     /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
         if self.may_be_in_another_store(id) {

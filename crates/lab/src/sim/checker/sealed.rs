@@ -14,6 +14,7 @@ impl Checker {
             self.breach(Promise::Secrecy, format_args!("the mailbox can read {id}"));
         }
         self.messages.entry(id).and_modify(|facts| facts.sealed = true);
+        self.note_left(id);
     }
 
     pub fn names_mailbox(&mut self, office: usize) {

@@ -105,11 +105,8 @@ impl Checker {
             self.count("shared afresh after a restore");
         }
         let wave_bytes = u64::from(ledger.first_wave()) * u64::from(keying.shape.share_len);
-        let met = self.last_start_met(id);
-        self.messages.entry(id).and_modify(|facts| {
-            facts.wave_bytes = wave_bytes;
-            facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
-        });
+        self.messages.entry(id).and_modify(|facts| facts.wave_bytes = wave_bytes);
+        self.note_left(id);
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, stocked: None, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert((id, keying.sharing), sharing);

@@ -1,5 +1,7 @@
 //! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
 
+mod pace;
+
 use super::queue::Queue;
 use super::sender::Sender;
 use crate::conversation::context::{Context, Event};
@@ -8,8 +10,9 @@ use crate::job::{Sealing, Work};
 use crate::links::backoff;
 use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Round, Route};
 use crate::wire::{Address, Docket, Item, Receipt};
-use crate::{QueueId, StoreId, Stream, Task, Time, Warning};
+use crate::{QueueId, StoreId, Task, Time, Warning};
 use bytes::Bytes;
+use pace::Pace;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Error, Priority};
 
@@ -43,25 +46,13 @@ pub(super) struct Deposits {
     mailbox: Option<OfficeId>,
     /// The round in which the batch under way was begun.
     begun_in: Option<Round>,
-    /// The messages in each priority's last batch, and the stream of the very last.
-    last_batch: [u64; 3],
-    last_stream: Option<Stream>,
-    /// The size of the message that the last load had no room for.
-    next_len: usize,
-    /// Since a parcel was last held.
-    setbacks: u32,
+    paces: [Pace; 3],
+    /// After a failure of the disk or of sealing.
     paused_until: Time,
     inquire_at: Time,
     inquiries: u32,
     /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
     left_to_mailbox_until: Option<Time>,
-}
-
-impl Deposits {
-    fn pause(&mut self, cx: &Context) {
-        let [first, longest] = cx.tuning.deposit_pauses;
-        (self.paused_until, self.setbacks) = (cx.now + backoff(first, self.setbacks, longest), self.setbacks + 1);
-    }
 }
 
 /// `None` if the peer has no mailbox, or if that is this office, whose own mail can wait for the peer as it is.
@@ -102,7 +93,7 @@ impl Sender {
             deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
         }
         if self.outbox.round().is_none_or(|round| round.route != route) {
-            (deposits.setbacks, deposits.paused_until) = Default::default();
+            deposits.paces = Default::default();
         }
         self.outbox.take_route(cx, route);
         deposits.begun_in = self.outbox.round();
@@ -126,14 +117,16 @@ impl Sender {
             deposits.inquire_at = cx.now + backoff(first, deposits.inquiries, longest);
             deposits.inquiries += 1;
         }
-        let (notes, queue) = (self.notes(cx, deposits), self.next_to_deposit(deposits));
+        let (notes, queue) = (self.notes(cx, deposits), self.next_to_deposit(cx.now, deposits));
         match queue {
-            None if notes.is_empty() => return (deposits.inquire_at, SealingTurn::Unwanted),
+            None if notes.is_empty() => {
+                let pauses = deposits.paces.iter().map(|pace| pace.paused_until).filter(|until| cx.now < *until);
+                return (pauses.fold(deposits.inquire_at, Time::min), SealingTurn::Unwanted);
+            }
             _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
             Some(queue) if notes.is_empty() => {
                 let (ticket, (positions, _)) = (cx.ticket(), queue.to_deposit().excerpt(0, &mut { LOAD_RANGES }));
-                // A mailbox that has refused is tried with little.
-                let bytes = if deposits.setbacks > 0 { 0 } else { cx.tuning.deposit_bytes }.max(deposits.next_len);
+                let bytes = deposits.paces[queue.id.stream.priority() as usize].batch_bytes(cx);
                 cx.emit(Event::Task(Task::Load(Load { ticket, queue: queue.id, positions, bytes })));
                 deposits.stage = Stage::Loading(ticket);
             }
@@ -165,14 +158,14 @@ impl Sender {
     }
 
     /// The streams of one priority take turns. Within one, the oldest queue goes first.
-    fn next_to_deposit(&self, deposits: &Deposits) -> Option<&Queue> {
+    fn next_to_deposit(&self, now: Time, deposits: &Deposits) -> Option<&Queue> {
         Priority::ALL.into_iter().find_map(|priority| {
             let own =
                 || self.outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
-            let window = if deposits.setbacks > 0 { 0 } else { deposits.last_batch[priority as usize] };
+            let pace = &deposits.paces[priority as usize];
             let due = || own().filter(|queue| !queue.to_deposit().is_empty());
-            let next = due().find(|queue| Some(queue.id.stream) > deposits.last_stream).or_else(|| due().next());
-            next.filter(|_| own().map(Queue::depositing).sum::<u64>() <= window)
+            let next = due().find(|queue| Some(queue.id.stream) > pace.stream).or_else(|| due().next());
+            next.filter(|_| pace.allows(now, own().map(Queue::depositing).sum()))
         })
     }
 
@@ -193,6 +186,7 @@ impl Sender {
         match loaded.zip(at) {
             None => deposits.paused_until = cx.now + cx.tuning.retry_pause,
             Some((loaded, at)) => {
+                deposits.paces[id.stream.priority() as usize].on_loaded(id.stream, &loaded);
                 for (position, seq) in loaded.damaged {
                     cx.emit(Event::Warn(Warning::Damaged(self.outbox.queues()[at].message_id(cx, seq))));
                     self.outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Corrupt);
@@ -205,8 +199,6 @@ impl Sender {
                     Some((docket, message.content, Some((id, message.position))))
                 });
                 let mail: Vec<_> = mail.collect();
-                (deposits.next_len, deposits.last_stream) = (loaded.next.map_or(0, |(_, len)| len), Some(id.stream));
-                deposits.last_batch[id.stream.priority() as usize] = mail.len() as u64;
                 self.seal(cx, keys, &mut deposits, mail);
             }
         }
@@ -244,7 +236,7 @@ impl Sender {
         let is_owed = |(id, position)| self.outbox.get(id).is_some_and(|queue| queue.is_offered(position));
         let sealed = sealed.inspect_err(|error| {
             cx.emit(Event::WarnSparingly(Warning::SealingFailed(cx.peer_name(), error.to_string())));
-            deposits.pause(cx);
+            deposits.paused_until = cx.now + cx.tuning.sealing_pause;
         });
         let Some(bodies) = sealed.ok().filter(|_| deposits.begun_in == self.outbox.round() && originals().all(is_owed))
         else {
@@ -259,18 +251,20 @@ impl Sender {
     }
 
     pub fn on_deposited(&mut self, cx: &mut Context, (id, position): (QueueId, u64), is_held: bool) {
+        let deposits = self.deposits.get_or_insert_default();
+        let pace = &mut deposits.paces[id.stream.priority() as usize];
         if is_held {
-            self.deposits.iter_mut().for_each(|it| (it.setbacks, it.left_to_mailbox_until) = (0, None));
+            pace.on_held();
+            deposits.left_to_mailbox_until = None;
             self.outbox.get_mut(id).into_iter().for_each(|queue| queue.note_held(cx, position));
         } else {
-            self.deposits.iter_mut().filter(|deposits| deposits.paused_until <= cx.now).for_each(|it| it.pause(cx));
+            pace.on_refused(cx);
             self.outbox.recall_from(cx, id, position);
         }
     }
 
-    /// The mailbox has refused twice in a row.
-    pub fn is_refused_by_mailbox(&self) -> bool {
-        self.deposits.as_ref().is_some_and(|deposits| deposits.setbacks > 1)
+    pub fn is_refused_by_mailbox(&self, priority: Priority) -> bool {
+        self.deposits.as_ref().is_some_and(|deposits| deposits.paces[priority as usize].is_refused())
     }
 
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {

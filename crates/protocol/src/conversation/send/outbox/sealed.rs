@@ -20,10 +20,9 @@ impl Outbox {
         self.contact.round.as_deref().copied()
     }
 
-    fn begin_round(&mut self, cx: &mut Context, route: Route) {
+    fn begin_round(&mut self, cx: &mut Context, route: Route, store: Option<StoreId>) {
         let round = Round { number: self.round().map_or(0, |last| last.number.wrapping_add(1)), route };
-        let contact = Contact { store: Some(route.recipient), round: Some(Box::new(round)), ..self.contact.clone() };
-        self.store_contact(cx, contact);
+        self.store_contact(cx, Contact { store, round: Some(Box::new(round)), ..self.contact.clone() });
     }
 
     /// Call before each deposit. What went by another route goes again.
@@ -41,7 +40,7 @@ impl Outbox {
             }
             queue.recall_from(cx, 0, is_new_store);
         }
-        self.begin_round(cx, route);
+        self.begin_round(cx, route, Some(route.recipient));
     }
 
     /// For an item at `position` in the queue at `at`.
@@ -86,6 +85,7 @@ impl Outbox {
         for queue in self.queues[at..].iter_mut().take_while(|queue| queue.id.stream == id.stream) {
             queue.recall_from(cx, if queue.id == id { position } else { 0 }, false);
         }
+        self.round().into_iter().for_each(|round| self.begin_round(cx, round.route, self.contact.store));
     }
 
     /// Returns whether it told anything new.
@@ -112,7 +112,7 @@ impl Outbox {
             }
         }
         if let Some(round) = round.filter(|_| is_refused) {
-            self.begin_round(cx, round.route);
+            self.begin_round(cx, round.route, self.contact.store);
         }
         is_news
     }

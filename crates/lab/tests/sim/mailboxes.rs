@@ -1,0 +1,177 @@
+//! Mail between offices that are never on together, and mailboxes that cannot be trusted.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Mail, Reader, Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Node, Priority, Workload};
+use splitmesh_protocol::Activity;
+use splitmesh_protocol::store::{Progress, Reason};
+use std::time::Duration;
+
+const MAILBOX: usize = 2;
+const THIRD: usize = 3;
+
+fn workload() -> Workload {
+    let mut workload = uniform_workload(12, 72, 4);
+    [SENDER, RECIPIENT].into_iter().for_each(|office| workload.offices[office].mailbox = Some(MAILBOX));
+    workload
+}
+
+/// The recipient has named its mailbox, and is off.
+fn recipient_away(workload: &Workload) -> Sim {
+    let mut sim = up(workload);
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim
+}
+
+/// One of the pair comes on for a while, once the other has gone off.
+fn shift(sim: &mut Sim, on: usize, time: Duration) {
+    act(sim, [Action::Stop(office(SENDER + RECIPIENT - on)), Action::Start(office(on))]);
+    sim.run_for(time);
+}
+
+fn day(sim: &mut Sim) {
+    [RECIPIENT, SENDER].into_iter().for_each(|on| shift(sim, on, minutes(1)));
+}
+
+#[track_caller]
+fn await_held(sim: &mut Sim, rows: &[usize]) {
+    assert!(sim.run_until(minutes(5), |sim| rows.iter().all(|row| sim.is_held(*row))));
+}
+
+fn bytes_down(sim: &Sim) -> u64 {
+    sim.pipes(Node::Office(RECIPIENT)).1.bytes
+}
+
+#[test]
+fn an_hour_a_day_at_different_hours_carries_mail_and_receipts_with_no_mark() {
+    let mut sim = recipient_away(&workload());
+    for _ in 0..3 {
+        let mut rows = send_many(&mut sim, 20, 4_000);
+        rows.push(sim.send_as(
+            SENDER,
+            RECIPIENT,
+            300_000,
+            Mail { channel: Some(0), priority: Priority::Bulk, ..Mail::default() },
+        ));
+        sim.run_for(minutes(60));
+        assert!(rows.iter().all(|row| sim.is_held(*row)));
+        shift(&mut sim, RECIPIENT, minutes(60));
+        shift(&mut sim, SENDER, seconds(30));
+        assert!(rows.iter().all(|row| sim.progress(*row) == Some(Progress::Collected)));
+    }
+    assert_eq!(count_of(&sim, "marked, though shown for the first time"), 0);
+    assert_eq!(count_of(&sim, "held"), 63, "each was deposited once");
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
+#[test]
+fn a_mailbox_costs_offices_that_are_both_on_neither_time_nor_parcels() {
+    let waits = [workload(), uniform_workload(12, 72, 4)].map(|workload| {
+        let mut sim = up(&workload);
+        sim.run_for(seconds(30));
+        introduce(&mut sim);
+        let rows = [4_000, 500_000].map(|bytes| sim.send(SENDER, RECIPIENT, bytes));
+        assert_all_delivered(&mut sim, minutes(1));
+        sim.run_for(minutes(5));
+        assert_eq!(sim.status(MAILBOX).unwrap().counters.messages_keyed, 0);
+        rows.map(|row| sim.wait_of(row).unwrap())
+    });
+    assert!(waits[0].iter().zip(waits[1]).all(|(with, without)| *with <= without.mul_f64(1.05)), "{waits:?}");
+}
+
+#[test]
+fn held_mail_crosses_a_thin_link_once_though_its_sender_is_on() {
+    let mut workload = workload();
+    workload.offices[RECIPIENT].down_mbit_s = 1.0;
+    let mut sim = recipient_away(&workload);
+    let rows = send_many(&mut sim, 4, 1_000_000);
+    await_held(&mut sim, &rows);
+    let before = bytes_down(&sim);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    let later = sim.send(SENDER, RECIPIENT, 10);
+    assert_all_delivered(&mut sim, minutes(5));
+    // On 72 relays a message takes 2.3 times its size.
+    assert!(bytes_down(&sim) - before < 11_000_000, "{}", bytes_down(&sim) - before);
+    assert_eq!(rows_read(&sim), [rows, vec![later]].concat());
+}
+
+#[test]
+fn mail_that_a_mailbox_keeps_goes_directly_once_both_are_on() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(MAILBOX, |mailbox| mailbox.cheating = 1.0);
+    let rows = send_many(&mut sim, 3, 4_000);
+    await_held(&mut sim, &rows);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert_all_delivered(&mut sim, seconds(45));
+}
+
+#[test]
+fn mail_that_a_mailbox_lost_without_a_trace_is_found_missing_and_sealed_again() {
+    let mut sim = recipient_away(&workload());
+    act(&mut sim, [Action::Snapshot { office: MAILBOX }]);
+    let rows = send_many(&mut sim, 3, 4_000);
+    await_held(&mut sim, &rows);
+    sim.run_for(minutes(1));
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Restore { office: MAILBOX }]);
+    day(&mut sim);
+    assert!(rows_read(&sim).is_empty());
+    (0..2).for_each(|_| day(&mut sim));
+    assert_eq!(rows_read(&sim), rows);
+    assert_all_delivered(&mut sim, seconds(1));
+}
+
+#[test]
+fn a_recipient_that_lost_its_disk_gets_its_uncollected_mail_back_marked_and_no_replay_of_the_rest() {
+    let mut sim = recipient_away(&workload());
+    let collected = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[collected]);
+    day(&mut sim);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    let uncollected = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[uncollected]);
+    day(&mut sim);
+    assert_eq!(sim.progress(uncollected), Some(Progress::Delivered));
+
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Wipe { office: RECIPIENT }]);
+    (0..30).for_each(|_| sim.replay_parcel(MAILBOX));
+    (0..2).for_each(|_| day(&mut sim));
+    assert_eq!(sim.progress(uncollected), Some(Progress::Collected));
+    assert_eq!([count_of(&sim, "delivered again after a rollback"), count_of(&sim, "shown again, and marked")], [1, 1]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn held_mail_that_is_cancelled_or_late_is_overdue_until_the_recipients_word() {
+    let mut sim = recipient_away(&workload());
+    let first = sim.send(SENDER, RECIPIENT, 100);
+    let (cancelled, late) = (sim.send(SENDER, RECIPIENT, 100), sim.send_within(SENDER, RECIPIENT, 100, minutes(2)));
+    let last = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[first, cancelled, late, last]);
+    sim.cancel(cancelled);
+    sim.run_for(minutes(3));
+    let reasons = [Reason::Cancelled, Reason::Deadline];
+    assert_eq!([cancelled, late].map(|row| sim.progress(row)), reasons.map(|reason| Some(Progress::Overdue(reason))));
+    day(&mut sim);
+    let failed = reasons.map(|reason| Some(Progress::Failed { reason, maybe_delivered: false }));
+    assert_eq!([cancelled, late].map(|row| sim.progress(row)), failed);
+    assert_eq!(rows_read(&sim), [first, last]);
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_sender_that_fills_its_part_of_a_quota_shuts_out_neither_other_senders_nor_its_own_urgent_mail() {
+    let mut sim = recipient_away(&workload());
+    sim.configure(MAILBOX, |config| config.mailbox_quota_bytes = 1_000_000);
+    restart(&mut sim, MAILBOX);
+    let rows = send_many(&mut sim, 20, 100_000);
+    sim.run_for(minutes(10));
+    assert_eq!(rows.iter().filter(|row| sim.is_held(**row)).count(), 5);
+    assert_eq!(sim.activity(rows[5]), Some(Activity::Waiting(Reason::MailboxFull)));
+    let urgent = sim.send_as(SENDER, RECIPIENT, 50_000, Mail { priority: Priority::Urgent, ..Mail::default() });
+    let other = sim.send(THIRD, RECIPIENT, 100_000);
+    assert!(sim.run_until(seconds(30), |sim| sim.is_held(urgent) && sim.is_held(other)));
+    (0..4).for_each(|_| day(&mut sim));
+    assert_all_delivered(&mut sim, seconds(1));
+}

@@ -1,0 +1,55 @@
+//! How fast the mail of one priority goes to a mailbox. Each has its own, so that a full quota holds up no urgent mail.
+
+use crate::conversation::context::Context;
+use crate::links::backoff;
+use crate::pacer::time_to_send;
+use crate::store::Loaded;
+use crate::{Stream, Time};
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The last batch's messages, bytes and stream.
+    messages: u64,
+    bytes: usize,
+    pub stream: Option<Stream>,
+    /// The size of the message that it had no room for.
+    next_len: usize,
+    /// Since a parcel was last held.
+    refusals: u32,
+    pub paused_until: Time,
+}
+
+impl Pace {
+    /// A batch may go while only the last is on its way. A mailbox that has refused is tried with one message.
+    pub fn allows(&self, now: Time, on_their_way: u64) -> bool {
+        now >= self.paused_until && on_their_way <= if self.refusals > 0 { 0 } else { self.messages }
+    }
+
+    pub fn batch_bytes(&self, cx: &Context) -> usize {
+        if self.refusals > 0 { 0 } else { cx.tuning.deposit_bytes }.max(self.next_len)
+    }
+
+    pub fn on_loaded(&mut self, stream: Stream, loaded: &Loaded) {
+        (self.messages, self.stream) = (loaded.messages.len() as u64, Some(stream));
+        self.bytes = loaded.messages.iter().map(|message| message.content.body.len()).sum();
+        self.next_len = loaded.next.map_or(0, |(_, len)| len);
+    }
+
+    pub fn on_held(&mut self) {
+        self.refusals = 0;
+    }
+
+    /// The first refusal may be chance. After that, what is sent in vain must stay a small part of a metered link.
+    pub fn on_refused(&mut self, cx: &Context) {
+        if cx.now >= self.paused_until {
+            let [first, longest] = cx.tuning.deposit_pauses;
+            let wasted = if self.refusals > 0 { self.bytes } else { 0 };
+            let pause = backoff(first, self.refusals, longest).max(time_to_send(wasted, cx.tuning.refused_kbit_s));
+            (self.paused_until, self.refusals) = (cx.now + pause, self.refusals + 1);
+        }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refusals > 1
+    }
+}

@@ -2,21 +2,25 @@
 
 import hashlib
 import json
+from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from http.client import HTTPConnection, HTTPException
 from io import BytesIO
 from random import Random
-from threading import Event
-from time import monotonic, sleep, time
+from threading import Event, Thread
+from time import monotonic, sleep
 from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from history import (
     CUT_SHORT,
     NO_ANSWER,
+    NO_SERVICE,
+    NOT_SENT,
     TIMED_OUT,
+    UNIX_AT_ZERO,
     Audit,
     Cancel,
     Collect,
@@ -28,15 +32,15 @@ from history import (
     Report,
     Send,
 )
-from processes import Node
+from processes import Node, Office
 
 MAX_BODY = 8 << 20
 ANSWER_S = 120
 BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
 CANARY = "plain-text-canary"  # In subjects and bodies, to be looked for on disks.
 JOBS, FILES = "jobs", "files"  # The channels that workers and `recv` collect.
+STREAM = "stream."  # Begins the channels of streams, which have readers of their own.
 BULLETIN = "bulletin."
-UNIX_AT_ZERO = time() - monotonic()
 
 Outcome = tuple[float, float, str, int]
 Draft = tuple[Part, bytes]
@@ -62,7 +66,7 @@ LARGE = Load({1: 80, 2: 12, 5: 8}, {0: 10, 64: 30, 8 << 10: 150, 400 << 10: 60, 
 
 
 def call(
-    office: Node,
+    office: Office | Node,
     method: str,
     path: str,
     body: bytes = b"",
@@ -82,8 +86,12 @@ def call(
                 status = CUT_SHORT
     except TimeoutError:
         status = TIMED_OUT
-    except (OSError, HTTPException):
+    except (OSError, HTTPException) as error:
+        status = NOT_SENT if isinstance(error, ConnectionRefusedError) else NO_ANSWER
+    if status in NO_SERVICE and hang_up_at is None:
         sleep(0.05)  # The office is down: do not spin.
+    if status == 503 and json.loads(answer)["error"] == "outcome_unknown":
+        status = NO_ANSWER
     return (start, monotonic(), office.name, status), answer
 
 
@@ -94,7 +102,7 @@ def report_of(outcome: Outcome, message: dict[str, Any]) -> Report:
     return Report(*outcome, message["id"], state, reason, doubt, exposure, to=message["to"], size=message["bytes"])
 
 
-def entry_of(office: Node, row: dict[str, Any]) -> Entry:
+def entry_of(office: Office, row: dict[str, Any]) -> Entry:
     later: dict[str, Any] = {name: row[name] for name in row.keys() & {"channel", "priority", "subject"}}
     for name in filter(row.get, ("sent_at", "received_at")):
         later[name] = datetime.fromisoformat(row[name]).timestamp() - UNIX_AT_ZERO
@@ -103,19 +111,32 @@ def entry_of(office: Node, row: dict[str, Any]) -> Entry:
     return Entry(row["id"], row["from"], name, row["bytes"], row["content_type"], row["redelivered"], **later)
 
 
-def list_outbox(office: Node, query: str = "") -> list[Report] | None:
+def is_ordinary(row: dict[str, Any]) -> bool:
+    return not row.get("channel", "").startswith(STREAM)
+
+
+def list_outbox(office: Office, query: str = "") -> list[Report] | None:
     outcome, answer = call(office, "GET", f"/v1/messages{query}")
-    return [report_of(outcome, message) for message in json.loads(answer)["messages"]] if outcome[3] == 200 else None
+    if outcome[3] != 200:
+        return None
+    return [report_of(outcome, message) for message in filter(is_ordinary, json.loads(answer)["messages"])]
 
 
-def audit(office: Node, query: str = "") -> Audit:
+def audit(office: Office, query: str = "") -> Audit:
     outcome, answer = call(office, "GET", f"/v1/audit{query}")
     rows = json.loads(answer)["ledgers"] if outcome[3] == 200 else []
     texts = {row["id"]: json.dumps([row["sharing"], row["shape"], row["ledger"]], sort_keys=True) for row in rows}
     return Audit(*outcome, {message: hashlib.sha256(text.encode()).hexdigest() for message, text in texts.items()})
 
 
-def sample_ledgers(office: Node, history: History, stop: Event) -> None:
+def whole_audit(office: Office) -> Iterator[Audit]:
+    page = audit(office, "?limit=5000")
+    yield page
+    while page.ledgers:
+        yield (page := audit(office, f"?limit=5000&after={list(page.ledgers)[-1]}"))
+
+
+def sample_ledgers(office: Office, history: History, stop: Event) -> None:
     """Reads the newest ledgers, so that the last audit can show whether packing or an upgrade changed one."""
     while not stop.wait(1):
         outcome, answer = call(office, "GET", "/v1/messages?order=newest&limit=20")
@@ -149,7 +170,7 @@ def encode(drafts: list[Draft]) -> tuple[str, bytes, dict[str, str]]:
 class Writer:
     """Sends, repeats, cancels and follows messages, and now and then sends a request that must be refused."""
 
-    def __init__(self, name: str, office: Node, peers: list[str], history: History, seed: int, load: Load) -> None:
+    def __init__(self, name: str, office: Office, peers: list[str], history: History, seed: int, load: Load) -> None:
         self.name, self.office, self.peers, self.history, self.load = name, office, peers, history, load
         self.random = Random(f"{seed} {name}")
         self.count = 0
@@ -158,13 +179,14 @@ class Writer:
 
     def run(self, stop: Event) -> None:
         actions = [self.send_new, self.repeat_old, self.send_bad, self.hang_up, self.cancel, self.follow]
+        actions.append(self.send_twice_at_once)
         actions.append(self.follow if self.load.released else self.send_bulletin)
         while not stop.wait(self.random.uniform(0, 0.1)):
-            self.random.choices(actions, [10, 2, 1, 1, 1, 6, 0.5])[0]()
+            self.random.choices(actions, [10, 2, 1, 1, 1, 6, 0.5, 0.5])[0]()
 
     def greet_everyone(self) -> None:
         for peer in self.peers:
-            self.insist([self.draft(peer, 100)], f"{self.name}-last-{peer}")
+            self.insist([self.draft(peer, 100)], f"{self.name}-last-{peer}", tries=1000)
 
     def draft(self, to: str, size: int, deadline_s: int | None = None) -> Draft:
         self.count += 1
@@ -203,8 +225,8 @@ class Writer:
         self.history.sends.append(send)
         return send
 
-    def insist(self, drafts: list[Draft], key: str) -> None:
-        for _ in range(40):
+    def insist(self, drafts: list[Draft], key: str, tries: int = 40) -> None:
+        for _ in range(tries):
             if self.post(drafts, key).status == 202:
                 break
         self.keyed = [*self.keyed[-60:], (drafts, key)]
@@ -217,6 +239,15 @@ class Writer:
             self.post(drafts, None)
         if self.random.random() < 0.1:
             self.cancel(among=1)
+        elif self.ids and self.random.random() < 0.3:
+            self.ask_about(self.ids[-1])
+
+    def send_twice_at_once(self) -> None:
+        drafts = self.drafts()
+        rival = Thread(target=self.post, args=(drafts, drafts[0][0].name))
+        rival.start()
+        self.insist(drafts, drafts[0][0].name)
+        rival.join()
 
     def send_bulletin(self) -> None:
         """Noted as one part for each recipient, under the ids that the bulletin's report gives."""
@@ -230,7 +261,7 @@ class Writer:
             outcome, answer = call(self.office, "POST", path, body, headers)
             send = Send(*outcome, parts, name, [], bulletin=True)
             self.history.sends.append(send)
-            if send.status not in (NO_ANSWER, 503) or self.office.gone:
+            if send.status not in NO_SERVICE or self.office.gone:
                 break
         if send.status == 202:
             ids = self.recipients_of(json.loads(answer)["id"])
@@ -240,7 +271,7 @@ class Writer:
     def recipients_of(self, bulletin: str) -> dict[str, str]:
         while True:
             (*_, status), answer = call(self.office, "GET", f"/v1/bulletins/{bulletin}")
-            if status not in (NO_ANSWER, 503) or self.office.gone:
+            if status not in NO_SERVICE or self.office.gone:
                 return {row["to"]: row["id"] for row in json.loads(answer)["recipients"]} if status == 200 else {}
 
     def repeat_old(self) -> None:
@@ -282,7 +313,9 @@ class Writer:
         if not self.ids or self.random.random() < 0.3:
             self.history.reports += list_outbox(self.office, "?order=newest&limit=60") or []
             return
-        message = self.random.choice(self.ids[-self.random.choice([3, 300]) :])
+        self.ask_about(self.random.choice(self.ids[-self.random.choice([3, 300]) :]))
+
+    def ask_about(self, message: str) -> None:
         outcome, answer = call(self.office, "GET", f"/v1/messages/{message}")
         report = report_of(outcome, json.loads(answer)) if outcome[3] == 200 else Report(*outcome, message, "unknown")
         self.history.reports.append(report)
@@ -291,7 +324,7 @@ class Writer:
 class Reader:
     """Lists by cursor, reads, and collects late and out of order, until told to hurry. It leaves jobs and files."""
 
-    def __init__(self, office: Node, history: History, seed: int, load: Load) -> None:
+    def __init__(self, office: Office, history: History, seed: int, load: Load) -> None:
         self.office, self.history, self.load = office, history, load
         self.jobs_seen: set[str] = set()
         self.random = Random(f"{seed} reader {office.name}")
@@ -327,7 +360,7 @@ class Reader:
         self.note(outcome, rows, self.cursor is not None, len(rows) < 20)
 
     def note(self, outcome: Outcome, rows: list[dict[str, Any]], after_cursor: bool, to_the_end: bool) -> None:
-        entries = [entry_of(self.office, row) for row in rows if row.get("channel") != FILES]
+        entries = [entry_of(self.office, row) for row in rows if is_ordinary(row) and row.get("channel") != FILES]
         self.history.listings.append(Listing(*outcome, entries, after_cursor, to_the_end))
         self.jobs_seen.update(entry.id for entry in entries if entry.channel == JOBS)
         self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries if entry.channel != JOBS]))

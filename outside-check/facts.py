@@ -5,7 +5,22 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from math import inf
 
-from history import Audit, Call, Cancel, Claim, Collect, Entry, History, Listing, Part, Read, Report, Send
+from history import (
+    NO_ANSWER,
+    Audit,
+    Call,
+    Cancel,
+    Claim,
+    Collect,
+    Entry,
+    Fault,
+    History,
+    Listing,
+    Part,
+    Read,
+    Report,
+    Send,
+)
 
 
 @dataclass
@@ -58,6 +73,10 @@ class Facts:
         self.sends = sorted(history.sends, key=lambda send: send.start)
         self.listings = sorted((each for each in history.listings if each.status == 200), key=lambda each: each.start)
         self.rollbacks = [fault for fault in history.faults if fault.kind == "rollback"]
+        self.faults_of: dict[str, list[Fault]] = defaultdict(list)
+        for fault in history.faults:
+            self.faults_of[fault.office].append(fault)
+        self.unanswered_claims = [claim for claim in history.claims if claim.status == NO_ANSWER]
         self.attempts: dict[str, list[Send]] = defaultdict(list)
         self.by_id: dict[str, Message] = {}
         self._index_sends()
@@ -136,13 +155,23 @@ class Facts:
         return max((min(span.end, now) for span in spans), default=-inf)
 
     def starts(self, office: str, earliest: float, latest: float) -> list[float]:
-        faults = self.history.faults
-        return [f.end for f in faults if f.node == office and f.kind == "restart" and earliest <= f.end <= latest]
+        """An outage gives the first and the last moment at which it may have restarted the office."""
+        outages = self.during("outage", office, earliest, latest)
+        bounds = [at for outage in outages for at in (max(outage.start, earliest), min(outage.end, latest))]
+        return self.sure_starts(office, earliest, latest) + bounds
+
+    def sure_starts(self, office: str, earliest: float, latest: float) -> list[float]:
+        restarts = (f for f in self.faults_of[office] if (f.node, f.kind) == (office, "restart"))
+        return [restart.end for restart in restarts if earliest <= restart.end <= latest]
+
+    def during(self, kind: str, office: str, earliest: float, latest: float) -> list[Fault]:
+        """Of the office or its members."""
+        return [f for f in self.faults_of[office] if f.kind == kind and f.start <= latest and earliest <= f.end]
 
     def clean_stop_before(self, office: str, start: float) -> float | None:
         """When the run before this start ended, if it stopped cleanly and its disk was left alone."""
-        kinds = ("clean_stop", "restart", "rollback")
-        earlier = (f for f in self.history.faults if f.node == office and f.kind in kinds and f.end < start)
+        kinds = ("clean_stop", "restart", "outage", "rollback")
+        earlier = (f for f in self.faults_of[office] if f.node == office and f.kind in kinds and f.end < start)
         last = max(earlier, key=lambda fault: fault.end, default=None)
         return last.end if last and last.kind == "clean_stop" else None
 

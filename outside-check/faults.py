@@ -10,7 +10,7 @@ from time import monotonic, sleep
 
 from clients import call
 from history import Fault, History
-from processes import Node
+from processes import START_S, Node, Office
 
 STARVE_S = 3
 MOST_UNSAFE = 35  # Spread over 12 operators, that leaves 32 outside the largest: one too few.
@@ -19,7 +19,7 @@ MOST_UNSAFE = 35  # Spread over 12 operators, that leaves 32 outside the largest
 class Faults:
     def __init__(self, nodes: list[Node], history: History, seed: int) -> None:
         self.nodes, self.history = nodes, history
-        self.random = Random(f"{seed} faults {nodes[0].role}")
+        self.random = Random(f"{seed} faults {nodes[0].name}")
 
     def play(self, deck: list[Callable[[], None]], most_gap_s: float, stop: Event) -> None:
         """Deals from a shuffled deck, so that even a short run meets most kinds."""
@@ -53,6 +53,18 @@ class Faults:
             self.note("restart", node.name, monotonic())
             node.start()
 
+    def await_api(self, nodes: list[Node]) -> None:
+        give_up = monotonic() + START_S
+        for node in nodes:
+            while call(node, "GET", "/v1/inbox?limit=1")[0][3] != 200:
+                if node.has_exited() or monotonic() > give_up:
+                    raise RuntimeError(f"{node.name} did not come back: see its log")
+                sleep(0.02)
+
+    def resume(self, nodes: list[Node]) -> None:
+        self.bring_up(nodes, 1.5)
+        self.await_api(nodes)
+
     @contextmanager
     def paused(self, nodes: list[Node]) -> Iterator[None]:
         start = monotonic()
@@ -71,7 +83,7 @@ class Faults:
 
 
 class RelayFaults(Faults):
-    def __init__(self, nodes: list[Node], history: History, seed: int, offices: list[Node]) -> None:
+    def __init__(self, nodes: list[Node], history: History, seed: int, offices: list[Office]) -> None:
         super().__init__(nodes, history, seed)
         self.offices = offices
 
@@ -109,9 +121,9 @@ class RelayFaults(Faults):
         for watcher in watchers:
             watcher.join()
 
-    def watch(self, office: Node, start: float) -> None:
-        """Notes when the office first says that it cannot send."""
-        while monotonic() < start + STARVE_S:
+    def watch(self, office: Office, start: float) -> None:
+        """Notes when the office first says that it cannot send. One member does not speak for the others' links."""
+        while len(office.members) == 1 and monotonic() < start + STARVE_S:
             outcome, answer = call(office, "GET", "/v1/status")
             if outcome[3] == 200 and not json.loads(answer)["can_send"]:
                 self.note("cannot_send", office.name, start)

@@ -1,13 +1,17 @@
 """What the clients sent and were told, and which faults struck. Times are monotonic seconds."""
 
 import json
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
+from time import monotonic, time
 from typing import Any
 
-NO_ANSWER = 0
+NO_ANSWER = 0  # Or the answer `outcome_unknown`.
 CUT_SHORT = -1  # The client hung up before the end of its own body.
 TIMED_OUT = -2
+NOT_SENT = -3  # The connection was refused.
+NO_SERVICE = (NO_ANSWER, NOT_SENT, 503)
+UNIX_AT_ZERO = time() - monotonic()
 
 
 @dataclass
@@ -116,18 +120,52 @@ class Collect(Call):
 
 
 @dataclass
+class TokenUse(Call):
+    is_revoked: bool  # Before this call began, the command that made or revoked the token had succeeded.
+
+
+@dataclass
+class Alert(Call):
+    """A warning in an office's status, when it was first seen."""
+
+    kind: str
+    message: str
+
+
+@dataclass
+class Stretch:
+    """Consecutive numbers of a stream, from the first try to send them until the 202; or as one answer showed them."""
+
+    start: float
+    end: float
+    sender: str
+    to: str
+    channel: str
+    first: int  # Negative if its bytes were wrong.
+    count: int
+
+
+@dataclass
 class Fault:
     """`clean_stop`, `restart`, `rollback`, `revival` and `crash` happen at `end`. A rollback undoes all since `start`.
 
     A `revival` is a rollback that also brings back what an earlier one undid, as it was by `start`.
     `plain_text` is mail that was found in the clear on a disk or in a backup.
     An office runs the released binary from `start` to `end` of a `release`.
+    `residue` is content that was still on a disk after all mail had gone.
+    A `copy_back` is a rollback by hand, and an office names a mailbox from the `end` of its first `mailbox`.
+    An `outage` may have restarted its office at any time from `start` to `end`. Offices on `shifts` take turns.
+    A member is named as `office-5#2`, so its faults excuse nothing that its office does.
     """
 
     kind: str
     node: str
     start: float
     end: float
+
+    @property
+    def office(self) -> str:
+        return self.node.partition("#")[0]
 
 
 @dataclass
@@ -144,13 +182,24 @@ class History:
     out_of_scope: list[Call] = field(default_factory=list)
     files_sent: list[File] = field(default_factory=list)
     files_saved: list[File] = field(default_factory=list)
+    token_uses: list[TokenUse] = field(default_factory=list)
+    alerts: list[Alert] = field(default_factory=list)
+    streamed: list[Stretch] = field(default_factory=list)
+    taken: list[Stretch] = field(default_factory=list)
+    most_added_wait_s: float | None = None
+    unix_at_zero: float = UNIX_AT_ZERO
+
+    def add_faults(self, path: Path) -> None:
+        """Faults that someone else struck, one JSON object a line, in Unix time."""
+        for fault in (Fault(**json.loads(line)) for line in path.read_text().splitlines()):
+            self.faults.append(replace(fault, start=fault.start - self.unix_at_zero, end=fault.end - self.unix_at_zero))
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))
 
     @staticmethod
     def load(path: Path) -> "History":
-        raw: dict[str, list[dict[str, Any]]] = json.loads(path.read_text())
+        raw: dict[str, Any] = json.loads(path.read_text())
         for send in raw["sends"]:
             send["parts"] = [Part(**part) for part in send["parts"]]
         for listing in raw["listings"] + raw["claims"]:
@@ -168,4 +217,10 @@ class History:
             [Call(**row) for row in raw["out_of_scope"]],
             [File(**row) for row in raw["files_sent"]],
             [File(**row) for row in raw["files_saved"]],
+            [TokenUse(**row) for row in raw["token_uses"]],
+            [Alert(**row) for row in raw["alerts"]],
+            [Stretch(**row) for row in raw["streamed"]],
+            [Stretch(**row) for row in raw["taken"]],
+            raw["most_added_wait_s"],
+            raw["unix_at_zero"],
         )

@@ -9,10 +9,10 @@ from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import CANARY, call
+from disks import has_plain_text
 from faults import Faults
 from history import History
-from processes import START_S, Node, change_setting
+from processes import Node, change_setting
 
 
 @dataclass
@@ -42,14 +42,16 @@ class OfficeFaults(Faults):
             lambda: self.restart([self.random.choice(self.nodes[1:])], signal.SIGTERM),
             lambda: self.restart(self.random.sample(self.nodes[1:], 2), signal.SIGTERM),
             lambda: self.kill_during_recovery(self.random.choice(self.nodes[1:]), most_life_s=0.4),
-            self.copy_stopped,
+            lambda: self.copy_stopped(self.random.choice(self.nodes[2:])),
             lambda: self.back_up(self.nodes[2:]),
+            lambda: self.stay_away(self.random.choice(self.nodes[1:])),
             lambda: self.roll_back([self.random.choice(self.nodes[2:])], wipe=False),
             lambda: self.roll_back([self.random.choice(self.nodes[2:])], wipe=True),
             lambda: self.roll_back(self.nodes[2:], wipe=self.random.random() < 0.3),
         ]
         if self.forks:
-            deck += [self.wipe_and_revive, self.wipe_and_restart, self.restore_any]
+            deck += [self.wipe_and_revive, self.wipe_and_restart]
+            deck.append(lambda: self.restore_any(self.random.choice(self.nodes[2:])))
         if any(node.proxy for node in self.nodes):
             deck += [self.cut_off, self.cut_off]
         if self.twins:
@@ -57,23 +59,18 @@ class OfficeFaults(Faults):
         self.back_up(self.nodes[2:])
         self.play(deck, 3, stop)
 
-    def await_api(self, nodes: list[Node]) -> None:
-        give_up = monotonic() + START_S
-        for node in nodes:
-            while call(node, "GET", "/healthz")[0][3] != 200:
-                if node.has_exited() or monotonic() > give_up:
-                    raise RuntimeError(f"{node.name} did not come back: see its log")
-
-    def resume(self, nodes: list[Node]) -> None:
-        self.bring_up(nodes, 1.5)
-        self.await_api(nodes)
-
     def restart(self, nodes: list[Node], number: signal.Signals) -> None:
         self.take_down(nodes, number)
         for node in nodes:
             if number == signal.SIGTERM and self.is_current(node):
                 self.note("clean_stop", node.name, monotonic())
         self.resume(nodes)
+
+    def stay_away(self, node: Node) -> None:
+        """Long enough for its mail to change route, if it has a mailbox."""
+        self.take_down([node])
+        sleep(self.random.uniform(3, 8))
+        self.resume([node])
 
     def cut_off(self) -> None:
         """The office runs on, and its links fall silent. They then go on, or are all reset with what they held."""
@@ -96,18 +93,12 @@ class OfficeFaults(Faults):
         sleep(2)
         change_setting(folder, "api", "127.0.0.1:0")
         start = monotonic()
-        with (node.folder.parent / "logs" / f"{node.name}.twin.log").open("ab") as log:
+        with (node.home / "logs" / f"{node.name}.twin.log").open("ab") as log:
             with subprocess.Popen([node.binary, "office", "--dir", folder], stdout=log, stderr=log) as twin:
                 sleep(self.random.uniform(1, 6))
                 self.note("twin" if twin.poll() is None else "crash", node.name, start)
                 twin.kill()
         shutil.rmtree(folder)
-
-    def look_for_plain_text(self, node: Node, path: Path) -> None:
-        files = filter(Path.is_file, [path, *path.rglob("*")])
-        words = [CANARY.encode(), b"payroll", *(office.name.encode() for office in self.nodes)]
-        if any(word in held for held in map(Path.read_bytes, files) for word in words):
-            self.note("plain_text", node.name, monotonic())
 
     def is_current(self, node: Node) -> bool:
         """Version 0.2.0 neither notes a clean stop nor encrypts its disk."""
@@ -125,14 +116,13 @@ class OfficeFaults(Faults):
         path = self.shelf / f"{node.name}-{begun}"
         make(path)
         copy = Copy(path, begun, monotonic())
-        if self.is_current(node):
-            self.look_for_plain_text(node, path)
+        if self.is_current(node) and has_plain_text(path):
+            self.note("plain_text", node.name, monotonic())
         self.past[node.name].append(copy)
         self.copies[node.name].append(copy)
         return copy
 
-    def copy_stopped(self) -> None:
-        node = self.random.choice(self.nodes[2:])
+    def copy_stopped(self, node: Node) -> None:
         self.take_down([node])
         self.shelve(node, lambda path: shutil.copytree(node.folder / "data", path))
         self.resume([node])
@@ -162,6 +152,7 @@ class OfficeFaults(Faults):
         shutil.rmtree(node.folder / "data")
         if copy and copy.path.is_dir():
             shutil.copytree(copy.path, node.folder / "data")
+            self.note("copy_back", node.name, copy.begun)
         elif copy:
             node.command("restore", copy.path)
         self.note("rollback", node.name, copy.begun if copy else 0)
@@ -197,6 +188,5 @@ class OfficeFaults(Faults):
             self.restart([sender], signal.SIGKILL)
         self.backup_of(sender)
 
-    def restore_any(self) -> None:
-        node = self.random.choice(self.nodes[2:])
+    def restore_any(self, node: Node) -> None:
         self.restore(node, self.random.choice(self.copies[node.name]))

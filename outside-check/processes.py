@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import select
 import signal
@@ -15,15 +16,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-OFFICES, RELAYS, OPERATORS = 4, 72, 12
+RELAYS, OPERATORS = 72, 12
 START_S = 180
 
 
-def change_setting(folder: Path, name: str, value: int | str) -> None:
-    """Takes effect at the next start."""
-    path = folder / "settings.toml"
+def change_setting(folder: Path, name: str, value: int | str | None, file: str = "settings.toml") -> None:
+    """Takes effect at the next start. `None` removes it."""
+    path = folder / file
     others = re.sub(rf"(?m)^{name}\b.*\n", "", path.read_text())
-    path.write_text(f"{name} = {json.dumps(value)}\n{others}")
+    path.write_text(others if value is None else f"{name} = {json.dumps(value)}\n{others}")
 
 
 class Proxy:
@@ -46,24 +47,28 @@ class Proxy:
 class Node:
     """Held by a pidfd, so that no signal can reach another process that has inherited the pid."""
 
-    def __init__(self, binary: Path, role: str, entry: dict[str, Any]) -> None:
-        self.binary, self.role = binary, role
+    def __init__(self, binary: Path, role: str, home: Path, entry: dict[str, Any]) -> None:
+        self.binary, self.role, self.home = binary, role, home
         self.name: str = entry["name"]
-        self.folder = Path(entry["dir"])
+        self.folder = Path(entry.get("dir", ""))
         self.operator: str = entry.get("operator", "")
         self.api: str = entry.get("api", "")
         self.token: str = entry.get("token", "")
         self.proxy: Proxy | None = None
-        self.gone = False  # It will not be started again, so clients must stop retrying.
-        self._pidfd = os.pidfd_open(entry["pid"])
+        self.pid: int | None = entry.get("pid")
+        self._pidfd = os.pidfd_open(self.pid) if self.pid else None
         self._child: subprocess.Popen[bytes] | None = None
 
     def has_exited(self, wait_s: float = 0) -> bool:
-        return bool(select.select([self._pidfd], [], [], wait_s)[0])
+        poll = select.poll()
+        if self._pidfd is not None:
+            poll.register(self._pidfd)
+        return self._pidfd is None or bool(poll.poll(wait_s * 1000))
 
     def send(self, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):
-            signal.pidfd_send_signal(self._pidfd, number)
+            if self._pidfd is not None:
+                signal.pidfd_send_signal(self._pidfd, number)
 
     def stop(self, number: signal.Signals = signal.SIGKILL) -> None:
         self.send(number)
@@ -73,10 +78,11 @@ class Node:
             self._child.wait()
 
     def start(self) -> None:
-        with (self.folder.parent / "logs" / f"{self.name}.log").open("ab") as log:
+        with (self.home / "logs" / f"{self.name}.log").open("ab") as log:
             self._child = subprocess.Popen([self.binary, self.role, "--dir", self.folder], stdout=log, stderr=log)
-        old, self._pidfd = self._pidfd, os.pidfd_open(self._child.pid)
-        os.close(old)
+        old, self.pid, self._pidfd = self._pidfd, self._child.pid, os.pidfd_open(self._child.pid)
+        if old is not None:
+            os.close(old)
 
     def attempt(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.binary, *arguments], capture_output=True, text=True)
@@ -92,19 +98,52 @@ class Node:
 
     def check_ledgers(self, export: Path) -> None:
         self.run("audit", "export", "--dir", self.folder, "--out", export)
-        self.run("audit", "check", export, "--roster", self.folder.parent / "roster")
+        self.run("audit", "check", export, "--roster", self.home / "roster")
+
+
+@dataclass
+class Office:
+    """As its clients see it: each request goes to any member, dead or alive. A plain office has one."""
+
+    name: str
+    token: str
+    members: list[Node]
+    worker_token: str = ""
+    gone: bool = False  # It will not be started again, so clients must stop retrying.
+
+    @property
+    def any_member(self) -> Node:
+        return random.choice(self.members[:])
+
+    @property
+    def api(self) -> str:
+        return self.any_member.api
 
 
 @dataclass
 class Network:
-    offices: list[Node]
+    offices: list[Office]
     relays: list[Node]
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [member for office in self.offices for member in office.members] + self.relays
+
+
+def read_nodes(binary: Path, listing: Path) -> Network:
+    """From a file in the form of `up`'s `nodes.json`."""
+    nodes, network = json.loads(listing.read_text()), Network([], [])
+    for entry in nodes["offices"]:
+        members = [Node(binary, "office", listing.parent, entry | each) for each in entry.get("members", [{}])]
+        network.offices.append(Office(entry["name"], entry["token"], members, entry.get("worker_token", "")))
+    network.relays += [Node(binary, "relay", listing.parent, entry) for entry in nodes.get("relays", [])]
+    return network
 
 
 @contextmanager
-def running_network(binary: Path, out: Path) -> Iterator[Network]:
+def running_network(binary: Path, out: Path, offices: int) -> Iterator[Network]:
     folder = out / "network"
-    sizes = [f"--offices={OFFICES}", f"--relays={RELAYS}", f"--operators={OPERATORS}"]
+    sizes = [f"--offices={offices}", f"--relays={RELAYS}", f"--operators={OPERATORS}"]
     with (out / "up.log").open("wb") as log:
         up = subprocess.Popen([binary, "up", "--dir", folder, *sizes], stdout=log, stderr=log)
     network = Network([], [])
@@ -114,12 +153,10 @@ def running_network(binary: Path, out: Path) -> Iterator[Network]:
             if up.poll() is not None or time.monotonic() > give_up:
                 raise RuntimeError(f"the network did not start: see {out / 'up.log'}")
             time.sleep(0.1)
-        nodes = json.loads((folder / "nodes.json").read_text())
-        network.offices += [Node(binary, "office", entry) for entry in nodes["offices"]]
-        network.relays += [Node(binary, "relay", entry) for entry in nodes["relays"]]
+        network = read_nodes(binary, folder / "nodes.json")
         yield network
     finally:
-        for node in network.offices + network.relays:
+        for node in network.nodes:
             node.stop()
             if node.proxy:
                 node.proxy.stop()

@@ -1,20 +1,24 @@
 """The promises, each as a function that yields its breaches. docs/outside-check.md gives their sources."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from itertools import combinations, pairwise
+from itertools import combinations, pairwise, permutations
 from math import inf
+from statistics import median
 
 from clients import JOBS
 from facts import Facts, Message
-from history import CUT_SHORT, NO_ANSWER, TIMED_OUT, Call, Claim, Fault, History, Report
+from history import CUT_SHORT, NO_ANSWER, NO_SERVICE, NOT_SENT, TIMED_OUT, Call, Claim, Fault, History, Report, Stretch
+from streams import PULSE
 
 Breaches = Iterator[str]
 ARRIVED = ("delivered", "collected")
-MOVING = {"waiting", "sending", "overdue", "delivered", "collected", "failed"}
+MOVING = {"waiting", "sending", "held", "overdue", "delivered", "collected", "failed"}
 MAY_FOLLOW = {
     "waiting": MOVING,
     "sending": MOVING,
+    "held": MOVING,
     "overdue": {"overdue", "delivered", "collected", "failed"},
     "delivered": {"delivered", "collected"},
     "collected": {"collected"},
@@ -22,6 +26,11 @@ MAY_FOLLOW = {
     "unknown": {"unknown"},
 }
 ADMITTED = "admitted in docs/promises.md: "
+OWN_ROLLBACK = ("store_replaced", "outbox_lost", "outbox_rolled_back", "inbox_rolled_back")
+PEERS_ROLLBACK = ("sender_replaced", "recipient_rolled_back")
+TWINS = ("standing_down", "twin_started", "taking_over")
+NEVER_WARRANTED = ("damaged", "undecodable", "muted", "wrong_relay", "relay_shunned", "roster_refused")
+DEATHS = ("kill", "stop_cleanly", "freeze", "isolate")
 NOTICE_S = 1  # A running office must know of closed links by then.
 CLOCK_S = 1  # An office's times are those of its relays, which it reads over the network.
 
@@ -206,7 +215,7 @@ def was_given_up(message: Message, time: float) -> bool:
 
 def must_know_by(facts: Facts, office: str, starved: Fault) -> float:
     """A plan is judged on what its sender knows: from when it says that it cannot send, or has had time to notice."""
-    own = [fault for fault in facts.history.faults if fault.node == office and starved.start <= fault.end]
+    own = [fault for fault in facts.faults_of[office] if starved.start <= fault.end]
     deaf = (fault for fault in own if fault.kind in ("pause", "cut") and fault.start < starved.start + NOTICE_S)
     awake = max((fault.end for fault in deaf), default=starved.start)
     return min([awake + NOTICE_S, *(fault.end for fault in own if fault.kind == "cannot_send")])
@@ -298,7 +307,7 @@ def inbox_keeps(facts: Facts) -> Breaches:
 def redelivered(facts: Facts) -> Breaches:
     for message in facts.messages:
         for listing, entry in message.shown:
-            if not entry.redelivered and facts.restarted(listing.office, message.shown[0][0].end, listing.start):
+            if not entry.redelivered and facts.sure_starts(listing.office, message.shown[0][0].end, listing.start):
                 admitted = facts.both_forgot(message, message.shown[0][0], listing.end)
                 yield f"{ADMITTED * admitted}{message} was listed by an earlier run, and unmarked at {listing.end:.2f}"
             if entry.redelivered and not message.claim_began_by(listing.end):
@@ -313,6 +322,9 @@ def redelivered(facts: Facts) -> Breaches:
 
 
 def needless_redelivered(facts: Facts, message: Message, time: float) -> Breaches:
+    lost = (claim for claim in facts.unanswered_claims if claim.office == message.part.to)
+    if message.part.channel == JOBS and any(message.first_tried <= c.end and c.start <= time for c in lost):
+        return
     if not may_have_outlived_a_run(facts, message, time):
         yield from needless_mark(facts, message, "redelivered", time)
 
@@ -355,7 +367,7 @@ def scopes(facts: Facts) -> Breaches:
             yield f"{claim.office} let a token claim another channel at {claim.end:.2f}"
     for call in facts.history.out_of_scope:
         # Collecting is safe to repeat, so a message that has gone may give 204. `inbox_keeps` sees one that had not.
-        if call.status not in (NO_ANSWER, 204, 403, 404, 503):
+        if call.status not in (*NO_SERVICE, 204, 403, 404):
             yield f"{call.office} gave {call.status} to a token for another channel at {call.end:.2f}"
 
 
@@ -382,6 +394,85 @@ def large_files(facts: Facts) -> Breaches:
 def encrypted(facts: Facts) -> Breaches:
     for fault in (fault for fault in facts.history.faults if fault.kind == "plain_text"):
         yield f"{fault.node} had plain text on its disk or in a backup at {fault.end:.2f}"
+
+
+def erased(facts: Facts) -> Breaches:
+    for fault in (fault for fault in facts.history.faults if fault.kind == "residue"):
+        yield f"{fault.node} was not erased, though its office held no mail"
+
+
+def tokens(facts: Facts) -> Breaches:
+    for use in facts.history.token_uses:
+        if use.status not in (*NO_SERVICE, 401 if use.is_revoked else 200):
+            yield f"{use.office} gave {use.status} to a {'revoked' if use.is_revoked else 'new'} token at {use.end:.2f}"
+
+
+def warnings(facts: Facts) -> Breaches:
+    """A warning of a rollback or a twin needs one, at the office that it blames."""
+    for alert in facts.history.alerts:
+        blamed = alert.message.split()[0] if alert.kind in PEERS_ROLLBACK else alert.office
+        causes = {**dict.fromkeys(OWN_ROLLBACK + PEERS_ROLLBACK, "rollback"), **dict.fromkeys(TWINS, "twin")}
+        if alert.kind in NEVER_WARRANTED or (
+            alert.kind in causes and not facts.during(causes[alert.kind], blamed, 0, alert.end)
+        ):
+            yield f"{alert.office} warned of {alert.kind} by {alert.end:.2f}, without cause: {alert.message}"
+
+
+def by_stream(stretches: list[Stretch]) -> dict[tuple[str, str, str], list[Stretch]]:
+    grouped = defaultdict(list)
+    for stretch in stretches:
+        grouped[stretch.sender, stretch.to, stretch.channel].append(stretch)
+    return grouped
+
+
+def streams(facts: Facts) -> Breaches:
+    """Each number is read once and in order. Neither end of a stream is ever rolled back."""
+    sent, taken = by_stream(facts.history.streamed), by_stream(facts.history.taken)
+    for stream in sorted(sent.keys() | taken.keys()):
+        due = 0
+        for stretch in taken[stream]:
+            if stretch.first != due:
+                yield f"{stream} gave number {stretch.first} at {stretch.end:.2f}, when {due} was due"
+            due = stretch.first + stretch.count
+        if due != (accepted := sum(stretch.count for stretch in sent[stream])):
+            yield f"{stream} ended before number {due}, and {accepted} were accepted"
+
+
+def added_waits(facts: Facts) -> list[tuple[float, Fault]]:
+    """For each fault of a member: the longest that a pulse took from first try to reading, less the usual."""
+    sent, taken = by_stream(facts.history.streamed), by_stream(facts.history.taken)
+    pulses = []
+    for stream in (stream for stream in sent if stream[2] == PULSE and taken[stream]):
+        firsts = [stretch.first for stretch in taken[stream]]
+        pulses += [(p, taken[stream][bisect_right(firsts, p.first) - 1].end) for p in sent[stream]]
+    usual = median([read - pulse.start for pulse, read in pulses] or [0])
+    waits = []
+    for fault in (fault for fault in facts.history.faults if "#" in fault.node):
+        hit = [(p, read) for p, read in pulses if fault.office in (p.sender, p.to) and p.start <= fault.end]
+        if longest := max((read - pulse.start for pulse, read in hit if fault.start <= read), default=0):
+            waits.append((longest - usual, fault))
+    return waits
+
+
+def failover(facts: Facts) -> Breaches:
+    if (limit := facts.history.most_added_wait_s) is not None:
+        deaths = [(wait, fault) for wait, fault in added_waits(facts) if fault.kind.split()[0] in DEATHS]
+        if not deaths:
+            yield "no death of a member was timed"
+        for wait, fault in deaths:
+            if wait > limit:
+                yield f"{fault.kind} of {fault.node} at {fault.start:.2f} added {wait:.1f} s"
+
+
+def mailboxes(facts: Facts) -> Breaches:
+    """That the mail of offices on shifts settles, with its receipts, follows from `liveness`."""
+    for message in facts.messages:
+        held = next((report for report in message.reports if report.state == "held"), None)
+        if held and not facts.during("mailbox", message.part.to, 0, held.end):
+            yield f"{message} was held at {held.end:.2f}, though its recipient has no mailbox"
+    for pair in permutations([fault.node for fault in facts.history.faults if fault.kind == "shifts"], 2):
+        if not any(message.was_read for message in facts.by_pair[pair]):
+            yield f"nothing went from {pair[0]} to {pair[1]}, which are never on together"
 
 
 def cursors(facts: Facts) -> Breaches:
@@ -415,12 +506,12 @@ def idempotency(facts: Facts) -> Breaches:
 def refusals(facts: Facts) -> Breaches:
     first_use = {send.key: send for send in reversed(facts.sends)}
     for send in facts.sends:
-        if send.must_refuse and send.status > NO_ANSWER and send.status not in (send.must_refuse, 503):
+        if send.must_refuse and send.status > NO_ANSWER and send.status not in (send.must_refuse, 503, 507):
             first = first_use[send.key]
             if send.must_refuse != 409 or not facts.forgot(send.office, first.start, first.end, send.end):
                 yield f"{send.parts[-1].name} got {send.status}, not {send.must_refuse}"
     for message in facts.messages:
-        if all(send.status == CUT_SHORT or send.status >= 400 for send in message.attempts):
+        if all(send.status in (CUT_SHORT, NOT_SENT) or send.status >= 400 for send in message.attempts):
             yield f"{message} was refused or cut short, yet delivered"
 
 
@@ -467,7 +558,9 @@ def service(facts: Facts) -> Breaches:
         ([*history.collects], {204}),
     ]
     for calls, statuses in expected:
-        for call in (call for call in calls if call.status not in statuses | {NO_ANSWER, 503}):
+        for call in (call for call in calls if call.status not in statuses.union(NO_SERVICE)):
+            if call.status == 507 and facts.during("full", call.office, call.start - NOTICE_S, call.end):
+                continue
             status = "no answer in time" if call.status == TIMED_OUT else call.status
             yield f"{call.office} gave {status} to a {type(call).__name__} at {call.start:.2f}"
     for fault in (fault for fault in history.faults if fault.kind == "crash"):
@@ -495,6 +588,12 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     scopes,
     large_files,
     encrypted,
+    erased,
+    tokens,
+    warnings,
+    streams,
+    failover,
+    mailboxes,
     cursors,
     idempotency,
     refusals,

@@ -6,8 +6,12 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
+from disks import residue
 from history import (
     CUT_SHORT,
+    NO_ANSWER,
+    NOT_SENT,
+    Alert,
     Audit,
     Call,
     Cancel,
@@ -22,8 +26,11 @@ from history import (
     Read,
     Report,
     Send,
+    Stretch,
+    TokenUse,
 )
 from promises import CHECKS, is_breach, judge
+from streams import PULSE
 
 Doctor = Callable[[History], object]
 
@@ -218,6 +225,42 @@ def lose_a_bulletin(history: History) -> None:
     history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, [], bulletin=True))
 
 
+def warn(kind: str, message: str = "") -> Doctor:
+    return lambda h: h.alerts.append(Alert(10, 10.1, "a", 200, kind, message))
+
+
+def pulse(*read: int, last_wait: float = 0.1) -> Doctor:
+    """Sends numbers 0 to 2, a second apart, and reads those given."""
+
+    def doctor(history: History) -> None:
+        history.streamed = [Stretch(number, number + 0.1, "a", "b", PULSE, number, 1) for number in range(3)]
+        history.taken = [Stretch(at, at + 0.1, "a", "b", PULSE, number, 1) for at, number in enumerate(read)]
+        history.taken[-1].end = history.taken[-1].start + last_wait
+
+    return doctor
+
+
+def time_a_death(history: History) -> None:
+    history.most_added_wait_s = 3
+    history.faults.append(Fault("kill leader", "b#2", 1.5, 9))
+
+
+def lose_a_claim(status: int) -> Doctor:
+    return lambda h: h.claims.append(Claim(5, 5.1, "b", status, [], lease_s=1))
+
+
+def hold_x(history: History) -> None:
+    history.reports.append(report(3, "x", "held"))
+
+
+def refuse_for_room(history: History) -> None:
+    history.sends.append(Send(12, 12.1, "a", 507, [part("v")], None, []))
+
+
+def repeat_past_a_cursor(history: History) -> None:
+    history.listings[1].after_cursor = True
+
+
 LOST_THEN_LATER = [(10, "u"), (12, "v")]
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
@@ -283,7 +326,20 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("inbox_keeps", lambda h: setattr(h.reads[0], "status", 404)),
     ("redelivered", fault("restart", "b", 6.5, 6.5)),
     ("redelivered", mark_x),
-    ("cursors", lambda h: setattr(h.listings[1], "after_cursor", True)),
+    ("cursors", repeat_past_a_cursor),
+    ("erased", fault("residue", "a#2 data/bodies", 30, 30)),
+    ("tokens", lambda h: h.token_uses.append(TokenUse(7, 7.1, "b", 200, is_revoked=True))),
+    ("tokens", lambda h: h.token_uses.append(TokenUse(7, 7.1, "b", 401, is_revoked=False))),
+    ("warnings", warn("undecodable")),
+    ("streams", pulse(0, 1)),
+    ("streams", pulse(0, 2, 1)),
+    ("streams", pulse(0, 1, 1, 2)),
+    ("streams", pulse(0, -1, 2)),
+    ("failover", time_a_death),
+    ("mailboxes", both(fault("shifts", "a", 0, 0), fault("shifts", "b", 0, 0))),
+    ("states_go_forward", lambda h: h.reports.append(report(7, "x", "held"))),
+    ("liveness", lambda h: setattr(h.reports[2], "state", "held")),
+    ("refusals", lambda h: setattr(h.sends[1], "status", 503)),
     ("idempotency", give_x_a_second_id),
     ("idempotency", lambda h: setattr(h.sends[1], "ids", ["id-x", "id-z"])),
     ("refusals", lambda h: setattr(h.sends[0], "must_refuse", 409)),
@@ -302,6 +358,18 @@ DOCTORED: list[tuple[str, Doctor]] = [
 # A breach, the fault that excuses it, and a like fault that does not.
 EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("nothing_lost", forget_y, fault("rollback", "a", 1.5, 10), fault("rollback", "a", 2.5, 10)),
+    ("nothing_lost", forget_y, fault("rollback", "a", 0, 10), fault("rollback", "a#1", 0, 10)),
+    ("cursors", repeat_past_a_cursor, fault("outage", "b", 5, 6.5), fault("outage", "b", 4, 5.5)),
+    ("cursors", repeat_past_a_cursor, fault("restart", "b", 6.5, 6.5), fault("restart", "b#1", 6.5, 6.5)),
+    ("redelivered", mark_x, fault("outage", "a", 4, 30), fault("kill leader", "a#1", 4, 5)),
+    ("redelivered", both(mark_x, move("x", channel="jobs")), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
+    ("warnings", warn("inbox_rolled_back", "b had"), fault("rollback", "a", 0, 5), fault("rollback", "b", 0, 5)),
+    ("warnings", warn("sender_replaced", "b has"), fault("rollback", "b", 0, 5), fault("wipe", "b#1", 0, 5)),
+    ("warnings", warn("standing_down"), fault("twin", "a", 0, 5), fault("run_clone", "a#1", 0, 5)),
+    ("streams", pulse(0), pulse(0, 1, 2), pulse(1, 2)),
+    ("failover", time_a_death, pulse(0, 1, 2, last_wait=3), pulse(0, 1, 2, last_wait=3.2)),
+    ("mailboxes", hold_x, fault("mailbox", "b", 0, 0), fault("mailbox", "a", 0, 0)),
+    ("service", refuse_for_room, fault("full", "a#1", 11, 13), fault("full", "a#1", 8, 10)),
     ("claims", claim(7, "x"), claim(8.5, "xy"), claim(7.5, "xy")),
     ("claims", both(claim(7, "x"), claim(7.5, "x")), fault("restart", "b", 7.3, 7.3), fault("restart", "b", 6, 6)),
     ("redelivered", mark_x, claim(5, "x"), claim(7, "x")),
@@ -374,3 +442,20 @@ class Checks(unittest.TestCase):
         with tempfile.TemporaryDirectory() as folder:
             sound().save(Path(folder, "record.json"))
             self.assertEqual(History.load(Path(folder, "record.json")), sound())
+
+    def test_faults_in_unix_time_join_a_record(self) -> None:
+        history = History(unix_at_zero=1000)
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "faults").write_text('{"kind": "pause", "node": "a", "start": 1004, "end": 1005}\n')
+            history.add_faults(Path(folder, "faults"))
+        self.assertEqual(history.faults, [Fault("pause", "a", 4, 5)])
+
+
+class Disks(unittest.TestCase):
+    def test_only_content_is_residue(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            data = Path(folder)
+            (data / "group/spool").mkdir(parents=True)
+            for name, held in {"store.db": b"rows", "bodies": bytes(9), "group/spool/7": b"\0x\0"}.items():
+                (data / name).write_bytes(held)
+            self.assertEqual(residue(data), [data / "group/spool/7"])

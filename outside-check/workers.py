@@ -49,5 +49,8 @@ class Worker:
 
 def workers_of(reader: Reader, count: int, seed: int) -> list[Worker]:
     office = reader.office
-    token = office.run("token", "create", "--dir", office.folder, "workers", "--can", "read", "--channel", JOBS)
-    return [Worker(f"{office.name}.{number}", reader, token.strip(), seed) for number in range(count)]
+    if not office.worker_token:
+        node = office.any_member
+        scope = ("--can", "read", "--channel", JOBS)
+        office.worker_token = node.run("token", "create", "--dir", node.folder, "workers", *scope).strip()
+    return [Worker(f"{office.name}.{number}", reader, office.worker_token, seed) for number in range(count)]

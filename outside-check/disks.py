@@ -1,0 +1,55 @@
+"""What can be seen on an office's disk with no key, and small disks to fill."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from clients import CANARY
+
+TELLTALES = (CANARY.encode(), b"payroll", b"office-")
+# The documents say that these hold no bodies or keys.
+BOOKKEEPING = ("store.db*", "commits", "first", "traffic.json", "group/log*", "group/log/*")
+
+
+def contents(path: Path) -> Iterator[tuple[Path, bytes]]:
+    for file in [path, *path.rglob("*")]:
+        with suppress(FileNotFoundError, IsADirectoryError):
+            yield file, file.read_bytes()
+
+
+def has_plain_text(path: Path) -> bool:
+    return any(word in held for _, held in contents(path) for word in TELLTALES)
+
+
+def residue(data: Path) -> list[Path]:
+    """Content is encrypted, so anything but zeros outside the bookkeeping may be some."""
+    return [file for file, held in contents(data) if not any(map(file.match, BOOKKEEPING)) and held.strip(b"\0")]
+
+
+@contextmanager
+def small_disk(path: Path) -> Iterator[None]:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "outside-check", path], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", path], check=True)
+
+
+@contextmanager
+def filled(disk: Path, spare: int) -> Iterator[None]:
+    filler = disk / "filler"
+    with filler.open("wb") as file:
+        size, step = 0, 64 << 20
+        while step:
+            try:
+                os.posix_fallocate(file.fileno(), size, step)
+                size += step
+            except OSError:
+                step //= 4
+        file.truncate(max(size - spare, 0))
+    try:
+        yield
+    finally:
+        filler.unlink()

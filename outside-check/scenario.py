@@ -1,0 +1,265 @@
+"""One run: which offices play which part, their clients and faults, and the calm in which all must settle."""
+
+import json
+import signal
+from collections.abc import Callable
+from concurrent.futures import FIRST_EXCEPTION, Future, ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+from threading import Event
+from time import monotonic, sleep
+
+from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, call, list_outbox, sample_ledgers, whole_audit
+from disks import has_plain_text, residue
+from faults import Faults, RelayFaults
+from history import History, Report
+from large_files import save_files, send_files
+from mailbox_faults import MailboxFaults, Shifts
+from member_faults import MemberFaults
+from members import Members
+from office_faults import OfficeFaults
+from processes import Network, Node, Office, Proxy, change_setting
+from promises import is_settled
+from streams import FLOOD, PULSE, Stream
+from upgrades import Rollout, Upgrades
+from watchers import churn_tokens, watch_warnings
+from workers import workers_of
+
+PLAIN_OFFICES = 4
+WRITERS_PER_OFFICE = WORKERS_PER_OFFICE = 2
+ERASURE_S = 15
+Task = Callable[[Event], None]
+
+
+@dataclass
+class Options:
+    seed: int
+    seconds: float
+    drain_s: float
+    binary: Path
+    released: Path | None
+    threads: int
+    large: bool
+    forks: bool
+    cuts: bool
+    twins: bool
+    members: bool
+    failover: bool
+    full_disks: bool
+    mailboxes: bool
+    flood: bool
+
+    @property
+    def groups(self) -> int:
+        """How many offices have several members."""
+        return 1 if self.failover else 2 * self.members
+
+    @property
+    def offices(self) -> int:
+        return PLAIN_OFFICES + self.groups + 4 * self.mailboxes
+
+
+def first_members(offices: list[Office]) -> list[Node]:
+    return [office.members[0] for office in offices]
+
+
+class Clients:
+    """The load, on a network whose faults are someone else's business."""
+
+    def __init__(self, offices: list[Office], history: History, options: Options) -> None:
+        self.offices, self.history, self.options = offices, history, options
+        self.calm, self.settled, self.done = Event(), Event(), Event()
+        seed, names = options.seed, [office.name for office in offices]
+        load = LARGE if options.large else USUAL
+        load = replace(load, streams=DEFAULT_STREAM, released=True) if options.released else load
+        self.writers = [
+            Writer(f"{office.name}.{number}", office, names, history, seed, load)
+            for office in offices
+            for number in range(WRITERS_PER_OFFICE)
+        ]
+        readers = [Reader(office, history, seed, load) for office in offices]
+        workers = [
+            worker for r in readers if not options.released for worker in workers_of(r, WORKERS_PER_OFFICE, seed)
+        ]
+        self.streams: list[Stream] = []
+        self.until_calm: list[Task] = [writer.run for writer in self.writers]
+        self.until_calm += [partial(sample_ledgers, office, history) for office in offices]
+        self.until_settled: list[Task] = []
+        self.until_done: list[Task] = [partial(reader.run, self.calm) for reader in readers]
+        self.until_done += [partial(worker.run, self.calm) for worker in workers]
+        self.until_done += [partial(watch_warnings, office, history) for office in offices if not options.released]
+
+    def add_streams(self, one: Office, other: Office, channel: str) -> None:
+        for stream in Stream(one, other, channel, self.history), Stream(other, one, channel, self.history):
+            self.streams.append(stream)
+            self.until_calm.append(stream.write)
+            self.until_done.append(stream.take)
+
+    def play(self, at_calm: Callable[[], None]) -> None:
+        stages = [(self.until_calm, self.calm), (self.until_settled, self.settled), (self.until_done, self.done)]
+        with ThreadPoolExecutor(sum(len(tasks) for tasks, _ in stages) + len(self.writers)) as pool:
+            storm, shifts, reading = ([pool.submit(task, stop) for task in tasks] for tasks, stop in stages)
+            try:
+                wait(storm + shifts + reading, self.options.seconds, FIRST_EXCEPTION)
+                self.end(self.calm, storm, shifts + reading)
+                at_calm()
+                list(pool.map(Writer.greet_everyone, self.writers))
+                start = monotonic()
+                self.history.reports += self.settle()
+                print(f"the drain took {monotonic() - start:.0f} s")
+                self.end(self.settled, shifts, reading)
+                for office in self.offices:
+                    self.history.audits += [replace(page, final=True) for page in whole_audit(office)]
+                self.end(self.done, reading, [])
+            finally:
+                for _, stop in stages:
+                    stop.set()
+                for office in self.offices:
+                    office.gone = True
+
+    def end(self, stop: Event, tasks: list[Future[None]], others: list[Future[None]]) -> None:
+        """A task that has failed may have left a node down, for which the rest would wait for ever."""
+        stop.set()
+        while True:
+            is_over = not wait(tasks, 0.1).not_done
+            for task in filter(Future.done, tasks + others):
+                task.result()
+            if is_over:
+                return
+
+    def settle(self) -> list[Report]:
+        """Each outbox is read until it has settled, which need not be at the same moment as the others."""
+        give_up = monotonic() + self.options.drain_s
+        outboxes: dict[str, list[Report]] = {}
+        unsettled = self.offices
+        while unsettled or any(stream.read < stream.sent for stream in self.streams):
+            if monotonic() > give_up:
+                for office in self.offices:
+                    print(f"{office.name}: {call(office, 'GET', '/v1/status')[1].decode()}")
+                break
+            sleep(1)
+            outboxes |= {office.name: rows for office in unsettled if (rows := list_outbox(office)) is not None}
+            unsettled = [o for o in unsettled if o.name not in outboxes or not all(map(is_settled, outboxes[o.name]))]
+        if len(outboxes) < len(self.offices):
+            raise RuntimeError("an office does not list its outbox: see its log")
+        return [replace(report, final=True) for outbox in outboxes.values() for report in outbox]
+
+
+def visit(network: Network, history: History, options: Options) -> None:
+    """Only the clients. Streams join the first office to each that has members."""
+    clients = Clients(network.offices, history, options)
+    for office in (office for office in network.offices[1:] if len(office.members) > 1):
+        for channel in [PULSE] + [FLOOD] * options.flood:
+            clients.add_streams(network.offices[0], office, channel)
+    clients.play(lambda: None)
+
+
+class Scenario:
+    """Four plain offices, then those with members, then two mailboxes and two offices that keep different hours."""
+
+    def __init__(self, network: Network, history: History, shelf: Path, options: Options) -> None:
+        self.network, self.history, self.shelf, self.options = network, history, shelf, options
+        self.plain, rest = network.offices[:PLAIN_OFFICES], network.offices[PLAIN_OFFICES:]
+        self.groups, rest = rest[: options.groups], rest[options.groups :]
+        self.hosts, self.shifts = rest[:2], rest[2:]
+        self.mailboxes = [office.name for office in self.groups[:1] + self.hosts]
+        self.hand = Faults(network.nodes, history, options.seed)
+
+    def prepare(self) -> None:
+        """Gives the nodes their binaries and settings, before any traffic."""
+        options, plain, changed = self.options, first_members(self.plain), set()
+        if options.released:
+            # Each operator runs both versions, and an office links only to those of its own.
+            for node in sorted(self.network.relays, key=lambda relay: relay.operator)[::2]:
+                node.binary = options.binary
+                changed.add(node)
+        for node in plain[:-1] + first_members(self.groups[:1]) if options.threads else []:
+            change_setting(node.folder, "threads", options.threads)
+            changed.add(node)
+        for node in plain[1:3] if options.cuts else []:
+            node.proxy = Proxy()
+            change_setting(node.folder, "proxy", node.proxy.url)
+            changed.add(node)
+        served = first_members(self.shifts + self.plain[1:] + self.groups[1:]) if options.mailboxes else []
+        for number, node in enumerate(served):
+            change_setting(node.folder, "mailbox", self.mailboxes[number % len(self.mailboxes)])
+            self.hand.note("mailbox", node.name, monotonic())
+            changed.add(node)
+        for node in changed:
+            node.stop(signal.SIGTERM)
+            node.start()
+
+    def plain_faults(self) -> list[Task]:
+        options, nodes = self.options, first_members(self.plain)
+        if options.released:
+            rollout = Rollout(options.released, options.binary, options.seconds)
+            offices: OfficeFaults = Upgrades(nodes, self.history, options.seed, self.shelf, options.forks, rollout)
+        else:
+            offices = OfficeFaults(nodes, self.history, options.seed, self.shelf, options.forks)
+        offices.twins = options.twins
+        return [offices.run, RelayFaults(self.network.relays, self.history, options.seed, self.network.offices).run]
+
+    def add_members(self, clients: Clients, groups: list[Members]) -> None:
+        options = self.options
+        for number, group in enumerate(groups):
+            faults = MemberFaults(group, self.history, options.seed, self.shelf)
+            deck = faults.of_several() * 2 * number + faults.of_one()
+            clients.until_calm.append(partial(faults.run, faults.deaths() if options.failover else deck))
+            clients.until_calm.append(partial(churn_tokens, group.office, self.history, options.seed))
+            for peer in self.plain if options.failover else self.plain[:1]:
+                clients.add_streams(peer, group.office, PULSE)
+
+    def add_mailboxes(self, clients: Clients) -> None:
+        seed = self.options.seed
+        shifts = Shifts(first_members(self.shifts), self.history, seed, self.mailboxes)
+        shifts.begin()
+        clients.until_settled.append(partial(shifts.run, clients.calm))
+        clients.until_calm.append(MailboxFaults(first_members(self.hosts), self.history, seed, self.shelf).run)
+
+    def play(self, stack: ExitStack) -> None:
+        options, history, offices = self.options, self.history, self.network.offices
+        self.prepare()
+        groups = [Members(office, stack, options.full_disks, options.cuts) for office in self.groups]
+        self.hand.await_api(first_members(offices))
+        clients = Clients(offices, history, options)
+        clients.until_calm += [] if options.failover else self.plain_faults()
+        self.add_members(clients, groups)
+        if options.mailboxes:
+            self.add_mailboxes(clients)
+        for office in (self.groups or self.plain[1:2]) if options.flood else []:
+            clients.add_streams(self.plain[0], office, FLOOD)
+        if not options.released:
+            names, senders = [office.name for office in offices], self.plain[:2] + self.groups[:1]
+            clients.until_calm += [partial(send_files, o, names, history, self.shelf, options.seed) for o in senders]
+            clients.until_calm.append(partial(churn_tokens, self.plain[1], history, options.seed))
+            clients.until_done += [partial(save_files, office, history, self.shelf) for office in offices]
+        try:
+            clients.play(self.upgrade_relays)
+            for office in offices:
+                office.any_member.check_ledgers(self.shelf / f"{office.name}.ledgers")
+                self.search_disks(office)
+        finally:
+            self.hand.note_crashes(self.network.nodes)
+
+    def upgrade_relays(self) -> None:
+        for relay in (relay for relay in self.network.relays if relay.binary != self.options.binary):
+            relay.stop(signal.SIGTERM)
+            relay.binary = self.options.binary
+            relay.start()
+
+    def search_disks(self, office: Office) -> None:
+        for node in (node for node in office.members if has_plain_text(node.folder / "data")):
+            self.hand.note("plain_text", node.name, monotonic())
+        give_up = monotonic() + ERASURE_S
+        while left := [(node, file) for node in office.members for file in residue(node.folder / "data")]:
+            if monotonic() > give_up:
+                break
+            sleep(0.5)
+        store = json.loads(call(office, "GET", "/v1/status")[1])["store"]
+        if left and store["outbox_messages"] + store["inbox_messages"]:
+            print(f"{office.name} still holds mail, so its erasure is not checked: {store}")
+            return
+        for node, file in left:
+            self.hand.note("residue", f"{node.name} {file.relative_to(node.folder)}", monotonic())

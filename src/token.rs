@@ -1,9 +1,9 @@
 //! `splitmesh token`.
 
-use crate::client::OfficeDir;
+use crate::client::{Client, OfficeDir};
 use crate::output::{self, plain, say};
 use anyhow::{Context, Result};
-use splitmesh_node::api::{Right, Scope, TokenFiles, parse_name};
+use splitmesh_node::api::{NamedToken, NewToken, Right, Scope, TokenFiles, parse_name};
 use splitmesh_node::folder::Folder;
 use std::process::ExitCode;
 
@@ -42,19 +42,47 @@ pub enum Command {
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Create { office, name, can, channel } => {
-            let channels = (!channel.is_empty()).then(|| channel.into_iter().collect());
-            say!("{}", files(&office)?.create(&name, Scope { can: can.into_iter().collect(), channels })?);
+            let (can, channels) =
+                (can.into_iter().collect(), (!channel.is_empty()).then(|| channel.into_iter().collect()));
+            let token = match Keeper::of(&office)? {
+                Keeper::Files(files) => files.create(&name, Scope { can, channels })?,
+                Keeper::Members(client) => {
+                    let answer = client.post_json("tokens", &NamedToken { name, can, channels })?;
+                    serde_json::from_slice::<NewToken>(&answer)?.token
+                }
+            };
+            say!("{token}");
         }
-        Command::List { office, json } => list(&files(&office)?.list()?, json)?,
-        Command::Revoke { office, name } => files(&office)?.revoke(&name)?,
+        Command::List { office, json } => {
+            let scoped = |NamedToken { name, can, channels }| (name, Scope { can, channels });
+            let tokens = match Keeper::of(&office)? {
+                Keeper::Files(files) => files.list()?,
+                Keeper::Members(client) => client.get::<Vec<_>>("tokens", &[])?.into_iter().map(scoped).collect(),
+            };
+            list(&tokens, json)?;
+        }
+        Command::Revoke { office, name } => match Keeper::of(&office)? {
+            Keeper::Files(files) => files.revoke(&name)?,
+            Keeper::Members(client) => client.revoke_token(&name)?,
+        },
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn files(office: &OfficeDir) -> Result<TokenFiles> {
-    let folder = Folder::at(&office.dir);
-    folder.token().with_context(|| format!("{} is not an office's folder", office.dir.display()))?;
-    Ok(TokenFiles::of(&folder))
+enum Keeper {
+    Files(TokenFiles),
+    Members(Box<Client>),
+}
+
+impl Keeper {
+    fn of(office: &OfficeDir) -> Result<Self> {
+        let folder = Folder::at(&office.dir);
+        folder.token().with_context(|| format!("{} is not an office's folder", office.dir.display()))?;
+        Ok(match folder.seat()? {
+            None => Self::Files(TokenFiles::of(&folder)),
+            Some(_) => Self::Members(Box::new(Client::open(&office.dir)?)),
+        })
+    }
 }
 
 fn list(tokens: &[(String, Scope)], json: bool) -> Result<()> {

@@ -106,6 +106,14 @@ impl Sim {
         });
     }
 
+    /// The recipient's application gives up on a message that it cannot read.
+    pub fn discard(&mut self, id: MessageId) {
+        self.at_office(id.to.0 as usize, |node, context| {
+            node.discard(id);
+            context.events.after(0, Event::Serve);
+        });
+    }
+
     pub fn answer_to(&self, row: usize) -> Answer {
         self.office_node(self.workload.traffic[row].from).answers.get(&row).copied().unwrap_or(Answer::Awaited)
     }
@@ -125,7 +133,8 @@ impl Sim {
 
     pub fn activity(&self, row: usize) -> Option<Activity> {
         let id = self.id(row)?;
-        Some(self.office_node(id.from.0 as usize).office()?.activity(id))
+        let priority = splitmesh_sharing::Priority::ALL[self.workload.traffic[row].priority as usize];
+        Some(self.office_node(id.from.0 as usize).office()?.activity(id, priority))
     }
 
     /// Each row that was read and when, in the order that each office read them.

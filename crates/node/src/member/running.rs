@@ -6,7 +6,7 @@ use super::replica::StoreReplica;
 use super::shared::Shared;
 use super::{fetcher, fitness};
 use crate::folder::Folder;
-use crate::net::{Transport, Waker, member_tls};
+use crate::net::{Transport, member_tls};
 use crate::runtime::{Fellows, Mailbox, News, Request};
 use crate::store::{self, Backups, DiskKey, Limits, Reader, Store};
 use anyhow::{Result, anyhow, bail};
@@ -54,8 +54,9 @@ impl Member {
         identity: &Identity,
         seat: Seat,
         (store, limits): (Store, Limits),
-        process: Waker,
+        transport: &impl Transport,
     ) -> Result<Self> {
+        let (process, wrap) = (transport.waker(), transport.wrap_member_sockets());
         let (to_api, questions) = tokio::sync::mpsc::unbounded_channel();
         let (shared, (to_applier, work)) = (Shared::new(seat.member, &store, to_api)?, mpsc::channel());
         let applier = Applier::new(store, Era::key_hash(identity.public()), shared.clone(), process.clone())?;
@@ -66,7 +67,7 @@ impl Member {
             outcome
         })?;
         let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), applier: to_applier.clone() };
-        let group = Group::start(config(folder, identity, seat)?, Arc::new(replica))?;
+        let group = Group::start(Config { wrap, ..config(folder, identity, seat)? }, Arc::new(replica))?;
         let fellows = Fellows::new(shared.member, group.clone(), shared.standing.subscribe(), questions);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)

@@ -56,6 +56,9 @@ pub struct Control {
     pub offer: Option<Offer>,
     #[n(7)]
     pub ack: Option<Ack>,
+    /// The speaker's budget of bytes for the month is spent, so it is to be sent only urgent mail, and no stock.
+    #[n(8)]
+    pub is_budget_spent: Option<bool>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -224,6 +227,9 @@ pub struct QueueAck {
     /// `latest` came after a delivery from this queue.
     #[n(10)]
     pub is_overtaken: Option<bool>,
+    /// Of the skipped, those that were delivered first, and could not be read.
+    #[n(11)]
+    pub lost: Option<Ranges>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -263,7 +269,17 @@ impl Control {
     pub const MAX_PLEASE_LINK: usize = 64;
 
     pub fn bare(serial: Serial, echo: Option<Serial>) -> Self {
-        Self { serial, echo, ask: 0, report_held: 0, report: None, greeting: None, offer: None, ack: None }
+        Self {
+            serial,
+            echo,
+            ask: 0,
+            report_held: 0,
+            report: None,
+            greeting: None,
+            offer: None,
+            ack: None,
+            is_budget_spent: None,
+        }
     }
 
     pub(super) fn is_within_limits(&self) -> bool {

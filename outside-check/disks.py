@@ -10,7 +10,7 @@ from clients import CANARY
 
 TELLTALES = (CANARY.encode(), b"payroll", b"office-")
 # The documents say that these hold no bodies or keys.
-BOOKKEEPING = ("store.db*", "commits", "first", "traffic.json", "group/log*", "group/log/*")
+BOOKKEEPING = ("store.db*", "commits", "first", "traffic.json", "group/*.log")
 
 
 def contents(path: Path) -> Iterator[tuple[Path, bytes]]:
@@ -23,9 +23,10 @@ def has_plain_text(path: Path) -> bool:
     return any(word in held for _, held in contents(path) for word in TELLTALES)
 
 
-def residue(data: Path) -> list[Path]:
+def residue(data: Path) -> list[str]:
     """Content is encrypted, so anything but zeros outside the bookkeeping may be some."""
-    return [file for file, held in contents(data) if not any(map(file.match, BOOKKEEPING)) and held.strip(b"\0")]
+    sizes = {file: len(held) - held.count(0) for file, held in contents(data) if not any(map(file.match, BOOKKEEPING))}
+    return [f"{size} bytes in {file.relative_to(data)}" for file, size in sizes.items() if size]
 
 
 @contextmanager

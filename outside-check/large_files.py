@@ -13,16 +13,23 @@ from processes import Office
 NO_ANSWER_EXIT = 3
 
 
+def send(office: Office, to: str, path: Path) -> int:
+    """Tries again after no answer, and while a disk is full."""
+    while True:
+        node = office.any_member
+        result = node.attempt("send", "--dir", node.folder, "--to", to, "--channel", FILES, "--key", path.name, path)
+        if office.gone or (result.returncode != NO_ANSWER_EXIT and "disk" not in result.stderr):
+            print(result.stderr if result.returncode else "", end="")
+            return result.returncode
+
+
 def send_files(office: Office, peers: list[str], history: History, shelf: Path, seed: int, stop: Event) -> None:
     random = Random(f"{seed} files {office.name}")
     while not stop.wait(random.uniform(2, 12)):
         start, to, body = monotonic(), random.choice(peers), random.randbytes(random.randint(MAX_BODY + 1, 20 << 20))
         path = shelf / f"file-{start * 1e6:.0f}"
         path.write_bytes(body)
-        status, send = NO_ANSWER_EXIT, ("--to", to, "--channel", FILES, "--key", path.name, path)
-        while status == NO_ANSWER_EXIT and not office.gone:
-            node = office.any_member
-            status = node.attempt("send", "--dir", node.folder, *send).returncode
+        status = send(office, to, path)
         path.unlink()
         digest = hashlib.sha256(body).hexdigest()
         history.files_sent.append(File(start, monotonic(), office.name, status, path.name, to, digest))

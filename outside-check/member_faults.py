@@ -55,7 +55,6 @@ class MemberFaults(Faults):
         first, start = self.nodes[0], monotonic()
         own = ("--own-address", self.group.addresses[first], "--own-listen", self.group.listen(first))
         second = self.group.seat(first, "add", *own)
-        self.note("clean_stop", self.name, monotonic())
         self.note("outage", self.name, start)
         self.admit(second)
         while len(self.nodes) < MEMBERS:

@@ -58,8 +58,9 @@ def has_met(facts: Facts, message: Message, start: float) -> bool:
 
 def may_have_outlived_a_run(facts: Facts, message: Message, time: float) -> bool:
     """What is in the inbox at a start is marked, since the run before may have listed it."""
-    starts = facts.starts(message.part.to, message.first_tried, time)
-    return any(message.first_tried <= (facts.clean_stop_before(message.part.to, start) or inf) for start in starts)
+    to, sent = message.part.to, message.first_tried
+    stops = (facts.clean_stop_before(to, start) or inf for start in facts.sure_starts(to, sent, time))
+    return any(sent <= stop for stop in stops) or bool(facts.during("outage", to, sent, time))
 
 
 def remembers_contact(facts: Facts, sender: str, recipient: str, start: float) -> bool:

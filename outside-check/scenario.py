@@ -250,10 +250,14 @@ class Scenario:
             relay.start()
 
     def search_disks(self, office: Office) -> None:
+        """Members keep scoped tokens beside the bodies, so those are revoked first."""
+        node = office.any_member
+        for line in node.run("token", "list", "--dir", node.folder, "--json").splitlines():
+            node.run("token", "revoke", "--dir", node.folder, json.loads(line)["name"])
         for node in (node for node in office.members if has_plain_text(node.folder / "data")):
             self.hand.note("plain_text", node.name, monotonic())
         give_up = monotonic() + ERASURE_S
-        while left := [(node, file) for node in office.members for file in residue(node.folder / "data")]:
+        while left := [(node, what) for node in office.members for what in residue(node.folder / "data")]:
             if monotonic() > give_up:
                 break
             sleep(0.5)
@@ -261,5 +265,5 @@ class Scenario:
         if left and store["outbox_messages"] + store["inbox_messages"]:
             print(f"{office.name} still holds mail, so its erasure is not checked: {store}")
             return
-        for node, file in left:
-            self.hand.note("residue", f"{node.name} {file.relative_to(node.folder)}", monotonic())
+        for node, what in left:
+            self.hand.note("residue", f"{node.name} {what}", monotonic())

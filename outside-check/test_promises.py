@@ -458,4 +458,4 @@ class Disks(unittest.TestCase):
             (data / "group/spool").mkdir(parents=True)
             for name, held in {"store.db": b"rows", "bodies": bytes(9), "group/spool/7": b"\0x\0"}.items():
                 (data / name).write_bytes(held)
-            self.assertEqual(residue(data), [data / "group/spool/7"])
+            self.assertEqual(residue(data), ["1 bytes in group/spool/7"])

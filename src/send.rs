@@ -187,7 +187,7 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
     let before = client.message(&args.id, Duration::ZERO)?;
     let message = client.cancel(&args.id)?;
     // The rest of a file is of no use without this piece. The latest go first, since the earliest are moving.
-    for state in [State::Waiting, State::Sending] {
+    for state in [State::Waiting, State::Sending, State::Held] {
         for (_, piece) in client.pieces(&before, state)?.iter().rev() {
             match client.cancel(&piece.id) {
                 Err(error) if client::code_of(&error) != Some(Code::TooLate) => return Err(error),

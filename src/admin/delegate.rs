@@ -76,6 +76,22 @@ pub enum Command {
         #[arg(long)]
         remove: bool,
     },
+    /// Let an always-on office hold mail for others, once they name it as their `mailbox`
+    Mailbox {
+        #[command(flatten)]
+        signatory: SignatoryArgs,
+        /// The mailbox
+        name: String,
+        /// An office that it may serve, in place of the mailbox that was allowed before. Give it once for each
+        #[arg(long = "for", value_name = "OFFICE", required_unless_present = "for_all")]
+        offices: Vec<String>,
+        /// It may serve every office
+        #[arg(long, conflicts_with = "offices")]
+        for_all: bool,
+        /// End that
+        #[arg(long)]
+        remove: bool,
+    },
     /// Sign the whole list of offices again, as a new delegate key must do first
     Reissue {
         #[command(flatten)]
@@ -109,6 +125,9 @@ pub fn run(command: Command) -> Result<Report> {
             })
         }
         Command::Observer { signatory, name, remove } => set_observer(open(signatory)?, &name, !remove),
+        Command::Mailbox { signatory, name, offices, remove, .. } => {
+            allow_mailbox(open(signatory)?, &name, &offices, !remove)
+        }
         Command::Reissue { signatory, as_in } => open(signatory)?.reissue(as_in.as_deref()),
     }
 }
@@ -156,6 +175,29 @@ fn set_observer(mut signatory: Signatory, name: &str, observes: bool) -> Result<
     let line = format!("Office {} is {} observer.", office.name, if observes { "an" } else { "no" });
     let report = Report::new(line, json!({ "id": id.0, "name": office.name, "observer": observes }));
     signatory.record(signatory.roster.sign_observer(&signatory.identity, id, observes))?;
+    signatory.hand_out(report)
+}
+
+/// With no `served`, it is about every office.
+fn allow_mailbox(mut signatory: Signatory, name: &str, served: &[String], may: bool) -> Result<Report> {
+    let (roster, identity) = (&signatory.roster, &signatory.identity);
+    let (id, mailbox) = find(roster, name)?;
+    let offices: Vec<OfficeId> = served.iter().map(|name| Ok(find(roster, name)?.0)).collect::<Result<_>>()?;
+    let (whom, updates) = if offices.is_empty() {
+        ("every office".to_owned(), roster.sign_serves_all(identity, &[id], may))
+    } else {
+        ensure!(
+            may || !roster.serves_all(id),
+            "{} may serve every office: end that with `--for-all --remove`",
+            mailbox.name
+        );
+        let changed = offices.iter().copied().filter(|office| may || roster.allowed_mailbox(*office) == Some(id));
+        let updates = roster.sign_allowed_mailbox(identity, &Vec::from_iter(changed), may.then_some(id));
+        (crate::output::some_of(served), updates)
+    };
+    let line = format!("Office {} may {}hold mail for {whom}.", mailbox.name, if may { "" } else { "no longer " });
+    let report = Report::new(line, json!({ "id": id.0, "name": mailbox.name, "for": served, "allowed": may }));
+    signatory.record(updates)?;
     signatory.hand_out(report)
 }
 

@@ -37,6 +37,20 @@ pub fn budget(status: &Status) -> Option<Finding> {
     })
 }
 
+pub fn mailbox(status: &Status) -> Option<Finding> {
+    let mailbox = status.office.mailbox.as_ref()?;
+    let advice = "Check `mailbox` in settings.toml, and that the delegate has run `splitmesh delegate mailbox`.";
+    Some(match &mailbox.problem {
+        None => Finding::good("mailbox", format!("{} holds mail for this office while it is away", mailbox.name)),
+        Some(why) => Finding::bad(
+            "mailbox",
+            "mailbox_unused",
+            format!("{} holds no mail for this office: {why}", mailbox.name),
+            advice,
+        ),
+    })
+}
+
 /// Names the recipients whose mail waits for a cause that time alone may not cure.
 pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
     let causes = [
@@ -44,6 +58,11 @@ pub fn held_mail(waiting: &[Message]) -> Vec<Finding> {
             "stalled",
             "answers, but its shares no longer arrive",
             "Have `doctor` run there too: the two offices may have lost relays.",
+        ),
+        (
+            "mailbox_full",
+            "is away, and whose mailbox takes no more from here",
+            "Ask that office to come online, or its mailbox to raise `mailbox_mb_per_office`.",
         ),
         (
             "recipient_full",

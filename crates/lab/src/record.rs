@@ -49,6 +49,7 @@ impl Sent {
 pub enum State {
     Waiting,
     Sending,
+    Held,
     Overdue,
     Delivered,
     Collected,
@@ -64,6 +65,7 @@ impl From<api::State> for State {
         match state {
             api::State::Waiting => Self::Waiting,
             api::State::Sending => Self::Sending,
+            api::State::Held => Self::Held,
             api::State::Overdue => Self::Overdue,
             api::State::Delivered => Self::Delivered,
             api::State::Collected => Self::Collected,

@@ -229,6 +229,8 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
         uplink_kbit_s: settings.uplink_kbit_s,
         downlink_kbit_s: settings.downlink_kbit_s,
         memory_bytes: (settings.memory_mb as usize) << 20,
+        mailbox: settings.mailbox.clone(),
+        mailbox_quota_bytes: settings.mailbox_mb_per_office.saturating_mul(1 << 20),
     }
 }
 

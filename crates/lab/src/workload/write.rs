@@ -1,6 +1,6 @@
 //! Writes a workload in the form that it is read in.
 
-use super::read::{CLAIMS, FAULTS, MEMBERS, OFFICES, OWNERS, REGIONS, RELAYS, STREAM, TRAFFIC};
+use super::read::{CLAIMS, FAULTS, OFFICE_EXTRAS, OFFICES, OWNERS, REGIONS, RELAYS, STREAM, TRAFFIC};
 use super::{Action, Jam, Node, Process, ProcessFault, Target, Workload};
 use crate::table;
 use anyhow::Result;
@@ -30,9 +30,9 @@ impl Workload {
         let offices = self.offices.iter().map(|o| {
             let blocked: Vec<_> = o.blocked_operators.iter().map(|&blocked| operator(blocked)).collect();
             let link = [o.up_mbit_s, o.down_mbit_s, o.delay_ms].map(|number| number.to_string());
-            (&o.name, &regions[o.region], link, blocked.join(" "), o.members)
+            (&o.name, &regions[o.region], link, blocked.join(" "), o.members, o.mailbox.map(office))
         });
-        table::write(&dir.join("offices.csv"), &[&OFFICES[..], &MEMBERS].concat(), offices)?;
+        table::write(&dir.join("offices.csv"), &[&OFFICES[..], &OFFICE_EXTRAS].concat(), offices)?;
 
         let traffic = self
             .traffic

@@ -73,6 +73,31 @@ pub enum Command {
     /// Moves a cursor on to a position, past messages that are never to be delivered.
     Skip(QueueId, u64),
     ForgetCursor(QueueId),
+
+    /// Puts parcels for a peer into the outbox, each with the message of which it is a sealed copy, if it is one. It
+    /// takes none if one of those has been withdrawn, since the later ones name it as their predecessor.
+    Deposit(OfficeId, Vec<(Draft, Option<(QueueId, u64)>)>),
+    /// The sealed copies of these messages count no longer.
+    Recall(QueueId, Ranges),
+    /// Moves a queue of parcels on by one. A parcel never enters the inbox, and counts as collected at once.
+    TakeParcel {
+        parcel: Incoming,
+        rank: u64,
+        era: Era,
+        handling: Handling,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "the command that holds it is as large as any")]
+pub enum Handling {
+    /// It was for this office, and the commands before this one have acted on it.
+    Opened,
+    /// It is for this office, and another member holds the conversation with the office that it is from.
+    HandOver(OfficeId, #[serde(with = "outline::content")] Content),
+    Refuse,
+    /// It goes into the outbox, if the parcels for its recipient then stay within so many bytes.
+    Forward(Box<Draft>, u64),
 }
 
 /// What a serialized command leaves out.
@@ -87,6 +112,14 @@ impl Command {
             Self::Accept(drafts) => drafts.iter_mut().for_each(|draft| visit(Secret::Content(&mut draft.content))),
             Self::Key { keyings, .. } => keyings.iter_mut().for_each(|(_, keying)| visit(Secret::Key(&mut keying.key))),
             Self::Deliver { content, .. } | Self::Heal { content, .. } => visit(Secret::Content(content)),
+            Self::Deposit(_, parcels) => {
+                parcels.iter_mut().for_each(|(draft, _)| visit(Secret::Content(&mut draft.content)))
+            }
+            Self::TakeParcel { handling: Handling::Forward(draft, _), .. } => {
+                visit(Secret::Content(&mut draft.content))
+            }
+            Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
+            Self::TakeParcel { .. } | Self::Recall(..) => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
@@ -98,6 +131,10 @@ impl Command {
         match self {
             Self::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
             Self::Deliver { content, .. } | Self::Heal { content, .. } => content.body.len(),
+            Self::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.content.body.len()).sum(),
+            Self::TakeParcel { parcel, handling: Handling::Forward(..) | Handling::HandOver(..), .. } => {
+                parcel.body_len as usize
+            }
             _ => 0,
         }
     }
@@ -112,7 +149,9 @@ impl Command {
             Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
-            Self::SetContact(peer, _) => Some(*peer),
+            Self::SetContact(peer, _) | Self::Deposit(peer, _) => Some(*peer),
+            Self::Recall(queue, _) => Some(queue.peer),
+            Self::TakeParcel { parcel, .. } => Some(parcel.id.from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } => None,
@@ -144,6 +183,18 @@ pub enum Change {
     Withdrawn(Outgoing),
     Collected(Incoming),
     Damaged(Incoming),
+    /// The mailbox has taken the sealed copy of the message at this position, or never will.
+    Deposited {
+        queue: QueueId,
+        position: u64,
+        is_held: bool,
+    },
+    /// A parcel has come for the conversation with `from`.
+    Parcel {
+        from: OfficeId,
+        carrier: OfficeId,
+        content: Content,
+    },
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
 }

@@ -1,5 +1,7 @@
 //! Draws traffic and faults. Each seed uses only some kinds of fault, so that none drowns out the others.
 
+mod mailboxes;
+
 use super::fleet::Fleet;
 use crate::sim::disk::Disk;
 use crate::sim::{CrashPoint, Impairment, MachineFaults, Mail, Reader, Sim};
@@ -99,6 +101,7 @@ enum Undo {
     Replace(usize),
     Machine(usize, fn(&mut MachineFaults)),
     Impairment,
+    Quota(usize),
     HandOver(Box<Update>),
 }
 
@@ -125,13 +128,15 @@ impl Schedule {
     pub fn draw(fleet: Fleet, mut random: Rng, seed: u64) -> Self {
         let density = [0.15, 0.3, 0.6][random.usize(..3)];
         let chosen = FAULTS.into_iter().filter(|_| random.f64() < density).collect();
-        let (chosen, steady) = match seed % 12 {
+        // Seeds with mailboxes take their turns at each kind of faults too.
+        let (mut chosen, steady) = match if fleet.has_mailboxes { seed / 12 % 7 } else { seed % 12 } {
             0 => (ROLLBACK_FAULTS.to_vec(), true),
             4 => (CLEAN_FAULTS.to_vec(), true),
             6 => (FORK_FAULTS.to_vec(), true),
             10 => (STOCK_FAULTS.to_vec(), true),
             _ => (chosen, false),
         };
+        chosen.extend(mailboxes::MAILBOX_FAULTS.into_iter().filter(|_| fleet.has_mailboxes));
         let faults = chosen.into_iter().flat_map(|(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
         let (patient, (undos, revoked, updates, copies)) = (random.u8(..4) == 0, Default::default());
         let has_channels = random.bool();
@@ -189,6 +194,7 @@ impl Schedule {
             Undo::Act(action) => sim.act(action)?,
             Undo::Replace(relay) => _ = sim.replace(relay)?,
             Undo::Machine(office, undo) => sim.set_faults(office, undo),
+            Undo::Quota(mailbox) => mailboxes::set_quota(sim, mailbox, None)?,
             Undo::Impairment => sim.set_impairment(Impairment::default()),
             Undo::HandOver(update) => _ = sim.hand_over(self.node(sim), &update),
         }

@@ -107,7 +107,19 @@ impl SentRow {
     pub fn settled(self) -> crate::store::SentRow {
         let Self { id, order, progress, exposure, accepted_at, changed, content, .. } = self;
         let (channel, priority, bytes, content) = (None, Priority::default(), content.body.len, None);
-        crate::store::SentRow { id, order, progress, exposure, accepted_at, channel, priority, bytes, changed, content }
+        crate::store::SentRow {
+            id,
+            order,
+            progress,
+            exposure,
+            accepted_at,
+            channel,
+            priority,
+            bytes,
+            changed,
+            content,
+            is_held: false,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a sender has under way, which share goes next, and when to ask after it all.
 
+use super::deposit::Deposits;
 use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;
@@ -13,7 +14,7 @@ use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::wire::{Control, Demand, Known, Offer, TransferAck};
-use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
@@ -63,6 +64,7 @@ pub(crate) struct Sender {
     pub(super) transfers: Vec<Transfer>,
     pub(super) planning: Planning,
     pub(super) stock: OwnStock,
+    pub(super) deposits: Option<Box<Deposits>>,
     pub(super) window: Window,
     pub(super) downlink: Pacer,
     pub(super) delivered: Throughput,
@@ -100,6 +102,7 @@ impl Sender {
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::new(term),
+            deposits: None,
             window: Window {
                 left: tuning.first_window as isize,
                 is_first: true,
@@ -161,7 +164,7 @@ impl Sender {
     }
 
     pub fn awaits_disk(&self, cx: &Context) -> bool {
-        self.transfers.iter().any(Transfer::is_syncing) || self.load_after > cx.durable
+        self.transfers.iter().any(Transfer::is_syncing) || self.load_after > cx.durable || self.is_storing_deposit()
     }
 
     pub fn awaits_links(&self) -> bool {
@@ -231,6 +234,10 @@ impl Sender {
         });
         self.land();
         self.polling.since_progress = 0;
+    }
+
+    pub fn on_store_named(&mut self, store: Option<StoreId>) {
+        self.outbox.on_store_named(store);
     }
 
     pub fn on_recipient_revoked(&mut self, cx: &mut Context) {

@@ -78,3 +78,10 @@ inside the log would have put a search of the inbox on every member's store thre
 it answers. An empty poll costs nothing, and a note from a deposed keeper is refused.
 
 A plain office runs none of this. One voter would have cost it 20 wake-ups a second and a second sync for each commit.
+
+## Members and twins
+
+Members share an incarnation, so they do not take each other for [twins](twins.md). The independent check found the gap: when two of three
+restart, the third is linked under the old incarnation until it hears of the new one. The others stood down for 15 s and warned of a theft.
+Telling twins apart by group, and not by incarnation, would have cured it. But a founder whose whole folder went back to when it was alone would
+then serve beside its own group, unseen. Instead a member that holds no conversation is nobody's rival, and asks again when it gets some.

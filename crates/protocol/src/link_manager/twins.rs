@@ -64,11 +64,17 @@ impl Twins {
     /// Members share an incarnation, so they are not each other's twins.
     pub fn take_post(&mut self, now: Time, links: &mut Links, incarnation: Incarnation, post: Post) {
         self.incarnation = secret_number(&self.identity, incarnation.0, Time::MAX);
+        let was_idle = self.is_idle_member();
         if self.post.replace(post).is_none_or(|old| old.shards != post.shards) {
             for link in self.relays.keys().copied().collect::<Vec<_>>() {
-                self.greet(now, links, link, false);
+                self.greet(now, links, link, was_idle);
             }
         }
+    }
+
+    /// One that holds no conversation is nobody's rival. It may be of an incarnation that its fellows have left behind.
+    fn is_idle_member(&self) -> bool {
+        self.serves() && self.post.is_some_and(|post| post.shards == 0)
     }
 
     pub fn serves(&self) -> bool {
@@ -94,7 +100,7 @@ impl Twins {
     }
 
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
-        let nonce = asks.then(|| self.nonce(now, links));
+        let nonce = (asks && !self.is_idle_member()).then(|| self.nonce(now, links));
         let (incarnation, serves, post) = (self.incarnation, self.serves(), self.post);
         links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, post });
     }
@@ -147,7 +153,9 @@ impl Twins {
         nonce: Option<u64>,
         proof: Option<&SignedPresence>,
     ) {
-        if !self.relays.get_mut(&link).is_some_and(|(_, limit)| limit.take(now, links.tuning().twins.frames)) {
+        if self.is_idle_member()
+            || !self.relays.get_mut(&link).is_some_and(|(_, limit)| limit.take(now, links.tuning().twins.frames))
+        {
             return;
         }
         let network = links.roster().network();

@@ -142,7 +142,9 @@ impl Offices {
         nonce: Option<u64>,
     ) {
         let Some(office) = self.linked.get_mut(&id) else { return };
-        let (incarnation, claim) = (Some(incarnation), if serves { Claim::Serves } else { Claim::StandsBy });
+        let has_senders = post.is_none_or(|post| post.shards != 0);
+        let (incarnation, claim) =
+            (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });
         office.replace(link, Some(OfficeLink { id: link, incarnation, claim, post }));
 
         let mut wait = Time::ZERO;

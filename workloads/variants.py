@@ -18,6 +18,8 @@ RESTARTS = 12
 RESTART_MS = 4_000
 # A short day for `office-hours`. All are on before the first, to name their mailboxes.
 DAY_MS, SHIFT_MS, FIRST_DAY_MS = 150_000, 50_000, 10_000
+# For a few seconds after time 0 the relays are still linking to each other, which keeps a small machine busy.
+MESH_MS = 5_000
 FILE_BYTES = 2_097_152
 # (share of the field offices, up Mbit/s, down Mbit/s, one-way delay in ms)
 SLOW_LINKS = [(0.1, 0.384, 1, 300), (0.2, 1, 4, 150), (0.3, 3, 10, 40), (0.4, 8, 30, 25)]
@@ -235,7 +237,7 @@ def regular_files(draft: Draft) -> None:
 def pair_bursts(draft: Draft) -> None:
     """600 messages at once every 15 s, on 200 Mbit/s and 80 ms one way. Sizes are mixed, with a median of --bytes."""
     sender, recipient = draft.pair(200, 75)
-    times = [at for at in range(0, draft.end_ms, 15_000) for _ in range(600)]
+    times = [at for at in range(MESH_MS, draft.end_ms, 15_000) for _ in range(600)]
     draft.traffic = [(at, sender, recipient, draft.size(draft.args.bytes)) for at in times]
 
 

@@ -124,6 +124,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         if findings.iter().all(|finding| finding.problem.is_none()) {
             findings.push(office::sending(status, &roster, settings.links));
         }
+        findings.extend(office::mailbox(status));
         findings.extend(office::roster_saved(status));
         findings.extend(office::budget(status));
         if status.group.as_ref().is_none_or(|group| group.why_not().is_none()) {

@@ -57,7 +57,7 @@ impl Transfer {
             piece.index += 1;
         }
         let any = |states: &[State]| receipts.iter().any(|receipt| states.contains(&receipt.state));
-        if self.note.is_some() && any(&[State::Collected]) && any(&[State::Waiting, State::Sending]) {
+        if self.note.is_some() && any(&[State::Collected]) && any(&[State::Waiting, State::Sending, State::Held]) {
             return self.give_up(client, &receipts, "the recipient has removed the pieces that it had");
         }
         Ok(receipts)

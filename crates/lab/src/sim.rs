@@ -22,7 +22,7 @@ mod users;
 mod world;
 
 pub use context::CrashPoint;
-pub use explore::{ExploreArgs, Findings, explore, explore_seed};
+pub use explore::{ExploreArgs, Findings, explore, explore_seed, has_mailboxes};
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};
 pub use pipe::Pipe;
@@ -52,6 +52,7 @@ pub fn uniform_workload(operators: usize, relays: usize, offices: usize) -> Work
         delay_ms: 5.0,
         blocked_operators: Vec::new(),
         members: 1,
+        mailbox: None,
     };
     Workload {
         regions: vec!["near".into()],

@@ -62,6 +62,7 @@ pub struct Office {
     pub blocked_operators: Vec<usize>,
     /// 1 is a plain office.
     pub members: u16,
+    pub mailbox: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -284,6 +285,11 @@ impl Workload {
             Node::Relay(relay) => &self.relays[relay].name,
             Node::Office(office) => &self.offices[office].name,
         }
+    }
+
+    /// The name of the office's mailbox.
+    pub fn mailbox_of(&self, office: usize) -> Option<String> {
+        self.offices[office].mailbox.map(|mailbox| self.offices[mailbox].name.clone())
     }
 
     pub fn channel_of(&self, message: &Message) -> Option<&str> {

@@ -6,6 +6,7 @@ use super::{Exposure, Promise, Verdict};
 use crate::record::{Record, Sharing, Sighting};
 use crate::workload::Workload;
 use rustc_hash::FxHashMap;
+use splitmesh_protocol::MessageId;
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -132,12 +133,22 @@ impl Judge<'_> {
             self.verdict.breach(Promise::Secrecy, format!("{id} was seen with several shapes under one key"));
         }
         let message = row.map(|row| self.rows.message(row));
-        let restores = message.map_or(0, |message| self.history.times_restored_with(message.from, message.at_ms));
+        let restores = match message {
+            Some(message) => self.history.times_restored_with(message.from, message.at_ms),
+            None => self.ends_of_parcel(id).map_or(0, |(from, _)| self.history.times_restored_with(from, 0.0)),
+        };
         if keys - 1 > restores {
             self.verdict.breach(Promise::Secrecy, format!("{id} was shared under {keys} keys"));
         } else {
             self.verdict.excused.shared_again += keys - 1;
         }
+    }
+
+    /// The sender and recipient of an id that no client was given, if one of them is a mailbox.
+    fn ends_of_parcel(&self, id: &str) -> Option<(usize, usize)> {
+        let (id, offices) = (id.parse::<MessageId>().ok()?, &self.rows.workload.offices);
+        let (from, to) = (id.from.0 as usize, id.to.0 as usize);
+        offices.iter().any(|office| [Some(from), Some(to)].contains(&office.mailbox)).then_some((from, to))
     }
 
     /// A receipt or a fault can end a wave early, so `n` is the better evidence where the record has it.
@@ -172,8 +183,21 @@ impl Judge<'_> {
         let run = &self.record.run;
         let must_be_seen = run.observe == 1 || (run.observe == 0 && messages.is_empty());
         let decodes = |seen: &Seen| seen.shares >= usize::from(seen.sharing.z) + usize::from(seen.sharing.k);
+        let mut parcels = BTreeMap::<_, usize>::new();
+        for (id, _) in
+            messages.iter().filter(|(id, seen)| !self.rows.by_id.contains_key(*id) && seen.iter().any(decodes))
+        {
+            self.ends_of_parcel(id).into_iter().for_each(|ends| *parcels.entry(ends).or_default() += 1);
+        }
+        let mut take_parcel = |ends| parcels.get_mut(&ends).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
         for read in self.record.received.iter().filter(|_| !run.taps_incomplete) {
-            if messages.get(read.id.as_str()).map_or(must_be_seen, |seen| !seen.iter().any(decodes)) {
+            let is_seen = messages.get(read.id.as_str()).map_or(!must_be_seen, |seen| seen.iter().any(decodes));
+            // Otherwise it needs a parcel of its own on each leg.
+            let message = self.rows.by_id.get(read.id.as_str()).map(|row| self.rows.message(*row));
+            let route = message.and_then(|it| Some((it.from, self.rows.workload.offices[it.to].mailbox?, it.to)));
+            let went_sealed =
+                |(from, mailbox, to)| run.observe != 1 || take_parcel((from, mailbox)) && take_parcel((mailbox, to));
+            if !is_seen && !route.is_some_and(went_sealed) {
                 let detail = format!("{} was read, and the taps show too few shares to rebuild it", read.id);
                 self.verdict.breach(Promise::WholeRecord, detail);
             }

@@ -3,6 +3,7 @@
 mod delivery;
 mod marks;
 mod outcome;
+mod sealed;
 mod secrecy;
 mod starts;
 mod stock;
@@ -42,6 +43,7 @@ struct MessageFacts {
     damaged: bool,
     damaged_in_inbox: bool,
     keyed_at: Option<Nanos>,
+    sealed: bool,
     /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.
     keyed_for_start: Option<u32>,
     /// The shares of its latest first wave.
@@ -77,6 +79,10 @@ struct OfficeFacts {
     /// A sender may hear of a revocation after the succession.
     ever_revoked: bool,
     stolen: bool,
+    has_new_key: bool,
+    has_had_mailbox: bool,
+    /// It has gone back to a disk that did not know itself to be old.
+    copied_back: bool,
 }
 
 /// A reader held a message's bytes.
@@ -185,7 +191,7 @@ impl Checker {
     }
 
     pub fn succeeded(&mut self, office: usize) {
-        self.offices[office].revoked = false;
+        (self.offices[office].revoked, self.offices[office].has_new_key) = (false, true);
     }
 
     /// What a thief sends in this office's name is no longer its own doing.

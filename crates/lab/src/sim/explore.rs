@@ -5,6 +5,7 @@ mod fleet;
 mod isolation;
 mod load;
 mod schedule;
+mod shifts;
 
 use super::world::Sim;
 use crate::check::{Breach, Promise};
@@ -36,6 +37,13 @@ pub struct ExploreArgs {
     /// Print each fault, durable write, warning and frame between offices
     #[arg(long)]
     pub trace: bool,
+    /// Run only those of the seeds that have mailboxes
+    #[arg(long)]
+    pub only_mailboxes: bool,
+}
+
+pub fn has_mailboxes(seed: u64) -> bool {
+    seed % 12 == 11
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -70,7 +78,8 @@ impl Findings {
 /// Returns whether every seed kept every promise.
 pub fn explore(args: &ExploreArgs) -> Result<bool> {
     let jobs = args.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
-    let (seeds, total) = (Mutex::new(args.seeds.clone()), Mutex::new(Findings::default()));
+    let chosen = args.seeds.clone().filter(|seed| !args.only_mailboxes || has_mailboxes(*seed));
+    let (seeds, total) = (Mutex::new(chosen.clone()), Mutex::new(Findings::default()));
     let work = || -> Result<()> {
         while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
             // A thread's name puts the seed in the message of a panic.
@@ -94,7 +103,7 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
 
     let total = total.into_inner()?;
     total.counts.iter().for_each(|(mark, count)| println!("{count:>12}  {mark}"));
-    let (seeds, failed) = (args.seeds.end - args.seeds.start, total.breaches.len());
+    let (seeds, failed) = (chosen.count(), total.breaches.len());
     println!("{seeds} seeds, {} messages, {} events: {failed} seeds with a breach", total.messages, total.events);
     Ok(failed == 0)
 }
@@ -118,6 +127,9 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
         let mut schedule = Schedule::draw(fleet, random, seed);
         schedule.play(&mut sim)?;
         let members = schedule.end_faults(&mut sim)?;
+        if has_mailboxes(seed) && members.len() == sim.offices() {
+            shifts::settle_apart(&mut sim, &members)?;
+        }
         if sim.checker.breaches.is_empty() && settles(&mut sim, &members) {
             schedule.appoint_successors(&mut sim)?;
             check_recovery(&mut sim);

@@ -282,6 +282,15 @@ impl Sim {
         matches!(applied, Some(Ok(_)))
     }
 
+    /// A mailbox sends once more some parcel that it has had.
+    pub fn replay_parcel(&mut self, mailbox: usize) {
+        self.checker.trace(format_args!("Office({mailbox}) replays a parcel"));
+        self.at_office(mailbox, |node, context| {
+            node.replay_parcel(context);
+            context.events.after(0, Event::Serve);
+        });
+    }
+
     /// A thief sends `frame` on the `nth` link of an office that otherwise runs as usual.
     pub fn speak_as(&mut self, office: usize, nth: usize, frame: &[u8]) {
         self.checker.stolen(office);

@@ -2,6 +2,7 @@
 
 mod clients;
 mod commit;
+mod mailbox;
 
 pub use clients::{Answer, Reader};
 
@@ -42,6 +43,8 @@ pub struct MachineFaults {
     /// Each sync and job takes up to this much longer.
     pub slowness: Duration,
     pub reader: Reader,
+    /// The chance that, as a mailbox, it drops or alters a parcel.
+    pub cheating: f64,
 }
 
 pub enum OfficeEvent {
@@ -66,6 +69,7 @@ pub struct OfficeNode {
     thorough: bool,
     /// A copy that was started while the office itself runs.
     is_twin: bool,
+    hoard: mailbox::Hoard,
     process: Option<Process>,
 }
 
@@ -94,9 +98,7 @@ impl Operation {
     fn bytes(&self) -> usize {
         match &*self.1 {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
-            Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
-            Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
-            _ => 0,
+            other => other.content_len(),
         }
     }
 }
@@ -133,8 +135,8 @@ impl Process {
 
 impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
-        let (disk, snapshot, faults, requests, answers, process) = Default::default();
-        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, process }
+        let (disk, snapshot, faults, requests, answers, hoard, process) = Default::default();
+        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, hoard, process }
     }
 
     /// A copy of its folder, on a machine with no clients.
@@ -220,7 +222,12 @@ impl OfficeNode {
         while let Some(task) = process.office.poll_task() {
             context.step()?;
             match task {
-                Task::Apply(command) => process.issue(Issuer::Office, command),
+                Task::Apply(mut command) => {
+                    if self.thorough {
+                        self.hoard.tamper(context, &mut command, faults.cheating);
+                    }
+                    process.issue(Issuer::Office, command);
+                }
                 Task::Load(load) => {
                     // Commits may overtake it, so its answer can be out of date.
                     let fails = context.random.f64() < faults.failing_reads;

@@ -31,6 +31,7 @@ pub struct Messages<T> {
 pub enum State {
     Waiting,
     Sending,
+    Held,
     Overdue,
     Delivered,
     Collected,

@@ -26,7 +26,10 @@ pub fn apply(
     });
     for change in &changes {
         match *change {
-            Change::Withdrawn(message) => touched.push((message.id, Progress::Pending)),
+            Change::Deposited { is_held, .. } => context.count(if is_held { "held" } else { "refused by a mailbox" }),
+            Change::Withdrawn(message) if !message.stream.is_of_parcels() => {
+                touched.push((message.id, Progress::Pending))
+            }
             Change::Collected(message) => context.report(move |checker| checker.collected(message.id, false)),
             _ => {}
         }
@@ -45,6 +48,9 @@ pub fn apply(
 /// The messages that a recipient's word is about, as they stand before it.
 fn settled_by(disk: &mut Disk, command: &Command) -> Vec<(MessageId, Progress)> {
     let Command::Settle { queue, positions, .. } = command else { return Vec::new() };
+    if queue.stream.is_of_parcels() {
+        return Vec::new();
+    }
     let rows = positions.iter().flat_map(|range| disk.tables.queued(*queue, range, usize::MAX).unwrap_or_default());
     rows.map(|message| (message.id, message.progress)).collect()
 }
@@ -68,6 +74,18 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
             let known = disk.history.add(id, Stream::of(&content.envelope));
             context.report(move |checker| checker.delivered(id, known, in_doubt, era));
         }
+        Command::Deposit(_, ref parcels) => {
+            for (draft, (queue, position)) in parcels.iter().filter_map(|(draft, original)| Some((draft, (*original)?)))
+            {
+                let Some(original) = disk.tables.queued(queue, position..position + 1, 1).unwrap_or_default().pop()
+                else {
+                    continue;
+                };
+                let parcel = draft.content.body.clone();
+                context.report(move |checker| checker.sealed(original.id, &parcel));
+            }
+        }
+        Command::Recall(..) => context.count("sealed mail recalled"),
         Command::Heal { .. } => context.count("damaged body fetched again"),
         Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),
         Command::SetContact(peer, ref contact) => {
@@ -82,6 +100,10 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
 fn describe(command: &Command) -> String {
     match command {
         Command::Accept(drafts) => format!("{} new messages", drafts.len()),
+        Command::Deposit(peer, parcels) => {
+            let each = parcels.iter().map(|(draft, original)| format!("{original:x?} by way of {}", draft.to.0));
+            format!("parcels for {}: {}", peer.0, each.collect::<Vec<_>>().join(", "))
+        }
         Command::Key { keyings, .. } => {
             let each = keyings.iter().map(|(id, keying)| format!("{id} as {:?}", keying.shape));
             format!("the keys of {}", each.collect::<Vec<_>>().join(", "))

@@ -118,9 +118,10 @@ fn rank(message: &Message) -> u8 {
         State::Failed => 2,
         State::Overdue => 3,
         State::Sending => 4,
-        State::Delivered => 6,
-        State::Collected => 7,
-        _ => 5,
+        State::Waiting => 5,
+        State::Held => 6,
+        State::Delivered => 7,
+        State::Collected => 8,
     }
 }
 

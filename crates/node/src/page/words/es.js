@@ -164,6 +164,7 @@ export default {
     recipient_unreachable: "La otra oficina no está conectada. Saldrá solo cuando vuelva.",
     recipient_revoked: "Se retiró la clave de la otra oficina. Saldrá solo si recibe una nueva.",
     recipient_full: "La otra oficina no tiene espacio. Saldrá solo cuando lo libere.",
+    mailbox_full: "La otra oficina está ausente y su buzón no admite más por ahora. Saldrá solo.",
     stalled: "Los repetidores que usa no lo están pasando. Esta oficina sigue intentándolo.",
     budget_spent:
       "Esta oficina ha agotado sus datos del mes. Saldrá solo el mes que viene, si su plazo no ha vencido. El correo urgente sigue saliendo.",

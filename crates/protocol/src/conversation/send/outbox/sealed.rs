@@ -1,0 +1,119 @@
+//! The outbox on the route through a mailbox: the dockets that chain its mail, and the receipts that settle it.
+
+use super::{Outbox, was_offered};
+use crate::conversation::context::Context;
+use crate::conversation::send::queue::Queue;
+use crate::store::{Contact, Round, Route};
+use crate::wire::{Docket, Item, Receipt};
+use crate::{QueueId, StoreId, Stream};
+
+/// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
+const SHORT_PROOF: usize = 8;
+
+impl Outbox {
+    /// The recipient's living incarnation has said which store it is on.
+    pub fn on_store_named(&mut self, store: Option<StoreId>) {
+        self.their_store = store;
+    }
+
+    pub fn round(&self) -> Option<Round> {
+        self.contact.round.as_deref().copied()
+    }
+
+    fn begin_round(&mut self, cx: &mut Context, route: Route, store: Option<StoreId>) {
+        let round = Round { number: self.round().map_or(0, |last| last.number.wrapping_add(1)), route };
+        self.store_contact(cx, Contact { store, round: Some(Box::new(round)), ..self.contact.clone() });
+    }
+
+    /// Call before each deposit. What went by another route goes again.
+    pub fn take_route(&mut self, cx: &mut Context, route: Route) {
+        let is_new_store = self.contact.store != Some(route.recipient);
+        if !is_new_store && self.round().is_some_and(|round| round.route == route) {
+            return;
+        }
+        for queue in &mut self.queues {
+            if is_new_store {
+                queue.doubt_sealed();
+                if was_offered(cx, &self.contact, queue) {
+                    queue.doubt_keyed();
+                }
+            }
+            queue.recall_from(cx, 0, is_new_store);
+        }
+        self.begin_round(cx, route, Some(route.recipient));
+    }
+
+    /// For an item at `position` in the queue at `at`.
+    pub fn docket(&self, cx: &Context, (at, position): (usize, u64), item: Item) -> Option<Docket> {
+        let queue = &self.queues[at];
+        let last_in = |queue: &Queue, end| Some((queue.id.incarnation, queue.last_offered_before(end)?));
+        let own = last_in(queue, position);
+        let start = cx.lineage.start(queue.id.incarnation);
+        let earlier = start.into_iter().flat_map(|start| cx.lineage.before(start));
+        let proof_len = match item {
+            Item::Message { .. } if own.is_some() => SHORT_PROOF,
+            Item::Message { .. } => Docket::MAX_FOLLOWS,
+            Item::Tombstone(_) | Item::Inquiry => 0,
+        };
+        // Those with pending mail come first, since nothing after them can settle before they do.
+        let in_stream = || self.queues.iter().filter(|other| other.id.stream == queue.id.stream);
+        let asked =
+            in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
+        Some(Docket {
+            store: self.round()?.route.recipient,
+            round: self.round()?.number,
+            stream: queue.id.stream,
+            incarnation: queue.id.incarnation,
+            item,
+            predecessor: own.or_else(|| self.earlier(at).find_map(|earlier| last_in(earlier, u64::MAX))),
+            follows: queue.after().into_iter().chain(earlier).take(proof_len).collect(),
+            began: start.map(|start| start.era).unwrap_or_default(),
+            epoch: cx.lineage.highest_epoch?,
+            asks: (asked.filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
+                .take(Docket::MAX_ASKS)
+                .collect(),
+        })
+    }
+
+    pub fn note_asked(&mut self, stream: Stream) {
+        self.queues.iter_mut().filter(|queue| queue.id.stream == stream).for_each(|queue| queue.is_asked = true);
+    }
+
+    /// The mailbox has refused this message, so the recipient could release none that follows it.
+    pub fn recall_from(&mut self, cx: &mut Context, id: QueueId, position: u64) {
+        let at = self.index(id).unwrap_or_else(|| self.queues.partition_point(|queue| queue.id.stream < id.stream));
+        for queue in self.queues[at..].iter_mut().take_while(|queue| queue.id.stream == id.stream) {
+            queue.recall_from(cx, if queue.id == id { position } else { 0 }, false);
+        }
+        self.round().into_iter().for_each(|round| self.begin_round(cx, round.route, self.contact.store));
+    }
+
+    /// Returns whether it told anything new.
+    pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) -> bool {
+        // Doubts are noted against the store in the contact, so no other's word on what it skipped is good.
+        if self.contact.store != Some(receipt.store) {
+            return false;
+        }
+        let told_of = |id: QueueId| {
+            receipt.queues.iter().find(|told| (told.stream, told.ended) == (id.stream, Some(id.incarnation)))
+        };
+        let round = self.round().filter(|round| round.route.recipient == receipt.store);
+        let (mut is_news, mut is_refused) = (false, false);
+        for at in 0..self.queues.len() {
+            let (id, is_next) = (self.queues[at].id, !self.earlier(at).any(Queue::has_pending));
+            if let Some(told) = told_of(id) {
+                let effect = self.queues[at].on_receipt(cx, told, is_next);
+                self.note(effect);
+                is_news |= effect.is_news;
+            }
+            if round.is_some_and(|round| receipt.refused.contains(&(id.stream, round.number))) {
+                self.queues[at].on_refused(cx, told_of(id));
+                is_refused = true;
+            }
+        }
+        if let Some(round) = round.filter(|_| is_refused) {
+            self.begin_round(cx, round.route, self.contact.store);
+        }
+        is_news
+    }
+}

@@ -1,7 +1,7 @@
 # Checks that were changed
 
 When a fault test fails, the system is fixed. If the test is wrong, it is replaced by one as strict, and the change gets a
-second reading. The first part of this page is that reading at 457ef56, and [the last](#since-010) covers what changed after 0.1.0.
+second reading. The first part of this page is that reading at 457ef56, and the later ones cover what changed after [0.1.0](#since-010) and [0.2.0](#since-020).
 
 | change | was the old check wrong? | is the new one as strict as the rules allow? |
 | --- | --- | --- |
@@ -159,3 +159,45 @@ state. It does now.
 
 On b1552ed, `outside_check.py --seconds 150 --forks --threads 2 --released` with a debug build found no breach in seeds 5203 and 5204, with 18,293 and
 17,287 messages. They admitted 12 and 25 messages out of order, 31 and 5 marks, and 6 and 0 failures for want of proof.
+
+## Since 0.2.0
+
+Protocol 2 and the new store changed nearly every test. The lines that were removed from tests after 8fc8050 were read apart from
+the work that changed them.
+
+### Loosened, and restored
+
+| test | what had happened | now |
+| --- | --- | --- |
+| `epochs::a_sender_takes_no_receipt_for_a_later_…` | **It could not fail.** A pause of 30 s let the sender give up on its recipient, so the receipt in question was never sent. It passed with its rule patched out. | It has its old timing, and fails without the rule. |
+| `epochs::mail_accepted_on_a_new_or_restored_disk_…` | The lab's check knows only the real policy, so 809eef6 dropped it whole, with its checks of order, repeats and marks. | It is held to every promise but the two that depend on the policy. So are three tests that never had it. |
+| `stolen_sender::queues_with_uncollected_mail_…` | It collected all, and asked for any progress. | Collecting one message lets exactly one more in, as before. |
+| `hostile::a_thief_who_lies_about_every_size_…` | The types no longer let it build impossible shapes, so those cases were dropped. | `manifest::tests::impossible_sizes_…` feeds them as bytes. |
+| `a_plain_restart_marks_nothing_…` | Deleted. `marks.rs` had no case of a sender that is cut off. | Back, in `marks.rs`. |
+
+### Wrong, and replaced
+
+| test | why it was wrong | now |
+| --- | --- | --- |
+| `epochs::a_replaced_disk_claims_its_epoch_…` | It asked a wiped disk for the state of mail from before the wipe. | It checks what was read, and also that the send was accepted within its second. |
+| `the_coding_of_a_block_is_fixed` | The coding changed, before its release. | The new hash. |
+| The hostile scripts' count of repairs | Only 4 of 200 scripts reached one, and a change of the draws left none. | The thief plays along at times, and 8% do. 10,000 scripts passed. |
+
+### Changed, and left so
+
+| change | verdict |
+| --- | --- |
+| `stock.rs`: a thin path, and seven messages in place of four | The product came to give stock only then. The set-up asserts that stock was sent. Two results that the tests do not assert are held by the checker, from the bytes: stock's age and its incarnation. |
+| `regular_mail` | The same workload, moved into a function. |
+| A restart at a new address, within 15 s of a power cut, may add 15 s in place of 350 ms | **Weaker, since the product is.** The quick wait let a twin serve beside a busy office: [twins](twins.md). The two other cases keep 350 ms, and the manual states all three. |
+| An operator's ration of 40 updates in place of 20 | The product's limit rose for small operators. The count is still exact. |
+| `relay_script` says `Hello` before it forwards | The protocol now asks for it. |
+| The history's size, with ledgers that differ | Stricter: equal ledgers packed to almost nothing. |
+| A settled message may take 1.25 bytes a slot, not 1 | **Weaker, since the product is**: [history](history.md#columns-in-place-of-the-range-coder). It uses 97% of the limit. |
+| The hostile scripts' memory: 20 MiB, in place of 8 MiB and up to 320 more on request | The thief can no longer raise it. |
+| `a_trickle_slows_a_sender_…`, `released_sender.rs` and two tests of messages that were too large | Their mechanisms are gone. The last two are replaced by tests that the message arrives. |
+| A cut database may be reported as unreadable, not damaged | It is still refused, and left as it was. |
+| `no_share_that_was_held_leaves_…` writes to many offices | Trains make too few frames for one. It still asserts that spacing began. |
+| The outside check's marks | Stricter about clean stops. It admits a missing mark when both disks went back, as [the promises](../docs/promises.md#what-remains) do. |
+| `explore`: the load is taken once pending sends are answered, and a slow link drains before faults count as over | Both had charged the product for bytes that the link could not carry. The bound on isolation is unchanged. |
+| The checker trusts a manifest's stock below 15 columns, not 8 | Two batches of 7 bytes each cannot be found by their bytes. |

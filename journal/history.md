@@ -1,6 +1,6 @@
 # What a settled message leaves behind
 
-**Decision.** Settled messages are packed 128 to a block with a range coder, and nothing that the API shows is lost.
+**Decision.** Settled messages are packed 128 to a block, since 0.3.0 [as compressed columns](#columns-in-place-of-the-range-coder), and nothing that the API shows is lost.
 `history_mb` bounds the database, and the office reports it when that shortens retention.
 
 ## The problem
@@ -77,3 +77,15 @@ must now add less than a fifth of what the third day does.
 ## What reading costs
 
 On those 102,400 messages, one run: listing 100,000 takes 0.15 s, finding one by its id 0.16 ms, and reading 100,000 ledgers 1.4 s.
+
+## Columns in place of the range coder
+
+The sections above describe 0.2.0's coder: 540 lines of tuned odds, which every new field had to be taught. The rule set beforehand was to
+take columns and zstd unless they needed over twice the disk. The range coder is at 0c1943b, and the columns came in b5c2cad.
+
+| bytes | range coder | columns, zstd at level 1 |
+| --- | --- | --- |
+| the first 127 messages of the format 1 fixture, as one block | 5,690 | 6,990 |
+| 128 messages to 3,000 offices, with 11,359 slots in their ledgers | under 14,559, its test's limit | 16,939 |
+
+Only the range coder's decoder stays, to upgrade released stores.

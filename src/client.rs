@@ -264,7 +264,7 @@ impl Client {
     }
 }
 
-pub fn is_unreachable(error: &anyhow::Error) -> bool {
+fn is_unreachable(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Unreachable { .. }))
 }
 

@@ -16,7 +16,7 @@ Exit codes:
   0  success
   1  an error, or a problem that `doctor` or `audit check` found
   2  wrong usage, or `plan` found no safe plan
-  3  the office is not running
+  3  the office is not running or cannot answer now: try again
   4  the message failed
   5  nothing yet: the inbox is empty, or the wait timed out";
 
@@ -26,8 +26,5 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         return BROKEN_PIPE.into();
     }
     eprintln!("splitmesh: {error:#}");
-    match error.downcast_ref() {
-        Some(client::Error::Unreachable { .. }) => OFFICE_UNREACHABLE.into(),
-        _ => ExitCode::FAILURE,
-    }
+    if client::may_pass(error) { OFFICE_UNREACHABLE.into() } else { ExitCode::FAILURE }
 }

@@ -91,8 +91,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Ok(0) if !patient => break,
             Ok(1) if matches!(reader.mode, Mode::Pipe) && !args.follow => break,
             Ok(_) => was_reached = true,
-            Err(error) if patient && was_reached && client::is_unreachable(&error) => {
-                reader.progress.set_message("the office is not running; waiting for it");
+            Err(error) if patient && was_reached && client::may_pass(&error) => {
+                reader.progress.set_message("the office does not answer; waiting for it");
                 std::thread::sleep(PAUSE);
             }
             Err(error) => return Err(error),
@@ -195,7 +195,7 @@ impl Reader {
         let waited = self.client.inbox(self.scan.place(), 1, LONGEST_WAIT);
         output::show_as_spinner(&self.progress);
         match waited {
-            Err(error) if !client::is_unreachable(&error) => Err(error),
+            Err(error) if !client::may_pass(&error) => Err(error),
             _ => Ok(0),
         }
     }

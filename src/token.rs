@@ -5,6 +5,7 @@ use crate::output::{self, plain, say};
 use anyhow::{Context, Result};
 use splitmesh_node::api::{NamedToken, NewToken, Right, Scope, TokenFiles, parse_name};
 use splitmesh_node::folder::Folder;
+use std::fs::File;
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
@@ -45,7 +46,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             let (can, channels) =
                 (can.into_iter().collect(), (!channel.is_empty()).then(|| channel.into_iter().collect()));
             let token = match Keeper::of(&office)? {
-                Keeper::Files(files) => files.create(&name, Scope { can, channels })?,
+                Keeper::Files { files, _lock } => files.create(&name, Scope { can, channels })?,
                 Keeper::Members(client) => {
                     let answer = client.post_json("tokens", &NamedToken { name, can, channels })?;
                     serde_json::from_slice::<NewToken>(&answer)?.token
@@ -56,13 +57,13 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::List { office, json } => {
             let scoped = |NamedToken { name, can, channels }| (name, Scope { can, channels });
             let tokens = match Keeper::of(&office)? {
-                Keeper::Files(files) => files.list()?,
+                Keeper::Files { files, _lock } => files.list()?,
                 Keeper::Members(client) => client.get::<Vec<_>>("tokens", &[])?.into_iter().map(scoped).collect(),
             };
             list(&tokens, json)?;
         }
         Command::Revoke { office, name } => match Keeper::of(&office)? {
-            Keeper::Files(files) => files.revoke(&name)?,
+            Keeper::Files { files, _lock } => files.revoke(&name)?,
             Keeper::Members(client) => client.revoke_token(&name)?,
         },
     }
@@ -70,7 +71,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
 }
 
 enum Keeper {
-    Files(TokenFiles),
+    Files { files: TokenFiles, _lock: File },
     Members(Box<Client>),
 }
 
@@ -78,8 +79,10 @@ impl Keeper {
     fn of(office: &OfficeDir) -> Result<Self> {
         let folder = Folder::at(&office.dir);
         folder.token().with_context(|| format!("{} is not an office's folder", office.dir.display()))?;
+        let files = TokenFiles::of(&folder);
+        let _lock = files.lock()?;
         Ok(match folder.seat()? {
-            None => Self::Files(TokenFiles::of(&folder)),
+            None => Self::Files { files, _lock },
             Some(_) => Self::Members(Box::new(Client::open(&office.dir)?)),
         })
     }

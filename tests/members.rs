@@ -186,6 +186,18 @@ fn a_running_office_grows_to_three_and_outlives_its_first_machine() {
 }
 
 #[test]
+fn a_token_that_is_revoked_while_the_office_becomes_a_member_stays_revoked() {
+    let network = Network::up(1, 0);
+    let hq = &network.offices[0];
+    let token = hq.run(&["token", "create", "stolen", "--can", "read"]).ok().stdout();
+    let place = json!({ "address": free_address(40) }).to_string();
+    assert_eq!(hq.http("POST", "/v1/members", &[], place.as_bytes()).status, 200);
+    eventually("it is revoked", || hq.run(&["token", "revoke", "stolen"]).0.status.success().then_some(()));
+    wait_until_serving(hq, 1);
+    assert_eq!(insist(&[Office { token, ..hq.clone() }], "GET", "/v1/inbox", &[], b"").status, 401);
+}
+
+#[test]
 fn keys_cursors_and_claims_hold_across_members_and_the_leaders_death() {
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());
@@ -226,6 +238,7 @@ fn keys_cursors_and_claims_hold_across_members_and_the_leaders_death() {
     let health = || http("GET", &format!("{}/healthz", survivor.api), &[], b"").unwrap().status;
     eventually("the last member knows that it is alone", || (health() == 503).then_some(()));
     assert_eq!(survivor.http("POST", "/v1/messages?to=office-2", &[], b"alone").status, 503);
+    survivor.run(&["send", "--to", &field.name]).code(3);
     eventually("doctor says so", || findings(survivor).contains("no_majority").then_some(()));
 }
 

@@ -27,7 +27,9 @@ pub async fn found(api: App, access: super::access::Access, body: Body) -> Resul
     let Place { address, listen } = serde_json::from_slice(&json)
         .map_err(|error| Error::bad_request(format!("expected {{\"address\": \"HOST:PORT\"}}: {error}")))?;
     let internal = |error: anyhow::Error| Error::new(Code::Internal, format!("{error:#}"));
-    if let Some(seat) = api.folder.seat().map_err(internal)? {
+    let _one_at_a_time = api.changing_tokens.lock().await;
+    let pending = api.office.news.restart.lock().clone().flatten();
+    if let Some(seat) = api.folder.seat().map_err(internal)?.or(pending) {
         return Ok(Json(seat));
     }
     // The office stops for this, so what would keep it from starting again is found out first.
@@ -40,10 +42,13 @@ pub async fn found(api: App, access: super::access::Access, body: Body) -> Resul
     {
         return Err(Error::bad_request("a member needs a fixed port, as in `hq-1.example.org:7481`"));
     }
-    super::shared_tokens::take_in(&api).await?;
+    let tokens_lock = super::shared_tokens::take_in(&api).await?;
     let group = u64::from_le_bytes(crate::store::random().map_err(|error| internal(error.into()))?);
     let seat = Seat { group, member: 1, address, listen, peers: Vec::new() };
     let seat = api.office.news.restart(Some(seat.clone())).unwrap_or(seat);
+    // The restart releases it, once the seat is written.
+    std::mem::forget(tokens_lock);
+    let api = api.clone();
     tokio::spawn(async move {
         tokio::time::sleep(LAST_WORD).await;
         api.office.stop();

@@ -67,7 +67,7 @@ impl Server {
             folder: folder.clone(),
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
-            making_a_token: Default::default(),
+            changing_tokens: Default::default(),
             uploads: Budget::new(budget, folder.data_path()),
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),

@@ -3,7 +3,7 @@
 
 use super::access::Access;
 use super::error::{Error, Result};
-use super::tokens::{DOCUMENT_PREFIX as PREFIX, Scope, TokenFile, check_name, mint};
+use super::tokens::{DOCUMENT_PREFIX as PREFIX, Scope, TokenFile, TokenFiles, check_name, mint};
 use super::types::{Code, NamedToken, NewToken};
 use super::{Api, App};
 use crate::store::DocumentEdit;
@@ -11,14 +11,19 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::Path;
 use axum::http::StatusCode;
+use std::fs::File;
+use tokio::task::spawn_blocking;
 
 const LONGEST_BODY: usize = 64 << 10;
 
 /// For an office that is about to found a group: its token files take the place of any such documents.
-pub async fn take_in(api: &Api) -> Result<()> {
+/// Nobody changes those files while the lock that this gives is held.
+pub async fn take_in(api: &Api) -> Result<File> {
+    let files = TokenFiles::of(&api.folder);
+    let lock = spawn_blocking(move || files.lock()).await.map_err(anyhow::Error::new).flatten().map_err(internal)?;
     let stale = api.office.reader().document_names(PREFIX)?.into_iter().map(|name| (name, None));
     let files = api.scoped_tokens.read_all().map_err(internal)?;
-    write(api, stale.chain(files.iter().map(|(name, file)| put(name, file))).collect()).await
+    write(api, stale.chain(files.iter().map(|(name, file)| put(name, file))).collect()).await.map(|()| lock)
 }
 
 pub async fn list(api: App, access: Access) -> Result<Json<Vec<NamedToken>>> {
@@ -40,7 +45,7 @@ pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToke
     let (json, _memory) = api.uploads.read(body, LONGEST_BODY).await?;
     let NamedToken { name, can, channels } =
         serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
-    let _one_at_a_time = api.making_a_token.lock().await;
+    let _one_at_a_time = api.changing_tokens.lock().await;
     let is_taken = api.find_token(&name).map_err(internal)?.is_some();
     let (token, file) =
         mint(&name, Scope { can, channels }, is_taken).map_err(|error| Error::bad_request(error.to_string()))?;

@@ -20,7 +20,7 @@ pub struct Api {
     /// Of the file `token`.
     pub own_token: Digest,
     pub scoped_tokens: TokenFiles,
-    pub making_a_token: tokio::sync::Mutex<()>,
+    pub changing_tokens: tokio::sync::Mutex<()>,
     pub uploads: Budget,
     pub downloads: Budget,
     pub leases: Leases,

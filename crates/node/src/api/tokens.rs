@@ -9,6 +9,7 @@ use aws_lc_rs::{constant_time, digest};
 use serde::{Deserialize, Serialize};
 use splitmesh_durable::Access;
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 
@@ -94,9 +95,17 @@ impl TokenFiles {
         match std::fs::remove_file(self.path(name)?) {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
             removed => removed
-                .and_then(|()| std::fs::File::open(&self.dir)?.sync_all())
+                .and_then(|()| File::open(&self.dir)?.sync_all())
                 .with_context(|| format!("cannot revoke {name}")),
         }
+    }
+
+    /// Held while the files are changed, and by an office from when it takes them into its store until it is a member.
+    pub fn lock(&self) -> Result<File> {
+        let path = Folder::at(&self.dir).token_path();
+        let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+        Ok(file)
     }
 
     /// For a member, whose tokens are in its store.

@@ -1,5 +1,6 @@
 //! Several hosts, each a loopback address on this machine.
 
+use crate::runs::{HQ, two_offices};
 use crate::{Bench, shipped};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -65,6 +66,28 @@ fn a_killed_host_takes_its_nodes_with_it_and_resumes_and_the_records_merge() {
     assert!(!bench.expect(0, "check workload out").contains("incomplete"));
     bench.assert_all_read();
     assert_eq!(data(3).read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn members_on_hosts_of_their_own_form_one_office_that_outlives_one_host() {
+    let mut workload = two_offices(200, 25.0);
+    workload.offices[HQ].members = 3;
+    let bench = Bench::new(&workload);
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let hosts = Vec::from_iter((11..16).map(|host| format!("127.{high}.{low}.{host}"))).join(",");
+    let start = SystemTime::now() + 2 * HEAD_START;
+    let start_at = start.duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+    let shared = format!("--hosts {hosts} --member-hosts 4 --start-at {start_at} --seed 1 --drain-s 10");
+    let run = |host| bench.command(&format!("run workload --no-shaping --out out/{host} --host {host} {shared}"));
+    let mut labs: Vec<_> = (0..5).map(|host| run(host).spawn().unwrap()).collect();
+
+    wait_until("it is under load", || SystemTime::now() > start + Duration::from_secs(2));
+    let mut first_members = labs.remove(1);
+    first_members.kill().unwrap();
+    first_members.wait().unwrap();
+    assert!(labs.iter_mut().all(|lab| lab.wait().unwrap().success()));
+    bench.expect(0, "check workload out");
+    bench.assert_all_read();
 }
 
 #[test]

@@ -504,10 +504,16 @@ def idempotency(facts: Facts) -> Breaches:
                 yield f"{part.name} was given the id of {facts.by_id[message_id]}"
 
 
+def met_a_full_disk(facts: Facts, call: Call) -> bool:
+    return call.status == 507 and bool(facts.during("full", call.office, call.start - NOTICE_S, call.end))
+
+
 def refusals(facts: Facts) -> Breaches:
     first_use = {send.key: send for send in reversed(facts.sends)}
     for send in facts.sends:
-        if send.must_refuse and send.status > NO_ANSWER and send.status not in (send.must_refuse, 503, 507):
+        if send.must_refuse and send.status > NO_ANSWER and send.status not in (send.must_refuse, 503):
+            if met_a_full_disk(facts, send):
+                continue
             first = first_use[send.key]
             if send.must_refuse != 409 or not facts.forgot(send.office, first.start, first.end, send.end):
                 yield f"{send.parts[-1].name} got {send.status}, not {send.must_refuse}"
@@ -560,7 +566,7 @@ def service(facts: Facts) -> Breaches:
     ]
     for calls, statuses in expected:
         for call in (call for call in calls if call.status not in statuses.union(NO_SERVICE)):
-            if call.status == 507 and facts.during("full", call.office, call.start - NOTICE_S, call.end):
+            if met_a_full_disk(facts, call):
                 continue
             status = "no answer in time" if call.status == TIMED_OUT else call.status
             yield f"{call.office} gave {status} to a {type(call).__name__} at {call.start:.2f}"

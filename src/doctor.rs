@@ -1,5 +1,6 @@
 //! `splitmesh doctor`: finds why a node cannot do its work, whether or not it is running.
 
+mod finding;
 mod machine;
 mod members;
 mod office;
@@ -12,14 +13,13 @@ use crate::node::NodeDir;
 use crate::output::{self, plain, say};
 use crate::status::has_tried_its_links;
 use anyhow::{Context, Result};
+use finding::Finding;
 use relays::Prober;
-use serde::Serialize;
-use splitmesh_flow::{End, Slot};
 use splitmesh_node::api::{Message, Messages, Status};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::Proxy;
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
-use splitmesh_roster::{PublicKey, RelayEntry};
+use splitmesh_roster::PublicKey;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -33,31 +33,6 @@ pub struct Args {
     /// Print the findings as JSON
     #[arg(long)]
     json: bool,
-}
-
-#[derive(Debug, Serialize)]
-struct Finding {
-    check: &'static str,
-    /// A stable name for scripts, if something is wrong.
-    problem: Option<&'static str>,
-    /// The same, for what deserves attention and does not stop the node.
-    warning: Option<String>,
-    detail: String,
-    advice: Option<String>,
-}
-
-impl Finding {
-    fn good(check: &'static str, detail: impl Into<String>) -> Self {
-        Self { check, problem: None, warning: None, detail: detail.into(), advice: None }
-    }
-
-    fn bad(check: &'static str, problem: &'static str, detail: impl Into<String>, advice: impl Into<String>) -> Self {
-        Self { problem: Some(problem), advice: Some(advice.into()), ..Self::good(check, detail) }
-    }
-
-    fn warning(check: &'static str, warning: &str, detail: impl Into<String>, advice: impl Into<String>) -> Self {
-        Self { warning: Some(warning.into()), advice: Some(advice.into()), ..Self::good(check, detail) }
-    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -146,13 +121,6 @@ fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
         machine::relay_process(folder, &prober, &roster, key, &settings),
         prober.examine(&roster, false),
     ])
-}
-
-fn ends<'a>(relays: impl Iterator<Item = (Slot, &'a RelayEntry)>) -> Vec<End> {
-    let mut ends: Vec<_> =
-        relays.map(|(slot, relay)| End { slot, mbit_s: relay.mbit_s, site: 0, delay_ms: 0 }).collect();
-    ends.sort_by_key(|end| end.slot);
-    ends
 }
 
 fn settled_status(client: &Client) -> Result<Status> {

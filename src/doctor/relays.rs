@@ -5,6 +5,7 @@ use crate::output::{count, some_of};
 use crate::parallel;
 use crate::plan::small_message_cost;
 use anyhow::Result;
+use splitmesh_flow::End;
 use splitmesh_flow::Slot;
 use splitmesh_node::net::{ProbeError, Proxy, TunnelError, probe};
 use splitmesh_roster::{Identity, PublicKey, RelayEntry, Roster};
@@ -129,8 +130,7 @@ impl Prober {
         let probed = self.try_sample(roster);
         let answering: Vec<_> = probed.iter().filter(|tried| tried.outcome.is_ok()).collect();
         let has_plan = |relays: &[&Probed]| {
-            small_message_cost(roster.rules(), &super::ends(relays.iter().map(|tried| (tried.slot, tried.relay))))
-                .is_ok()
+            small_message_cost(roster.rules(), &ends(relays.iter().map(|tried| (tried.slot, tried.relay)))).is_ok()
         };
         let is_cut_off =
             answering.is_empty() || needs_a_plan && !has_plan(&answering) && has_plan(&Vec::from_iter(&probed));
@@ -178,4 +178,11 @@ fn wholly_silent<'a>(attempts: impl Iterator<Item = (Option<&'a str>, bool)>) ->
     }
     groups.retain(|_, answers| answers.len() > 1 && !answers.contains(&true));
     groups.into_keys().map(str::to_owned).collect()
+}
+
+pub fn ends<'a>(relays: impl Iterator<Item = (Slot, &'a RelayEntry)>) -> Vec<End> {
+    let mut ends: Vec<_> =
+        relays.map(|(slot, relay)| End { slot, mbit_s: relay.mbit_s, site: 0, delay_ms: 0 }).collect();
+    ends.sort_by_key(|end| end.slot);
+    ends
 }

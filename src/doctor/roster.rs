@@ -33,7 +33,7 @@ pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Fi
 
 pub fn fleet(roster: &Roster) -> Finding {
     let relays = count(roster.relays().count(), "relay");
-    match small_message_cost(roster.rules(), &super::ends(roster.relays())).map(costly_warning) {
+    match small_message_cost(roster.rules(), &super::relays::ends(roster.relays())).map(costly_warning) {
         Ok(None) => Finding::good("fleet", format!("the roster's {relays} allow a safe plan")),
         Ok(Some(cost)) => {
             let detail = format!("the roster's {relays} allow a safe plan, but {cost}");

@@ -2,6 +2,7 @@
 //! pings, and leaves roster frames alone. It is seeded and does no I/O, so the simulator uses it too.
 
 mod memory;
+mod parcel;
 mod stall;
 mod tamper;
 #[cfg(test)]
@@ -10,6 +11,7 @@ mod tests;
 use crate::tap::{KnowsMembers, Tampering};
 use crate::workload::Jam;
 use memory::Memory;
+use parcel::Parcel;
 use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Relay, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
@@ -54,13 +56,6 @@ impl Jamming {
             Jam::Pick { offices } => Self { pick: Some(offices.map(|office| OfficeId(office as u32))), ..self },
         }
     }
-}
-
-/// A frame on its way out. Links come and go while a frame is held or remembered, so it names the member.
-#[derive(Clone)]
-struct Parcel {
-    to: Member,
-    frame: Vec<u8>,
 }
 
 pub struct Jammer {

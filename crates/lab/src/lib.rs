@@ -4,6 +4,7 @@ pub mod check;
 pub mod deployment;
 pub mod jammer;
 pub mod node;
+mod place;
 pub mod record;
 pub mod report;
 pub mod run;

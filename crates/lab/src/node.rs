@@ -4,7 +4,7 @@ mod panel;
 mod rig;
 mod skew;
 
-pub use crate::shaper::Place;
+pub use crate::place::Place;
 pub use panel::{Counters, Panel};
 pub use rig::{Rig, Role, SharedLink, Spec};
 

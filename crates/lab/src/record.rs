@@ -3,9 +3,11 @@
 mod files;
 mod observed;
 pub mod parts;
+mod refs;
 mod stock;
 
-pub use observed::{Observed, RelayRef, ShareBytes, Sharing, SharingRef, Sighting};
+pub use observed::{Observed, ShareBytes, Sharing, Sighting};
+pub use refs::{RelayRef, SharingRef};
 pub use stock::Stock;
 
 use serde::{Deserialize, Serialize};

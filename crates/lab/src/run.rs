@@ -1,6 +1,8 @@
 //! `run`: plays a workload on real processes, and drives the offices through their HTTP API alone.
 
+mod args;
 mod client;
+mod clock;
 mod faults;
 mod fleet;
 mod journal;
@@ -11,80 +13,28 @@ mod setup;
 mod startup;
 mod usage;
 
+pub use args::Args;
 pub(crate) use client::bytes_since;
 
-use crate::deployment;
 use crate::record::parts::Part;
 use crate::record::{Record, RunFacts};
 use crate::report;
 use crate::workload::{Node, Process, Workload};
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use client::Clients;
+use clock::Clock;
 use faults::Network;
 use journal::{Event, Journal};
-use layout::{Hosts, Layout};
+use layout::Layout;
 use scratch::Scratch;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep_until};
 
 /// From the last look at the nodes' counters to time 0, in which the clients make their first messages.
 const LEAD: Duration = Duration::from_millis(300);
 const MOST_CLIENT_THREADS: usize = 8;
-const MAX_DRAIN_S: u64 = 366 * 24 * 3600;
-
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    /// The workload's folder
-    workload: PathBuf,
-    /// Where the record and the reports go
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
-    /// Leave out the workload's delays and link rates
-    #[arg(long)]
-    no_shaping: bool,
-    /// End this long after the last message was due, if some have not settled
-    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(..=MAX_DRAIN_S))]
-    drain_s: u64,
-    /// Have the taps keep one message in N
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    observe: u32,
-    /// Where the nodes' folders go while it runs [default: the --out folder]
-    #[arg(long, value_name = "DIR")]
-    data: Option<PathBuf>,
-    /// The secret from which keys and message bytes are made [default: random]
-    #[arg(long)]
-    seed: Option<u64>,
-    #[command(flatten)]
-    deployment: deployment::Options,
-    #[command(flatten)]
-    hosts: Hosts,
-}
-
-/// The workload's time.
-#[derive(Clone, Copy)]
-struct Clock {
-    zero: Instant,
-}
-
-impl Clock {
-    fn starting_at(unix_s: f64) -> Result<Self> {
-        let ahead_s = unix_s - SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64();
-        let gap = Duration::try_from_secs_f64(ahead_s.abs()).context("--start-at is not a time")?;
-        let zero = if ahead_s < 0.0 { Instant::now().checked_sub(gap) } else { Instant::now().checked_add(gap) };
-        Ok(Self { zero: zero.context("--start-at is too far from now")? })
-    }
-
-    fn now_ms(self) -> f64 {
-        self.zero.elapsed().as_secs_f64() * 1e3
-    }
-
-    fn at(self, ms: f64) -> Instant {
-        self.zero + Duration::from_secs_f64(ms / 1e3)
-    }
-}
 
 /// Whether every promise held. One host of several cannot tell, and leaves that to `check`.
 pub fn run(args: &Args) -> Result<bool> {

@@ -16,10 +16,10 @@ mod tests;
 pub use pipe::wire_bytes;
 
 use crate::node::{Panel, Rig, Spec};
-use member_socket::MemberSocket;
+use crate::place::Place;
+use member_socket::{HEAL_CHECK, MemberSocket};
 use pipe::Pipe;
 use receive::{Arrival, Peer};
-use serde::{Deserialize, Serialize};
 use slab::Slab;
 use sockets::{Socket, Sockets};
 use splitmesh_node::net::{Event, SocketId, Tcp, Transport, Waker};
@@ -34,19 +34,6 @@ use std::time::Duration;
 
 /// Timers fire on this grid, late and never early, so that frames due together share a wake-up.
 const TICK_NS: u128 = 500_000;
-const HEAL_CHECK: Duration = Duration::from_millis(20);
-
-/// Where a node is. Both ends of a connection say this first, so no shaper needs a table of addresses.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    /// Nodes with the same number share a monotonic clock.
-    pub machine: u32,
-    pub region: u16,
-    pub access_delay_us: u32,
-    /// A relay's operator.
-    pub operator: Option<u16>,
-    pub blocked_operators: Vec<u16>,
-}
 
 struct Connection {
     socket: Socket,

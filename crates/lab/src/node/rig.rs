@@ -1,7 +1,7 @@
 //! The folder that the lab shares with one node: what it is, its panel, and its tap's file.
 
 use super::panel::Panel;
-use crate::shaper::Place;
+use crate::place::Place;
 use crate::tap::{Entry, TapFile};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};

@@ -1,17 +1,12 @@
 //! Which relay saw which share, at eight bytes a sighting: a full run has 20 million of them.
 
 use super::Stock;
+use super::{RelayRef, SharingRef};
 use crate::tap::{Observation, Sample, Spending, StockEvent};
 use anyhow::Context;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::{Incarnation, MessageId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RelayRef(pub u16);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SharingRef(pub u32);
 
 /// One message under one key.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,5 +1,5 @@
 //! What two shapers really send each other: the node's bytes in chunks, each stamped with when it leaves.
-//! A connection's first chunk holds its sender's [`Place`](super::Place). Neither that nor the stamps are charged.
+//! A connection's first chunk holds its sender's [`Place`](crate::place::Place). Neither that nor the stamps are charged.
 
 use std::time::Duration;
 

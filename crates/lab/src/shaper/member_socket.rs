@@ -1,14 +1,16 @@
 //! A socket between two members, which falls silent while its own member is cut off from the others.
 
-use super::HEAL_CHECK;
 use crate::node::Panel;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
+
+pub const HEAL_CHECK: Duration = Duration::from_millis(20);
 
 pub struct MemberSocket {
     stream: TcpStream,

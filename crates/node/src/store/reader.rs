@@ -6,8 +6,8 @@ use super::database::{Database, blob, for_each};
 use super::disk::Disk;
 use super::documents::Document;
 use super::history::{self, SPAN, Settled};
-use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Stage, Totals, as_column};
-use super::{Error, Result, outbox_reading};
+use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Totals, as_column};
+use super::{Error, Filter, Result, outbox_reading};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Load, Loaded};
@@ -33,28 +33,6 @@ pub struct HistoryUse {
     pub limit_bytes: u64,
     /// Messages that the limit has cut short, in the life of the store.
     pub forgotten_early: u64,
-}
-
-/// Which sent messages to list.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Filter<'a> {
-    pub stage: Option<Stage>,
-    pub to: Option<OfficeId>,
-    pub channels: Option<&'a [Option<String>]>,
-    /// The `order` of the last one seen.
-    pub after: Option<u64>,
-    pub newest_first: bool,
-    /// Parcels to and from mailboxes are no client's mail, but they have ledgers.
-    pub with_parcels: bool,
-}
-
-impl Filter<'_> {
-    pub(super) fn passes(&self, row: &SentRow) -> bool {
-        self.to.is_none_or(|to| to == row.id.to)
-            && self.stage.is_none_or(|stage| stage == row.progress.into())
-            && (self.with_parcels || !row.is_parcel())
-            && self.channels.is_none_or(|channels| channels.contains(&row.channel))
-    }
 }
 
 /// Which messages of the inbox to list.

@@ -10,6 +10,8 @@ mod faults;
 mod figures;
 mod host;
 mod keys;
+mod member;
+mod members;
 mod network;
 mod office;
 mod pipe;
@@ -23,6 +25,7 @@ mod world;
 
 pub use context::CrashPoint;
 pub use explore::{ExploreArgs, Findings, explore, explore_seed};
+pub use members::Seat;
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};
 pub use pipe::Pipe;

@@ -2,9 +2,12 @@
 
 use super::checker::{Checker, Report};
 use super::events::{EventQueue, Nanos};
+use super::member::News;
+use super::network::HostIndex;
 use super::office::OfficeEvent;
 use super::sockets::{Connection, Segment};
 use splitmesh_protocol::Time;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The true time when a simulation begins, since 1970.
@@ -29,6 +32,25 @@ pub enum Event {
     Serve,
     /// For the process of this start only.
     Office(u32, OfficeEvent),
+    Member(u32, News),
+}
+
+/// Carries events to another host, late and in order: between a member and its log.
+pub struct Line {
+    to: HostIndex,
+    delays: RangeInclusive<Nanos>,
+    last_arrival: Nanos,
+}
+
+impl Line {
+    pub fn new(to: HostIndex, shortest: Nanos, lag: Nanos) -> Self {
+        Self { to, delays: shortest..=shortest + lag, last_arrival: 0 }
+    }
+
+    pub fn post(&mut self, context: &mut Context, event: Event) {
+        self.last_arrival = self.last_arrival.max(context.now() + context.random.u64(self.delays.clone()));
+        context.posted.push((self.last_arrival, self.to, event));
+    }
 }
 
 /// A crash that waits for a node's next few steps.
@@ -52,13 +74,15 @@ pub struct Context {
     /// How far ahead its wall clock is.
     pub skew_ms: i64,
     pub reports: Vec<(Nanos, Report)>,
+    /// On a [`Line`], with when and where each arrives.
+    pub posted: Vec<(Nanos, HostIndex, Event)>,
     pub tracing: bool,
 }
 
 impl Context {
     pub fn new(random: fastrand::Rng, tracing: bool) -> Self {
-        let (events, starts, started_at, clock_at_start, skew_ms, reports) = Default::default();
-        Self { events, random, crash: None, starts, started_at, clock_at_start, skew_ms, reports, tracing }
+        let (events, starts, started_at, clock_at_start, skew_ms, reports, posted) = Default::default();
+        Self { events, random, crash: None, starts, started_at, clock_at_start, skew_ms, reports, posted, tracing }
     }
 
     pub fn now(&self) -> Nanos {

@@ -4,7 +4,9 @@
 mod fleet;
 mod isolation;
 mod load;
+mod members;
 mod schedule;
+mod traffic;
 
 use super::world::Sim;
 use crate::check::{Breach, Promise};
@@ -114,6 +116,10 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     if tests_isolation {
         isolation::play(&mut sim, &fleet, &mut random)?;
         check_recovery(&mut sim);
+    } else if seed % 6 == 5 {
+        members::play(&mut sim, &fleet, &mut random)?;
+        check_recovery(&mut sim);
+        members::check_alarms(&mut sim);
     } else {
         let mut schedule = Schedule::draw(fleet, random, seed);
         schedule.play(&mut sim)?;

@@ -3,7 +3,7 @@
 use super::context::{CrashPoint, Event};
 use super::disk::Disk;
 use super::host::{Ending, Host, Role};
-use super::network::{Filter, Impairment, Network};
+use super::network::{Filter, HostIndex, Impairment, Network};
 use super::office::MachineFaults;
 use super::pipe::Packet;
 use super::relay::RelayNode;
@@ -70,13 +70,19 @@ impl Sim {
     }
 
     fn set_cut(&mut self, target: Target, outward: bool, inward: bool) {
-        for node in self.workload.nodes_of(target) {
-            let index = self.index_of(node);
+        let hosts: Vec<HostIndex> =
+            self.workload.nodes_of(target).into_iter().map(|node| self.index_of(node)).collect();
+        self.cut_hosts(&hosts, outward, inward);
+    }
+
+    pub(super) fn cut_hosts(&mut self, hosts: &[HostIndex], outward: bool, inward: bool) {
+        for &index in hosts {
             (self.network.sites[index].cut_outward, self.network.sites[index].cut_inward) = (outward, inward);
         }
-        for node in self.workload.nodes() {
-            if !(outward && inward) && self.host(node).sockets.has_met_a_cut() {
-                self.at_host(node, |host, network| host.sockets.resume_after_cuts(&mut host.context, network));
+        let nodes = self.workload.nodes().map(|node| self.index_of(node));
+        for index in nodes.chain(self.member_hosts.values().copied()).collect::<Vec<_>>() {
+            if !(outward && inward) && self.hosts[index].sockets.has_met_a_cut() {
+                self.at_index(index, |host, network| host.sockets.resume_after_cuts(&mut host.context, network));
             }
         }
     }
@@ -139,7 +145,7 @@ impl Sim {
         self.checker.trace(format_args!("a twin of Office({office}) starts"));
         let (original, index) = (self.host(Node::Office(office)), self.hosts.len());
         let (identity, roster) = (original.identity.clone(), original.roster_file.clone());
-        self.add_office_host(office, self.office_node(office).twin(), identity);
+        self.add_office_host(office, Role::Office(Box::new(self.office_node(office).twin())), identity);
         self.twin_hosts.insert(office, index);
         self.hosts[index].roster_file = roster;
         self.at_index(index, Host::start);
@@ -273,6 +279,7 @@ impl Sim {
             let applied = match &mut host.role {
                 _ if host.paused => return None,
                 Role::Office(node) => node.office_mut()?.submit_update(now, update),
+                Role::Member(node) => node.office_mut()?.submit_update(now, update),
                 Role::Relay(node) => node.process.as_mut()?.inner_mut().relay_mut().submit_update(now, update),
             };
             host.drive(network);

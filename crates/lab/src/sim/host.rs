@@ -3,6 +3,7 @@
 
 use super::context::{Context, Event, Step};
 use super::events::{MICROSECOND, MILLISECOND, Nanos, nanos};
+use super::member::MemberNode;
 use super::network::{Impairment, Network};
 use super::office::OfficeNode;
 use super::pipe::{Packet, frames};
@@ -29,7 +30,9 @@ pub enum Ending {
 }
 
 pub enum Role {
+    /// For an office of several members, only its log and its clients.
     Office(Box<OfficeNode>),
+    Member(Box<MemberNode>),
     Relay(Box<RelayNode>),
 }
 
@@ -38,6 +41,7 @@ impl Role {
     pub fn machine(&mut self) -> Option<&mut dyn Machine> {
         match self {
             Self::Office(node) => Some(node.office_mut()?),
+            Self::Member(node) => Some(node.office_mut()?),
             Self::Relay(node) => Some(node.process.as_mut()?),
         }
     }
@@ -45,6 +49,7 @@ impl Role {
     pub fn roster(&self) -> Option<&Roster> {
         match self {
             Self::Office(node) => Some(node.office()?.roster()),
+            Self::Member(node) => Some(node.office()?.roster()),
             Self::Relay(node) => Some(node.relay()?.roster()),
         }
     }
@@ -131,12 +136,22 @@ impl Host {
             Event::Office(start, event) if start == self.context.starts => {
                 self.at_office(network, |node, context| node.handle(context, event));
             }
-            Event::Office(..) => {}
+            Event::Member(start, news) if start == self.context.starts => {
+                self.at_member(network, |node, context| node.hear(context, news));
+            }
+            Event::Office(..) | Event::Member(..) => {}
         }
     }
 
     fn at_office(&mut self, network: &Network, work: impl FnOnce(&mut OfficeNode, &mut Context) -> Step) {
         if let Role::Office(node) = &mut self.role {
+            let step = work(node, &mut self.context).and_then(|()| self.try_drive(network));
+            self.crash_unless(network, step);
+        }
+    }
+
+    pub fn at_member(&mut self, network: &Network, work: impl FnOnce(&mut MemberNode, &mut Context) -> Step) {
+        if let Role::Member(node) = &mut self.role {
             let step = work(node, &mut self.context).and_then(|()| self.try_drive(network));
             self.crash_unless(network, step);
         }
@@ -148,12 +163,13 @@ impl Host {
     }
 
     pub fn start(&mut self, network: &Network) {
-        if self.role.machine().is_some() {
+        if self.role.machine().is_some() || matches!(&self.role, Role::Office(node) if node.is_running()) {
             return;
         }
         let (identity, roster, context) = (&self.identity, self.roster_file.clone(), &mut self.context);
         let started = match &mut self.role {
             Role::Office(node) => node.start(context, identity, roster),
+            Role::Member(node) => node.start(context, identity, roster),
             Role::Relay(node) if node.present => node.start(context, identity, roster),
             Role::Relay(_) => return,
         };
@@ -173,6 +189,7 @@ impl Host {
     pub fn stop(&mut self, network: &Network, how: Ending) {
         match &mut self.role {
             Role::Office(node) => node.stop(&mut self.context, how == Ending::Clean),
+            Role::Member(node) => node.stop(),
             Role::Relay(node) => node.stop(&mut self.context),
         }
         self.sockets.shut_down(&mut self.context, network, how != Ending::PowerCut);
@@ -281,12 +298,16 @@ impl Host {
 
     fn try_drive(&mut self, network: &Network) -> Step {
         let now = self.context.clock();
-        let Some(machine) = self.role.machine().filter(|_| !self.paused) else { return Ok(()) };
-        let sleep = nanos(machine.advance(now).saturating_sub(now));
+        if self.paused {
+            return Ok(());
+        }
+        let sleep = self.role.machine().map(|machine| nanos(machine.advance(now).saturating_sub(now)));
         match &mut self.role {
             Role::Office(node) => node.take_tasks(&mut self.context)?,
+            Role::Member(node) => node.take_tasks(&mut self.context)?,
             Role::Relay(node) => node.read_tap(&mut self.context),
         }
+        let Some(sleep) = sleep else { return Ok(()) };
         while let Some(action) = self.role.machine().and_then(Machine::poll_link) {
             self.context.step()?;
             self.carry_out(network, action);
@@ -330,10 +351,14 @@ impl Host {
                 self.sockets.connection(link).into_iter().for_each(|on| self.sockets.close(context, network, on));
             }
             LinkAction::Send { link, frame } => {
-                if let Role::Office(node) = &self.role
+                if let Node::Office(_) = self.node
                     && let Some(first) = self.sockets.connection(link).and_then(|on| network.sites[on.peer()].slot)
                 {
-                    node.watch_frame(context, first, &frame);
+                    match &self.role {
+                        Role::Office(node) => node.watch_frame(context, first, &frame),
+                        Role::Member(node) => node.watch_frame(context, first, &frame),
+                        Role::Relay(_) => {}
+                    }
                     self.trace_frame(first, &frame);
                 }
                 self.sockets.write(link, &frame);

@@ -2,18 +2,21 @@
 
 mod clients;
 mod commit;
+mod log;
 
 pub use clients::{Answer, Reader};
+pub use log::{Entry, Log, MemberProcess, Proposal, Proposer};
 
 use super::checker;
-use super::context::{Context, Event, Step};
+use super::context::{Context, Event, Line, Step};
 use super::disk::Disk;
 use super::events::{MICROSECOND, Nanos, nanos};
+use super::member::News;
 use super::request::Request;
 use crate::check::Promise;
 use splitmesh_flow::Slot;
-use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded};
-use splitmesh_protocol::{Done, Incarnation, MessageId, Office, OfficeConfig, StartError, Task};
+use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded, Stored};
+use splitmesh_protocol::{Done, Incarnation, Job, MessageId, Office, OfficeConfig, StartError, Task};
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use splitmesh_sharing::Entropy;
 use std::collections::{BTreeMap, VecDeque};
@@ -48,6 +51,7 @@ pub enum OfficeEvent {
     Done(Box<Done>),
     Read,
     Cancel(MessageId),
+    Proposed(Proposal),
 }
 
 pub struct OfficeNode {
@@ -63,12 +67,14 @@ pub struct OfficeNode {
     thorough: bool,
     /// A copy that was started while the office itself runs.
     is_twin: bool,
+    /// If it runs as several members: the longest that they and their log take to hear of each other.
+    pub member_lag: Option<Nanos>,
     process: Option<Process>,
 }
 
 /// All that a crash loses.
 struct Process {
-    office: Office,
+    audience: Audience,
     incarnation: Incarnation,
     queue: VecDeque<Operation>,
     syncing: bool,
@@ -77,9 +83,33 @@ struct Process {
     cursors: clients::Cursors,
 }
 
+/// Who hears of the store.
+enum Audience {
+    Office(Box<Office>),
+    Members(Box<Log>),
+}
+
+impl Audience {
+    fn office_mut(&mut self) -> Option<&mut Office> {
+        if let Self::Office(office) = self { Some(office) } else { None }
+    }
+
+    fn log(&mut self) -> Option<&mut Log> {
+        if let Self::Members(log) = self { Some(log) } else { None }
+    }
+
+    fn roster(&self) -> &Roster {
+        match self {
+            Self::Office(office) => office.roster(),
+            Self::Members(log) => &log.roster,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Issuer {
     Office,
+    Member(Proposer),
     /// The sending client, with the row and when it was handed over.
     Sender(usize, Nanos),
     Client,
@@ -88,6 +118,7 @@ enum Issuer {
 enum Operation {
     Apply(Issuer, Box<Command>),
     Load(Load),
+    Entry(Entry),
 }
 
 impl Operation {
@@ -118,16 +149,20 @@ impl Entropy for Randomness<'_> {
     }
 }
 
+/// Returns how long it takes, and its result.
+pub fn run_job(job: Job, random: Option<&mut fastrand::Rng>) -> (Nanos, Box<Done>) {
+    (JOB + JOB_PER_BYTE * job.bytes() as Nanos, Box::new(job.run(&mut Randomness(random))))
+}
+
 impl Process {
     fn issue(&mut self, issuer: Issuer, command: Command) {
         self.queue.push_back(Operation::Apply(issuer, Box::new(command)));
     }
 
-    fn store_context(&self, context: &Context) -> store::Context {
-        let (office, incarnation) = (self.office.id(), self.incarnation);
+    fn store_context(&self, office: OfficeId, context: &Context) -> store::Context {
         store::Context {
             office,
-            incarnation,
+            incarnation: self.incarnation,
             now: context.clock(),
             wall_clock: context.wall_clock(),
             limits: UNLIMITED,
@@ -138,7 +173,19 @@ impl Process {
 impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
         let (disk, snapshot, faults, requests, answers, process) = Default::default();
-        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, process }
+        Self {
+            id,
+            config,
+            disk,
+            snapshot,
+            faults,
+            requests,
+            answers,
+            thorough,
+            is_twin: false,
+            member_lag: None,
+            process,
+        }
     }
 
     /// A copy of its folder, on a machine with no clients.
@@ -148,25 +195,49 @@ impl OfficeNode {
     }
 
     pub fn office(&self) -> Option<&Office> {
-        Some(&self.process.as_ref()?.office)
+        if let Audience::Office(office) = &self.process.as_ref()?.audience { Some(office) } else { None }
     }
 
     pub fn office_mut(&mut self) -> Option<&mut Office> {
-        Some(&mut self.process.as_mut()?.office)
+        self.process.as_mut()?.audience.office_mut()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// From here on a member's process hears of the log. Returns what the store holds now.
+    pub fn attach(&mut self, member: MemberProcess, line: Line) -> Stored {
+        self.process
+            .iter_mut()
+            .filter_map(|process| process.audience.log())
+            .zip([line])
+            .for_each(|(log, line)| log.attach(member, line));
+        self.disk.tables.stored()
     }
 
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
         let (id, incarnation, stored) = (self.id, Incarnation(context.random.u64(..)), self.disk.tables.open());
         let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
-        let office = Office::new(identity, roster, self.config.clone(), incarnation, stored, self.disk.running_time)?;
+        let (config, now) = (self.config.clone(), self.disk.running_time);
+        let audience = match self.member_lag {
+            None => Audience::Office(Box::new(Office::new(identity, roster, config, incarnation, stored, now)?)),
+            Some(_) => Audience::Members(Box::new(Log::new(roster))),
+        };
         context.clock_at_start = self.disk.running_time;
         if !self.is_twin {
             context.report(report);
         }
         context.trace(|| format!("Office({}) starts as {:016x}", id.0, incarnation.0));
         let (queue, syncing, durable_commands, cursors) = Default::default();
-        self.process =
-            Some(Process { office, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors });
+        let process =
+            Process { audience, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors };
+        let process = self.process.insert(process);
+        if self.member_lag.is_some() {
+            context.started_at = context.now();
+            process.issue(Issuer::Client, Command::Start { key: store::Era::key_hash(identity.public()) });
+            self.commit(context, 1);
+        }
         Ok(())
     }
 
@@ -175,7 +246,7 @@ impl OfficeNode {
         let Some(process) = &mut self.process else { return };
         let cleanly = cleanly && !self.faults.disk_full;
         if cleanly {
-            while let Some(task) = process.office.poll_task() {
+            while let Some(task) = process.audience.office_mut().and_then(Office::poll_task) {
                 if let Task::Apply(command) = task {
                     process.issue(Issuer::Office, command);
                 }
@@ -202,7 +273,21 @@ impl OfficeNode {
         let Some(process) = &mut self.process else { return Ok(()) };
         match event {
             OfficeEvent::Synced(count) => self.synced(context, count)?,
-            OfficeEvent::Done(done) => process.office.on_done(context.clock(), *done),
+            OfficeEvent::Done(done) => {
+                if let Some(office) = process.audience.office_mut() {
+                    office.on_done(context.clock(), *done);
+                }
+            }
+            OfficeEvent::Proposed(Proposal::Apply(proposer, command)) => {
+                process.issue(Issuer::Member(proposer), *command)
+            }
+            OfficeEvent::Proposed(Proposal::Entry(entry)) => process.queue.push_back(Operation::Entry(entry)),
+            OfficeEvent::Proposed(Proposal::Load(member, load)) => {
+                let loaded = store::load(&mut self.disk.tables, &load).ok();
+                if let Some(log) = process.audience.log() {
+                    log.tell(context, member, News::Loaded(load, loaded));
+                }
+            }
             OfficeEvent::Read => self.read_inbox(context),
             OfficeEvent::Cancel(id) => process.issue(Issuer::Client, Command::Cancel(id)),
         }
@@ -220,15 +305,14 @@ impl OfficeNode {
     /// Starts the machine's jobs, queues its commands and loads, and commits the queue unless a commit is under way.
     pub fn take_tasks(&mut self, context: &mut Context) -> Step {
         let (Some(process), faults) = (&mut self.process, self.faults) else { return Ok(()) };
-        while let Some(task) = process.office.poll_task() {
+        while let Some(task) = process.audience.office_mut().and_then(Office::poll_task) {
             context.step()?;
             match task {
                 Task::Apply(command) => process.issue(Issuer::Office, command),
                 Task::Load(load) => process.queue.push_back(Operation::Load(load)),
                 Task::Work(job) => {
-                    let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;
-                    let done = job.run(&mut Randomness((!faults.no_randomness).then_some(&mut context.random)));
-                    faults.after_work(context, work, OfficeEvent::Done(Box::new(done)));
+                    let (work, done) = run_job(job, (!faults.no_randomness).then_some(&mut context.random));
+                    faults.after_work(context, work, OfficeEvent::Done(done));
                 }
             }
         }
@@ -254,12 +338,15 @@ impl OfficeNode {
         Ok(())
     }
 
-    fn measure_disk(&mut self, context: &Context) {
+    fn measure_disk(&mut self, context: &mut Context) {
         let used = self.disk.tables.header.inbox_bytes;
         let room = self.faults.inbox_limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
         if let Some(process) = self.process.as_mut().filter(|process| process.inbox_room != room) {
             process.inbox_room = room;
-            process.office.set_inbox_room(context.clock(), room);
+            match &mut process.audience {
+                Audience::Office(office) => office.set_inbox_room(context.clock(), room),
+                Audience::Members(log) => log.tell_all(context, |_| News::InboxRoom(room)),
+            }
         }
     }
 
@@ -269,7 +356,7 @@ impl OfficeNode {
         if !self.faults.disk_full {
             disk.running_time = context.clock();
         }
-        let store = process.store_context(context);
+        let store = process.store_context(self.id, context);
         let apply = |operation| match operation {
             Operation::Apply(issuer, command) if self.is_twin => {
                 if let Command::Key { .. } | Command::Deliver { .. } | Command::Skip(..) = *command {
@@ -278,8 +365,19 @@ impl OfficeNode {
                 }
                 Outcome::Applied(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
             }
+            Operation::Entry(entry) => {
+                process.audience.log().into_iter().for_each(|log| log.apply(entry));
+                Outcome::Applied(Issuer::Client, Vec::new())
+            }
             Operation::Apply(issuer, command) => {
-                let changes = commit::apply(disk, context, &store, process.office.roster(), &command);
+                let proposer = if let Issuer::Member(proposer) = issuer { Some(proposer) } else { None };
+                if process.audience.log().zip(proposer).is_some_and(|(log, by)| !log.admits(context, by, &command)) {
+                    return Outcome::Applied(issuer, Vec::new());
+                }
+                let changes = commit::apply(disk, context, &store, process.audience.roster(), &command);
+                if let Some(log) = process.audience.log() {
+                    log.announce(context, proposer.map(|proposer| proposer.process), &command, &changes);
+                }
                 if let (Issuer::Sender(row, at), [Change::Accepted(admissions)]) = (issuer, &changes[..])
                     && let [Admission::New(message, _)] = admissions[..]
                 {
@@ -296,13 +394,17 @@ impl OfficeNode {
                 Outcome::Loaded(load, loaded)
             }
         };
-        process.queue.drain(..count).map(apply).collect()
+        let outcomes = process.queue.drain(..count).map(apply).collect();
+        process.audience.log().into_iter().for_each(|log| log.end_batch(context, &disk.tables));
+        outcomes
     }
 
     fn announce(&mut self, context: &mut Context, outcome: Outcome) {
         let (Some(process), now) = (&mut self.process, context.clock()) else { return };
         let (issuer, changes) = match outcome {
-            Outcome::Loaded(load, loaded) => return process.office.on_loaded(now, &load, loaded),
+            Outcome::Loaded(load, loaded) => {
+                return process.audience.office_mut().map_or((), |office| office.on_loaded(now, &load, loaded));
+            }
             Outcome::Applied(issuer, changes) => (issuer, changes),
         };
         let mut accepted = None;
@@ -312,15 +414,21 @@ impl OfficeNode {
                 Change::Collected(message) => context.report(move |checker| checker.collected(message.id, true)),
                 _ => {}
             }
-            process.office.on_change(now, change);
+            if let Some(office) = process.audience.office_mut() {
+                office.on_change(now, change);
+            }
         }
         match issuer {
             Issuer::Office => {
                 process.durable_commands += 1;
-                process.office.on_durable(now, process.durable_commands);
+                process
+                    .audience
+                    .office_mut()
+                    .into_iter()
+                    .for_each(|office| office.on_durable(now, process.durable_commands));
             }
             Issuer::Sender(row, _) => self.answer(context, row, accepted),
-            Issuer::Client => {}
+            Issuer::Member(_) | Issuer::Client => {}
         }
     }
 }

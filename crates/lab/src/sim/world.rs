@@ -7,6 +7,7 @@ use super::checker::Checker;
 use super::context::{Context, Event};
 use super::events::{MILLISECOND, Nanos, nanos};
 use super::host::{Host, Role};
+use super::members::Seat;
 use super::network::{HostIndex, Network, Site};
 use super::office::OfficeNode;
 use super::pipe::Pipe;
@@ -55,6 +56,7 @@ pub struct Sim {
     relay_hosts: Vec<HostIndex>,
     /// By office.
     pub(super) twin_hosts: BTreeMap<usize, HostIndex>,
+    pub(super) member_hosts: BTreeMap<Seat, HostIndex>,
     /// When each host next has something to do.
     next_at: Vec<Nanos>,
     pub(super) checker: Checker,
@@ -81,6 +83,7 @@ impl Sim {
             hosts: Vec::new(),
             relay_hosts: Vec::new(),
             twin_hosts: BTreeMap::new(),
+            member_hosts: BTreeMap::new(),
             next_at: Vec::new(),
             checker: Checker::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
@@ -104,11 +107,11 @@ impl Sim {
             memory_bytes: (setup.memory_mb as usize) << 20,
         };
         let node = OfficeNode::new(OfficeId(index as u32), config, self.options.thorough);
-        self.add_office_host(index, node, self.deployment.network.offices[index].clone());
+        self.add_office_host(index, Role::Office(Box::new(node)), self.deployment.network.offices[index].clone());
     }
 
-    pub(super) fn add_office_host(&mut self, index: usize, node: OfficeNode, identity: Identity) {
-        let (office, role) = (self.workload.offices[index].clone(), Role::Office(Box::new(node)));
+    pub(super) fn add_office_host(&mut self, index: usize, role: Role, identity: Identity) {
+        let office = self.workload.offices[index].clone();
         let place =
             self.add_host(Node::Office(index), role, identity, office.region, [office.up_mbit_s, office.down_mbit_s]);
         (place.access_delay, place.blocked_operators) = (from_ms(office.delay_ms), office.blocked_operators);
@@ -183,14 +186,14 @@ impl Sim {
     pub(super) fn office_node(&self, office: usize) -> &OfficeNode {
         match &self.host(Node::Office(office)).role {
             Role::Office(node) => node,
-            Role::Relay(_) => panic!("there is no office {office}"),
+            _ => panic!("there is no office {office}"),
         }
     }
 
     pub(super) fn relay_node(&self, relay: usize) -> &RelayNode {
         match &self.host(Node::Relay(relay)).role {
             Role::Relay(node) => node,
-            Role::Office(_) => panic!("there is no relay {relay}"),
+            _ => panic!("there is no relay {relay}"),
         }
     }
 
@@ -270,6 +273,10 @@ impl Sim {
             self.next_at[to] = self.next_at[to].min(arrival);
         }
         self.hosts[index].sockets.outbox = outbox;
+        for (arrival, to, event) in std::mem::take(&mut self.hosts[index].context.posted) {
+            self.hosts[to].context.events.at(arrival, event);
+            self.next_at[to] = self.next_at[to].min(arrival);
+        }
     }
 }
 

@@ -49,6 +49,13 @@ pub struct MemoryTables {
 impl MemoryTables {
     /// Call at each start, before any command.
     pub fn open(&mut self) -> Stored {
+        let mut stored = self.stored();
+        self.backlogs = std::mem::take(&mut stored.backlogs);
+        stored
+    }
+
+    /// The same for a member that takes conversations over from a store that is running.
+    pub fn stored(&self) -> Stored {
         let mut stored = Stored {
             header: self.header,
             starts: self.starts.values().copied().collect(),
@@ -58,7 +65,6 @@ impl MemoryTables {
         };
         self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
         self.inbox.values().for_each(|received| stored.add_incoming(&received.message));
-        self.backlogs = std::mem::take(&mut stored.backlogs);
         stored
     }
 

@@ -1,9 +1,10 @@
 //! Draws traffic and faults. Each seed uses only some kinds of fault, so that none drowns out the others.
 
 use super::fleet::Fleet;
+use super::traffic::{FOCUS, Traffic, recent_row, time_up_to};
 use crate::sim::disk::Disk;
-use crate::sim::{CrashPoint, Impairment, MachineFaults, Mail, Reader, Sim};
-use crate::workload::{Action, Jam, Node, Priority, Target};
+use crate::sim::{CrashPoint, Impairment, MachineFaults, Reader, Sim};
+use crate::workload::{Action, Jam, Node, Target};
 use anyhow::Result;
 use fastrand::Rng;
 use splitmesh_protocol::store::Progress;
@@ -107,14 +108,11 @@ pub struct Schedule {
     random: Rng,
     faults: Vec<Fault>,
     undos: Vec<Undo>,
-    /// The pair that most traffic and faults go to.
-    focus: (usize, usize),
+    traffic: Traffic,
     /// Whether it sometimes waits for minutes, past every back-off and time-out.
     patient: bool,
     /// Whether it often waits long enough for a restarted office to talk.
     steady: bool,
-    /// Whether mail has channels and priorities.
-    has_channels: bool,
     revoked: BTreeSet<usize>,
     updates: Vec<Update>,
     /// Copies of disks, with their offices.
@@ -134,8 +132,8 @@ impl Schedule {
         };
         let faults = chosen.into_iter().flat_map(|(fault, weight)| std::iter::repeat_n(fault, weight)).collect();
         let (patient, (undos, revoked, updates, copies)) = (random.u8(..4) == 0, Default::default());
-        let has_channels = random.bool();
-        Self { fleet, random, faults, undos, focus: (0, 1), patient, steady, has_channels, revoked, updates, copies }
+        let traffic = Traffic::draw(&fleet, &mut random);
+        Self { fleet, random, faults, undos, traffic, patient, steady, revoked, updates, copies }
     }
 
     pub fn play(&mut self, sim: &mut Sim) -> Result<()> {
@@ -144,14 +142,14 @@ impl Schedule {
             match (self.random.f64(), self.random.choice(self.faults.clone())) {
                 (draw, _) if draw < undo_chance => self.undo_one(sim)?,
                 (draw, Some(fault)) if draw < 0.65 => fault(self, sim)?,
-                _ => self.send(sim),
+                _ => self.traffic.send(sim, &mut self.random),
             }
             let longest = match self.random.u8(..40) {
                 0 if self.patient => 1_500.0,
                 0..4 => 60.0,
                 _ => 2.0,
             };
-            sim.run_for(self.time_up_to(longest));
+            sim.run_for(time_up_to(&mut self.random, longest));
             if self.steady && self.random.u8(..3) == 0 {
                 sim.run_for(Duration::from_millis(self.random.u64(..3_000)));
             }
@@ -195,15 +193,8 @@ impl Schedule {
         Ok(())
     }
 
-    /// Every order of magnitude from 100 µs up is as likely as the next, so that faults race with every step.
-    fn time_up_to(&mut self, seconds: f64) -> Duration {
-        let (shortest, longest) = (100_000u64, (seconds * 1e9) as u64);
-        let ceiling = longest >> self.random.u32(..=(longest / shortest).ilog2());
-        Duration::from_nanos(self.random.u64(ceiling / 2..=ceiling))
-    }
-
     fn office(&mut self) -> usize {
-        [self.focus.0, self.focus.1, self.random.usize(..self.fleet.offices)][self.random.usize(..3)]
+        [FOCUS.0, FOCUS.1, self.random.usize(..self.fleet.offices)][self.random.usize(..3)]
     }
 
     /// One that has not left. Churn always leaves some.
@@ -225,62 +216,21 @@ impl Schedule {
 
     /// One office, or both of the pair at once.
     fn offices(&mut self) -> Vec<usize> {
-        if self.random.u8(..4) == 0 { vec![self.focus.0, self.focus.1] } else { vec![self.office()] }
-    }
-
-    fn message(&mut self) -> (usize, usize, usize) {
-        let offices = self.fleet.offices;
-        let from = self.random.usize(..offices);
-        let any = (from, (from + self.random.usize(1..offices)) % offices);
-        let (from, to) = if self.random.u8(..3) == 0 { any } else { self.focus };
-        let most = match self.random.u8(..50) {
-            0 => 300_000,
-            1..8 => 30_000,
-            _ => 4_000,
-        };
-        (from, to, self.random.usize(..most))
-    }
-
-    fn send(&mut self, sim: &mut Sim) {
-        let (from, to, bytes) = self.message();
-        let mail = self.mail();
-        for _ in 0..[1, 1, 1, 1, 2, 6][self.random.usize(..6)] {
-            sim.send_as(from, to, bytes, mail);
-        }
+        if self.random.u8(..4) == 0 { vec![FOCUS.0, FOCUS.1] } else { vec![self.office()] }
     }
 
     fn earn_stock(&mut self, sim: &mut Sim) -> Result<()> {
-        for _ in 0..4 {
-            let row = sim.send(self.focus.0, self.focus.1, 20_000);
-            sim.run_until(Duration::from_secs(10), |sim| sim.wait_of(row).is_some());
-        }
-        sim.run_for(Duration::from_secs(3));
+        self.traffic.earn_stock(sim);
         Ok(())
-    }
-
-    fn mail(&mut self) -> Mail {
-        if !self.has_channels {
-            return Mail::default();
-        }
-        let channel = [None, None, Some(0), Some(1)][self.random.usize(..4)];
-        let priority = [Priority::Urgent, Priority::Normal, Priority::Normal, Priority::Bulk][self.random.usize(..4)];
-        Mail { channel, priority, ..Mail::default() }
     }
 
     fn send_with_deadline(&mut self, sim: &mut Sim) -> Result<()> {
-        let (from, to, bytes) = self.message();
-        sim.send_as(from, to, bytes, Mail { deadline: self.time_up_to(30.0), ..self.mail() });
+        self.traffic.send_with_deadline(sim, &mut self.random);
         Ok(())
     }
 
-    /// Most often the newest, whose delivery is the likeliest to be under way.
-    fn recent_row(&mut self, sim: &Sim) -> Option<usize> {
-        let back = [0, 0, 1, self.random.usize(..10)][self.random.usize(..4)];
-        sim.workload().traffic.len().checked_sub(back + 1)
-    }
-
     fn cancel(&mut self, sim: &mut Sim) -> Result<()> {
-        self.recent_row(sim).inspect(|&row| sim.cancel(row));
+        self.traffic.cancel(sim, &mut self.random);
         Ok(())
     }
 
@@ -339,7 +289,7 @@ impl Schedule {
     }
 
     fn damage(&mut self, sim: &mut Sim) -> Result<()> {
-        if let Some(id) = self.recent_row(sim).and_then(|row| sim.id(row)) {
+        if let Some(id) = recent_row(sim, &mut self.random).and_then(|row| sim.id(row)) {
             sim.damage(id);
         }
         Ok(())
@@ -351,8 +301,8 @@ impl Schedule {
             lose,
             repeat,
             put_off,
-            put_off_for: self.time_up_to(120.0),
-            jitter: self.time_up_to(1.0),
+            put_off_for: time_up_to(&mut self.random, 120.0),
+            jitter: time_up_to(&mut self.random, 1.0),
         });
         self.undos.push(Undo::Impairment);
         Ok(())
@@ -382,7 +332,7 @@ impl Schedule {
         let crash = CrashPoint {
             steps: self.random.u32(..most),
             power_cut: self.random.bool(),
-            down_for: self.time_up_to(5.0),
+            down_for: time_up_to(&mut self.random, 5.0),
         };
         sim.set_crash_point(self.node(sim), Some(crash));
         Ok(())
@@ -469,7 +419,7 @@ impl Schedule {
     }
 
     fn send_away(&mut self, sim: &mut Sim) -> Result<()> {
-        let recipient = Target::Node(Node::Office(self.focus.1));
+        let recipient = Target::Node(Node::Office(FOCUS.1));
         self.lasting(sim, Action::Kill(recipient), Action::Start(recipient))
     }
 
@@ -498,7 +448,7 @@ impl Schedule {
     }
 
     fn slow_down(&mut self, sim: &mut Sim) -> Result<()> {
-        let slowness = self.time_up_to(3.0);
+        let slowness = time_up_to(&mut self.random, 3.0);
         self.set_faults(sim, |office| office.slowness = slowness, |office| office.slowness = Duration::ZERO)
     }
 

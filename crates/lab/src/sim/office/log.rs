@@ -1,0 +1,161 @@
+//! An ideal log for an office of several members: one store, which each member hears of late and in order.
+//!
+//! Consensus has a simulator of its own, in `splitmesh-group`. This one tries what the office builds on top of it.
+
+use crate::sim::context::{Context, Event, Line};
+use crate::sim::member::News;
+use splitmesh_protocol::store::{Change, Command, Load, MemoryTables, Stored};
+use splitmesh_protocol::{Deal, Hand};
+use splitmesh_roster::Roster;
+
+/// One process of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemberProcess {
+    pub member: u16,
+    pub start: u32,
+}
+
+/// Who issued a command, in which view and under which deal, and how many its process has issued.
+#[derive(Clone, Copy, Debug)]
+pub struct Proposer {
+    pub process: MemberProcess,
+    pub entered_in: Option<u32>,
+    pub deal: u32,
+    pub count: u64,
+}
+
+pub enum Proposal {
+    Apply(Proposer, Box<Command>),
+    /// A member reads its own replica, so a load can pass its commands.
+    Load(MemberProcess, Load),
+    Entry(Entry),
+}
+
+/// What changes the deal.
+#[derive(Clone, Copy, Debug)]
+pub enum Entry {
+    Enter(MemberProcess),
+    Leave(u16),
+    Fitness(MemberProcess, bool),
+}
+
+/// A process that hears of the log, in the view or not.
+struct Listener {
+    process: MemberProcess,
+    line: Line,
+    entered_in: Option<u32>,
+    /// As it last heard them.
+    told: (Option<u32>, Hand),
+    /// Its own commands that are through, if it has yet to hear of that.
+    durable: Option<u64>,
+}
+
+pub struct Log {
+    pub roster: Roster,
+    deal: Deal,
+    view: u32,
+    listeners: Vec<Listener>,
+}
+
+impl Listener {
+    fn tell(&mut self, context: &mut Context, news: News) {
+        self.line.post(context, Event::Member(self.process.start, news));
+    }
+}
+
+impl Log {
+    pub fn new(roster: Roster) -> Self {
+        Self { roster, deal: Deal::default(), view: 0, listeners: Vec::new() }
+    }
+
+    pub fn attach(&mut self, process: MemberProcess, line: Line) {
+        self.listeners.push(Listener { process, line, entered_in: None, told: Default::default(), durable: None });
+    }
+
+    fn listener(&mut self, process: MemberProcess) -> Option<&mut Listener> {
+        self.listeners.iter_mut().find(|listener| listener.process == process)
+    }
+
+    pub fn tell(&mut self, context: &mut Context, process: MemberProcess, news: News) {
+        self.listener(process).into_iter().zip([news]).for_each(|(listener, news)| listener.tell(context, news));
+    }
+
+    pub fn tell_all(&mut self, context: &mut Context, news: impl Fn(MemberProcess) -> News) {
+        self.listeners.iter_mut().for_each(|listener| listener.tell(context, news(listener.process)));
+    }
+
+    pub fn apply(&mut self, entry: Entry) {
+        let (member, entering) = match entry {
+            Entry::Enter(process) => (process.member, Some(process)),
+            Entry::Leave(member) => (member, None),
+            Entry::Fitness(process, is_fit) => {
+                if self.listener(process).is_some_and(|listener| listener.entered_in.is_some()) {
+                    self.deal.on_fitness(process.member, is_fit);
+                }
+                return;
+            }
+        };
+        self.view += 1;
+        self.listeners.retain(|Listener { process, .. }| {
+            entering.is_none_or(|new| process.member != member || process.start >= new.start)
+        });
+        for listener in self.listeners.iter_mut().filter(|listener| listener.process.member == member) {
+            listener.entered_in = (Some(listener.process) == entering).then_some(self.view);
+        }
+        let holder = |listener: &Listener| Some((listener.process.member, listener.entered_in?));
+        self.deal.on_view(&self.listeners.iter().filter_map(holder).collect::<Vec<_>>());
+    }
+
+    /// Whether the command takes effect.
+    pub fn admits(&mut self, context: &mut Context, proposer: Proposer, command: &Command) -> bool {
+        let is_in_view =
+            |listener: &&mut Listener| listener.entered_in.is_some_and(|view| Some(view) == proposer.entered_in);
+        let Some(listener) = self.listener(proposer.process).filter(is_in_view) else {
+            context.count("command from outside the view");
+            return false;
+        };
+        listener.durable = Some(proposer.count);
+        let admits = self.deal.admits(proposer.process.member, proposer.deal, command);
+        if !admits {
+            context.count("command for a conversation that has moved");
+        }
+        admits
+    }
+
+    /// `issuer` is none for a client's command.
+    pub fn announce(
+        &mut self,
+        context: &mut Context,
+        issuer: Option<MemberProcess>,
+        command: &Command,
+        changes: &[Change],
+    ) {
+        let store_time = context.clock();
+        self.tell_all(context, |process| {
+            let is_own = Some(process) == issuer;
+            let is_heard = |change: &&Change| is_own || !matches!(change, Change::Deadlines(_));
+            let standing = if let Command::SetStanding(standing) = command { Some(*standing) } else { None };
+            let changes = changes.iter().filter(is_heard).cloned().collect();
+            News::Logged { store_time, standing: standing.filter(|_| !is_own), changes }
+        });
+    }
+
+    /// After a batch, each member hears of its hand, and only then that its commands are through.
+    pub fn end_batch(&mut self, context: &mut Context, tables: &MemoryTables) {
+        for listener in &mut self.listeners {
+            let entered_in = listener.entered_in;
+            let hand = entered_in.map_or_else(Hand::default, |_| self.deal.hand_of(listener.process.member));
+            let before = std::mem::replace(&mut listener.told, (entered_in, hand.clone()));
+            if before != listener.told {
+                let stored = if hand.gains_on(&before.1) {
+                    tables.stored()
+                } else {
+                    Stored { header: tables.header, ..Stored::default() }
+                };
+                listener
+                    .tell(context, News::Hand { store_time: context.clock(), entered_in, hand, stored: stored.into() });
+            }
+            listener.durable.take().into_iter().for_each(|count| listener.tell(context, News::Durable(count)));
+        }
+    }
+}

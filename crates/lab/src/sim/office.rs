@@ -37,6 +37,8 @@ pub struct MachineFaults {
     pub disk_full: bool,
     /// The bytes that the inbox may hold.
     pub inbox_limit: Option<u64>,
+    /// The month's bytes are spent, but for those kept for urgent mail.
+    pub budget_spent: bool,
     /// The chance that a read of queued messages fails.
     pub failing_reads: f64,
     pub no_randomness: bool,
@@ -49,6 +51,7 @@ pub enum OfficeEvent {
     /// The first so many queued operations are on the disk.
     Synced(usize),
     Done(Box<Done>),
+    Loaded(Box<(Load, Option<Loaded>)>),
     Read,
     Cancel(MessageId),
     Proposed(Proposal),
@@ -117,7 +120,6 @@ enum Issuer {
 
 enum Operation {
     Apply(Issuer, Box<Command>),
-    Load(Load),
     Entry(Entry),
 }
 
@@ -134,10 +136,7 @@ impl Operation {
 }
 
 /// What the machine and the clients are told once a commit is durable.
-enum Outcome {
-    Applied(Issuer, Vec<Change>),
-    Loaded(Load, Option<Loaded>),
-}
+struct Outcome(Issuer, Vec<Change>);
 
 /// `None` fails.
 struct Randomness<'a>(Option<&'a mut fastrand::Rng>);
@@ -288,6 +287,11 @@ impl OfficeNode {
                     log.tell(context, member, News::Loaded(load, loaded));
                 }
             }
+            OfficeEvent::Loaded(answer) => {
+                if let Some(office) = process.audience.office_mut() {
+                    office.on_loaded(context.clock(), &answer.0, answer.1);
+                }
+            }
             OfficeEvent::Read => self.read_inbox(context),
             OfficeEvent::Cancel(id) => process.issue(Issuer::Client, Command::Cancel(id)),
         }
@@ -302,23 +306,29 @@ impl OfficeNode {
         }
     }
 
-    /// Starts the machine's jobs, queues its commands and loads, and commits the queue unless a commit is under way.
+    /// Starts the machine's jobs and loads, queues its commands, and commits the queue unless a commit is under way.
     pub fn take_tasks(&mut self, context: &mut Context) -> Step {
         let (Some(process), faults) = (&mut self.process, self.faults) else { return Ok(()) };
         while let Some(task) = process.audience.office_mut().and_then(Office::poll_task) {
             context.step()?;
             match task {
                 Task::Apply(command) => process.issue(Issuer::Office, command),
-                Task::Load(load) => process.queue.push_back(Operation::Load(load)),
+                Task::Load(load) => {
+                    // Commits may overtake it, so its answer can be out of date.
+                    let fails = context.random.f64() < faults.failing_reads;
+                    let loaded = store::load(&mut self.disk.tables, &load).ok().filter(|_| !fails);
+                    if fails {
+                        context.count("failed read");
+                    }
+                    faults.after_work(context, SYNC, OfficeEvent::Loaded(Box::new((load, loaded))));
+                }
                 Task::Work(job) => {
                     let (work, done) = run_job(job, (!faults.no_randomness).then_some(&mut context.random));
                     faults.after_work(context, work, OfficeEvent::Done(done));
                 }
             }
         }
-        let can_go =
-            |operation: &&Operation| !process.syncing && (!faults.disk_full || matches!(operation, Operation::Load(_)));
-        let batch = process.queue.iter().take_while(can_go);
+        let batch = process.queue.iter().filter(|_| !process.syncing && !faults.disk_full);
         let (count, bytes) = batch.fold((0, 0), |(count, bytes), operation| (count + 1, bytes + operation.bytes()));
         if count > 0 {
             process.syncing = true;
@@ -333,16 +343,17 @@ impl OfficeNode {
             context.step()?;
             self.announce(context, outcome);
         }
-        self.measure_disk(context);
+        self.tell_limits(context);
         self.call_reader(context);
         Ok(())
     }
 
-    fn measure_disk(&mut self, context: &mut Context) {
+    fn tell_limits(&mut self, context: &mut Context) {
         let used = self.disk.tables.header.inbox_bytes;
         let room = self.faults.inbox_limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
-        if let Some(process) = self.process.as_mut().filter(|process| process.inbox_room != room) {
-            process.inbox_room = room;
+        let Some(process) = &mut self.process else { return };
+        process.audience.office_mut().into_iter().for_each(|office| office.set_budget_spent(self.faults.budget_spent));
+        if std::mem::replace(&mut process.inbox_room, room) != room {
             match &mut process.audience {
                 Audience::Office(office) => office.set_inbox_room(context.clock(), room),
                 Audience::Members(log) => log.tell_all(context, |_| News::InboxRoom(room)),
@@ -363,16 +374,16 @@ impl OfficeNode {
                     let what = format!("a twin of office {} did not stand down", store.office.0);
                     context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
                 }
-                Outcome::Applied(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
+                Outcome(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
             }
             Operation::Entry(entry) => {
                 process.audience.log().into_iter().for_each(|log| log.apply(entry));
-                Outcome::Applied(Issuer::Client, Vec::new())
+                Outcome(Issuer::Client, Vec::new())
             }
             Operation::Apply(issuer, command) => {
                 let proposer = if let Issuer::Member(proposer) = issuer { Some(proposer) } else { None };
                 if process.audience.log().zip(proposer).is_some_and(|(log, by)| !log.admits(context, by, &command)) {
-                    return Outcome::Applied(issuer, Vec::new());
+                    return Outcome(issuer, Vec::new());
                 }
                 let changes = commit::apply(disk, context, &store, process.audience.roster(), &command);
                 if let Some(log) = process.audience.log() {
@@ -383,15 +394,7 @@ impl OfficeNode {
                 {
                     context.report(move |checker| checker.admitted(&message, row, at));
                 }
-                Outcome::Applied(issuer, changes)
-            }
-            Operation::Load(load) if context.random.f64() < self.faults.failing_reads => {
-                context.count("failed read");
-                Outcome::Loaded(load, None)
-            }
-            Operation::Load(load) => {
-                let loaded = store::load(&mut disk.tables, &load).ok();
-                Outcome::Loaded(load, loaded)
+                Outcome(issuer, changes)
             }
         };
         let outcomes = process.queue.drain(..count).map(apply).collect();
@@ -401,12 +404,7 @@ impl OfficeNode {
 
     fn announce(&mut self, context: &mut Context, outcome: Outcome) {
         let (Some(process), now) = (&mut self.process, context.clock()) else { return };
-        let (issuer, changes) = match outcome {
-            Outcome::Loaded(load, loaded) => {
-                return process.audience.office_mut().map_or((), |office| office.on_loaded(now, &load, loaded));
-            }
-            Outcome::Applied(issuer, changes) => (issuer, changes),
-        };
+        let Outcome(issuer, changes) = outcome;
         let mut accepted = None;
         for change in changes {
             match change {

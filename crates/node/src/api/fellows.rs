@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::store::Reason;
 use splitmesh_protocol::{Activity, MessageId, Office};
+use splitmesh_sharing::Priority;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 enum Question {
     Request { method: String, uri: String, message: Message },
-    Activities(Vec<MessageId>),
+    Activities(Vec<(MessageId, Priority)>),
     Undelivered,
     Reports,
 }
@@ -66,7 +67,7 @@ pub async fn catch_up(api: &Api) -> Result<()> {
 
 /// For the paths whose state is in one member's memory: claims, and the staff page's index.
 pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Response> {
-    let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeping().is_none()) else {
+    let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeper_term().is_none()) else {
         return Ok(next.run(request).await);
     };
     let is_first_hop = request.extensions().get::<Forwarded>().is_none();
@@ -93,18 +94,19 @@ async fn ask_all<T: DeserializeOwned>(api: &Api, question: &Question) -> Vec<T> 
     answers.into_iter().flatten().collect()
 }
 
-fn own_activities(office: &Office, ids: &[MessageId]) -> Vec<Activity> {
-    ids.iter().map(|id| office.activity(*id)).collect()
+fn own_activities(office: &Office, ids: &[(MessageId, Priority)]) -> Vec<Activity> {
+    ids.iter().map(|&(id, priority)| office.activity(id, priority)).collect()
 }
 
 /// Each from the member that holds its conversation.
-pub async fn activities(api: &Api, ids: Vec<MessageId>) -> Result<Vec<Activity>> {
+pub async fn activities(api: &Api, ids: Vec<(MessageId, Priority)>) -> Result<Vec<Activity>> {
     let asked = ids.clone();
     let mut activities = api.office.ask(move |office, _, _| own_activities(office, &asked)).await?;
     let Some(fellows) = &api.office.fellows else { return Ok(activities) };
     let deal = fellows.standing.borrow().deal.clone();
     for member in fellows.others() {
-        let places: Vec<usize> = (0..ids.len()).filter(|place| deal.owner_of(ids[*place].to) == Some(member)).collect();
+        let places: Vec<usize> =
+            (0..ids.len()).filter(|place| deal.owner_of(ids[*place].0.to) == Some(member)).collect();
         if !places.is_empty() {
             let question = Question::Activities(places.iter().map(|place| ids[*place]).collect());
             let mut theirs = ask_briefly::<Vec<Activity>>(fellows, member, &question).await.into_iter().flatten();

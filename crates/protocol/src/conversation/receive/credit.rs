@@ -38,6 +38,8 @@ pub(super) struct Holdings {
     /// What it may send without credit, or `None` while first windows are closed.
     pub first_window: Option<u32>,
     pub downlink_kbit_s: Option<u32>,
+    /// The round trip to this office's nearest relays.
+    pub round_trip_ms: u16,
 }
 
 #[derive(Default)]
@@ -133,23 +135,26 @@ impl Credit {
         self.unacked * 3 >= self.allowed.unwrap_or(0)
     }
 
-    /// What comes within the horizon at the path's pace.
-    fn carried(&self, tuning: &OfficeTuning) -> usize {
-        let bytes = self.share_len as u128 * tuning.horizon.as_nanos();
-        bytes.checked_div(self.gap.as_nanos()).and_then(|bytes| usize::try_from(bytes).ok()).unwrap_or(usize::MAX)
+    /// What comes in this time at the path's pace, once that is known.
+    fn carried(&self, time: Time) -> Option<usize> {
+        let bytes = (self.share_len as u128 * time.as_nanos()).checked_div(self.gap.as_nanos())?;
+        Some(usize::try_from(bytes).unwrap_or(usize::MAX))
     }
 
     /// A sender that wanted more than the downlink's worth would never be satisfied, and never leave the line.
     fn path_window(&self, holdings: Holdings, tuning: &OfficeTuning) -> usize {
         let downlink = holdings.downlink_kbit_s.map_or(usize::MAX, |rate| bytes_in(tuning.horizon, rate));
-        self.carried(tuning).min(downlink).max(tuning.least_credit)
+        // Credit that took longer than it covers to come round would slow the pace, and so shrink without end.
+        let carried = self.carried(tuning.horizon + Time::from_millis(holdings.round_trip_ms.into()) * 2);
+        let unmeasured = if self.share_len > 0 || downlink < usize::MAX { usize::MAX } else { tuning.first_window };
+        carried.unwrap_or(unmeasured).min(downlink).max(tuning.least_credit)
     }
 
     /// A slow or stopped sender must not hold the downlink with credit that it is not using. Senders that fill the
     /// link between them still count for twice as much as it carries.
     fn expected(&self, now: Time, tuning: &OfficeTuning) -> usize {
         let has_stopped = self.idle_for(now) >= tuning.horizon;
-        if has_stopped { 0 } else { self.promised.min(self.carried(tuning).saturating_mul(2)) }
+        if has_stopped { 0 } else { self.promised.min(self.carried(tuning.horizon * 2).unwrap_or(usize::MAX)) }
     }
 
     fn need(&self, holdings: Holdings) -> usize {

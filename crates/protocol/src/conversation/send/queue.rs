@@ -173,6 +173,11 @@ impl Queue {
         };
     }
 
+    /// One incarnation loses nothing. If it seems to, a deposed member speaks for it.
+    pub fn expect_no_rollback(&mut self) {
+        self.delivered_below = 0;
+    }
+
     /// Returns whether it follows on from the last, so that a standing offer covers it.
     pub fn add(&mut self, row: &Outgoing, message: Message) -> bool {
         let (position, follows_on) = (row.position..row.position + 1, row.position == self.end && self.end > 0);

@@ -83,9 +83,17 @@ impl Sim {
     }
 
     /// The process that runs enters the view again.
-    pub fn readmit(&mut self, seat @ (office, member): Seat) {
-        let start = self.hosts[self.member_hosts[&seat]].context.starts;
-        self.log(office, Entry::Enter(MemberProcess { member, start }));
+    pub fn readmit(&mut self, seat: Seat) {
+        self.log(seat.0, Entry::Enter(self.process_at(seat)));
+    }
+
+    /// As if it had been short of links a moment ago. Its conversations move while it works on them, and soon move back.
+    pub fn declare_unfit(&mut self, seat: Seat) {
+        self.log(seat.0, Entry::Fitness(self.process_at(seat), false));
+    }
+
+    fn process_at(&self, seat: Seat) -> MemberProcess {
+        MemberProcess { member: seat.1, start: self.hosts[self.member_hosts[&seat]].context.starts }
     }
 
     pub fn pause_member(&mut self, seat: Seat, is_paused: bool) {

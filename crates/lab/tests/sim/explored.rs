@@ -22,6 +22,8 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_cases() {
         "delivered again after a rollback",
         "shared afresh after a restore",
         "message keyed with stock",
+        "command from outside the view",
+        "command for a conversation that has moved",
         "failed read",
         "damaged body fetched again",
         "standing_down",

@@ -13,6 +13,7 @@ mod isolation;
 mod limits;
 mod links;
 mod marks;
+mod members;
 mod planted;
 mod recovery;
 mod regressions;

@@ -70,3 +70,8 @@ fn stock_that_is_spent_twice_is_caught() {
 fn stock_that_is_left_off_its_messages_ledger_is_caught() {
     assert_caught(Bug::StockOffLedger, Promise::Secrecy);
 }
+
+#[test]
+fn a_deposed_owner_that_carries_on_is_caught() {
+    assert_caught(Bug::DeposedOwnerCarriesOn, Promise::ExactlyOnce);
+}

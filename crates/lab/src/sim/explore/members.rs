@@ -54,6 +54,7 @@ pub fn play(sim: &mut Sim, fleet: &Fleet, random: &mut Rng) -> Result<()> {
             19 | 20 => trial.traffic.cancel(sim, trial.random),
             21 => trial.traffic.send_with_deadline(sim, trial.random),
             22 | 23 => trial.traffic.earn_stock(sim),
+            24..28 => trial.move_busy_conversations(sim),
             _ => trial.traffic.send(sim, trial.random),
         }
         let longest = if trial.random.u8(..10) == 0 { 60.0 } else { 3.0 };
@@ -87,6 +88,12 @@ impl Trial<'_> {
             Trouble::CutFromRelays => sim.cut_member_from_relays(seat, true),
         }
         self.troubled.insert(seat, (trouble, false));
+    }
+
+    fn move_busy_conversations(&mut self, sim: &mut Sim) {
+        self.traffic.send(sim, self.random);
+        sim.run_for(time_up_to(self.random, 1.0));
+        self.random.choice(sim.seats()).into_iter().for_each(|seat| sim.declare_unfit(seat));
     }
 
     fn any_troubled(&mut self) -> Option<Seat> {

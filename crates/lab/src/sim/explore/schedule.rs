@@ -15,7 +15,8 @@ use std::time::Duration;
 type Fault = fn(&mut Schedule, &mut Sim) -> Result<()>;
 
 /// With how often each is drawn, in a seed that has it.
-const FAULTS: [(Fault, usize); 25] = [
+const FAULTS: [(Fault, usize); 26] = [
+    (Schedule::spend_budget, 2),
     (Schedule::stop_cleanly, 3),
     (Schedule::fail_reads, 2),
     (Schedule::damage_inbox, 2),
@@ -437,6 +438,10 @@ impl Schedule {
         sim.set_faults(office, fault);
         self.undos.push(Undo::Machine(office, undo));
         Ok(())
+    }
+
+    fn spend_budget(&mut self, sim: &mut Sim) -> Result<()> {
+        self.set_faults(sim, |office| office.budget_spent = true, |office| office.budget_spent = false)
     }
 
     fn fill_disk(&mut self, sim: &mut Sim) -> Result<()> {

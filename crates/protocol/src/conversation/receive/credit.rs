@@ -35,8 +35,8 @@ pub(super) struct Holdings {
     pub to_finish: Option<usize>,
     /// The most that the sender may have stored.
     pub limit: usize,
-    /// What it may send without credit, or `None` while first windows are closed.
-    pub first_window: Option<u32>,
+    /// What it may send without credit, or zero while first windows are closed.
+    pub first_window: u32,
     pub downlink_kbit_s: Option<u32>,
     /// The round trip to this office's nearest relays.
     pub round_trip_ms: u16,
@@ -202,7 +202,7 @@ impl Credit {
         let first_window = if is_rationed {
             0
         } else {
-            (holdings.first_window.unwrap_or(0) as usize).saturating_sub(self.unleased(holdings.stored))
+            (holdings.first_window as usize).saturating_sub(self.unleased(holdings.stored))
         };
         (self.allowed, self.unacked) = (Some(self.promised + first_window), 0);
         u32::try_from(self.promised + first_window).unwrap_or(u32::MAX)

@@ -310,7 +310,7 @@ impl Receiver {
 
     fn count_holdings(&mut self, cx: &Context) {
         let downlink_kbit_s = cx.links.downlink_kbit_s();
-        let first_window = (!cx.room.is_crowded).then(|| cx.tuning.first_window_at(downlink_kbit_s) as u32);
+        let first_window = if cx.room.is_crowded { 0 } else { cx.tuning.first_window_at(downlink_kbit_s) as u32 };
         let round_trip_ms = cx.links.report().nearest().as_millis() as u16 * 2;
         let mut holdings = Holdings {
             limit: cx.room.for_one_sender,

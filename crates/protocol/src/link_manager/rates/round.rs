@@ -37,7 +37,7 @@ pub(super) struct Summary {
     pub leaves_at: Time,
     /// How much later than that it came through.
     pub delay: Time,
-    /// It waited for only a small part of what the pacer expected.
+    /// It waited for under half of what the pacer expected, so twice the rate is safe.
     pub is_early: bool,
     /// What was moving each way while the ping was out.
     pub up_kbit_s: u32,
@@ -56,7 +56,7 @@ impl Round {
             idle,
             leaves_at,
             delay: flight.saturating_sub(expected + round_trip),
-            is_early: expected > noise && flight < round_trip + expected / 4,
+            is_early: expected > noise && flight < round_trip + expected / 2,
             up_kbit_s: kbit_s(end.up - start.up, flight),
             down_kbit_s: kbit_s(end.down - start.down, flight),
         };

@@ -5,7 +5,7 @@ use super::world::{FRIEND, STOLEN, VICTIM, World};
 use super::{SMALL_NETWORK, heap_of};
 use arbitrary::Unstructured;
 use splitmesh_protocol::store::{Command, Progress};
-use splitmesh_protocol::wire::{Serial, StockFrame, StockHeader};
+use splitmesh_protocol::wire::{Ack, Serial, StockFrame, StockHeader};
 use splitmesh_protocol::{MessageId, OfficeConfig, Time};
 use splitmesh_roster::{Card, Update};
 use splitmesh_sharing::Shape;
@@ -66,7 +66,12 @@ impl Play<'_> {
         let noise = |world: &World, draw: &mut Draw| {
             world.thief.noise(&draw.manifest(), draw.number() as u16, draw.pick(&[0, 0, 0, 1, 2, u16::MAX]))
         };
-        match draw.below(18) {
+        match draw.below(19) {
+            18 => {
+                let ack = Ack { answers: world.thief.offer_heard, credit: u32::MAX, ..Ack::default() };
+                let body = world.thief.control(|control| control.ack = Some(ack));
+                world.inject(&body);
+            }
             16 | 17 => {
                 let (header, data) = (draw.stock_header(), vec![7; draw.pick(&[1024, 1024, 4096, 1, 60_000])]);
                 for row in (header.row..=u16::MAX).take(draw.pick(&[1, 6])) {

@@ -1,0 +1,65 @@
+//! An office of several members, on an ideal log.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::workload::Action;
+use splitmesh_protocol::store::Progress;
+use std::time::Duration;
+
+fn with_members(offices: &[usize], count: u16) -> Sim {
+    let mut sim = network(2);
+    offices.iter().for_each(|&office| sim.found_members(office, count, Duration::ZERO));
+    sim.run_for(seconds(5));
+    sim
+}
+
+#[test]
+fn mail_flows_both_ways_while_each_member_dies_in_turn() {
+    let mut sim = with_members(&[RECIPIENT], 3);
+    for seat in sim.seats() {
+        introduce(&mut sim);
+        sim.kill_member(seat, true);
+        let rows = [sim.send(SENDER, RECIPIENT, 50_000), sim.send(RECIPIENT, SENDER, 50_000)];
+        sim.run_for(seconds(1));
+        sim.drop_from_view(seat);
+        rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(3)));
+        sim.restart_member(seat);
+        sim.run_for(seconds(5));
+    }
+    assert!(sim.settle(minutes(1)) && sim.breaches().is_empty());
+}
+
+#[test]
+fn a_member_that_hears_of_its_log_late_expires_nothing_early() {
+    let mut sim = with_members(&[SENDER], 1);
+    act(&mut sim, [Action::Kill(office(RECIPIENT))]);
+    sim.pause_member((SENDER, 0), true);
+    let row = sim.send_within(SENDER, RECIPIENT, 100, seconds(90));
+    sim.run_for(seconds(60));
+    sim.pause_member((SENDER, 0), false);
+    sim.run_for(seconds(25));
+    assert_eq!(sim.progress(row), Some(Progress::Pending));
+    sim.run_for(seconds(10));
+    assert_ne!(sim.progress(row), Some(Progress::Pending));
+    assert!(sim.breaches().is_empty());
+}
+
+#[test]
+fn a_deposed_member_that_still_answers_is_not_taken_for_a_rollback() {
+    for deposed in 0..2 {
+        let mut sim = with_members(&[SENDER, RECIPIENT], 2);
+        let (deposed, successor) = ((RECIPIENT, deposed), (RECIPIENT, 1 - deposed));
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+        sim.cut_member_from_log(deposed, true);
+        sim.drop_from_view(deposed);
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        assert_read_within(&mut sim, row, seconds(5));
+        sim.run_for(seconds(1));
+        sim.kill_member(successor, false);
+        for member in 0..2 {
+            sim.declare_unfit((SENDER, member));
+            sim.run_for(seconds(10));
+        }
+        assert_eq!(["inbox_rolled_back", "recipient_rolled_back"].map(|warning| count_of(&sim, warning)), [0; 2]);
+    }
+}

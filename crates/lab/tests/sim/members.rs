@@ -35,6 +35,7 @@ fn a_member_that_hears_of_its_log_late_expires_nothing_early() {
     act(&mut sim, [Action::Kill(office(RECIPIENT))]);
     sim.pause_member((SENDER, 0), true);
     let row = sim.send_within(SENDER, RECIPIENT, 100, seconds(90));
+    sim.readmit((SENDER, 0));
     sim.run_for(seconds(60));
     sim.pause_member((SENDER, 0), false);
     sim.run_for(seconds(25));

@@ -137,7 +137,8 @@ fn create(dir: &Path, size: Size) -> Result<(Manifest, Claim)> {
         _ => Member { name: format!("{}-member-{}", office_name(0), place + 1), address: pair[0], api: pair[1] },
     };
     let members = for_members.chunks(2).enumerate().map(member).collect();
-    let network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+    let mut network = Founded::new(&blueprint(size, listeners), Keys::Fresh)?;
+    network.allow_all_mailboxes()?;
 
     save_signers(dir, &network)?;
     let relay = |&n: &u16| {

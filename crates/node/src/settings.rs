@@ -2,7 +2,7 @@
 
 use crate::net::Proxy;
 use crate::traffic::MonthlyBudget;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -63,6 +63,10 @@ pub struct OfficeSettings {
     pub monthly_reserve_mb: Option<u64>,
     /// The URL of an HTTP or SOCKS5 proxy, or "none". Without it, the environment decides.
     pub proxy: Option<String>,
+    /// The always-on office that holds mail and receipts for this one while it is away.
+    pub mailbox: Option<String>,
+    /// What this office holds for each one that it is the mailbox of.
+    pub mailbox_mb_per_office: u64,
     /// The budget for messages in flight.
     pub memory_mb: u32,
     /// Extra threads that split and join messages. From 2 up, as many again carry the links.
@@ -90,6 +94,8 @@ impl Default for OfficeSettings {
             monthly_budget_mb: None,
             monthly_reserve_mb: None,
             proxy: None,
+            mailbox: None,
+            mailbox_mb_per_office: 1024,
             memory_mb: 40,
             threads: 0,
             outbox_mb: 40_960,
@@ -130,6 +136,12 @@ impl Settings for OfficeSettings {
             );
         }
         self.proxy.as_deref().map(Proxy::from_setting).transpose()?;
+        self.mailbox
+            .as_deref()
+            .map(splitmesh_roster::check_name)
+            .transpose()
+            .context("`mailbox` must name an office")?;
+        ensure!(self.mailbox_mb_per_office >= 1, "`mailbox_mb_per_office` must be at least 1");
         ensure!(self.memory_mb >= 1, "`memory_mb` must be at least 1");
         ensure!(self.threads <= 256, "`threads` must be at most 256");
         ensure!(self.outbox_mb >= 1, "`outbox_mb` must be at least 1");
@@ -190,6 +202,8 @@ mod tests {
             "monthly_budget_mb = 100",
             "monthly_reserve_mb = 5",
             "monthly_reserve_mb = 900\nmonthly_budget_mb = 900",
+            "mailbox = \"\"",
+            "mailbox_mb_per_office = 0",
             "tls_key = \"api.key\"",
             "proxy = \"ftp://gate\"",
         ] {

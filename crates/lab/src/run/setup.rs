@@ -49,6 +49,7 @@ impl Run<'_> {
                     downlink_kbit_s: rate(setup.downlink_kbit_s),
                     memory_mb: setup.memory_mb,
                     threads: setup.threads,
+                    mailbox: self.workload.mailbox_of(office),
                     ..OfficeSettings::default()
                 };
                 let folder = self.folder(process);

@@ -3,6 +3,7 @@
 mod clients;
 mod commit;
 mod log;
+mod mailbox;
 
 pub use clients::{Answer, Reader};
 pub use log::{Entry, Log, MemberProcess, Proposal, Proposer};
@@ -45,6 +46,8 @@ pub struct MachineFaults {
     /// Each sync and job takes up to this much longer.
     pub slowness: Duration,
     pub reader: Reader,
+    /// The chance that, as a mailbox, it drops or alters a parcel.
+    pub cheating: f64,
 }
 
 pub enum OfficeEvent {
@@ -72,6 +75,7 @@ pub struct OfficeNode {
     is_twin: bool,
     /// If it runs as several members: the longest that they and their log take to hear of each other.
     pub member_lag: Option<Nanos>,
+    hoard: mailbox::Hoard,
     process: Option<Process>,
 }
 
@@ -128,9 +132,7 @@ impl Operation {
         let Self::Apply(_, command) = self else { return 0 };
         match &**command {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
-            Command::Deliver { content, .. } | Command::Heal { content, .. } => content.body.len(),
-            Command::Key { keyings, .. } => keyings.iter().map(|(_, keying)| keying.key.as_bytes().len()).sum(),
-            _ => 0,
+            other => other.content_len(),
         }
     }
 }
@@ -171,7 +173,7 @@ impl Process {
 
 impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
-        let (disk, snapshot, faults, requests, answers, process) = Default::default();
+        let (disk, snapshot, faults, requests, answers, hoard, process) = Default::default();
         Self {
             id,
             config,
@@ -183,6 +185,7 @@ impl OfficeNode {
             thorough,
             is_twin: false,
             member_lag: None,
+            hoard,
             process,
         }
     }
@@ -312,7 +315,12 @@ impl OfficeNode {
         while let Some(task) = process.audience.office_mut().and_then(Office::poll_task) {
             context.step()?;
             match task {
-                Task::Apply(command) => process.issue(Issuer::Office, command),
+                Task::Apply(mut command) => {
+                    if self.thorough {
+                        self.hoard.tamper(context, &mut command, faults.cheating);
+                    }
+                    process.issue(Issuer::Office, command);
+                }
                 Task::Load(load) => {
                     // Commits may overtake it, so its answer can be out of date.
                     let fails = context.random.f64() < faults.failing_reads;

@@ -8,7 +8,7 @@ use super::request::Request;
 use super::world::Sim;
 use crate::check::Breach;
 use crate::workload::{Message, Node, Priority};
-use splitmesh_protocol::store::{Outgoing, Progress};
+use splitmesh_protocol::store::{Carriage, Outgoing, Progress};
 use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Relay, RelayStats};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::Founded;
@@ -37,6 +37,20 @@ impl Sim {
     /// Takes effect at the office's next start.
     pub fn configure(&mut self, office: usize, change: impl FnOnce(&mut OfficeConfig)) {
         self.at_office(office, |node, _| change(&mut node.config));
+    }
+
+    /// Takes effect at the office's next start. The delegate must have allowed it.
+    pub fn set_mailbox(&mut self, office: usize, mailbox: Option<usize>) {
+        self.checker.trace(format_args!("Office({office}) names the mailbox {mailbox:?}"));
+        self.checker.names_mailbox(office);
+        let name = mailbox.map(|mailbox| self.workload.offices[mailbox].name.clone());
+        self.configure(office, |config| config.mailbox = name);
+    }
+
+    /// Whether its sender's disk says that its recipient's mailbox holds it.
+    pub fn is_held(&self, row: usize) -> bool {
+        let sent = self.id(row).and_then(|id| self.office_node(id.from.0 as usize).disk.tables.sent.get(&id));
+        sent.is_some_and(|sent| (sent.message.progress, sent.message.carriage) == (Progress::Pending, Carriage::Held))
     }
 
     /// From now on the office takes this long over each frame, in or out.

@@ -14,7 +14,7 @@ pub(super) const RELAYS: [&str; 4] = ["name", "operator", "region", "mbit_s"];
 pub(super) const CLAIMS: [&str; 2] = ["claimed_site", "claimed_mbit_s"];
 pub(super) const OWNERS: [&str; 2] = ["operator", "owner"];
 pub(super) const OFFICES: [&str; 6] = ["name", "region", "up_mbit_s", "down_mbit_s", "delay_ms", "blocked_operators"];
-pub(super) const MEMBERS: [&str; 1] = ["members"];
+pub(super) const OFFICE_EXTRAS: [&str; 2] = ["members", "mailbox"];
 pub(super) const TRAFFIC: [&str; 4] = ["at_ms", "from", "to", "bytes"];
 pub(super) const STREAM: [&str; 2] = ["channel", "priority"];
 pub(super) const FAULTS: [&str; 4] = ["at_ms", "action", "target", "arg"];
@@ -30,7 +30,12 @@ impl Workload {
         let mut reader = Reader::default();
         reader.read_regions(&dir.join("regions.csv"))?;
         table::read_with(&dir.join("relays.csv"), RELAYS, CLAIMS, |row, claims| reader.add_first_relay(row, claims))?;
-        table::read_with(&dir.join("offices.csv"), OFFICES, MEMBERS, |row, members| reader.add_office(row, members))?;
+        let offices = dir.join("offices.csv");
+        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |row, [members, _]| reader.add_office(row, [members]))?;
+        // A mailbox may be listed after the offices that it serves.
+        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |[name, ..], [_, mailbox]| {
+            reader.set_mailbox(name, mailbox)
+        })?;
         table::read_with(&dir.join("traffic.csv"), TRAFFIC, STREAM, |row, stream| reader.add_message(row, stream))?;
         table::read(&dir.join("faults.csv"), FAULTS, |row| reader.add_fault(row))?;
         if dir.join("owners.csv").exists() {
@@ -120,6 +125,13 @@ impl Reader {
         Ok(place)
     }
 
+    fn set_mailbox(&mut self, name: &str, mailbox: &str) -> Result<()> {
+        ensure!(name != mailbox, "an office cannot be its own mailbox");
+        let (office, mailbox) = (self.office(name)?, (!mailbox.is_empty()).then(|| self.office(mailbox)).transpose()?);
+        self.workload.offices[office].mailbox = mailbox;
+        Ok(())
+    }
+
     fn set_owner(&mut self, [operator, owner]: [&str; 2]) -> Result<()> {
         let operators = [self.operator(operator)?, self.operator(owner)?];
         let [from, to] = operators.map(|operator| self.workload.operators[operator].owner);
@@ -131,6 +143,7 @@ impl Reader {
         let members = if members.is_empty() { 1 } else { parse("members", members)? };
         ensure!((1..=MAX_MEMBERS).contains(&members), "members is {members}, and must be from 1 to {MAX_MEMBERS}");
         let office = Office {
+            mailbox: None,
             name: self.name(name, Target::Node(Node::Office(self.workload.offices.len())))?,
             region: self.region(region)?,
             up_mbit_s: rate("up_mbit_s", up)?,

@@ -196,7 +196,9 @@ impl Committer {
     fn settle_early(&mut self) -> Result<()> {
         let mut commit = self.store.begin()?;
         for command in &self.commands {
-            if matches!(command, Command::Settle { verdict: Verdict::Collected, .. }) {
+            // The office must hear of what a parcel's settling does, so that waits for its turn.
+            if matches!(command, Command::Settle { queue, verdict: Verdict::Collected, .. } if !queue.stream.is_of_parcels())
+            {
                 commit.apply(command)?;
             }
         }

@@ -123,6 +123,7 @@ impl Copy<'_> {
         };
         let keying = old.key.map(|key| self.keying(&old, (!is_settled).then_some(key))).transpose()?;
         let message = Outgoing {
+            carriage: Default::default(),
             id: old.id,
             order: old.order,
             stream: Stream::DEFAULT,

@@ -4,6 +4,7 @@ use super::credit::Credits;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
 use super::line::Line;
+use super::mailbox::Mailroom;
 use super::probes::{Allowance, Debt, Probes};
 use super::send_memory::SendMemory;
 use super::status::OfficeCounters;
@@ -59,6 +60,7 @@ pub struct Office {
     pub(super) lineage: Lineage,
     pub(super) claims: Claims,
     pub(super) health: HealthReports,
+    pub(super) mailroom: Mailroom,
     pub(super) deadlines: Deadlines,
     pub(super) conversations: FxHashMap<OfficeId, Box<Conversation>>,
     pub(super) waiting: Waiting,
@@ -134,7 +136,7 @@ impl Office {
         let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
         let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(seed));
         let rules = roster.rules().clone();
-        let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes } = config;
+        let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes, .. } = config;
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
         let sending = memory_bytes / 100 * tuning.office.sending_percent;
         let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
@@ -148,6 +150,7 @@ impl Office {
             lineage: Lineage::new(id, stored, living, former_keys),
             claims: Claims::new(now, stored.header.standing, rng.u64(..)),
             health: HealthReports::new(identity, id, seed),
+            mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
             conversations: FxHashMap::default(),
             waiting: Waiting::default(),
@@ -214,6 +217,8 @@ impl Office {
             inbox: self.inbox_room,
             is_budget_spent: self.is_budget_spent,
             may_send: !self.deadlines.is_catching_up(),
+            may_seal: self.mailroom.may_seal(peer),
+            is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.probes.may_probe(self.now, peer, allowance),
             may_speculate: self.probes.may_speculate(self.now, allowance),
         }
@@ -329,6 +334,9 @@ impl Office {
                 self.credits.add_unsynced(self.issued, disk as usize);
                 self.inbox_room = self.inbox_room.saturating_sub(disk);
                 self.counters.messages_received += 1;
+            }
+            Task::Apply(command @ Command::TakeParcel { .. }) => {
+                self.credits.add_unsynced(self.issued, command.content_len());
             }
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}

@@ -16,7 +16,7 @@ impl Checker {
         };
         let first_time = facts.delivered.is_none();
         // A revoked office answers to nobody.
-        if facts.failed && !self.recipient(id).revoked {
+        if facts.failed && !self.recipient(id).revoked && !self.may_be_replayed(id) {
             self.breach(Promise::ExactlyOnce, format_args!("{id} was reported failed, and then delivered"));
         }
         if known.delivered {
@@ -32,6 +32,9 @@ impl Checker {
             self.check_first_order(id);
         } else {
             self.count("delivered again after a rollback");
+        }
+        if self.messages[&id].sealed && self.messages[&id].keyed_at.is_none() {
+            self.count("delivered by way of a mailbox");
         }
         self.messages.entry(id).and_modify(|facts| facts.delivered = Some(era));
     }
@@ -50,6 +53,8 @@ impl Checker {
             self.furthest.insert(channel, id);
         } else if self.messages[&id].resurrected {
             self.count("first shown after later ones that both disks forgot");
+        } else if self.messages[&id].let_go && self.may_be_replayed(id) {
+            self.count("withdrawn, and replayed to a folder that was copied back");
         } else {
             self.breach(Promise::Order, format_args!("{id} was first delivered after {furthest}"));
         }
@@ -66,6 +71,9 @@ impl Checker {
         match (seen_before, marked) {
             (true, true) => self.count("shown again, and marked"),
             (true, false) if self.both_went_back(id) => self.count("shown again unmarked, after both disks went back"),
+            (true, false) if self.may_be_replayed(id) => {
+                self.count("replayed unmarked to a folder that was copied back")
+            }
             (true, false) => {
                 self.breach(Promise::ExactlyOnce, format_args!("{id} was shown again, and not marked `redelivered`"));
             }

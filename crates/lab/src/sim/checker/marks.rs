@@ -32,6 +32,9 @@ impl Checker {
 
     /// Whether it was under way to a start of its recipient that crashed, or whose disk has gone back since.
     pub(super) fn may_be_in_doubt(&self, id: MessageId) -> bool {
+        if self.may_be_in_another_store(id) {
+            return true;
+        }
         let (recipient, contacts) = (self.recipient(id), self.contacts.get(&(id.from, id.to)));
         let Some((first, contacts)) = self.messages[&id].keyed_for_start.zip(contacts) else { return false };
         let may_forget = |start: &u32| recipient.crashed.contains(start) || Some(*start) <= recipient.went_back_after;

@@ -64,7 +64,9 @@ impl Checker {
             Progress::DeliveredButLost if !may_be_lost => Some("though its recipient lost nothing"),
             Progress::DeliveredButLost if !cannot_be_resent() => Some("though it could be sent again"),
             Progress::Failed { .. } | Progress::Overdue(_) if before == Progress::Delivered => Some("after delivery"),
-            Progress::Failed { maybe_delivered: false, .. } if delivered && !self.both_went_back(id) => {
+            Progress::Failed { maybe_delivered: false, .. }
+                if delivered && !self.both_went_back(id) && !self.may_be_replayed(id) =>
+            {
                 Some("and had been delivered")
             }
             Progress::Failed { maybe_delivered: true, .. } if !may_have_lost_track => Some("though its fate is known"),

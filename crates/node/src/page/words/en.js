@@ -167,6 +167,7 @@ export default {
     recipient_unreachable: "The other office is not online. It will go by itself when that office is back.",
     recipient_revoked: "The other office's key was withdrawn. It will go by itself if that office gets a new one.",
     recipient_full: "The other office has no room. It will go by itself when that office makes some.",
+    mailbox_full: "The other office is away, and its mailbox takes no more for now. It will go by itself.",
     stalled: "The relays that it uses are not passing it on. This office keeps trying.",
     budget_spent:
       "This office has used up its data for the month. It will go by itself next month, if its time has not run out. Urgent mail still goes.",

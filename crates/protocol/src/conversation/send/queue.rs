@@ -132,6 +132,10 @@ impl Queue {
         !self.unloaded.is_empty()
     }
 
+    pub fn damaged(&self) -> &Ranges {
+        &self.damaged
+    }
+
     pub fn is_unloaded(&self, position: u64) -> bool {
         self.unloaded.contains(position)
     }

@@ -117,6 +117,8 @@ pub struct Checker {
     pending: BTreeSet<(Channel, usize)>,
     /// The latest in send order that each channel has ever delivered.
     furthest: FxHashMap<Channel, MessageId>,
+    /// The serial of the latest that each queue has keyed, and the start of its recipient that was last met by then.
+    furthest_keyed: FxHashMap<(Channel, Incarnation), (usize, u32)>,
     sharings: FxHashMap<(MessageId, Incarnation), secrecy::Sharing>,
     /// Samples of every key that was ever stored.
     key_samples: FxHashSet<u128>,

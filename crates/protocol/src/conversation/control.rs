@@ -190,6 +190,8 @@ impl Conversation {
         let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
 
         let mut frame = Control { ask, report_held: self.their_links.report.version, ..self.next_frame(cx, echo) };
+        // A challenge opens this end's session, though its sender may have lost every greeting. It holds no report.
+        let greets = !self.session.is_open() || self.report_sent == 0;
         let mut command = 0;
         // A probe of an absent peer carries nothing, and a peer's first answer is a challenge that reads nothing.
         if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {
@@ -207,7 +209,7 @@ impl Conversation {
         } else {
             self.receiver.ack_at = None;
         }
-        if !self.session.is_open() {
+        if greets {
             let greeting = self.greeting(cx, self.they_knew);
             frame.greeting =
                 Some(if echo.is_some() { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });

@@ -32,7 +32,12 @@ impl Checker {
 
     /// It has been keyed, or sealed for a mailbox.
     pub(super) fn note_left(&mut self, id: MessageId) {
-        let met = self.last_start_met(id);
+        let Some(serial) = self.messages.get(&id).map(|facts| facts.serial) else { return };
+        // A slow split can be overtaken. Its message has been under way since the later one was keyed.
+        let own = (serial, self.last_start_met(id));
+        let furthest = self.furthest_keyed.entry((self.channel(id), id.incarnation)).or_insert(own);
+        *furthest = own.max(*furthest);
+        let met = own.1.min(furthest.1);
         self.messages.entry(id).and_modify(|facts| {
             facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
         });

@@ -3,6 +3,7 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Reader, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Priority, Workload};
+use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
 use std::time::Duration;
@@ -174,4 +175,20 @@ fn a_sender_that_fills_its_part_of_a_quota_shuts_out_neither_other_senders_nor_i
     assert!(sim.run_until(seconds(30), |sim| sim.is_held(urgent) && sim.is_held(other)));
     (0..4).for_each(|_| day(&mut sim));
     assert_all_delivered(&mut sim, seconds(1));
+}
+
+/// Only one seed in some hundreds comes upon this.
+#[test]
+#[should_panic(expected = "and not marked `redelivered`")]
+fn sealed_mail_that_is_replayed_to_a_new_store_is_caught() {
+    plant(Some(Bug::IgnoreSealedEpoch));
+    let mut sim = recipient_away(&workload());
+    let row = sim.send(SENDER, RECIPIENT, 1_000);
+    await_held(&mut sim, &[row]);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
+    sim.run_for(minutes(1));
+    (0..20).for_each(|_| sim.replay_parcel(MAILBOX));
+    sim.run_for(minutes(1));
+    assert!(sim.breaches().is_empty(), "{:?}", sim.breaches());
 }

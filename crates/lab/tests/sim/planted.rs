@@ -96,11 +96,6 @@ fn sealed_mail_that_is_released_ahead_of_its_predecessor_is_caught() {
 }
 
 #[test]
-fn sealed_mail_that_is_replayed_to_a_new_store_is_caught() {
-    assert_caught_with_mailboxes(Bug::IgnoreSealedEpoch, Promise::ExactlyOnce);
-}
-
-#[test]
 fn taking_a_mailboxs_word_for_a_delivery_is_caught() {
     assert_caught_with_mailboxes(Bug::TrustMailbox, Promise::ExactlyOnce);
 }

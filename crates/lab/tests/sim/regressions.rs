@@ -147,8 +147,3 @@ fn a_damaged_inbox_body_heals_however_long_its_shares_could_not_get_through() {
     sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(1));
 }
-
-#[test]
-fn a_recipient_whose_first_greetings_are_lost_still_vouches_for_its_clean_stop() {
-    explore_clean([213676]);
-}

@@ -129,3 +129,15 @@ fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice(
         assert!(world.victim.sent(id).keying.is_some());
     }
 }
+
+/// An honest peer that has lost every greeting answers only with challenges, which hold no report.
+#[test]
+fn a_peer_is_greeted_until_it_holds_a_report() {
+    let mut world = field_office();
+    for (report_held, is_greeted) in [(0, true), (0, true), (0, true), (1, false)] {
+        let body = world.thief.control(|control| (control.ask, control.report_held) = (2, report_held));
+        world.inject(&body);
+        world.run_for(TICK);
+        assert_eq!(world.thief.was_greeted, is_greeted);
+    }
+}

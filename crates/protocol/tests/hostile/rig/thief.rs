@@ -14,6 +14,7 @@ pub struct Thief {
     /// The victim's newest frame.
     pub heard: Option<Serial>,
     /// The count of the newest that held an offer.
+    pub was_greeted: bool,
     pub offer_heard: Option<u64>,
     pub transfers_heard: Vec<TransferId>,
 }
@@ -57,6 +58,7 @@ impl Thief {
             hearing,
             serial: Serial { incarnation: Incarnation(0), count: 0 },
             heard: None,
+            was_greeted: false,
             offer_heard: None,
             transfers_heard: Vec::new(),
         }
@@ -66,7 +68,7 @@ impl Thief {
         match Body::parse(body).expect("an office's own bodies parse") {
             Body::Control(sealed) => {
                 let control = sealed.open(&self.hearing).expect("it is well tagged").expect("it is within the limits");
-                self.heard = Some(control.serial);
+                (self.heard, self.was_greeted) = (Some(control.serial), control.greeting.is_some());
                 self.offer_heard = control.offer.map(|_| control.serial.count).or(self.offer_heard);
             }
             Body::Shares(shares) if !self.transfers_heard.contains(&shares.transfer()) => {

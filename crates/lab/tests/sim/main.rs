@@ -14,6 +14,7 @@ mod limits;
 mod links;
 mod mailboxes;
 mod marks;
+mod members;
 mod planted;
 mod recovery;
 mod regressions;

@@ -16,8 +16,8 @@ pub(super) struct Deadlines {
     expiring: usize,
     /// Mail may have expired while the office was off, and the store is still working through it.
     is_catching_up: bool,
-    /// A reading of the office's clock, and one of the store's at the same moment. They differ only for a member.
-    clocks: (Time, Time),
+    /// For a member, a reading of its own clock, and one of the store's that it heard at that moment.
+    clocks: Option<(Time, Time)>,
 }
 
 impl Deadlines {
@@ -30,7 +30,7 @@ impl Deadlines {
             network: None,
             expiring: 0,
             is_catching_up: has_mail,
-            clocks: Default::default(),
+            clocks: None,
         }
     }
 
@@ -40,11 +40,11 @@ impl Deadlines {
     }
 
     pub fn set_store_time(&mut self, now: Time, store_time: Time) {
-        self.clocks = (now, store_time);
+        self.clocks = Some((now, store_time));
     }
 
     fn store_time(&self, now: Time) -> Time {
-        self.clocks.1 + now.saturating_sub(self.clocks.0)
+        self.clocks.map_or(now, |(own, store)| store + now.saturating_sub(own))
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -83,7 +83,7 @@ impl Deadlines {
             self.next_clock_check = now + tuning.clock_step;
             if stored.is_none_or(|stored| stored.abs_diff(offset) >= tuning.clock_step) {
                 self.offset = Some((offset, true));
-                events.apply(Command::SetClock(offset));
+                events.apply(Command::SetClock { offset, until: self.clocks.map(|_| now + tuning.clock_step) });
                 if self.expiring > 0 || self.network.is_some() && self.due() <= now {
                     self.is_catching_up = true;
                 }

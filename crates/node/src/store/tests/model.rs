@@ -34,7 +34,9 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
             let envelope = Envelope { position: Some(next), ..content.envelope };
             delivery(MessageId { from: peer, ..incoming(step) }, Content { envelope, ..content })
         }
-        (11, ..) if draw[3] < 64 => Command::SetClock(Time::from_secs(1_800_000_000 + step * 60)),
+        (11, ..) if draw[3] < 64 => {
+            Command::SetClock { offset: Time::from_secs(1_800_000_000 + step * 60), until: None }
+        }
         (11, ..) => Command::Expire { revoked: Vec::new() },
         (12, ..) => Command::SetContact(
             peer,

@@ -8,6 +8,7 @@ mod oracle;
 mod replica;
 mod scenarios;
 mod seeds;
+mod store;
 mod workload;
 mod world;
 

@@ -3,6 +3,8 @@
 use anyhow::{Result, anyhow};
 use std::io::{IsTerminal, stderr};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 const LEVEL_VARIABLE: &str = "SPLITMESH_LOG";
 
@@ -11,7 +13,12 @@ pub fn init() -> Result<()> {
     // A full log disk must not stop a node.
     let logs = tracing_subscriber::fmt().with_max_level(level()?).with_writer(stderr).log_internal_errors(false);
     let logs = logs.with_target(false);
-    let started = if stderr().is_terminal() { logs.try_init() } else { logs.json().flatten_event(true).try_init() };
+    // Raft's own lines are many, and can quote a log entry. The group logs what an operator needs.
+    let ours = Targets::new().with_default(LevelFilter::TRACE).with_target("openraft", LevelFilter::OFF);
+    let started = match stderr().is_terminal() {
+        true => logs.finish().with(ours).try_init(),
+        false => logs.json().flatten_event(true).finish().with(ours).try_init(),
+    };
     started.map_err(|error| anyhow!(error))
 }
 

@@ -99,9 +99,11 @@ async fn prepare(process: &Process) -> Plan {
 }
 
 async fn deliver(process: &Process, plan: Plan) {
-    let (outbox, before) = (&process.outbox, process.applied());
+    let (outbox, before, era) = (&process.outbox, process.applied(), process.log.vote().ballot.term.era);
     let is_hollow = plan.parcels.iter().any(|&id| process.spool.waiting(id).is_none());
-    if is_hollow {
+    // The leader of a new era may commit old entries in place of some that were confirmed, and lost.
+    let is_outdated = outbox.session().is_some_and(|session| session.era != era);
+    if is_hollow || is_outdated {
         outbox.end(ProposeError::Unknown);
     }
     let mut batch = Batch { view: before.view(*process.is_own.borrow()), now: before.now, deliveries: Vec::new() };
@@ -122,8 +124,8 @@ async fn deliver(process: &Process, plan: Plan) {
                 if outbox.session() != own {
                     outbox.end(ProposeError::NotServing);
                 }
-                if let Some(new) = own.filter(|own| own.view == view.number && !is_hollow && process.replica.is_whole())
-                {
+                let is_sound = !is_hollow && process.replica.is_whole();
+                if let Some(new) = own.filter(|own| own.view == view.number && own.era == era && is_sound) {
                     outbox.begin(new);
                 }
                 batch.view = View { is_own: outbox.session().is_some(), ..view };
@@ -136,10 +138,8 @@ async fn deliver(process: &Process, plan: Plan) {
     process.replica.apply(batch.deliveries, encode(&plan.checkpoint)).await;
     let is_news =
         process.is_own.send_replace(batch.view.is_own) != batch.view.is_own || batch.view.number != before.view;
-    let applied = plan.checkpoint.applied;
     publish(process, plan.checkpoint);
     if is_news {
-        tracing::info!(member = process.me, view = ?batch.view, ?applied, "the view has changed");
         report::publish(process);
     }
     outcomes.into_iter().for_each(|outcome| _ = outcome.send(Ok(())));

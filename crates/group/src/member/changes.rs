@@ -106,6 +106,16 @@ pub fn advance(process: &Arc<Process>, raft: &Raft) {
     }
 }
 
+/// Does not wait for the operator to ask again: until an absentee is gone, every restart draws a new era.
+pub fn remove_the_dead(process: &Arc<Process>) {
+    let (membership, declared) = (process.membership(), process.standing.lock().declared_dead.clone());
+    let dead = declared.into_iter().find(|&member| membership.is_voter(member) && process.is_silent(member));
+    if let Some(member) = dead.filter(|_| process.changing.try_lock().is_ok()) {
+        let process = process.clone();
+        spawn(async move { drop(remove(&process, member).await) });
+    }
+}
+
 /// Returns whether there was a voter to hand over to.
 pub async fn hand_over(process: &Process, raft: &Raft) -> bool {
     let membership = process.membership();

@@ -25,7 +25,9 @@ pub async fn gather(process: &Process, ids: &[ProposalId]) {
         if process.outbox.session().is_some() {
             sleep(process.tuning.parcel_patience).await;
         }
-        while !search(process, ids).await {
+        // A call also fails when its connection turns out to have broken earlier, so one failure proves nothing.
+        let mut is_first = true;
+        while !search(process, ids, std::mem::take(&mut is_first)).await {
             sleep(process.tuning.parcel_patience).await;
         }
     };
@@ -38,10 +40,10 @@ fn missing(process: &Process, ids: &[ProposalId]) -> Vec<ProposalId> {
 
 /// Asks everyone in turn. A parcel is given up only if some replica has taken it in, or if every voter lacks it:
 /// the last copy might otherwise lie with a member that is away.
-async fn search(process: &Process, ids: &[ProposalId]) -> bool {
+async fn search(process: &Process, ids: &[ProposalId], needs_all: bool) -> bool {
     let membership = process.membership();
     let mut others = membership.addresses.keys().copied().filter(|&id| id != process.me && !process.is_silent(id));
-    let (mut asking, mut passed) = (FuturesUnordered::new(), BTreeSet::new());
+    let (mut asking, mut passed, mut has_failed) = (FuturesUnordered::new(), BTreeSet::new(), false);
     let mut answered = process.standing.lock().declared_dead.clone();
     answered.insert(process.me);
     loop {
@@ -52,11 +54,12 @@ async fn search(process: &Process, ids: &[ProposalId]) -> bool {
                 answered.insert(member);
                 passed.extend(erased);
             }
-            Ok(Some((_, None))) | Err(_) => {}
+            Ok(Some((_, None))) => has_failed = true,
+            Err(_) => {}
         }
     }
     membership.voters.iter().all(|voters| voters.is_subset(&answered))
-        || missing(process, ids).iter().all(|id| passed.contains(id))
+        || !(needs_all && has_failed) && missing(process, ids).iter().all(|id| passed.contains(id))
 }
 
 /// Puts what the member holds in the spool, and returns what it has applied and erased.

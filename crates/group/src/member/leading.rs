@@ -44,6 +44,7 @@ impl Leader {
             self.next_handover = ticks + u64::from(process.tuning.grace);
         }
         changes::advance(process, raft);
+        changes::remove_the_dead(process);
     }
 
     fn lapsed(&mut self, process: &Process, ticks: u64) -> Vec<Session> {

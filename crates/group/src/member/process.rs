@@ -88,7 +88,7 @@ pub struct Standing {
     pub waiting_for: Vec<MemberId>,
     /// Processes that had started when this era was drawn.
     pub witnesses: (Era, Vec<u64>),
-    /// By an operator. Hearing from a member withdraws it.
+    /// By an operator, to this member or to one that it polled. Hearing from a member withdraws it.
     pub declared_dead: BTreeSet<MemberId>,
     /// The leader whose history is known to hold all that is committed here.
     pub vouched: Option<Vote>,

@@ -25,6 +25,10 @@ pub fn own_pulse(process: &Process) -> Pulse {
 pub fn publish(process: &Process) {
     process.status.send_if_modified(|old| {
         let new = status(process);
+        if (&new.phase, new.leader, &new.view) != (&old.phase, old.leader, &old.view) {
+            let (phase, leader, view, serving) = (&new.phase, new.leader, new.view.number, &new.view.serving);
+            tracing::info!(member = process.me, ?phase, leader, view, ?serving, "the group has changed");
+        }
         std::mem::replace(old, new) != *old
     });
 }

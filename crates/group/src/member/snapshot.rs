@@ -4,9 +4,11 @@ use super::process::Process;
 use crate::config::MemberId;
 use crate::entry::LogId;
 use crate::host::Pieces;
+use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use bytes::Bytes;
 use std::io;
+use std::pin::pin;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::{sleep, timeout};
 
@@ -17,31 +19,38 @@ pub type Outflow = Mutex<Option<Pieces>>;
 pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Result<()> {
     let address = process.peers.addresses().remove(&source).ok_or(io::ErrorKind::AddrNotAvailable)?;
     let link = process.peers.dial(&address, Some(source), process.tuning.replica_patience);
-    let call = |request| {
-        let call = link.call(&request, Bytes::new());
-        let silence = async {
-            while !process.is_silent(source) {
-                sleep(process.tuning.tick).await;
+    let call = async |request| match link.call(&request, Bytes::new()).await? {
+        (Reply::Done, piece) => Some(piece),
+        _ => None,
+    };
+    let (sender, pieces) = mpsc::channel(2);
+    let mut silence = pin!(until_silent(process, source));
+    let opened =
+        tokio::select! { biased; opened = call(Request::OpenSnapshot(last)) => opened, () = &mut silence => None };
+    opened.ok_or(io::ErrorKind::ConnectionRefused)?;
+    let feed = async move {
+        let pass_on = async {
+            while let Some(piece) = call(Request::NextPiece).await {
+                let is_last = piece.is_empty();
+                if sender.send(piece).await.is_err() || is_last {
+                    return;
+                }
             }
         };
-        async {
-            let reply = tokio::select! { biased; reply = call => reply, () = silence => None };
-            if let (Reply::Done, piece) = reply? { Some(piece) } else { None }
-        }
-    };
-    call(Request::OpenSnapshot(last)).await.ok_or(io::ErrorKind::ConnectionRefused)?;
-    let (sender, pieces) = mpsc::channel(2);
-    let feed = async move {
-        while let Some(piece) = call(Request::NextPiece).await {
-            let is_last = piece.is_empty();
-            if sender.send(piece).await.is_err() || is_last {
-                return;
-            }
-        }
+        tokio::select! { biased; () = pass_on => {}, () = silence => {} }
     };
     let replica = process.replica.clone();
     let install = process.machine.consume(pieces, Box::new(move |snapshot| replica.install(snapshot)));
     tokio::join!(biased; feed, install).1
+}
+
+/// The ticker may not be watching the source: this member's own membership can be old, or empty.
+async fn until_silent(process: &Process, source: MemberId) {
+    let mut failures = 0;
+    while failures < process.tuning.silence {
+        sleep(process.tuning.tick).await;
+        failures = process.peers.tell(source, Lane::Control, &Request::Pulse).await.map_or(failures + 1, |_| 0);
+    }
 }
 
 pub async fn open(process: &Process, outflow: &Outflow, last: LogId) -> Reply {

@@ -1,8 +1,9 @@
 //! Keeps Raft stopped until every other voter has been polled, since this disk may be old or empty.
 
 use super::process::Process;
-use super::report;
+
 use super::start_rule::{Verdict, judge, memberships};
+use crate::config::MemberId;
 use crate::entry::{Ballot, Era, Term, Vote};
 use crate::net::link::Link;
 use crate::net::peers::Lane;
@@ -125,12 +126,12 @@ impl Poller<'_> {
                 }
             }
         }
+        let declared = answers.iter().flat_map(|answer| answer.declared_dead.iter().copied());
+        let has_answered = |member: &MemberId| answers.iter().any(|answer| answer.member == *member);
+        process.standing.lock().declared_dead.extend(declared.filter(|member| !has_answered(member)));
         let verdict = judge(&answers, &process.standing.lock().declared_dead);
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
-        if std::mem::replace(&mut process.standing.lock().waiting_for, waiting_for.clone()) != waiting_for {
-            tracing::info!(?waiting_for, "a member that starts must hear from every other voter");
-            report::publish(process);
-        }
+        process.standing.lock().waiting_for = waiting_for;
         Some((verdict.ok().filter(|_| process.fate.borrow().is_none())?, answers))
     }
 
@@ -165,6 +166,7 @@ fn own_answer(process: &Process) -> Answer {
         applied_membership: applied.membership.clone(),
         logged_memberships,
         is_fresh: !standing.has_caught_up,
+        declared_dead: standing.declared_dead.clone(),
         witnesses: if *era == ballot.term.era { witnesses.clone() } else { Vec::new() },
     }
 }
@@ -177,7 +179,7 @@ fn adopt(process: &Process, verdict: Verdict, answers: &[Answer]) {
         ballot = Ballot { term: Term { era, count: 0 }, member: process.me };
         witnesses = answers.iter().map(|answer| answer.process).collect();
     }
-    tracing::info!(member = process.me, ?ballot, ?floor, is_in_doubt, "every other voter has answered");
+    tracing::debug!(member = process.me, ?ballot, ?floor, is_in_doubt, "every other voter has answered");
     let mut standing = process.standing.lock();
     standing.floor = floor.filter(|_| !is_planted(Bug::VoteFromOldDisk));
     standing.witnesses = (ballot.term.era, witnesses);

@@ -13,6 +13,7 @@ use crate::net::wire::{Reply, Request};
 use crate::raft::Raft;
 use crate::status::Phase;
 use crate::task::spawn;
+use std::pin::pin;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
@@ -35,7 +36,16 @@ pub async fn run(process: &Arc<Process>) {
             purge(process, &raft, &membership).await;
         }
         report::publish(process);
-        sleep(process.tuning.tick).await;
+        // A new leader has the dead to deal with, and begins as soon as it has a say.
+        let (mut next_tick, was_led) = (pin!(sleep(process.tuning.tick)), process.health.lock().hears_leader());
+        let (mut commits, led_by) = (process.committed.subscribe(), process.committed.borrow().map(|id| id.leader));
+        let has_taken_over =
+            async { commits.wait_for(|id| id.is_some_and(|id| Some(id.leader) != led_by)).await.is_ok() };
+        tokio::select! { biased; () = &mut next_tick => continue, _ = has_taken_over, if !was_led => {} }
+        if let Some(raft) = process.leading() {
+            leader.tick(process, &raft).await;
+        }
+        next_tick.await;
     }
 }
 

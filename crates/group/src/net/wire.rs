@@ -6,6 +6,7 @@ use crate::entry::{Ballot, Command, Entry, LogId, Membership, ProposalId, Vote};
 use crate::host::Frame;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub fn frame(call: u64, head: &impl Encode<()>, blob: Bytes) -> Frame {
@@ -226,4 +227,6 @@ pub struct Answer {
     /// Processes known to have started before the era of `ballot` was drawn.
     #[n(7)]
     pub witnesses: Vec<u64>,
+    #[n(8)]
+    pub declared_dead: BTreeSet<MemberId>,
 }

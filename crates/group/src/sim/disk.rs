@@ -1,7 +1,7 @@
 //! One machine's disk: the group's files, and the replica's store.
 
 use super::pause;
-use super::replica::Store;
+use super::store::Store;
 use crate::host::Disk;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;

@@ -224,8 +224,11 @@ impl Nemesis {
 
     fn damage(&self, fault: Fault, site: Site) {
         // One disk always keeps something, or there would be no group to return to.
-        let is_last = self.is_lossy && site == 0;
+        let is_last = self.is_lossy && self.world.computer(site).seat.member == 0;
         let backup = self.backups.lock().get(&site).and_then(|images| fastrand::choice(images).cloned());
+        if is_last && backup.is_none() {
+            return self.world.cut_power(site);
+        }
         let old = backup.filter(|_| is_last || matches!(fault, RollBack)).unwrap_or_default();
         self.world.swap_disk(site, |image| match fastrand::u8(..6) {
             0 => image.files = old.files,

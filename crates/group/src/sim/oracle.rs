@@ -1,12 +1,9 @@
 //! Knows all that was proposed, confirmed and delivered anywhere, and panics at the first broken promise.
 
-use super::replica::{Event, Store};
+use super::store::{Event, Store, Tag};
 use crate::config::MemberId;
 use crate::error::ProposeError;
 use std::collections::BTreeMap;
-
-/// Numbers the proposals of a run.
-pub type Tag = u64;
 
 /// A member, its incarnation, and the view in which it entered.
 pub type Stay = (MemberId, u64, u32);
@@ -38,8 +35,11 @@ impl Oracle {
         if self.is_lossy { incarnation } else { 0 }
     }
 
-    /// `store` has just taken `event` on.
-    pub fn note_event(&mut self, store: &Store, event: &Event) {
+    /// `store` has just taken `event` on. After a loss, a process that does not serve may see the old incarnation end otherwise.
+    pub fn note_event(&mut self, store: &Store, event: &Event, is_serving: bool) {
+        if self.is_lossy && !is_serving {
+            return;
+        }
         let known = *self.digests.entry((self.scope(store.incarnation), store.len)).or_insert(store.digest);
         assert_eq!(known, store.digest, "history forks at position {} with {event:?}", store.len);
     }

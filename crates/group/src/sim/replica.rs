@@ -1,54 +1,18 @@
 //! A replica that stores which proposals it has had, and shows the oracle all that it is given.
 
 use super::disk::SimDisk;
-use super::oracle::{Oracle, Stay, Tag};
+use super::oracle::{Oracle, Stay};
 use super::pause;
+use super::store::{Event, Store, Tag};
 use crate::codec::{decode, encode};
 use crate::config::MemberId;
 use crate::replica::{Delivery, Replica};
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::time::Duration;
-
-#[derive(Clone, Default, Encode, Decode)]
-pub struct Store {
-    #[cbor(n(0), with = "minicbor::bytes")]
-    pub checkpoint: Option<Vec<u8>>,
-    /// Stands for what the founder held before there was a log.
-    #[n(1)]
-    pub is_founded: bool,
-    /// The count of events.
-    #[n(2)]
-    pub len: usize,
-    #[n(3)]
-    pub digest: u64,
-    #[n(4)]
-    pub positions: BTreeMap<Tag, usize>,
-    /// Those whose parcels it lacks.
-    #[n(5)]
-    pub missing: BTreeSet<Tag>,
-    #[n(6)]
-    pub latest: BTreeMap<MemberId, Tag>,
-    #[n(7)]
-    pub view: u32,
-    #[n(8)]
-    pub incarnation: u64,
-    #[n(9)]
-    pub serving: Vec<(MemberId, u32)>,
-    #[n(10)]
-    now: Duration,
-}
-
-#[derive(Debug, Hash)]
-pub enum Event {
-    Entry(Tag),
-    View(u32, u64, Vec<(MemberId, u32)>),
-}
 
 pub fn parcel_of(tag: Tag) -> Bytes {
     tag.to_le_bytes().repeat(tag as usize % 5 * 9).into()
@@ -115,7 +79,7 @@ impl Toy {
         let mut hasher = DefaultHasher::new();
         (store.digest, &event, now).hash(&mut hasher);
         (store.len, store.digest, store.now) = (store.len + 1, hasher.finish(), now);
-        oracle.note_event(store, &event);
+        oracle.note_event(store, &event, told.stay.is_some());
     }
 }
 

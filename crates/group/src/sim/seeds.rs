@@ -11,6 +11,8 @@ use splitmesh_planted::{Bug, plant};
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::thread;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 #[derive(Debug, PartialEq)]
 struct Summary {
@@ -126,7 +128,8 @@ fn chosen_seeds() {
     let seeds = std::env::var("SEEDS").expect("SEEDS=FIRST..END");
     let [first, end] = <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|number| number.parse().unwrap());
     if first + 1 == end {
-        tracing_subscriber::fmt().without_time().with_max_level(tracing::Level::INFO).init();
+        let ours = Targets::new().with_target("splitmesh_group", tracing::Level::DEBUG);
+        tracing_subscriber::registry().with(tracing_subscriber::fmt::layer().without_time()).with(ours).init();
     }
     run_all(first..end, std::env::var("THREADS").map_or(2, |threads| threads.parse().unwrap()));
 }

@@ -1,7 +1,8 @@
 //! What a node does with its group: it proposes, reads behind barriers, and fetches what its replica lacks.
 
-use super::oracle::{Proposal, Stay, Tag};
+use super::oracle::{Proposal, Stay};
 use super::replica::{Toy, parcel_of};
+use super::store::Tag;
 use super::{chance, pause};
 use crate::codec::{decode, encode};
 use crate::error::ProposeError;

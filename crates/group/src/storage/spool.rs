@@ -156,7 +156,9 @@ impl Spool {
     }
 
     async fn write_batch(&self, mut tail: Tail) -> Option<Tail> {
-        let batch = std::mem::take(&mut self.held.lock().to_write);
+        let (mut batch, applied) = (std::mem::take(&mut self.held.lock().to_write), self.applied.borrow().clone());
+        // A slow disk catches up by leaving out what the replica has made durable meanwhile.
+        batch.extract_if(.., |(id, ..)| applied.has_passed(*id)).for_each(|(_, _, done)| _ = done.send(true));
         if batch.is_empty() {
             return Some(tail);
         }

@@ -282,11 +282,11 @@ impl Sim {
         matches!(applied, Some(Ok(_)))
     }
 
-    /// A mailbox sends once more some parcel that it has had.
-    pub fn replay_parcel(&mut self, mailbox: usize) {
+    /// A mailbox sends once more the `nth` parcel that it has had, or any.
+    pub fn replay_parcel(&mut self, mailbox: usize, nth: Option<usize>) {
         self.checker.trace(format_args!("Office({mailbox}) replays a parcel"));
         self.at_office(mailbox, |node, context| {
-            node.replay_parcel(context);
+            node.replay_parcel(context, nth);
             context.events.after(0, Event::Serve);
         });
     }

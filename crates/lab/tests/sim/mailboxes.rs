@@ -135,7 +135,7 @@ fn a_recipient_that_lost_its_disk_gets_its_uncollected_mail_back_marked_and_no_r
 
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     act(&mut sim, [Action::Stop(office(SENDER)), Action::Wipe { office: RECIPIENT }]);
-    (0..30).for_each(|_| sim.replay_parcel(MAILBOX));
+    (0..30).for_each(|_| sim.replay_parcel(MAILBOX, None));
     (0..2).for_each(|_| day(&mut sim));
     assert_eq!(sim.progress(uncollected), Some(Progress::Collected));
     assert_eq!([count_of(&sim, "delivered again after a rollback"), count_of(&sim, "shown again, and marked")], [1, 1]);
@@ -174,4 +174,27 @@ fn a_sender_that_fills_its_part_of_a_quota_shuts_out_neither_other_senders_nor_i
     assert!(sim.run_until(seconds(30), |sim| sim.is_held(urgent) && sim.is_held(other)));
     (0..4).for_each(|_| day(&mut sim));
     assert_all_delivered(&mut sim, seconds(1));
+}
+
+#[test]
+fn a_replay_is_refused_after_the_recipient_has_forgotten_its_queue() {
+    let mut sim = recipient_away(&workload());
+    let on_channel =
+        |sim: &mut Sim, channel| sim.send_as(SENDER, RECIPIENT, 10, Mail { channel: Some(channel), ..Mail::default() });
+    let first = on_channel(&mut sim, 0);
+    await_held(&mut sim, &[first]);
+    // Eleven days of 99 channels are more queues than a recipient keeps cursors for.
+    for _ in 0..11 {
+        day(&mut sim);
+        let rows: Vec<usize> = (1..100).map(|channel| on_channel(&mut sim, channel)).collect();
+        await_held(&mut sim, &rows);
+    }
+    shift(&mut sim, RECIPIENT, minutes(1));
+    sim.replay_parcel(MAILBOX, Some(0));
+    day(&mut sim);
+    let again = on_channel(&mut sim, 0);
+    await_held(&mut sim, &[again]);
+    day(&mut sim);
+    assert_eq!((sim.readings().len(), sim.progress(again)), (2 + 11 * 99, Some(Progress::Collected)));
+    assert_no_breach(&mut sim);
 }

@@ -145,14 +145,19 @@ pub struct OfficeTuning {
     pub deposit_pauses: [Time; 2],
     /// Those tries take no more than this, on average: a tenth of the thinnest field link.
     pub refused_kbit_s: u32,
+    /// The pauses before mail is sealed for a third time in a row, and for any later one.
+    pub round_pauses: [Time; 2],
     /// After sealing has failed. A recipient can make it fail at will, with a malformed key.
     pub sealing_pause: Time,
     /// A mailbox can lose mail or receipts without a trace, so a sender inquires: so long after it has found the
     /// recipient away, and then after pauses that double from the first to the longest.
     pub inquiry_lead: Time,
     pub inquiry_pauses: [Time; 2],
-    /// A sealed receipt costs as much as a small message. It waits for more news: at least, and while mail is coming.
+    /// A sealed receipt costs as much as a small message, so it waits for a pause this long in the news, or at most so long.
     pub sealed_receipt_delays: [Time; 2],
+    /// A sender can provoke them, so after a burst it gets one in this long.
+    pub sealed_receipt_gap: Time,
+    pub sealed_receipt_burst: u32,
     /// A sender that was heard so lately gets its receipt directly.
     pub direct_receipts_within: Time,
     /// An office counts as fetching from its mailbox for this long after it comes online, or has a share from it.
@@ -279,10 +284,13 @@ impl Default for OfficeTuning {
             deposit_bytes: 1024 * KIB,
             deposit_pauses: [seconds(1), seconds(900)],
             refused_kbit_s: 32,
+            round_pauses: [seconds(30), seconds(3600)],
             sealing_pause: seconds(30),
             inquiry_lead: seconds(5),
             inquiry_pauses: [seconds(2 * 3600), seconds(24 * 3600)],
             sealed_receipt_delays: [ms(500), seconds(60)],
+            sealed_receipt_gap: seconds(30),
+            sealed_receipt_burst: 4,
             direct_receipts_within: seconds(30),
             fetching: seconds(3),
             longest_wait_for_mailbox: seconds(120),

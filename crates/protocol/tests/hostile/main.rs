@@ -7,6 +7,7 @@ mod newer_peer;
 mod rig;
 mod roster;
 mod scripts;
+mod stolen_parcels;
 mod stolen_recipient;
 mod stolen_sender;
 

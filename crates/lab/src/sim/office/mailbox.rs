@@ -33,12 +33,14 @@ impl Hoard {
 }
 
 impl OfficeNode {
-    /// Sends a parcel from its hoard, most often a recent one, and now and then back to the office that made it.
-    pub fn replay_parcel(&mut self, context: &mut Context) {
+    /// Left to choose, it most often takes a recent parcel, and now and then sends it back to the office that made it.
+    pub fn replay_parcel(&mut self, context: &mut Context, nth: Option<usize>) {
         let (Some(process), hoard @ [_, ..]) = (&mut self.process, &self.hoard.0[..]) else { return };
         let among = if context.random.bool() { hoard.len().min(4) } else { hoard.len() };
-        let mut draft = hoard[hoard.len() - 1 - context.random.usize(..among)].clone();
-        if let Some(Address { from, to }) = Address::of(&draft.content.body).filter(|_| context.random.u8(..8) == 0) {
+        let mut draft = hoard[nth.unwrap_or(hoard.len() - 1 - context.random.usize(..among))].clone();
+        if let Some(Address { from, to }) =
+            Address::of(&draft.content.body).filter(|_| nth.is_none() && context.random.u8(..8) == 0)
+        {
             let swapped = [to, from].map(|OfficeId(id)| id.to_le_bytes());
             draft.content.body = [swapped.as_flattened(), &draft.content.body[size_of_val(&swapped)..]].concat().into();
             draft.to = from;

@@ -2,7 +2,8 @@
 
 use super::*;
 use splitmesh_protocol::Time;
-use splitmesh_protocol::store::{Contact, Context, MemoryTables, Reason};
+use splitmesh_protocol::store::{Contact, Context, Handling, Incoming, MemoryTables, Reason};
+use splitmesh_sharing::Priority;
 
 fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
     let draw = noise(&format!("command {seed} {step}"), 4).into_iter().map(u64::from).collect::<Vec<_>>();
@@ -20,7 +21,23 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
     let received = model.inbox.values().map(|received| received.message.id).cycle().nth(draw[1] as usize);
     let positions = |message: Outgoing| Ranges::from(message.position..message.position + 1 + draw[2] % 3);
     let verdict = [Verdict::Delivered, Verdict::Collected, Verdict::Skipped { in_doubt: false }][draw[3] as usize % 3];
-    match (draw[0] % 16, sent, received) {
+    let parcel = Draft {
+        content: Content { envelope: Envelope::of_parcel(Priority::Normal), ..content.clone() },
+        ..draft(step)
+    };
+    match (draw[0] % 21, sent, received) {
+        (16 | 17, Some(message), _) if !message.stream.is_of_parcels() => Command::Deposit(
+            message.id.to,
+            vec![(Draft { retry: None, ..parcel }, Some((message.queue(), message.position)))],
+        ),
+        (18, Some(message), _) => Command::Recall(message.queue(), positions(message)),
+        (19, _, Some(id)) => {
+            let stream = Stream::of(&parcel.content.envelope);
+            let message = Incoming { stream, ..model.incoming(id).unwrap().unwrap() };
+            let position = model.cursor(message.queue()).unwrap().unwrap_or_default().next;
+            let handling = Handling::Forward(Box::new(Draft { retry: None, ..parcel }), draw[3] * 200);
+            Command::TakeParcel { parcel: Incoming { position, ..message }, rank: 1, era: Default::default(), handling }
+        }
         (0 | 1, Some(message), _) if !message.keyed => key(message.id),
         (2, Some(message), _) => Command::Cancel(message.id),
         (3, Some(message), _) => {

@@ -14,13 +14,17 @@ pub(super) struct SealedMail {
     /// Those that wait for their predecessors.
     tombstones: Vec<Docket>,
     untold: Option<Untold>,
+    /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
+    paid_at: Time,
 }
 
 /// What the next receipt must tell.
 struct Untold {
     /// The mailbox that the mail came by, or else this office's own.
     came_by: OfficeId,
+    /// When the first news came, and the last.
     since: Time,
+    latest: Time,
     /// For each queue, the first position.
     asked: BTreeMap<(Stream, Incarnation), u64>,
     refused: BTreeMap<Stream, u32>,
@@ -38,14 +42,11 @@ impl Untold {
 
 impl Receiver {
     fn untold(&mut self, cx: &Context, came_by: OfficeId) -> &mut Untold {
-        let (asked, refused, is_awaited) = Default::default();
-        self.sealed.get_or_insert_default().untold.get_or_insert(Untold {
-            came_by,
-            since: cx.now,
-            asked,
-            refused,
-            is_awaited,
-        })
+        let ((asked, refused, is_awaited), [since, latest]) = (Default::default(), [cx.now; 2]);
+        let new = Untold { came_by, since, latest, asked, refused, is_awaited };
+        let untold = self.sealed.get_or_insert_default().untold.get_or_insert(new);
+        untold.latest = latest;
+        untold
     }
 
     /// `key` is the hash of the sender's key. Returns whether a message was released.
@@ -142,17 +143,20 @@ impl Receiver {
 
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
     pub fn sealed_receipt(&mut self, cx: &Context, is_in_touch: bool) -> Result<(Receipt, OfficeId), Time> {
-        let [least, most] = cx.tuning.sealed_receipt_delays;
+        let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealed_receipt_gap);
+        self.sealed
+            .take_if(|sealed| sealed.untold.is_none() && sealed.tombstones.is_empty() && sealed.paid_at <= cx.now);
         let sealed = self.sealed.as_mut().ok_or(Time::MAX)?;
-        let since = sealed.untold.as_ref().ok_or(Time::MAX)?.since;
-        if cx.now < since + if cx.room.is_fetching { most } else { least } {
-            return Err(cx.now + least);
+        let Untold { since, latest, .. } = *sealed.untold.as_ref().ok_or(Time::MAX)?;
+        let quiet_at = if cx.room.is_fetching { cx.now } else { latest } + least;
+        let due = quiet_at.min(since + most).max(sealed.paid_at.saturating_sub(gap * cx.tuning.sealed_receipt_burst));
+        if cx.now < due {
+            return Err(due);
         }
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
         let goes_directly = is_in_touch && self.offer.is_some();
-        let untold = sealed.untold.take();
-        self.sealed.take_if(|sealed| sealed.tombstones.is_empty());
-        let untold = untold.filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        let untold = sealed.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        sealed.paid_at = sealed.paid_at.max(cx.now) + gap;
         let queues = self.cursors.tell(untold.asked.into_iter());
         Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect() }, untold.came_by))
     }

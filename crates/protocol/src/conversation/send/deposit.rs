@@ -47,12 +47,22 @@ pub(super) struct Deposits {
     /// The round in which the batch under way was begun.
     begun_in: Option<Round>,
     paces: [Pace; 3],
-    /// After a failure of the disk or of sealing.
     paused_until: Time,
+    /// Rounds that the recipient has caused since its last news.
+    fruitless_rounds: u32,
     inquire_at: Time,
     inquiries: u32,
     /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
     left_to_mailbox_until: Option<Time>,
+}
+
+impl Deposits {
+    /// A recipient could otherwise have all its mail sent again and again, by refusing it or by changing its mailbox.
+    fn note_new_round(&mut self, cx: &Context) {
+        let [first, longest] = cx.tuning.round_pauses;
+        let pause = self.fruitless_rounds.checked_sub(2).map(|rounds| backoff(first, rounds, longest));
+        (self.paused_until, self.fruitless_rounds) = (cx.now + pause.unwrap_or_default(), self.fruitless_rounds + 1);
+    }
 }
 
 /// `None` if the peer has no mailbox, or if that is this office, whose own mail can wait for the peer as it is.
@@ -92,10 +102,12 @@ impl Sender {
         if deposits.mailbox.replace(mailbox).is_none() {
             deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
         }
-        if self.outbox.round().is_none_or(|round| round.route != route) {
-            deposits.paces = Default::default();
-        }
+        let last_round = self.outbox.round();
         self.outbox.take_route(cx, route);
+        if last_round.is_some() && last_round != self.outbox.round() {
+            deposits.paces = Default::default();
+            deposits.note_new_round(cx);
+        }
         deposits.begun_in = self.outbox.round();
         let next = self.begin_batch(cx, keys, &mut deposits);
         self.deposits = Some(deposits);
@@ -268,8 +280,13 @@ impl Sender {
     }
 
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {
+        let last_round = self.outbox.round();
         if self.outbox.on_receipt(cx, receipt) {
             self.waiting_since = cx.now;
+            self.deposits.iter_mut().for_each(|deposits| deposits.fruitless_rounds = 0);
+        }
+        if last_round != self.outbox.round() {
+            self.deposits.get_or_insert_default().note_new_round(cx);
         }
         self.land();
     }

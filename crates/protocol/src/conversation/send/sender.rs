@@ -171,8 +171,9 @@ impl Sender {
         self.planning.awaits_links()
     }
 
+    /// Parcels are left out, since those of a mailbox are meant to wait.
     pub fn undelivered(&self) -> u64 {
-        self.outbox.queues().iter().map(Queue::undelivered).sum()
+        self.outbox.queues().iter().filter(|queue| !queue.id.stream.is_of_parcels()).map(Queue::undelivered).sum()
     }
 
     /// When mail that still waits last moved.

@@ -2,6 +2,7 @@
 
 use super::driver::{Seeded, content};
 use super::world::{STOLEN, VICTIM};
+use splitmesh_protocol::store::Content;
 use splitmesh_protocol::wire::{Body, Control, Manifest, QueueOffer, Serial, ShareFrame, TransferId, tag_key};
 use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_roster::founding::Founded;
@@ -93,7 +94,11 @@ impl Thief {
 
     /// Just enough bodies to decode a true message of `len` bytes, padded to fill `shape`.
     pub fn message(&self, incarnation: Incarnation, seq: u64, shape: Shape, len: usize) -> Vec<Vec<u8>> {
-        let (key, content) = (Key::draw(&shape, &mut Seeded(fastrand::Rng::with_seed(seq))), content(seq, len));
+        self.carry(incarnation, seq, shape, &content(seq, len))
+    }
+
+    pub fn carry(&self, incarnation: Incarnation, seq: u64, shape: Shape, content: &Content) -> Vec<Vec<u8>> {
+        let key = Key::draw(&shape, &mut Seeded(fastrand::Rng::with_seed(seq)));
         let shares = split(&shape, &key.unwrap(), &content.envelope, &content.body).unwrap();
         let manifest = &manifest(incarnation, seq, shape).encode();
         let stripes = |index| {

@@ -50,7 +50,7 @@ impl Schedule {
     /// One that it kept back then comes out of order.
     fn replay_parcels(&mut self, sim: &mut Sim) -> Result<()> {
         let mailbox = self.mailbox();
-        (0..self.random.u8(1..8)).for_each(|_| sim.replay_parcel(mailbox));
+        (0..self.random.u8(1..8)).for_each(|_| sim.replay_parcel(mailbox, None));
         Ok(())
     }
 

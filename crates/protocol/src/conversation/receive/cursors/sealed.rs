@@ -43,9 +43,10 @@ impl Cursors {
         // A full table has forgotten old queues, whose mail a mailbox could replay.
         let may_be_forgotten = self.queues.len() >= cx.tuning.cursors_kept && !self.queues.contains_key(&own);
         let newer_half = self.top_rank.saturating_sub(cx.tuning.cursors_kept as u64 / 2);
-        let is_recent = || self.queues.iter().any(|(other, queue)| queue.cursor.rank > newer_half && follows(other));
-        if self.has_predecessor(docket) && is_in_order && (!may_be_forgotten || is_recent()) {
-            Release::Due(may_be_forgotten && latest.is_none())
+        let recent = || self.queues.iter().filter(|(other, queue)| queue.cursor.rank > newer_half && follows(other));
+        if self.has_predecessor(docket) && is_in_order && (!may_be_forgotten || recent().next().is_some()) {
+            // One incarnation can fill the table by itself, and then nothing shows which of its queues are old.
+            Release::Due(may_be_forgotten && latest.is_none() && recent().all(|(other, _)| other.1 == own.1))
         } else {
             Release::Refused
         }

@@ -1,0 +1,174 @@
+//! A stolen office that hands the victim parcels, as their maker or as a mailbox.
+
+use crate::rig::SMALL_NETWORK;
+use crate::rig::draw::Draw;
+use crate::rig::driver::{Seeded, content};
+use crate::rig::thief::queue_offer;
+use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
+use crate::{NETWORK, assert_friend_is_served, field_office};
+use arbitrary::Unstructured;
+use bytes::Bytes;
+use splitmesh_protocol::store::{Content, Era};
+use splitmesh_protocol::wire::{Address, Docket, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt};
+use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
+use splitmesh_roster::founding::Founded;
+use splitmesh_sharing::{Envelope, KemKey, Priority, Shape};
+
+const FROM_THIEF: Address = Address { from: STOLEN, to: VICTIM };
+
+struct Carrier {
+    secret: PairSecret,
+    public: Vec<u8>,
+    store: StoreId,
+    entropy: Seeded,
+    carried: u64,
+}
+
+impl Carrier {
+    /// It offers the victim all the parcels that it will ever carry.
+    fn new(world: &mut World, network: &Founded) -> Self {
+        let stream = Stream::of(&Envelope::of_parcel(Priority::Normal));
+        let offer = Offer { queues: vec![QueueOffer { stream, ..queue_offer(None, 0..0, 0) }], ..Offer::default() };
+        let body = world.thief.control(|control| control.offer = Some(offer));
+        world.inject(&body);
+        let (roster, [victim, thief]) = (&network.roster, [VICTIM, STOLEN].map(|id| &network.offices[id.0 as usize]));
+        Self {
+            secret: PairSecret {
+                secret: thief.agree(roster.office(VICTIM).unwrap()).unwrap(),
+                network: roster.network(),
+            },
+            public: KemKey::derive(&victim.seed()).public(),
+            store: StoreId::in_roster(roster, VICTIM).unwrap(),
+            entropy: Seeded(fastrand::Rng::with_seed(1)),
+            carried: 0,
+        }
+    }
+
+    fn docket(&self, item: Item) -> Docket {
+        let (round, predecessor, follows, began, epoch) = Default::default();
+        let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
+        Docket {
+            store: self.store,
+            round,
+            stream,
+            incarnation,
+            item,
+            predecessor,
+            follows,
+            began,
+            epoch,
+            asks: vec![(incarnation, 0)],
+        }
+    }
+
+    fn seal(&mut self, address: Address, docket: &Docket, content: &Content) -> Bytes {
+        self.secret.seal_mail((address, &self.public), (docket, content), &mut self.entropy).unwrap()
+    }
+
+    fn carry(&mut self, world: &mut World, body: Bytes) {
+        let parcel = Content { envelope: Envelope::of_parcel(Priority::Normal), body };
+        let bodies = world.thief.carry(Incarnation(0), self.carried, Shape::new(3, 1, 2, 4096).unwrap(), &parcel);
+        bodies.iter().for_each(|body| world.inject(body));
+        self.carried += 1;
+    }
+}
+
+#[test]
+fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
+    let mut world = field_office();
+    let mut carrier = Carrier::new(&mut world, &NETWORK);
+    let (docket, content) = (carrier.docket(Item::Message { seq: 0, in_doubt: false }), content(1, 100));
+    let forged = carrier.seal(Address { from: FRIEND, to: VICTIM }, &docket, &content);
+    carrier.carry(&mut world, forged);
+    let sound = carrier.seal(FROM_THIEF, &docket, &content);
+    for at in (0..sound.len()).step_by(7) {
+        let mut altered = sound.to_vec();
+        altered[at] ^= 1;
+        carrier.carry(&mut world, altered.into());
+        carrier.carry(&mut world, sound.slice(..at));
+    }
+    assert!(world.victim.inbox.is_empty());
+    (0..2).for_each(|_| carrier.carry(&mut world, sound.clone()));
+    assert_eq!(Vec::from_iter(world.victim.inbox.iter().map(|(id, got)| (id.from, got))), [(STOLEN, &content)]);
+}
+
+#[test]
+fn an_office_that_is_nobodys_mailbox_holds_no_parcel() {
+    let mut world = field_office();
+    let mut carrier = Carrier::new(&mut world, &NETWORK);
+    let parcel = carrier.seal(Address { from: STOLEN, to: FRIEND }, &carrier.docket(Item::Inquiry), &content(0, 0));
+    carrier.carry(&mut world, parcel);
+    let refused = world.victim.tables.open().cursors.iter().map(|(_, cursor)| cursor.lost.count()).sum::<u64>();
+    assert_eq!((refused, world.victim.tables.header.outbox_messages), (1, 0));
+}
+
+#[test]
+fn endless_inquiries_get_few_receipts_and_hold_up_no_mail() {
+    let mut world = field_office();
+    let (mut carrier, mut ticks) = (Carrier::new(&mut world, &NETWORK), 0);
+    let inquiry = carrier.seal(FROM_THIEF, &carrier.docket(Item::Inquiry), &content(0, 0));
+    assert_friend_is_served(&mut world, 100_000, |world| {
+        ticks += 1;
+        // Just far enough apart for each to be answered by itself.
+        if ticks % 30 == 0 {
+            carrier.carry(world, inquiry.clone());
+        }
+    });
+    let receipts = world.victim.accepted.iter().filter(|(id, _)| id.to == STOLEN).count();
+    assert!((1..10).contains(&receipts), "{receipts} receipts for {} inquiries", carrier.carried);
+}
+
+fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
+    let place = |draw: &mut Draw| (draw.incarnation(), draw.number());
+    let item = match draw.below(5) {
+        0 => {
+            let (queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
+            return carrier.secret.seal_receipt(FROM_THIEF, &Receipt { store: carrier.store, queues, refused });
+        }
+        1 => Item::Tombstone(draw.number()),
+        2 => Item::Inquiry,
+        _ => Item::Message { seq: draw.number(), in_doubt: draw.any() },
+    };
+    let docket = Docket {
+        incarnation: draw.incarnation(),
+        predecessor: draw.maybe(place),
+        follows: Vec::from_iter(draw.maybe(Draw::incarnation)),
+        began: Era { key: draw.number(), epoch: draw.number() as u32 },
+        epoch: draw.number() as u32,
+        asks: Vec::from_iter(draw.maybe(place)),
+        ..carrier.docket(item)
+    };
+    let envelope = Envelope { position: draw.maybe(Draw::number), ..Envelope::default() };
+    carrier.seal(FROM_THIEF, &docket, &Content { envelope, ..content(0, 10) })
+}
+
+#[test]
+fn an_office_outlasts_random_parcels() {
+    let (mut released, mut settled) = (0, 0);
+    for seed in 0..60 {
+        let mut script = vec![0; 4000];
+        fastrand::Rng::with_seed(seed).fill(&mut script);
+        let (mut draw, mut world) =
+            (Draw(Unstructured::new(&script)), World::new(&SMALL_NETWORK, OfficeConfig::default()));
+        // The victim then takes receipts in the name of that store.
+        let greeting = Greeting { store: StoreId::in_roster(&SMALL_NETWORK.roster, VICTIM), ..Greeting::default() };
+        for _ in 0..2 {
+            let body = world.thief.control(|control| (control.ask, control.greeting) = (1, Some(greeting)));
+            world.inject(&body);
+            world.run_for(Time::from_millis(5));
+        }
+        let sent: Vec<_> = (0..4).map(|_| world.send(VICTIM, STOLEN, 10)).collect();
+        let mut carrier = Carrier::new(&mut world, &SMALL_NETWORK);
+        while !draw.0.is_empty() {
+            let parcel = any_parcel(&mut draw, &mut carrier);
+            carrier.carry(&mut world, parcel);
+            world.run_for(Time::from_millis(draw.pick(&[0, 0, 20, 700])));
+        }
+        world.send(FRIEND, VICTIM, 100);
+        world.run_for(Time::from_secs(10));
+        assert_eq!(world.victim.received_from(FRIEND).len(), 1, "seed {seed}");
+        released += world.victim.received_from(STOLEN).len();
+        settled += sent.iter().filter(|id| world.victim.sent(**id).message.progress.is_settled()).count();
+    }
+    assert!(released > 0 && settled > 0, "{released} released, {settled} settled");
+}

@@ -120,6 +120,25 @@ def around_outages(bench: Bench) -> Figures:
     return run.costs() | run.over_floor(run.rows) | run.over_floor(filter(both_up, run.rows), "both_up_")
 
 
+def office_hours(bench: Bench) -> Figures:
+    """With mailboxes and without. The floor knows of none, so waits are given as they are."""
+    figures: Figures = {}
+    for label, more in (("without_", ["--no-mailboxes"]), ("", [])):
+        run = bench.play(*more)
+        ends = [(run.traffic[row]["from"], run.traffic[row]["to"]) for row in run.rows]
+        always_on = [row for row in run.rows if not any(run.outages[office] for office in ends[row])]
+        costs = run.costs()
+        figures |= {
+            f"{label}messages": len(run.rows),
+            f"{label}uplink_bytes_a_byte": costs["uplink_bytes_a_byte"],
+            f"{label}always_on_p50_ms": run.wait(always_on, 0.5),
+            f"{label}always_on_p99_ms": run.wait(always_on, 0.99),
+            f"{label}p99_ms": run.wait(run.rows, 0.99),
+            f"{label}unread": costs["unread"],
+        }
+    return figures
+
+
 def cold_start(bench: Bench) -> Figures:
     run = bench.play()
     return {"uplink_mb": int(run.nodes["field"]["up_bytes"]) / 1e6, "wait_ms": run.waits[0]}
@@ -215,6 +234,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "bulletins": (waits, "bulletins --seconds 120 --bytes 204800", LARGE),
     "large-operator": (waits, "large-operator --seconds 120", LARGE),
     "outages": (around_outages, "outages --seconds 120", LARGE),
+    "office-hours": (office_hours, "office-hours", f"{LARGE} --drain-s 0"),
     "urgent": (urgent, "urgent --mbit-s 8", "--drain-s 15"),
     "urgent-restart": (urgent, "urgent --mbit-s 8 --restart", "--drain-s 15"),
     "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),

@@ -149,9 +149,8 @@ pub struct OfficeTuning {
     pub round_pauses: [Time; 2],
     /// After sealing has failed. A recipient can make it fail at will, with a malformed key.
     pub sealing_pause: Time,
-    /// A mailbox can lose mail or receipts without a trace, so a sender inquires: so long after it has found the
+    /// A mailbox can lose mail or receipts without a trace, so a sender inquires: when it first finds the
     /// recipient away, and then after pauses that double from the first to the longest.
-    pub inquiry_lead: Time,
     pub inquiry_pauses: [Time; 2],
     /// A sealed receipt costs as much as a small message, so it waits for a pause this long in the news, or at most so long.
     pub sealed_receipt_delays: [Time; 2],
@@ -286,7 +285,6 @@ impl Default for OfficeTuning {
             refused_kbit_s: 32,
             round_pauses: [seconds(30), seconds(3600)],
             sealing_pause: seconds(30),
-            inquiry_lead: seconds(5),
             inquiry_pauses: [seconds(2 * 3600), seconds(24 * 3600)],
             sealed_receipt_delays: [ms(500), seconds(60)],
             sealed_receipt_gap: seconds(30),

@@ -99,16 +99,13 @@ impl Sender {
             return (Time::MAX, SealingTurn::Unwanted);
         };
         let mut deposits = self.deposits.take().unwrap_or_default();
-        if deposits.mailbox.replace(mailbox).is_none() {
-            deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
-        }
         let last_round = self.outbox.round();
         self.outbox.take_route(cx, route);
         if last_round.is_some() && last_round != self.outbox.round() {
             deposits.paces = Default::default();
             deposits.note_new_round(cx);
         }
-        deposits.begun_in = self.outbox.round();
+        (deposits.mailbox, deposits.begun_in) = (Some(mailbox), self.outbox.round());
         let next = self.begin_batch(cx, keys, &mut deposits);
         self.deposits = Some(deposits);
         next
@@ -120,7 +117,7 @@ impl Sender {
         }
         // Receipts that wait at this office's own mailbox may answer all that it would ask.
         if cx.now >= deposits.inquire_at && cx.room.is_fetching {
-            deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
+            deposits.inquire_at = cx.now + cx.tuning.fetching;
         } else if cx.now >= deposits.inquire_at {
             if deposits.inquiries > 0 {
                 self.outbox.queues_mut().iter_mut().for_each(Queue::ask_again);

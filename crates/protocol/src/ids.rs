@@ -14,19 +14,18 @@ use std::sync::LazyLock;
 #[cbor(transparent)]
 pub struct Incarnation(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// One life of an office's store: a hash of its key and its epoch.
+/// One life of an office's store: a hash of its key and of [`Epoch::store`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct StoreId(NonZeroU64);
 
 impl StoreId {
-    pub fn new(key: PublicKey, epoch: Option<Epoch>) -> Self {
-        let Epoch { number, id } = epoch.unwrap_or(Epoch { number: 0, id: 0 });
-        Self(NonZeroU64::MIN | short_hash(&[&key.0[..], &number.to_le_bytes(), &id.to_le_bytes()].concat()))
+    pub fn new(key: PublicKey, store: u32) -> Self {
+        Self(NonZeroU64::MIN | short_hash(&[&key.0[..], &store.to_le_bytes()].concat()))
     }
 
     pub fn in_roster(roster: &Roster, office: OfficeId) -> Option<Self> {
-        Some(Self::new(roster.office(office)?.key, roster.epoch(office)))
+        Some(Self::new(roster.office(office)?.key, Epoch::store(roster.epoch(office))))
     }
 }
 

@@ -21,6 +21,13 @@ pub struct Epoch {
     pub id: u64,
 }
 
+impl Epoch {
+    /// The high half of its id. Sealed mail is bound to this, and a store that claims on a peer's word keeps it.
+    pub fn store(epoch: Option<Self>) -> u32 {
+        epoch.map_or(0, |epoch| (epoch.id >> 32) as u32)
+    }
+}
+
 /// A field that is added must be optional, so that earlier profiles still decode.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]

@@ -198,3 +198,23 @@ fn a_replay_is_refused_after_the_recipient_has_forgotten_its_queue() {
     assert_eq!((sim.readings().len(), sim.progress(again)), (2 + 11 * 99, Some(Progress::Collected)));
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn an_epoch_that_is_claimed_on_a_peers_word_voids_no_held_mail() {
+    let mut sim = recipient_away(&workload());
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+    sim.send(RECIPIENT, THIRD, 10);
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let row = sim.send(SENDER, RECIPIENT, 10);
+    await_held(&mut sim, &[row]);
+
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Stop(office(MAILBOX)), Action::Restore { office: RECIPIENT }]);
+    sim.send(THIRD, RECIPIENT, 10);
+    sim.run_for(minutes(1));
+    assert_eq!(count_of(&sim, "outbox_lost"), 1);
+    act(&mut sim, [Action::Start(office(MAILBOX))]);
+    sim.run_for(minutes(1));
+    shift(&mut sim, SENDER, minutes(1));
+    assert_eq!((sim.progress(row), count_of(&sim, "held")), (Some(Progress::Collected), 1));
+}

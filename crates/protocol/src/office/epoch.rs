@@ -17,12 +17,15 @@ pub(super) struct Claims {
     has_claimed: bool,
     /// The id for its next claim.
     next_id: u64,
+    /// The store that it stays, if it claims only on a peer's word. A stolen peer can say that at every start, and
+    /// would void all the sealed mail that waits for this office.
+    stays: Option<u32>,
     started_at: Time,
 }
 
 impl Claims {
     pub fn new(now: Time, standing: Standing, seed: u64) -> Self {
-        Self { standing, has_claimed: false, next_id: seed, started_at: now }
+        Self { standing, has_claimed: false, next_id: seed, stays: None, started_at: now }
     }
 
     /// Until when new mail waits for the claim, if it does. Mail that was accepted without one could not be shown to
@@ -39,6 +42,7 @@ impl Claims {
         let is_provably_earlier = latest.era.key != era.key || latest.era.epoch < era.epoch;
         if !is_provably_earlier && !self.has_claimed && matches!(self.standing, Standing::First | Standing::Holding(_))
         {
+            self.stays = self.held_store();
             self.set(Standing::Old, events);
         }
     }
@@ -52,12 +56,16 @@ impl Claims {
         }
     }
 
-    pub fn store(&self, identity: &Identity) -> Option<StoreId> {
+    fn held_store(&self) -> Option<u32> {
         match self.standing {
-            Standing::First => Some(StoreId::new(identity.public(), None)),
-            Standing::Holding(epoch) => Some(StoreId::new(identity.public(), Some(epoch))),
-            Standing::New | Standing::Old | Standing::Claiming(_) => None,
+            Standing::First => Some(Epoch::store(None)),
+            Standing::Holding(epoch) => Some(Epoch::store(Some(epoch))),
+            Standing::New | Standing::Old | Standing::Claiming(_) => self.stays,
         }
+    }
+
+    pub fn store(&self, identity: &Identity) -> Option<StoreId> {
+        self.held_store().map(|store| StoreId::new(identity.public(), store))
     }
 
     fn set(&mut self, standing: Standing, events: &mut Events) {
@@ -100,8 +108,11 @@ impl Claims {
             // A thief who has claimed the last number leaves none, until the key is replaced.
             _ if highest == u32::MAX => {}
             _ => {
-                let epoch = Epoch { number: highest + 1, id: self.next_id };
-                (self.has_claimed, self.next_id) = (true, self.next_id.wrapping_add(1));
+                // If the roster names another store, this one was copied back.
+                self.stays = self.stays.filter(|store| *store == Epoch::store(in_roster));
+                let id = self.stays.map_or(self.next_id, |store| u64::from(store) << 32 | self.next_id >> 32);
+                let epoch = Epoch { number: highest + 1, id };
+                (self.has_claimed, self.next_id) = (true, self.next_id.wrapping_add(1 << 32));
                 self.set(Standing::Claiming(epoch), events);
                 if let Ok(update) = links.roster().sign_epoch(identity, epoch) {
                     // If it is refused, the roster does not show it, and it is made again.

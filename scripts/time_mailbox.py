@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times mail between two offices that are never on together, on a local network of 120 relays, and checks every byte."""
+"""Times mail between two offices that are never on together, on 120 local relays, and checks every byte."""
 
 import argparse
 import hashlib
@@ -40,8 +40,9 @@ class Office:
         connection.request(method, path, body, {"Authorization": f"Bearer {token}", "Content-Type": content_type})
         return connection.getresponse().read()
 
-    def get(self, path: str) -> Any:
-        return json.loads(self.ask("GET", path))
+    def get(self, path: str) -> dict[str, Any]:
+        answer: dict[str, Any] = json.loads(self.ask("GET", path))
+        return answer
 
     def count(self, what: str) -> int:
         return int(self.get("/v1/status")["store"][what])
@@ -55,7 +56,7 @@ class Office:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        command = [self.binary, "office", "--dir", self.listed["dir"]]
+        command = [str(self.binary), "office", "--dir", str(self.listed["dir"])]
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:
                 wait_until(self.answers)

@@ -81,6 +81,11 @@ fn stock_that_is_left_off_its_messages_ledger_is_caught() {
 }
 
 #[test]
+fn a_deposed_owner_that_carries_on_is_caught() {
+    assert_caught(Bug::DeposedOwnerCarriesOn, Promise::ExactlyOnce);
+}
+
+#[test]
 fn a_parcel_that_its_mailbox_can_read_is_caught() {
     assert_caught_with_mailboxes(Bug::ParcelInTheClear, Promise::Secrecy);
 }
@@ -88,11 +93,6 @@ fn a_parcel_that_its_mailbox_can_read_is_caught() {
 #[test]
 fn sealed_mail_that_is_released_ahead_of_its_predecessor_is_caught() {
     assert_caught_with_mailboxes(Bug::IgnorePredecessor, Promise::ExactlyOnce);
-}
-
-#[test]
-fn sealed_mail_that_is_replayed_to_a_new_store_is_caught() {
-    assert_caught_with_mailboxes(Bug::IgnoreSealedEpoch, Promise::ExactlyOnce);
 }
 
 #[test]

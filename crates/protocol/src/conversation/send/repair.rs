@@ -7,7 +7,7 @@ use crate::conversation::context::{Context, Event, LinkHint};
 use crate::pacer::time_to_send;
 use crate::store::Reason;
 use crate::wire::{Ack, TransferAck};
-use crate::{Time, Warning};
+use crate::{Ranges, Time, Warning};
 use splitmesh_sharing::{Envelope, Priority, payload_len};
 
 impl Sender {
@@ -121,8 +121,13 @@ impl Sender {
             return self.restart_stalls(now - tuning.stalled_after);
         }
         let stranded = self.transfers.iter().filter(|transfer| is_stranded(transfer));
+        // A copy for a damaged inbox holds up no later delivery, and nothing else can heal it.
+        let undelivered = |transfer: &Transfer| {
+            let positions: Ranges = transfer.positions.iter().copied().collect();
+            Some((transfer.queue, positions.difference(self.outbox.get(transfer.queue)?.damaged())))
+        };
         let stranded: Vec<_> =
-            stranded.map(|transfer| (transfer.queue, transfer.positions.iter().copied().collect())).collect();
+            stranded.filter_map(undelivered).filter(|(_, positions)| !positions.is_empty()).collect();
         for (queue, positions) in stranded {
             self.outbox.withdraw(cx, queue, positions, Reason::Stranded);
             self.stranded_at = Some(now);

@@ -4,7 +4,7 @@ use crate::api;
 use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
-use crate::runtime::{Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, Workers};
+use crate::runtime::{Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, Workers, fit_heap_to};
 use crate::settings::OfficeSettings;
 use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
 use crate::traffic::{Accountant, Traffic};
@@ -41,6 +41,7 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let settings: OfficeSettings = folder.settings()?;
     let proxy = Proxy::choose(settings.proxy.as_deref())?;
     let id = office_id(identity.public(), &roster)?;
+    fit_heap_to(config(&settings).memory_bytes);
     // A limit on file size is then one more way for a disk to be full, and not fatal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
 

@@ -22,6 +22,7 @@ pub use committer::Committer;
 pub use driver::Driver;
 pub use fellows::{Fellows, Question, Standing, Topic};
 pub use handle::{Handle, Stopping};
+pub use heap::fit_heap_to;
 pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};
 pub use news::{News, Stall};

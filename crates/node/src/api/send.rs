@@ -18,6 +18,8 @@ use serde::Deserialize;
 use splitmesh_protocol::store::{Admission, Content, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, MAX_BODY};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -75,7 +77,8 @@ pub async fn batch(
     let batch_key = idempotency_key(&access, &headers)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
     let mut parts = Multipart::new(Box::pin(chunks), &boundary);
-    let mut blanks = Vec::new();
+    // Finding a name in any spelling takes longer than the rest of a small part.
+    let (mut blanks, mut recipients) = (Vec::new(), BTreeMap::new());
     while let Some(part) = upload.wait_for(parts.next_part()).await?? {
         let index = blanks.len();
         if index == MAX_BATCH_PARTS {
@@ -84,7 +87,11 @@ pub async fn batch(
         let in_part = |error: Error| error.in_part(index);
         let options = part_options(&part, defaults.clone()).map_err(in_part)?;
         let key = part_key(&access, &part, batch_key.as_deref(), index).map_err(in_part)?;
-        blanks.push((blank_draft(&api, &access, options).map_err(in_part)?, key));
+        let to = match recipients.entry(options.to.clone()) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(recipient(&api, &options).map_err(in_part)?),
+        };
+        blanks.push((blank_draft_for(to, &access, options).map_err(in_part)?, key));
         upload.add_part(parts.body(), 0, MAX_BODY).await.map_err(in_part)?;
     }
     if blanks.is_empty() {
@@ -128,8 +135,12 @@ fn part_key(access: &Access, headers: &HeaderMap, batch_key: Option<&[u8]>, inde
 
 /// All that can be checked before the body is read.
 pub fn blank_draft(api: &Api, access: &Access, options: Options) -> Result<Draft> {
+    blank_draft_for(recipient(api, &options)?, access, options)
+}
+
+fn recipient(api: &Api, options: &Options) -> Result<OfficeId> {
     let name = options.to.as_ref().ok_or_else(|| Error::bad_request("name the recipient, as in `?to=NAME`"))?;
-    blank_draft_for(params::office(api, name)?, access, options)
+    params::office(api, name)
 }
 
 pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Result<Draft> {

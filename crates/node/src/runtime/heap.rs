@@ -5,6 +5,19 @@ use splitmesh_protocol::Time;
 /// Rare enough that taking the pages again costs nothing that shows.
 const TRIM_INTERVAL: Time = Time::from_secs(60);
 
+/// Buffers over a twelfth of the budget go back at once, since each thread would keep a few. Smaller ones are reused.
+#[allow(unsafe_code)]
+pub fn fit_heap_to(memory_bytes: usize) {
+    // A hub has many threads, and each keeps up to this much that is free.
+    let largest_kept = (memory_bytes / 12).min(8 << 20) as i32;
+    // SAFETY: the calls take no pointer, and glibc locks its arena for them.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, largest_kept);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, largest_kept);
+    }
+}
+
 pub struct Trimmer {
     trimmed_at: Time,
 }

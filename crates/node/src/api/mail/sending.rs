@@ -132,9 +132,11 @@ impl<'a> Plan<'a> {
 
     /// The slices from `first` on that fit in one commit, and their bytes.
     fn batch(&self, first: usize) -> (Range<usize>, u64) {
-        let (mut numbers, mut bytes) = (first..first, 0);
+        // A letter that cannot go whole gains nothing from large commits, which take memory.
+        let is_whole = self.slices.iter().map(Slice::len).sum::<u64>() <= BATCH_BYTES;
+        let (mut numbers, mut bytes, most) = (first..first, 0, if is_whole { BATCH_BYTES } else { Piece::LEN });
         for slice in self.slices[first..].iter().take((BATCH_MESSAGES / self.stored.letter.to.len()).max(1)) {
-            if bytes + slice.len() > BATCH_BYTES {
+            if bytes + slice.len() > most && !numbers.is_empty() {
                 break;
             }
             (numbers.end, bytes) = (numbers.end + 1, bytes + slice.len());

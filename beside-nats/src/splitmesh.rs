@@ -15,7 +15,8 @@ use tokio_util::io::StreamReader;
 use crate::{Job, Queue, Site, Tasks, trial::Trial};
 
 const BOUNDARY: &str = "6f1d0c9be27a4853b1c7e90d35a8f246";
-const BATCH_BYTES: usize = 8 << 20;
+/// The same as the window of the applications on NATS.
+const BATCH_BYTES: usize = 16 << 20;
 
 #[derive(Deserialize)]
 struct Listed {

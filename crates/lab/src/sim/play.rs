@@ -70,7 +70,15 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
     let SimArgs { seed, observe, trace, .. } = *args;
     let mut sim = Sim::new(
         &workload,
-        Options { seed, observe, trace, deployment: args.deployment.clone(), thorough: false, parallel: true },
+        Options {
+            seed,
+            observe,
+            trace,
+            deployment: args.deployment.clone(),
+            thorough: false,
+            any_mailbox: false,
+            parallel: true,
+        },
     )?;
     sim.kills_cut_power = args.power_cuts;
     sim.let_tcp_back_off(args.tcp_backoff);
@@ -150,6 +158,7 @@ impl Sim {
         let state = match self.progress(row) {
             None if self.answer_to(row) == Answer::Refused => State::Refused,
             None => State::Unknown,
+            Some(Progress::Pending) if self.is_held(row) => State::Held,
             Some(Progress::Pending) if self.activity(row) == Some(Activity::Sending) => State::Sending,
             Some(Progress::Pending) => State::Waiting,
             Some(Progress::Overdue(_)) => State::Overdue,

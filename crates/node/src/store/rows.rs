@@ -8,11 +8,11 @@ use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_protocol::store::{
-    Contact, Content, Cursor, Deadline, Header, Incoming, Numbering, Outgoing, Progress, Start, Stored,
+    Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Numbering, Outgoing, Progress, Start, Stored,
 };
 use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
-use splitmesh_sharing::{Priority, Shape};
+use splitmesh_sharing::{PARCELS, Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
 use std::ops::Range;
 use std::sync::Arc;
@@ -135,9 +135,16 @@ pub struct SentRow {
     /// Until it has settled.
     #[serde(skip)]
     pub(super) content: Option<StoredContent>,
+    /// It is pending, and its recipient's mailbox holds a sealed copy.
+    #[serde(skip)]
+    pub is_held: bool,
 }
 
 impl SentRow {
+    pub fn is_parcel(&self) -> bool {
+        self.channel.as_deref() == Some(PARCELS)
+    }
+
     pub fn bytes(&self) -> u32 {
         self.bytes
     }
@@ -156,6 +163,7 @@ impl From<OutboxRow> for SentRow {
             bytes: message.body_len,
             changed,
             content: (!message.progress.is_settled()).then_some(content),
+            is_held: (message.progress, message.carriage) == (Progress::Pending, Carriage::Held),
         }
     }
 }

@@ -43,6 +43,7 @@ impl Conversation {
                     (frame.serial.incarnation, self.session.count()),
                     greeting.vouches_for,
                 );
+                frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
                 let disowned = unknown.map(|last| last.incarnation);
                 if std::mem::replace(&mut self.disowned, disowned) != disowned {
@@ -157,6 +158,7 @@ impl Conversation {
             vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),
             last_received: self.receiver.last_received(),
             disowns: self.disowned,
+            store: cx.lineage.store,
         }
     }
 
@@ -246,8 +248,8 @@ impl Conversation {
     fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
         let is_routine = !is_searching && count == cx.tuning.few_lanes;
         let versions = self.their_links.versions(cx.links);
-        let usual = self.usual_lanes.take().filter(|(picked_with, _)| is_routine && *picked_with == versions);
-        let usual = usual.map(|(_, lanes)| lanes).unwrap_or_default();
+        let usual = self.usual_lanes.take().filter(|usual| is_routine && usual.0 == versions);
+        let usual = usual.map(|usual| usual.1).unwrap_or_default();
         let mut lanes: Vec<Lane> =
             owed.map(|owed| owed.lane).filter(|lane| cx.links.is_live(lane.first)).into_iter().collect();
         let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
@@ -260,7 +262,7 @@ impl Conversation {
             &mut self.rng,
         );
         if is_routine && self.rng.u8(..cx.tuning.lane_reuses) > 0 {
-            self.usual_lanes = Some((versions, if usual.is_empty() { lanes.clone() } else { usual }));
+            self.usual_lanes = Some(Box::new((versions, if usual.is_empty() { lanes.clone() } else { usual })));
         }
         lanes
     }

@@ -11,6 +11,7 @@ mod load;
 mod memory;
 mod outbox;
 mod outline;
+mod parcels;
 mod rows;
 mod stored;
 mod tables;
@@ -19,14 +20,14 @@ mod tests;
 
 pub use apply::apply;
 pub use command::{
-    Admission, Change, Command, Context, Draft, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
+    Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
 };
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 
 pub use rows::{
-    Backlog, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing, Progress,
-    Reason, Standing, Start,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing,
+    Progress, Reason, Round, Route, Standing, Start,
 };
-pub use stored::{Stored, StoredInbox, StoredQueue};
+pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

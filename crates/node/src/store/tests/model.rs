@@ -38,7 +38,7 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
         (11, ..) => Command::Expire { revoked: Vec::new() },
         (12, ..) => Command::SetContact(
             peer,
-            Contact { incarnation: Some(Incarnation(step)), offered_by: step, doubts: Vec::new() },
+            Contact { incarnation: Some(Incarnation(step)), offered_by: step, ..Contact::default() },
         ),
         _ => Command::Accept(vec![Draft { to: peer, content, deadline: Time::from_secs(draw[3] * 20), ..draft(step) }]),
     }

@@ -81,6 +81,7 @@ impl Sender {
             };
             queue.id.stream.priority() == priority
                 && queue.has_unsent()
+                && !self.leaves_to_mailbox(cx, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
         };

@@ -2,19 +2,22 @@
 
 mod clients;
 mod commit;
+mod log;
 mod mailbox;
 
 pub use clients::{Answer, Reader};
+pub use log::{Entry, Log, MemberProcess, Proposal, Proposer};
 
 use super::checker;
-use super::context::{Context, Event, Step};
+use super::context::{Context, Event, Line, Step};
 use super::disk::Disk;
 use super::events::{MICROSECOND, Nanos, nanos};
+use super::member::News;
 use super::request::Request;
 use crate::check::Promise;
 use splitmesh_flow::Slot;
-use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded};
-use splitmesh_protocol::{Done, Incarnation, MessageId, Office, OfficeConfig, StartError, Task};
+use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded, Stored};
+use splitmesh_protocol::{Done, Incarnation, Job, MessageId, Office, OfficeConfig, StartError, Task};
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use splitmesh_sharing::Entropy;
 use std::collections::{BTreeMap, VecDeque};
@@ -54,6 +57,7 @@ pub enum OfficeEvent {
     Loaded(Box<(Load, Option<Loaded>)>),
     Read,
     Cancel(MessageId),
+    Proposed(Proposal),
 }
 
 pub struct OfficeNode {
@@ -69,13 +73,15 @@ pub struct OfficeNode {
     thorough: bool,
     /// A copy that was started while the office itself runs.
     is_twin: bool,
+    /// If it runs as several members: the longest that they and their log take to hear of each other.
+    pub member_lag: Option<Nanos>,
     hoard: mailbox::Hoard,
     process: Option<Process>,
 }
 
 /// All that a crash loses.
 struct Process {
-    office: Office,
+    audience: Audience,
     incarnation: Incarnation,
     queue: VecDeque<Operation>,
     syncing: bool,
@@ -84,19 +90,47 @@ struct Process {
     cursors: clients::Cursors,
 }
 
+/// Who hears of the store.
+enum Audience {
+    Office(Box<Office>),
+    Members(Box<Log>),
+}
+
+impl Audience {
+    fn office_mut(&mut self) -> Option<&mut Office> {
+        if let Self::Office(office) = self { Some(office) } else { None }
+    }
+
+    fn log(&mut self) -> Option<&mut Log> {
+        if let Self::Members(log) = self { Some(log) } else { None }
+    }
+
+    fn roster(&self) -> &Roster {
+        match self {
+            Self::Office(office) => office.roster(),
+            Self::Members(log) => &log.roster,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Issuer {
     Office,
+    Member(Proposer),
     /// The sending client, with the row and when it was handed over.
     Sender(usize, Nanos),
     Client,
 }
 
-struct Operation(Issuer, Box<Command>);
+enum Operation {
+    Apply(Issuer, Box<Command>),
+    Entry(Entry),
+}
 
 impl Operation {
     fn bytes(&self) -> usize {
-        match &*self.1 {
+        let Self::Apply(_, command) = self else { return 0 };
+        match &**command {
             Command::Accept(drafts) => drafts.iter().map(|draft| draft.content.body.len()).sum(),
             other => other.content_len(),
         }
@@ -116,16 +150,20 @@ impl Entropy for Randomness<'_> {
     }
 }
 
+/// Returns how long it takes, and its result.
+pub fn run_job(job: Job, random: Option<&mut fastrand::Rng>) -> (Nanos, Box<Done>) {
+    (JOB + JOB_PER_BYTE * job.bytes() as Nanos, Box::new(job.run(&mut Randomness(random))))
+}
+
 impl Process {
     fn issue(&mut self, issuer: Issuer, command: Command) {
-        self.queue.push_back(Operation(issuer, Box::new(command)));
+        self.queue.push_back(Operation::Apply(issuer, Box::new(command)));
     }
 
-    fn store_context(&self, context: &Context) -> store::Context {
-        let (office, incarnation) = (self.office.id(), self.incarnation);
+    fn store_context(&self, office: OfficeId, context: &Context) -> store::Context {
         store::Context {
             office,
-            incarnation,
+            incarnation: self.incarnation,
             now: context.clock(),
             wall_clock: context.wall_clock(),
             limits: UNLIMITED,
@@ -136,7 +174,20 @@ impl Process {
 impl OfficeNode {
     pub fn new(id: OfficeId, config: OfficeConfig, thorough: bool) -> Self {
         let (disk, snapshot, faults, requests, answers, hoard, process) = Default::default();
-        Self { id, config, disk, snapshot, faults, requests, answers, thorough, is_twin: false, hoard, process }
+        Self {
+            id,
+            config,
+            disk,
+            snapshot,
+            faults,
+            requests,
+            answers,
+            thorough,
+            is_twin: false,
+            member_lag: None,
+            hoard,
+            process,
+        }
     }
 
     /// A copy of its folder, on a machine with no clients.
@@ -146,25 +197,49 @@ impl OfficeNode {
     }
 
     pub fn office(&self) -> Option<&Office> {
-        Some(&self.process.as_ref()?.office)
+        if let Audience::Office(office) = &self.process.as_ref()?.audience { Some(office) } else { None }
     }
 
     pub fn office_mut(&mut self) -> Option<&mut Office> {
-        Some(&mut self.process.as_mut()?.office)
+        self.process.as_mut()?.audience.office_mut()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    /// From here on a member's process hears of the log. Returns what the store holds now.
+    pub fn attach(&mut self, member: MemberProcess, line: Line) -> Stored {
+        self.process
+            .iter_mut()
+            .filter_map(|process| process.audience.log())
+            .zip([line])
+            .for_each(|(log, line)| log.attach(member, line));
+        self.disk.tables.stored()
     }
 
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
         let (id, incarnation, stored) = (self.id, Incarnation(context.random.u64(..)), self.disk.tables.open());
         let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
-        let office = Office::new(identity, roster, self.config.clone(), incarnation, stored, self.disk.running_time)?;
+        let (config, now) = (self.config.clone(), self.disk.running_time);
+        let audience = match self.member_lag {
+            None => Audience::Office(Box::new(Office::new(identity, roster, config, incarnation, stored, now)?)),
+            Some(_) => Audience::Members(Box::new(Log::new(roster))),
+        };
         context.clock_at_start = self.disk.running_time;
         if !self.is_twin {
             context.report(report);
         }
         context.trace(|| format!("Office({}) starts as {:016x}", id.0, incarnation.0));
         let (queue, syncing, durable_commands, cursors) = Default::default();
-        self.process =
-            Some(Process { office, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors });
+        let process =
+            Process { audience, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors };
+        let process = self.process.insert(process);
+        if self.member_lag.is_some() {
+            context.started_at = context.now();
+            process.issue(Issuer::Client, Command::Start { key: store::Era::key_hash(identity.public()) });
+            self.commit(context, 1);
+        }
         Ok(())
     }
 
@@ -173,7 +248,7 @@ impl OfficeNode {
         let Some(process) = &mut self.process else { return };
         let cleanly = cleanly && !self.faults.disk_full;
         if cleanly {
-            while let Some(task) = process.office.poll_task() {
+            while let Some(task) = process.audience.office_mut().and_then(Office::poll_task) {
                 if let Task::Apply(command) = task {
                     process.issue(Issuer::Office, command);
                 }
@@ -200,8 +275,26 @@ impl OfficeNode {
         let Some(process) = &mut self.process else { return Ok(()) };
         match event {
             OfficeEvent::Synced(count) => self.synced(context, count)?,
-            OfficeEvent::Done(done) => process.office.on_done(context.clock(), *done),
-            OfficeEvent::Loaded(answer) => process.office.on_loaded(context.clock(), &answer.0, answer.1),
+            OfficeEvent::Done(done) => {
+                if let Some(office) = process.audience.office_mut() {
+                    office.on_done(context.clock(), *done);
+                }
+            }
+            OfficeEvent::Proposed(Proposal::Apply(proposer, command)) => {
+                process.issue(Issuer::Member(proposer), *command)
+            }
+            OfficeEvent::Proposed(Proposal::Entry(entry)) => process.queue.push_back(Operation::Entry(entry)),
+            OfficeEvent::Proposed(Proposal::Load(member, load)) => {
+                let loaded = store::load(&mut self.disk.tables, &load).ok();
+                if let Some(log) = process.audience.log() {
+                    log.tell(context, member, News::Loaded(load, loaded));
+                }
+            }
+            OfficeEvent::Loaded(answer) => {
+                if let Some(office) = process.audience.office_mut() {
+                    office.on_loaded(context.clock(), &answer.0, answer.1);
+                }
+            }
             OfficeEvent::Read => self.read_inbox(context),
             OfficeEvent::Cancel(id) => process.issue(Issuer::Client, Command::Cancel(id)),
         }
@@ -219,7 +312,7 @@ impl OfficeNode {
     /// Starts the machine's jobs and loads, queues its commands, and commits the queue unless a commit is under way.
     pub fn take_tasks(&mut self, context: &mut Context) -> Step {
         let (Some(process), faults) = (&mut self.process, self.faults) else { return Ok(()) };
-        while let Some(task) = process.office.poll_task() {
+        while let Some(task) = process.audience.office_mut().and_then(Office::poll_task) {
             context.step()?;
             match task {
                 Task::Apply(mut command) => {
@@ -238,9 +331,8 @@ impl OfficeNode {
                     faults.after_work(context, SYNC, OfficeEvent::Loaded(Box::new((load, loaded))));
                 }
                 Task::Work(job) => {
-                    let work = JOB + JOB_PER_BYTE * job.bytes() as Nanos;
-                    let done = job.run(&mut Randomness((!faults.no_randomness).then_some(&mut context.random)));
-                    faults.after_work(context, work, OfficeEvent::Done(Box::new(done)));
+                    let (work, done) = run_job(job, (!faults.no_randomness).then_some(&mut context.random));
+                    faults.after_work(context, work, OfficeEvent::Done(done));
                 }
             }
         }
@@ -264,13 +356,16 @@ impl OfficeNode {
         Ok(())
     }
 
-    fn tell_limits(&mut self, context: &Context) {
+    fn tell_limits(&mut self, context: &mut Context) {
         let used = self.disk.tables.header.inbox_bytes;
         let room = self.faults.inbox_limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
         let Some(process) = &mut self.process else { return };
-        process.office.set_budget_spent(self.faults.budget_spent);
+        process.audience.office_mut().into_iter().for_each(|office| office.set_budget_spent(self.faults.budget_spent));
         if std::mem::replace(&mut process.inbox_room, room) != room {
-            process.office.set_inbox_room(context.clock(), room);
+            match &mut process.audience {
+                Audience::Office(office) => office.set_inbox_room(context.clock(), room),
+                Audience::Members(log) => log.tell_all(context, |_| News::InboxRoom(room)),
+            }
         }
     }
 
@@ -280,17 +375,28 @@ impl OfficeNode {
         if !self.faults.disk_full {
             disk.running_time = context.clock();
         }
-        let store = process.store_context(context);
+        let store = process.store_context(self.id, context);
         let apply = |operation| match operation {
-            Operation(issuer, command) if self.is_twin => {
+            Operation::Apply(issuer, command) if self.is_twin => {
                 if let Command::Key { .. } | Command::Deliver { .. } | Command::Skip(..) = *command {
                     let what = format!("a twin of office {} did not stand down", store.office.0);
                     context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
                 }
                 Outcome(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
             }
-            Operation(issuer, command) => {
-                let changes = commit::apply(disk, context, &store, process.office.roster(), &command);
+            Operation::Entry(entry) => {
+                process.audience.log().into_iter().for_each(|log| log.apply(entry));
+                Outcome(Issuer::Client, Vec::new())
+            }
+            Operation::Apply(issuer, command) => {
+                let proposer = if let Issuer::Member(proposer) = issuer { Some(proposer) } else { None };
+                if process.audience.log().zip(proposer).is_some_and(|(log, by)| !log.admits(context, by, &command)) {
+                    return Outcome(issuer, Vec::new());
+                }
+                let changes = commit::apply(disk, context, &store, process.audience.roster(), &command);
+                if let Some(log) = process.audience.log() {
+                    log.announce(context, proposer.map(|proposer| proposer.process), &command, &changes);
+                }
                 if let (Issuer::Sender(row, at), [Change::Accepted(admissions)]) = (issuer, &changes[..])
                     && let [Admission::New(message, _)] = admissions[..]
                 {
@@ -299,7 +405,9 @@ impl OfficeNode {
                 Outcome(issuer, changes)
             }
         };
-        process.queue.drain(..count).map(apply).collect()
+        let outcomes = process.queue.drain(..count).map(apply).collect();
+        process.audience.log().into_iter().for_each(|log| log.end_batch(context, &disk.tables));
+        outcomes
     }
 
     fn announce(&mut self, context: &mut Context, outcome: Outcome) {
@@ -312,15 +420,21 @@ impl OfficeNode {
                 Change::Collected(message) => context.report(move |checker| checker.collected(message.id, true)),
                 _ => {}
             }
-            process.office.on_change(now, change);
+            if let Some(office) = process.audience.office_mut() {
+                office.on_change(now, change);
+            }
         }
         match issuer {
             Issuer::Office => {
                 process.durable_commands += 1;
-                process.office.on_durable(now, process.durable_commands);
+                process
+                    .audience
+                    .office_mut()
+                    .into_iter()
+                    .for_each(|office| office.on_durable(now, process.durable_commands));
             }
             Issuer::Sender(row, _) => self.answer(context, row, accepted),
-            Issuer::Client => {}
+            Issuer::Member(_) | Issuer::Client => {}
         }
     }
 }

@@ -122,7 +122,7 @@ impl Committer {
     fn can_linger(&self, command: &Command) -> bool {
         match command {
             Command::Settle { queue, verdict: Verdict::Delivered, .. } => !self.news.is_watching(*queue),
-            command => matches!(command, Command::SetClock(_)),
+            command => matches!(command, Command::SetClock { .. }),
         }
     }
 

@@ -26,7 +26,8 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Start { key } => start(tables, context, *key)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
         Command::SetStanding(standing) => set_standing(tables, *standing),
-        Command::SetClock(offset) => tables.header().clock_offset = Some((*offset, true)),
+        Command::SetClock { until: Some(until), .. } if context.now > *until => {}
+        Command::SetClock { offset, .. } => tables.header().clock_offset = Some((*offset, true)),
         Command::Key { keyings, exposure } => outbox::key(tables, keyings, exposure)?,
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {

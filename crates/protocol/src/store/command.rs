@@ -30,7 +30,11 @@ pub enum Command {
     Stop,
     SetStanding(Standing),
     /// Network time, less running time.
-    SetClock(Time),
+    /// A member may have read the store's clock late, so its word counts only `until` that clock has moved on.
+    SetClock {
+        offset: Time,
+        until: Option<Time>,
+    },
     /// Gives up on some of the messages that are past their deadlines.
     Expire {
         revoked: Vec<OfficeId>,
@@ -121,7 +125,7 @@ impl Command {
             Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
             Self::TakeParcel { .. } | Self::Recall(..) => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
-            Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } | Self::SetContact(..) => {}
+            Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
         }
     }
@@ -154,7 +158,9 @@ impl Command {
             Self::TakeParcel { parcel, .. } => Some(parcel.id.from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
-            Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock(_) | Self::Expire { .. } => None,
+            Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } => {
+                None
+            }
         }
     }
 }

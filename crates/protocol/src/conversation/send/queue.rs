@@ -132,6 +132,10 @@ impl Queue {
         !self.unloaded.is_empty()
     }
 
+    pub fn damaged(&self) -> &Ranges {
+        &self.damaged
+    }
+
     pub fn is_unloaded(&self, position: u64) -> bool {
         self.unloaded.contains(position)
     }
@@ -195,6 +199,11 @@ impl Queue {
             _ if is_planted(Bug::MissingMarks) => 0,
             _ => self.doubt_below.max(below),
         };
+    }
+
+    /// One incarnation loses nothing. If it seems to, a deposed member speaks for it.
+    pub fn expect_no_rollback(&mut self) {
+        self.delivered_below = 0;
     }
 
     /// Returns whether it follows on from the last, so that a standing offer covers it.

@@ -35,7 +35,7 @@ impl Schedule {
         let stop = if self.random.u8(..4) == 0 { Action::Kill } else { Action::Stop };
         self.lasting(sim, stop(process(off)), Action::Start(process(off)))?;
         sim.act(Action::Start(process(on)))?;
-        (0..self.random.u8(..3)).for_each(|_| self.send(sim));
+        (0..self.random.u8(..3)).for_each(|_| self.traffic.send(sim, &mut self.random));
         sim.run_for(Duration::from_millis(self.random.u64(..30_000)));
         Ok(())
     }

@@ -22,9 +22,15 @@ impl Election {
         if hears_leader && process.log.leader().is_some() {
             self.allowance = 0;
         }
-        self.waited = self.waited.saturating_add(1);
+        // While its own vote is being synced, a candidate has not even asked.
+        self.waited = self.waited.saturating_add(u32::from(!process.log.is_syncing_vote()));
         let has_reached_floor = process.log.last() >= process.standing.lock().floor;
-        if !hears_leader && self.waited > self.allowance && has_reached_floor && !process.is_stopping() {
+        if !hears_leader
+            && self.waited > self.allowance
+            && !process.log.is_syncing_vote()
+            && has_reached_floor
+            && !process.is_stopping()
+        {
             _ = raft.trigger().elect(true).await;
         }
     }

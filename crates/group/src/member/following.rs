@@ -19,6 +19,7 @@ pub async fn answer(process: &Process, request: RaftRequest) -> Option<Reply> {
             }
             let unapplied = next_index(process.applied().applied)..next_index(*process.committed.borrow());
             (entries.is_empty() || process.log.weight_of(unapplied) <= process.tuning.log_bytes).then_some(())?;
+            let _in_hand = entries.is_empty().then(|| process.health.lock().heartbeat_in_hand.clone());
             // Raft would remember a commit beyond this log even after a new era had lost it.
             let last = entries.last().map(|entry| entry.id).or(previous);
             let is_held = committed.is_some_and(|id| process.log.contains(id) == Some(true));

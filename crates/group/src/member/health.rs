@@ -13,6 +13,8 @@ pub struct Health {
     pub contacts: BTreeMap<MemberId, Contact>,
     /// Ticks since a leader was heard, or, on a leader, since a majority was.
     pub quiet: u32,
+    /// Cloned while a heartbeat waits for this member's disk. The leader sends no other until it is answered.
+    pub heartbeat_in_hand: Arc<()>,
     /// Ticks for which it has had no leader that it can both hear and call.
     pub leaderless: u32,
     /// Ticks for which its replica has not been whole, or its log has failed.
@@ -39,8 +41,18 @@ pub struct Heard {
 
 impl Health {
     pub fn new(tuning: Arc<Tuning>) -> Self {
-        let (contacts, owed) = Default::default();
-        Self { quiet: tuning.silence, tuning, ticks: 0, contacts, leaderless: 0, broken: 0, has_quorum: true, owed }
+        let (contacts, owed, heartbeat_in_hand) = Default::default();
+        Self {
+            quiet: tuning.silence,
+            tuning,
+            ticks: 0,
+            contacts,
+            leaderless: 0,
+            broken: 0,
+            has_quorum: true,
+            heartbeat_in_hand,
+            owed,
+        }
     }
 
     pub fn is_silent(&self, member: MemberId) -> bool {

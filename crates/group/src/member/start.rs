@@ -191,8 +191,7 @@ async fn start_raft(process: &Process) -> Result<Raft, String> {
     let (applied, log) = (process.applied(), process.log.clone());
     log.continue_from(applied.applied);
     let ballot = log.vote().ballot.max(applied.applied.map(|id| id.leader).unwrap_or_default());
-    log.set_vote(Vote { ballot, has_won: false });
-    log.synced().await.map_err(|error| error.to_string())?;
+    log.save_vote(Vote { ballot, has_won: false }).await.map_err(|error| error.to_string())?;
     let machine = CommitPoint::new(&applied, process.committed.clone());
     let clients = Clients { peers: process.peers.clone(), log: log.clone() };
     let storage = RaftLog { log, batch_bytes: process.tuning.batch_bytes };

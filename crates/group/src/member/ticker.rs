@@ -101,7 +101,7 @@ fn check_health(process: &Process, membership: &Membership) {
 
     let count = |ticks: u32, is_so: bool| if is_so { ticks.saturating_add(1) } else { 0 };
     let mut health = process.health.lock();
-    health.quiet = count(health.quiet, true);
+    health.quiet = count(health.quiet, Arc::strong_count(&health.heartbeat_in_hand) == 1);
     let is_led = health.hears_leader() && leader.is_some_and(|leader| !health.is_silent(leader));
     health.leaderless = count(health.leaderless, is_running && !is_led);
     health.broken = count(health.broken, !is_whole || process.log.is_failing());

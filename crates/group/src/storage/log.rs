@@ -22,6 +22,7 @@ pub struct Log {
     pub vote: watch::Sender<Vote>,
     /// Those among the entries, oldest first.
     pub memberships: watch::Sender<Vec<Membership>>,
+    is_syncing_vote: AtomicBool,
 }
 
 struct Held {
@@ -50,6 +51,7 @@ impl Log {
             held: Mutex::new(Held { base, entries: VecDeque::new(), total_weight: 0 }),
             jobs,
             is_failing: Arc::default(),
+            is_syncing_vote: AtomicBool::default(),
             memberships: watch::Sender::default(),
         };
         entries.into_iter().for_each(|entry| log.hold(&mut log.held.lock(), entry));
@@ -118,6 +120,18 @@ impl Log {
         self.vote.send_if_modified(|old| std::mem::replace(old, vote) != vote);
     }
 
+    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        self.set_vote(vote);
+        self.is_syncing_vote.store(true, Ordering::Relaxed);
+        let synced = self.synced().await;
+        self.is_syncing_vote.store(false, Ordering::Relaxed);
+        synced
+    }
+
+    pub fn is_syncing_vote(&self) -> bool {
+        self.is_syncing_vote.load(Ordering::Relaxed)
+    }
+
     pub fn forget_founding(&self) {
         self.change_base(&mut self.held.lock(), |base| base.founding = None);
     }
@@ -162,7 +176,7 @@ impl Log {
         self.queue(Job::Then(Box::new(callback)));
     }
 
-    pub async fn synced(&self) -> io::Result<()> {
+    async fn synced(&self) -> io::Result<()> {
         let (done, wait) = oneshot::channel();
         self.when_synced(move || _ = done.send(()));
         wait.await.map_err(io::Error::other)

@@ -88,7 +88,9 @@ impl Group {
         parcel: Bytes,
         is_chained: bool,
     ) -> impl Future<Output = Result<(), ProposeError>> + Send + use<> {
-        self.0.process.outbox.propose(ticket, body, parcel, is_chained)
+        let (outcome, wait) = oneshot::channel();
+        self.0.process.outbox.propose(ticket, body, parcel, is_chained, outcome);
+        async { wait.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 
     /// `Ok` once the local replica holds all that was confirmed before the call, if this process is serving.

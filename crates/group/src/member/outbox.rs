@@ -100,14 +100,7 @@ impl Outbox {
         }
     }
 
-    pub fn propose(
-        &self,
-        ticket: u64,
-        body: Bytes,
-        parcel: Bytes,
-        is_chained: bool,
-    ) -> impl Future<Output = Result<(), ProposeError>> + Send + use<> {
-        let (outcome, wait) = oneshot::channel();
+    pub fn propose(&self, ticket: u64, body: Bytes, parcel: Bytes, is_chained: bool, outcome: Outcome) {
         if body.len() > self.tuning.longest_body || parcel.len() > self.tuning.longest_parcel {
             _ = outcome.send(Err(ProposeError::NoRoom));
             if is_chained {
@@ -125,7 +118,6 @@ impl Outbox {
                 _ = outcome.send(Err(ProposeError::NotServing));
             }
         }
-        async { wait.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 
     /// Counts every parcel as unspread again, now under `membership`.

@@ -56,3 +56,51 @@ pub fn judge(answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<V
     let is_in_doubt = sets.iter().any(|set| is_majority(set, may_have_forgotten));
     Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect() })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(index: u64) -> Option<LogId> {
+        Some(LogId { leader: Ballot::default(), index })
+    }
+
+    fn of(index: u64, voters: &[MemberId]) -> Membership {
+        Membership { id: at(index), voters: vec![voters.iter().copied().collect()], ..Membership::default() }
+    }
+
+    fn answer(member: MemberId, last: u64, is_fresh: bool) -> Answer {
+        let applied_membership = of(1, &[0, 1, 2]);
+        Answer { member, process: member.into(), last: at(last), applied_membership, is_fresh, ..Answer::default() }
+    }
+
+    #[test]
+    fn every_voter_of_the_latest_memberships_must_answer() {
+        let nobody = BTreeSet::new();
+        assert_eq!(judge(&[Answer::default()], &nobody), Err(vec![]));
+        assert_eq!(judge(&[answer(0, 5, true), answer(1, 9, false)], &nobody), Err(vec![2]));
+        let later = Answer {
+            applied_membership: of(7, &[0, 1, 3]),
+            logged_memberships: vec![of(8, &[0, 4])],
+            ..answer(1, 9, false)
+        };
+        assert_eq!(judge(&[answer(0, 5, true), later], &nobody), Err(vec![3, 4]));
+    }
+
+    #[test]
+    fn the_floor_is_the_longest_log_of_a_voter() {
+        let answers = [answer(0, 5, true), answer(1, 9, false), answer(2, 7, false), answer(3, 20, false)];
+        let verdict = judge(&answers, &BTreeSet::new()).unwrap();
+        assert_eq!((verdict.floor, verdict.is_in_doubt), (at(9), false));
+    }
+
+    #[test]
+    fn a_majority_that_is_fresh_or_dead_is_in_doubt_unless_it_saw_the_era_drawn() {
+        let is_in_doubt = |answers: &[Answer]| judge(answers, &[2].into()).unwrap().is_in_doubt;
+        assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, false)]));
+        assert!(!is_in_doubt(&[answer(0, 5, true), answer(1, 9, false), answer(2, 9, false)]));
+        assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, true), answer(2, 9, false)]));
+        let drawer = Answer { witnesses: vec![0, 1, 2], ..answer(1, 9, true) };
+        assert!(!is_in_doubt(&[answer(0, 5, true), drawer, answer(2, 9, true)]));
+    }
+}

@@ -230,3 +230,25 @@ pub struct Answer {
     #[n(8)]
     pub declared_dead: BTreeSet<MemberId>,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::decode;
+
+    #[derive(Encode)]
+    enum LaterRequest {
+        #[n(11)]
+        DeclareDead(#[n(0)] MemberId, #[n(1)] Vec<String>),
+        #[n(99)]
+        Unheard,
+    }
+
+    #[test]
+    fn a_later_version_may_add_fields_and_its_new_requests_are_not_mistaken() {
+        let known =
+            encode(&[LaterRequest::DeclareDead(4, vec!["why".into()]), LaterRequest::DeclareDead(5, Vec::new())]);
+        assert!(matches!(decode::<[Request; 2]>(&known), Some([Request::DeclareDead(4), Request::DeclareDead(5)])));
+        assert!(decode::<Request>(&encode(&LaterRequest::Unheard)).is_none());
+    }
+}

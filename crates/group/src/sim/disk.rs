@@ -18,7 +18,7 @@ pub struct Image {
 
 #[derive(Clone, Default)]
 pub struct File {
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     synced: usize,
 }
 

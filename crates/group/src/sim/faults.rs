@@ -151,7 +151,7 @@ impl Nemesis {
                         let mut drive = disk.0.lock();
                         (drive.has_room, drive.is_full) = (false, fastrand::bool());
                     }
-                    _ => disk.0.lock().sync_millis = 100..=fastrand::u64(100..=1500),
+                    _ => disk.0.lock().sync_millis = 100..=*fastrand::choice(&[300, 1500, 12_000]).unwrap(),
                 }
                 a_while().await;
                 let mut drive = disk.0.lock();

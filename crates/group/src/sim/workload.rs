@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 pub struct Node {
@@ -32,7 +33,9 @@ impl Node {
         oracle.proposals.push(Proposal { stay, is_chained, after: after.map(|(_, tag)| tag), outcome: None });
         *last_chained = if is_chained { Some((stay, tag)) } else { after };
         let body = Bytes::copy_from_slice(&tag.to_le_bytes());
-        self.process.outbox.propose(tag, body, parcel_of(tag), is_chained).inspect(move |&outcome| {
+        let (outcome, wait) = oneshot::channel();
+        self.process.outbox.propose(tag, body, parcel_of(tag), is_chained, outcome);
+        wait.map(|outcome| outcome.expect("every proposal has an outcome")).inspect(move |&outcome| {
             assert!(!is_chained || outcome != Err(ProposeError::NoRoom), "{tag} is chained, and failed alone");
             assert_eq!(outcome.is_ok(), toy.told.lock().tickets.remove(&tag), "{tag} has {outcome:?}");
             toy.with_store(|store| toy.oracle.lock().note_outcome(store, tag, outcome));

@@ -33,6 +33,10 @@ struct Held {
 }
 
 impl Held {
+    fn last(&self) -> Option<LogId> {
+        self.entries.back().map(|(entry, _)| entry.id).or(self.base.purged)
+    }
+
     fn position(&self, index: u64) -> usize {
         (index.saturating_sub(next_index(self.base.purged)) as usize).min(self.entries.len())
     }
@@ -80,8 +84,7 @@ impl Log {
     }
 
     pub fn last(&self) -> Option<LogId> {
-        let held = self.held.lock();
-        held.entries.back().map(|(entry, _)| entry.id).or(held.base.purged)
+        self.held.lock().last()
     }
 
     /// Whether `id` is in this log. `None` if its place has been purged.
@@ -139,7 +142,7 @@ impl Log {
     pub fn append(&self, entries: impl Iterator<Item = Entry>) {
         let mut held = self.held.lock();
         for entry in entries {
-            self.queue(Job::Write(Change::Append(entry.clone()).into()));
+            self.queue(Job::Write(Change::Append(entry.clone(), held.last()).into()));
             self.hold(&mut held, entry);
         }
     }

@@ -28,8 +28,9 @@ pub struct Base {
 pub enum Change {
     #[n(0)]
     Base(#[n(0)] Base),
+    /// With the entry before it, so that a lost record cannot splice two histories.
     #[n(1)]
-    Append(#[n(0)] Entry),
+    Append(#[n(0)] Entry, #[n(1)] Option<LogId>),
     /// Drops the entries from this index on.
     #[n(2)]
     Truncate(#[n(0)] u64),
@@ -52,7 +53,8 @@ pub struct Wal {
 impl Wal {
     /// Damage can only shorten the log, which the start rule treats as an old disk.
     pub async fn open(segments: Segments) -> io::Result<(Self, Base, VecDeque<Entry>)> {
-        let (mut base, mut entries, mut files) = (Base::default(), VecDeque::<Entry>::new(), VecDeque::new());
+        let (mut base, mut entries, mut files) = (Base::default(), VecDeque::new(), VecDeque::new());
+        let mut before_first = None;
         let truncate = |entries: &mut VecDeque<Entry>, index| {
             entries.truncate(entries.partition_point(|entry| entry.id.index < index));
         };
@@ -62,10 +64,11 @@ impl Wal {
                 match decode(&record.bytes).ok_or(io::Error::other("a later version wrote this log"))? {
                     Change::Base(new) => base = new,
                     Change::Truncate(index) => truncate(&mut entries, index),
-                    Change::Append(entry) => {
+                    Change::Append(entry, previous) => {
                         truncate(&mut entries, entry.id.index);
-                        if entries.back().is_some_and(|last| last.id.index + 1 != entry.id.index) {
+                        if entries.back().is_none_or(|last| Some(last.id) != previous) {
                             entries.clear();
+                            before_first = previous;
                         }
                         end = end.max(entry.id.index + 1);
                         entries.push_back(entry);
@@ -78,8 +81,7 @@ impl Wal {
         loading.await?;
         let first = next_index(base.purged);
         let last_purged = entries.drain(..entries.partition_point(|entry| entry.id.index < first)).next_back();
-        let follows = last_purged.is_none_or(|entry| Some(entry.id) == base.purged);
-        if !follows || entries.front().is_some_and(|entry| entry.id.index != first) {
+        if last_purged.map(|entry| entry.id).or(before_first) != base.purged {
             entries.clear();
         }
         Ok((Self { segments: Arc::new(segments), base: base.clone(), files, tail: None }, base, entries))
@@ -115,7 +117,7 @@ impl Wal {
         for change in changes {
             match change {
                 Change::Base(new) => base = new.clone(),
-                Change::Append(entry) => end = end.max(entry.id.index + 1),
+                Change::Append(entry, _) => end = end.max(entry.id.index + 1),
                 Change::Truncate(_) => {}
             }
         }

@@ -155,3 +155,35 @@ fn a_mailbox_serves_only_the_offices_that_the_delegate_allows() {
     let status = office.run(&["status"]).ok().stdout();
     assert!(status.contains("mailbox ofice-2, not in use") && status.contains("office-2"), "{status}");
 }
+
+#[test]
+fn an_office_of_several_members_is_a_mailbox_and_writes_through_one() {
+    let network = Network::with(&["--offices", "4", "--relays", "48", "--members", "3"]);
+    let [hq, served, written_to, its_mailbox] = &network.offices[..] else { unreachable!() };
+    [served, written_to].into_iter().for_each(Office::kill);
+    start_with_mailbox(served, hq).stop(Signal::TERM);
+    start_with_mailbox(written_to, its_mailbox).stop(Signal::TERM);
+    let (through_hq, from_hq) = (its_mailbox.send(served, b"through", &[]), hq.send(written_to, b"from", &[]));
+    its_mailbox.wait_for_state(&through_hq, "held");
+    hq.wait_for_state(&from_hq, "held");
+
+    let members = hq.members();
+    members.iter().for_each(Office::kill);
+    let mut reading = written_to.start();
+    wait_for_inbox(written_to, 1);
+    assert_eq!(collect(written_to, &from_hq), b"from");
+    let has_sent_receipt = || written_to.get("/v1/status")["counters"]["messages_keyed"] != 0;
+    eventually("the receipt is at the mailbox", || (has_sent_receipt() && parcels_in(written_to) == 0).then_some(()));
+    reading.stop(Signal::TERM);
+
+    its_mailbox.kill();
+    let _running = (Vec::from_iter(members.iter().map(Office::spawn)), served.start());
+    wait_for_inbox(served, 1);
+    assert_eq!(collect(served, &through_hq), b"through");
+    let _mailbox = its_mailbox.start();
+    eventually("headquarters has its receipt", || {
+        ["delivered", "collected"]
+            .contains(&hq.get(&format!("/v1/messages/{from_hq}"))["state"].as_str()?)
+            .then_some(())
+    });
+}

@@ -9,6 +9,8 @@ mod schedule;
 mod shifts;
 mod traffic;
 
+pub use fleet::has_mailboxes;
+
 use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
@@ -42,10 +44,6 @@ pub struct ExploreArgs {
     /// Run only those of the seeds that have mailboxes
     #[arg(long)]
     pub only_mailboxes: bool,
-}
-
-pub fn has_mailboxes(seed: u64) -> bool {
-    seed % 12 == 11
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {

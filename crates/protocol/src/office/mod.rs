@@ -7,6 +7,7 @@ mod fleet;
 mod input;
 mod line;
 mod mailbox;
+mod mailroom;
 mod member;
 mod probes;
 mod schedule;

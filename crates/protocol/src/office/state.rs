@@ -4,7 +4,7 @@ use super::credit::Credits;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
 use super::line::Line;
-use super::mailbox::Mailroom;
+use super::mailroom::Mailroom;
 use super::probes::{Allowance, Debt, Probes};
 use super::send_memory::SendMemory;
 use super::status::OfficeCounters;

@@ -41,6 +41,10 @@ fn fewest_relays(policy: Policy) -> usize {
     policy.coalition_relays() + usize::from(policy.jammers) + 1
 }
 
+pub fn has_mailboxes(seed: u64) -> bool {
+    seed % 12 == 11
+}
+
 pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
     let policy = if random.u8(..40) == 0 {
         Policy::default()
@@ -48,7 +52,7 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
         Policy { spies: random.u16(1..=3), jammers: random.u16(1..=2) }
     };
     let (operators, offices) = (random.usize(2..=6), random.usize(2..=4) + usize::from(tests_isolation));
-    let has_mailboxes = super::has_mailboxes(seed);
+    let has_mailboxes = has_mailboxes(seed);
     let offices = if has_mailboxes { 4 } else { offices };
     let links_each = fewest_relays(policy).div_ceil(operators - 1) + [0, 0, 1, 2, 3][random.usize(..5)];
     let slots_each = links_each + [0, 0, 1, links_each.min(4)][random.usize(..4)];

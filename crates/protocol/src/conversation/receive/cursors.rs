@@ -1,8 +1,6 @@
 //! The recipient's durable place in each of a sender's queues. It alone decides what is delivered, and in what order.
 
-mod sealed;
-
-pub(super) use sealed::Release;
+pub(super) mod sealed;
 
 use super::transfers::Place;
 use crate::conversation::context::Context;

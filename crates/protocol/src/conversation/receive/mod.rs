@@ -1,15 +1,17 @@
 //! The recipient's side of a conversation: gathers shares, gives credit, and delivers each stream in order.
 
+mod arrival;
 mod credit;
 mod cursors;
 mod parcels;
 mod partial;
 mod sealed;
+mod sealed_state;
 mod stock;
 mod transfers;
 
+pub(crate) use arrival::Arrival;
 pub(crate) use credit::CreditUse;
-pub(crate) use parcels::Arrival;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
@@ -19,7 +21,7 @@ use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
 use cursors::{Cursors, Due};
 use partial::Partial;
-use sealed::SealedMail;
+use sealed_state::SealedMail;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};

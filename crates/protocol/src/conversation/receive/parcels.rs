@@ -1,18 +1,9 @@
 //! Parcels that have come from this peer, and wait for the office to open or forward them.
 
-use super::cursors::Due;
+use super::arrival::Arrival;
 use super::{Receiver, incoming_id};
-use crate::MessageId;
 use crate::conversation::context::Context;
-use crate::store::{Content, Era, Handling};
-
-/// The parcel that was next in its stream. Its cursor moves only after all that it causes, so no crash loses it.
-pub(crate) struct Arrival {
-    pub content: Content,
-    due: Due,
-    id: MessageId,
-    era: Era,
-}
+use crate::store::Handling;
 
 impl Receiver {
     /// It must be given to [`Self::finish_parcel`] before any other call.

@@ -1,44 +1,14 @@
 //! This peer's mail when it comes sealed, by way of a mailbox, and the receipts that go back for it.
 
-use super::cursors::{Due, Release};
+use super::cursors::Due;
+use super::cursors::sealed::Release;
+use super::sealed_state::{SealedMail, Untold};
 use super::{Receiver, incoming_id};
 use crate::conversation::context::Context;
 use crate::store::{Content, Era, Incoming, StoredInbox};
 use crate::wire::{Control, Docket, Item, Receipt};
-use crate::{Incarnation, Stream, Time, Warning};
+use crate::{Incarnation, Time, Warning};
 use splitmesh_roster::OfficeId;
-use std::collections::BTreeMap;
-
-#[derive(Default)]
-pub(super) struct SealedMail {
-    /// Those that wait for their predecessors.
-    tombstones: Vec<Docket>,
-    untold: Option<Untold>,
-    /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
-    paid_at: Time,
-}
-
-/// What the next receipt must tell.
-struct Untold {
-    /// The mailbox that the mail came by, or else this office's own.
-    came_by: OfficeId,
-    /// When the first news came, and the last.
-    since: Time,
-    latest: Time,
-    /// For each queue, the first position.
-    asked: BTreeMap<(Stream, Incarnation), u64>,
-    refused: BTreeMap<Stream, u32>,
-    /// The sender has inquired, so it has not heard directly.
-    is_awaited: bool,
-}
-
-impl Untold {
-    fn ask(&mut self, key: (Stream, Incarnation), from: u64) {
-        if self.asked.len() < Control::MAX_QUEUES || self.asked.contains_key(&key) {
-            self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
-        }
-    }
-}
 
 impl Receiver {
     fn untold(&mut self, cx: &Context, came_by: OfficeId) -> &mut Untold {

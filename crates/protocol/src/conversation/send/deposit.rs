@@ -1,18 +1,16 @@
 //! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
 
-mod pace;
-
+use super::deposit_state::{Deposits, Original, Stage};
 use super::queue::Queue;
 use super::sender::Sender;
 use crate::conversation::context::{Context, Event};
 use crate::conversation::keys::Keys;
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
-use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Round, Route};
+use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Route};
 use crate::wire::{Address, Docket, Item, Receipt};
 use crate::{QueueId, StoreId, Task, Time, Warning};
 use bytes::Bytes;
-use pace::Pace;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Error, Priority};
 
@@ -25,44 +23,6 @@ pub(crate) enum SealingTurn {
     Unwanted,
     Wanted,
     InUse,
-}
-
-/// The message that a parcel is a sealed copy of, unless it is a tombstone or an inquiry.
-type Original = Option<(QueueId, u64)>;
-
-#[derive(Default)]
-enum Stage {
-    #[default]
-    Idle,
-    Loading(u64),
-    Sealing(u64, Vec<(Priority, Original)>),
-    /// Until this command is durable.
-    Storing(u64),
-}
-
-#[derive(Default)]
-pub(super) struct Deposits {
-    stage: Stage,
-    mailbox: Option<OfficeId>,
-    /// The round in which the batch under way was begun.
-    begun_in: Option<Round>,
-    paces: [Pace; 3],
-    paused_until: Time,
-    /// Rounds that the recipient has caused since its last news.
-    fruitless_rounds: u32,
-    inquire_at: Time,
-    inquiries: u32,
-    /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
-    left_to_mailbox_until: Option<Time>,
-}
-
-impl Deposits {
-    /// A recipient could otherwise have all its mail sent again and again, by refusing it or by changing its mailbox.
-    fn note_new_round(&mut self, cx: &Context) {
-        let [first, longest] = cx.tuning.round_pauses;
-        let pause = self.fruitless_rounds.checked_sub(2).map(|rounds| backoff(first, rounds, longest));
-        (self.paused_until, self.fruitless_rounds) = (cx.now + pause.unwrap_or_default(), self.fruitless_rounds + 1);
-    }
 }
 
 /// `None` if the peer has no mailbox, or if that is this office, whose own mail can wait for the peer as it is.

@@ -1,6 +1,8 @@
 //! The sender's side of a conversation: turns queued messages into transfers, and sends them within its credit.
 
 mod deposit;
+mod deposit_pace;
+mod deposit_state;
 mod launch;
 mod outbox;
 mod planning;

@@ -1,6 +1,6 @@
 //! What a sender has under way, which share goes next, and when to ask after it all.
 
-use super::deposit::Deposits;
+use super::deposit_state::Deposits;
 use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;

@@ -165,7 +165,8 @@ export default {
     recipient_unreachable: "L’autre bureau n’est pas en ligne. Il partira seul à son retour.",
     recipient_revoked: "La clé de l’autre bureau a été retirée. Il partira seul si ce bureau en reçoit une nouvelle.",
     recipient_full: "L’autre bureau n’a plus de place. Il partira seul quand de la place sera libérée.",
-    mailbox_full: "L’autre bureau est absent, et sa boîte aux lettres n’accepte plus rien pour l’instant. Il partira seul.",
+    mailbox_full:
+      "L’autre bureau est absent, et sa boîte aux lettres n’accepte plus rien pour l’instant. Il partira seul.",
     stalled: "Les relais qu’il emprunte ne le transmettent pas. Ce bureau continue d’essayer.",
     budget_spent:
       "Ce bureau a épuisé ses données du mois. Il partira seul le mois prochain, si son délai n’a pas expiré. Le courrier urgent part toujours.",

@@ -23,7 +23,7 @@ pub async fn run(process: &Arc<Process>) {
 
 fn is_eligible(process: &Process) -> bool {
     let has_left = process.outbox.session().is_none() && !*process.is_own.borrow();
-    let is_sound = process.health.lock().keeps_up() && process.replica.is_whole() && !process.log.is_failing();
+    let is_sound = process.replica.is_whole() && !process.log.is_failing() && process.health.lock().keeps_up();
     has_left
         && is_sound
         && !process.is_stopping()

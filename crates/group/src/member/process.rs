@@ -69,6 +69,8 @@ pub struct Process {
     /// Removed or refused, for good.
     pub fate: watch::Sender<Option<Phase>>,
     pub status: watch::Sender<Status>,
+    /// Held while the status is worked out, so that an older one never replaces a newer.
+    pub reporting: Mutex<()>,
     pub is_stopping: AtomicBool,
     /// Held during a change of members.
     pub changing: Arc<tokio::sync::Mutex<()>>,
@@ -139,7 +141,8 @@ impl Process {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk } = parts;
         let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
         let log = Arc::new(Log::open(segments(LOG), tuning.tick).await?);
-        let checkpoint = stored_checkpoint(&*replica, seat.group)?.or_else(|| log.founding());
+        let founding = log.founding().filter(|founding| founding.group == seat.group);
+        let checkpoint = stored_checkpoint(&*replica, seat.group)?.or(founding);
         let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
         log.continue_from(checkpoint.applied);
         let clock_offset = AtomicI64::new(checkpoint.now.as_micros() as i64);
@@ -162,6 +165,7 @@ impl Process {
             wanted_snapshot: watch::Sender::default(),
             fate: watch::Sender::default(),
             status: watch::Sender::default(),
+            reporting: Mutex::default(),
             is_stopping: AtomicBool::default(),
             changing: Arc::default(),
             started: Instant::now(),

@@ -10,7 +10,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
     let applied = process.applied();
     let in_view = applied.session_of(process.me).is_some_and(|(_, serving)| serving == process.id);
     let has_given_up = in_view && process.outbox.session().is_none();
-    let is_able = process.standing.lock().has_caught_up && !process.is_stopping() && process.replica.is_whole();
+    let is_able = process.replica.is_whole() && !process.is_stopping() && process.standing.lock().has_caught_up;
     let health = process.health.lock();
     Pulse {
         process: process.id,
@@ -23,8 +23,10 @@ pub fn own_pulse(process: &Process) -> Pulse {
 }
 
 pub fn publish(process: &Process) {
+    // Not under the status's own lock, since this calls the replica, which may be reading the status.
+    let _turn = process.reporting.lock();
+    let new = status(process);
     process.status.send_if_modified(|old| {
-        let new = status(process);
         if (&new.phase, new.leader, &new.view) != (&old.phase, old.leader, &old.view) {
             let (phase, leader, view, serving) = (&new.phase, new.leader, new.view.number, &new.view.serving);
             tracing::info!(member = process.me, ?phase, leader, view, ?serving, "the group has changed");

@@ -13,6 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use std::sync::Arc;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 type Answering<'a> = BoxFuture<'a, (Reply, Bytes)>;
 
@@ -30,21 +31,23 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
     let outflow = Outflow::default();
     let mut answering = FuturesUnordered::new();
     loop {
+        // A replica that is writing a snapshot cannot free what it deletes.
+        let is_holding_up = answering.is_empty() && outflow.try_lock().is_ok_and(|pieces| pieces.is_some());
         tokio::select! {
-            biased;
-            Some((call, (reply, blob))) = answering.next() => connection.outgoing.send(frame(call, &reply, blob)).ok()?,
-            request = connection.incoming.recv() => {
-                let request = request?;
-                let answer = match (decode(&request.head), &hello.speaker) {
-                    (Some(Request::Status), _) => status(&process),
-                    _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
-                    (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),
-                    (Some(known), None) => answer_operator(&process, known),
-                    (None, _) => at_once(Reply::Unable),
-                };
-                answering.push(answer.map(move |answer| (request.call, answer)));
-            }
-        }
+                    biased;
+                    Some((call, (reply, blob))) = answering.next() => connection.outgoing.send(frame(call, &reply, blob)).ok()?,
+                    request = connection.incoming.recv() => {
+                        let request = request?;
+                        let answer = match (decode(&request.head), &hello.speaker) {
+                            (Some(Request::Status), _) => status(&process),
+                            _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
+                            (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),
+                            (Some(known), None) => answer_operator(&process, known),
+                            (None, _) => at_once(Reply::Unable),
+                        };
+                        answering.push(answer.map(move |answer| (request.call, answer))); }
+        () = sleep(process.tuning.replica_patience), if is_holding_up => return None,
+                }
     }
 }
 

@@ -1,11 +1,16 @@
 use crate::host::Disk;
 use futures_util::future::BoxFuture;
+use rustix::fs::{Advice, fadvise};
 use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+/// The last, partly written page stays, or the next write would have to read it back.
+const PAGE: u64 = 4096;
 
 pub struct Folder {
     path: PathBuf,
@@ -51,6 +56,10 @@ impl Disk for Folder {
             let file = File::options().write(true).create(offset == 0).truncate(false).mode(0o600).open(path)?;
             file.write_all_at(&bytes, offset)?;
             file.sync_data()?;
+            // These pages are almost never read. Freed at once, they serve the next write, and evict nothing.
+            if let Some(whole_pages) = NonZeroU64::new((offset + bytes.len() as u64) / PAGE * PAGE) {
+                fadvise(&file, 0, Some(whole_pages), Advice::DontNeed)?;
+            }
             if offset == 0 {
                 folder.sync_all()?;
             }

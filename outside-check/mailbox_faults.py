@@ -13,6 +13,7 @@ from office_faults import OfficeFaults
 from processes import Node, change_setting
 
 SHIFT_S = (7, 10)
+WHOLE_SHIFT_S = 30  # The documents promise that a turn this long mends what a mailbox has lost.
 
 
 class Shifts(Faults):
@@ -29,8 +30,10 @@ class Shifts(Faults):
             self.note("shifts", node.name, monotonic())
 
     def run(self, calm: Event, settled: Event) -> None:
-        on, off = self.nodes
-        while not settled.wait(self.random.uniform(*SHIFT_S)):
+        """Turns are short, but for those that follow the first four of the calm."""
+        (on, off), calm_turns = self.nodes, 0
+        while not settled.wait(WHOLE_SHIFT_S if calm_turns > 4 else self.random.uniform(*SHIFT_S)):
+            calm_turns += calm.is_set()
             if calm.is_set() or self.random.random() < 0.7:
                 self.take_down([on], signal.SIGTERM)
                 self.note("clean_stop", on.name, monotonic())

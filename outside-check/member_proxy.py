@@ -8,11 +8,14 @@ import asyncio
 import json
 import os
 import socket
+import struct
 import sys
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
 
 
 @dataclass
@@ -23,8 +26,13 @@ class Wiring:
     reset: bool = False  # Ends the connections that were held, with what they held.
 
 
-def in_proc_form(address: tuple[str, int]) -> str:
-    return f"{int.from_bytes(socket.inet_aton(address[0]), sys.byteorder):08X}:{address[1]:04X}"
+def inode_of(local: tuple[str, int], remote: tuple[str, int]) -> int:
+    """Of that TCP socket, by sock_diag(7): reading /proc/net/tcp takes seconds under load."""
+    ends = struct.pack("!HH16s16s", local[1], remote[1], socket.inet_aton(local[0]), socket.inet_aton(remote[0]))
+    request = struct.pack("BBxxi36sIii", socket.AF_INET, socket.IPPROTO_TCP, -1, ends, 0, -1, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0) + request)
+        return int.from_bytes(kernel.recv(4096)[84:88], sys.byteorder)
 
 
 def split(address: str) -> tuple[str, int]:
@@ -34,13 +42,13 @@ def split(address: str) -> tuple[str, int]:
 
 def dialler(writer: asyncio.StreamWriter, pids: dict[str, int]) -> str:
     """All dial from one address, so the kernel is asked whose socket the far end is."""
-    ends = " ".join(in_proc_form(writer.get_extra_info(end)) for end in ("peername", "sockname"))
-    sockets = {f"socket:[{row.split()[9]}]" for row in Path("/proc/net/tcp").read_text().splitlines() if ends in row}
+    far_end = f"socket:[{inode_of(writer.get_extra_info('peername'), writer.get_extra_info('sockname'))}]"
     for name, pid in pids.items():
-        for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
-            with suppress(OSError):
-                if os.readlink(descriptor) in sockets:
-                    return name
+        with suppress(OSError):
+            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    if os.readlink(descriptor) == far_end:
+                        return name
     return ""
 
 
@@ -68,7 +76,7 @@ class MemberProxy:
 
     async def carry(self, address: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError):
-            near = await asyncio.to_thread(dialler, writer, self.wiring.pids)
+            near = dialler(writer, self.wiring.pids)
             far, listen = self.wiring.routes[address]
             far_reader, far_writer = await asyncio.open_connection(*split(listen))
             await asyncio.gather(self.pump(reader, far_writer, [near, far]), self.pump(far_reader, writer, [far, near]))

@@ -1,5 +1,7 @@
 """Each check passes a sound record, and fails once that record is doctored."""
 
+import os
+import socket
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -29,6 +31,7 @@ from history import (
     Stretch,
     TokenUse,
 )
+from member_proxy import inode_of
 from promises import CHECKS, is_breach, judge
 from streams import PULSE
 
@@ -449,6 +452,12 @@ class Checks(unittest.TestCase):
             Path(folder, "faults").write_text('{"kind": "pause", "node": "a", "start": 1004, "end": 1005}\n')
             history.add_faults(Path(folder, "faults"))
         self.assertEqual(history.faults, [Fault("pause", "a", 4, 5)])
+
+
+class MemberProxy(unittest.TestCase):
+    def test_it_finds_the_socket_that_dialled(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as client:
+            self.assertEqual(inode_of(client.getsockname(), client.getpeername()), os.fstat(client.fileno()).st_ino)
 
 
 class Disks(unittest.TestCase):

@@ -133,3 +133,17 @@ fn a_message_discarded_as_unreadable_before_any_receipt_came_is_reported_lost_an
     assert_eq!(rows.into_iter().filter_map(|row| sim.progress(row)).collect::<Vec<_>>(), expected);
     assert_eq!((count_of(&sim, "outbox_rolled_back"), sim.breaches().len()), (0, 0));
 }
+
+#[test]
+fn a_damaged_inbox_body_heals_however_long_its_shares_could_not_get_through() {
+    let mut sim = network(2);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(1));
+    keep_one_share_short(&mut sim);
+    sim.damage_in_inbox(sim.id(row).unwrap());
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    sim.run_for(minutes(5));
+    sim.set_filter(None);
+    assert_all_delivered(&mut sim, minutes(1));
+}

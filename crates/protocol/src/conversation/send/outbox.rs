@@ -128,6 +128,9 @@ impl Outbox {
             if may_have_forgotten && was_offered(cx, &self.contact, queue) {
                 queue.doubt_keyed();
             }
+            if last == Some(theirs) {
+                queue.expect_no_rollback();
+            }
         }
         (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
     }

@@ -90,9 +90,11 @@ impl Downlink {
             // fall must have lasted, since the delay may be another's while peers have little to send.
             let carried = self.recent_kbit_s;
             let is_near = carried >= self.peak.0 / 3 * 2;
+            // The recent rate may span a pause, which the one seen during the pings does not.
+            let has_lasted = now >= self.peak.1 + tuning.peak_life && seen_kbit_s < self.peak.0 / 3 * 2;
             if self.peak.0 == 0 {
                 self.peak = (seen_kbit_s, now);
-            } else if !is_in_use && (is_near || now >= self.peak.1 + tuning.peak_life) {
+            } else if !is_in_use && (is_near || has_lasted) {
                 self.peak = (carried.max(self.peak.0 / 4), now);
             }
             // Several senders can queue a link whose declared rate is right, and its peak may span their pauses.

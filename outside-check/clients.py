@@ -173,6 +173,7 @@ class Writer:
     def __init__(self, name: str, office: Office, peers: list[str], history: History, seed: int, load: Load) -> None:
         self.name, self.office, self.peers, self.history, self.load = name, office, peers, history, load
         self.random = Random(f"{seed} {name}")
+        self.favourites: list[str] = []
         self.count = 0
         self.ids: list[str] = []
         self.keyed: list[tuple[list[Draft], str]] = []
@@ -206,7 +207,7 @@ class Writer:
             top = self.pick(self.load.sizes)
             size = self.random.choice([top, self.random.randint(0, top)])
             deadline_s = self.random.randint(1, 3) if deadlines and self.random.random() < 0.1 else None
-            drafts.append(self.draft(self.random.choice(self.peers), size, deadline_s))
+            drafts.append(self.draft(self.random.choice(self.peers + self.favourites), size, deadline_s))
         return drafts
 
     def post(

@@ -1,5 +1,6 @@
 """Offices that keep different hours, and faults of the mailboxes that carry their mail."""
 
+import shutil
 import signal
 from collections.abc import Callable
 from functools import partial
@@ -7,7 +8,6 @@ from pathlib import Path
 from threading import Event
 from time import monotonic
 
-from faults import Faults
 from history import History
 from office_faults import OfficeFaults
 from processes import Node, change_setting
@@ -16,11 +16,13 @@ SHIFT_S = (7, 10)
 WHOLE_SHIFT_S = 30  # The documents promise that a turn this long mends what a mailbox has lost.
 
 
-class Shifts(Faults):
+class Shifts(OfficeFaults):
     """Two offices that are never on together, until all their mail has settled. They also change mailboxes."""
 
-    def __init__(self, nodes: list[Node], history: History, seed: int, mailboxes: list[str]) -> None:
-        super().__init__(nodes, history, seed)
+    def __init__(
+        self, nodes: list[Node], history: History, seed: int, shelf: Path, forks: bool, mailboxes: list[str]
+    ) -> None:
+        super().__init__(nodes, history, seed, shelf, forks)
         self.mailboxes = mailboxes
 
     def begin(self) -> None:
@@ -29,7 +31,7 @@ class Shifts(Faults):
         for node in self.nodes:
             self.note("shifts", node.name, monotonic())
 
-    def run(self, calm: Event, settled: Event) -> None:
+    def alternate(self, calm: Event, settled: Event) -> None:
         """Turns are short, but for those that follow the first four of the calm."""
         (on, off), calm_turns = self.nodes, 0
         while not settled.wait(WHOLE_SHIFT_S if calm_turns > 4 else self.random.uniform(*SHIFT_S)):
@@ -42,8 +44,15 @@ class Shifts(Faults):
             if not calm.is_set() and self.random.random() < 0.3:
                 change_setting(off.folder, "mailbox", self.random.choice(self.mailboxes))
                 self.note("mailbox", off.name, monotonic())
+            is_frail = self.forks and off is self.nodes[1] and not calm.is_set()
+            if is_frail and self.past[off.name] and self.random.random() < 0.6:
+                self.replace_disk(off, self.random.choice([None, *self.past[off.name]]))
+            if is_frail and self.random.random() < 0.5:
+                self.shelve(off, partial(shutil.copytree, off.folder / "data"))
             self.bring_up([off], 0)
             self.await_api([off])
+            if is_frail:
+                self.backup_of(off)
             on, off = off, on
         self.resume([off])
 

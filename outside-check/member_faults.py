@@ -156,20 +156,20 @@ class MemberFaults(Faults):
             self.group.await_health()
             sleep(1)
 
-    def change_disk(self, node: Node, wipe: bool) -> None:
+    def change_disk(self, node: Node, copy: Path | None) -> None:
         shutil.rmtree(node.folder / "data")
-        if not wipe:
-            shutil.copytree(self.random.choice(self.copies[node]), node.folder / "data")
+        if copy:
+            shutil.copytree(copy, node.folder / "data")
 
     def roll_back(self, victim: Node) -> None:
         self.have_a_copy(victim)
         self.take_down([victim])
-        self.change_disk(victim, wipe=False)
+        self.change_disk(victim, self.random.choice(self.copies[victim]))
         self.bring_up([victim], 1.5)
 
     def wipe(self, victim: Node) -> None:
         self.take_down([victim])
-        self.change_disk(victim, wipe=True)
+        self.change_disk(victim, None)
         self.bring_up([victim], 1.5)
 
     def run_clone(self, victim: Node) -> None:
@@ -239,7 +239,21 @@ class MemberFaults(Faults):
     def kill_all_and_lose_a_disk(self, victim: Node) -> None:
         self.have_a_copy(victim)
         with self.all_down():
-            self.change_disk(victim, wipe=self.random.random() < 0.5)
+            self.change_disk(victim, self.random.choice([None, *self.copies[victim]]))
+
+    def roll_back_all(self, _: Node) -> None:
+        """The one fault of members that is a rollback of their office."""
+        begun = monotonic()
+        with self.all_down():
+            for node in self.nodes:
+                self.keep_copy(node)
+        self.group.await_health()
+        sleep(self.random.uniform(1, 3))
+        with self.all_down():
+            for node in self.nodes:
+                self.change_disk(node, self.copies[node][-1])
+            self.note("rollback", self.name, begun)
+            self.note("copy_back", self.name, begun)
 
     def kill_two(self, victim: Node) -> None:
         with self.outage():
@@ -256,7 +270,7 @@ class MemberFaults(Faults):
             sleep(3)
             self.take_down([victim, forgetful])
         with self.outage():
-            self.change_disk(forgetful, wipe=self.random.random() < 0.3)
+            self.change_disk(forgetful, self.random.choice([None, *self.copies[forgetful]]))
             self.bring_up([forgetful], 0)
             sleep(4)
             self.bring_up([victim], 0)

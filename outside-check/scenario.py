@@ -206,16 +206,25 @@ class Scenario:
         for number, group in enumerate(groups):
             faults = MemberFaults(group, self.history, options.seed, self.shelf)
             deck = faults.of_several() * 2 * number + faults.of_one()
+            forgets = bool(number) and options.forks
+            deck += [faults.roll_back_all] * 4 * forgets
             clients.until_calm.append(partial(faults.run, faults.deaths() if options.failover else deck))
+            if forgets:
+                continue
             clients.until_calm.append(partial(churn_tokens, group.office, self.history, options.seed))
             for peer in self.plain if options.failover else self.plain[:1]:
                 clients.add_streams(peer, group.office, PULSE)
+            if options.flood:
+                clients.add_streams(self.plain[0], group.office, FLOOD)
 
     def add_mailboxes(self, clients: Clients) -> None:
         seed = self.options.seed
-        shifts = Shifts(first_members(self.shifts), self.history, seed, self.mailboxes)
+        shifts = Shifts(first_members(self.shifts), self.history, seed, self.shelf, self.options.forks, self.mailboxes)
         shifts.begin()
-        clients.until_settled.append(partial(shifts.run, clients.calm))
+        pair = [office.name for office in self.shifts]
+        for writer in (writer for writer in clients.writers if writer.office.name in pair):
+            writer.favourites = pair * 4
+        clients.until_settled.append(partial(shifts.alternate, clients.calm))
         clients.until_calm.append(MailboxFaults(first_members(self.hosts), self.history, seed, self.shelf).run)
 
     def play(self, stack: ExitStack) -> None:
@@ -228,8 +237,8 @@ class Scenario:
         self.add_members(clients, groups)
         if options.mailboxes:
             self.add_mailboxes(clients)
-        for office in (self.groups or self.plain[1:2]) if options.flood else []:
-            clients.add_streams(self.plain[0], office, FLOOD)
+        if options.flood and not groups:
+            clients.add_streams(self.plain[0], self.plain[1], FLOOD)
         if not options.released:
             names, senders = [office.name for office in offices], self.plain[:2] + self.groups[:1]
             clients.until_calm += [partial(send_files, o, names, history, self.shelf, options.seed) for o in senders]

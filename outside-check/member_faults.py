@@ -31,6 +31,7 @@ class MemberFaults(Faults):
     def of_one(self) -> list[Strike]:
         """None of these is a restart of the office, so none excuses anything."""
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
+        deck += [self.slow_and_wipe] * 2
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
         return deck + [self.fill_disk] * 2 * self.group.small_disks + [self.cut_from_relays] * 2 * self.group.cuts
 
@@ -172,6 +173,16 @@ class MemberFaults(Faults):
         self.change_disk(victim, None)
         self.bring_up([victim], 1.5)
 
+    def slow_and_wipe(self, victim: Node) -> None:
+        """Its disk is lost while its latest bodies are still on their way to the others."""
+        ways = [(victim, other) for other in self.others(victim)]
+        with self.group.slowed(ways):
+            sleep(self.random.uniform(1, 3))
+            with self.group.held(ways, reset=True):
+                self.take_down([victim])
+        self.change_disk(victim, None)
+        self.bring_up([victim], 1.5)
+
     def run_clone(self, victim: Node) -> None:
         """A copy of the folder runs beside the member, and has clients. It may refuse to run."""
         with self.paused([victim]):
@@ -263,7 +274,10 @@ class MemberFaults(Faults):
                 self.bring_up([node], 0.7)
 
     def outvote(self, victim: Node) -> None:
-        """Two members confirm writes. One dies, the other returns on an old disk, and the third never had them."""
+        """Two members confirm writes. One dies, the other returns on an old disk, and the third never had them.
+
+        The first returns where only the second can hear it, so that the other two could elect a leader without it.
+        """
         forgetful, absent = self.others(victim)[:2]
         self.have_a_copy(forgetful)
         with self.group.held(self.both_ways(absent, self.others(absent)), reset=True):
@@ -272,8 +286,10 @@ class MemberFaults(Faults):
         with self.outage():
             self.change_disk(forgetful, self.random.choice([None, *self.copies[forgetful]]))
             self.bring_up([forgetful], 0)
-            sleep(4)
-            self.bring_up([victim], 0)
+            sleep(self.random.uniform(0, 4))
+            with self.group.held(self.both_ways(victim, [absent]), reset=True):
+                self.bring_up([victim], 0)
+                sleep(4)
 
     def split_all(self, _: Node) -> None:
         self.cut([(source, sink) for source in self.nodes for sink in self.others(source)])

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Carries the connections between an office's members, and holds up the bytes from one to another.
+"""Carries the connections between an office's members, and slows or holds up the bytes from one to another.
 
 Each line of its input replaces its `Wiring`, and is answered with an empty line.
 """
@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
+SLOW_BYTES_A_SECOND = 100_000  # On each connection, so small requests pass large ones.
 
 
 @dataclass
@@ -23,6 +24,7 @@ class Wiring:
     routes: dict[str, tuple[str, str]] = field(default_factory=dict)  # An address: who is behind it, and where.
     pids: dict[str, int] = field(default_factory=dict)
     held: list[list[str]] = field(default_factory=list)  # From whom to whom.
+    slow: list[list[str]] = field(default_factory=list)
     reset: bool = False  # Ends the connections that were held, with what they held.
 
 
@@ -66,7 +68,9 @@ class MemberProxy:
         self.open[sink] = way
         with closing(sink), suppress(OSError):
             while not sink.is_closing():
-                data = await source.read(1 << 18)
+                data = await source.read(SLOW_BYTES_A_SECOND // 50 if way in self.wiring.slow else 1 << 18)
+                if way in self.wiring.slow:
+                    await asyncio.sleep(len(data) / SLOW_BYTES_A_SECOND)
                 await self.passage(way)
                 if not data:
                     break

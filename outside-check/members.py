@@ -77,6 +77,16 @@ class Members:
             self.wiring.held = []
             self.rewire(reset)
 
+    @contextmanager
+    def slowed(self, ways: list[tuple[Node, Node]]) -> Iterator[None]:
+        self.wiring.slow = [[source.name, sink.name] for source, sink in ways]
+        self.rewire()
+        try:
+            yield
+        finally:
+            self.wiring.slow = []
+            self.rewire()
+
     def equip(self, node: Node) -> None:
         change_setting(node.folder, "api", node.api.removeprefix("http://"))
         if self.cuts:

@@ -151,7 +151,7 @@ impl Nemesis {
                         let mut drive = disk.0.lock();
                         (drive.has_room, drive.is_full) = (false, fastrand::bool());
                     }
-                    _ => disk.0.lock().sync_millis = 100..=fastrand::u64(100..=1500),
+                    _ => disk.0.lock().sync_millis = 100..=*fastrand::choice(&[300, 1500, 12_000]).unwrap(),
                 }
                 a_while().await;
                 let mut drive = disk.0.lock();
@@ -224,8 +224,11 @@ impl Nemesis {
 
     fn damage(&self, fault: Fault, site: Site) {
         // One disk always keeps something, or there would be no group to return to.
-        let is_last = self.is_lossy && site == 0;
+        let is_last = self.is_lossy && self.world.computer(site).seat.member == 0;
         let backup = self.backups.lock().get(&site).and_then(|images| fastrand::choice(images).cloned());
+        if is_last && backup.is_none() {
+            return self.world.cut_power(site);
+        }
         let old = backup.filter(|_| is_last || matches!(fault, RollBack)).unwrap_or_default();
         self.world.swap_disk(site, |image| match fastrand::u8(..6) {
             0 => image.files = old.files,

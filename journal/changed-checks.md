@@ -173,6 +173,7 @@ the work that changed them.
 | `epochs::mail_accepted_on_a_new_or_restored_disk_…` | The lab's check knows only the real policy, so 809eef6 dropped it whole, with its checks of order, repeats and marks. | It is held to every promise but the two that depend on the policy. So are three tests that never had it. |
 | `stolen_sender::queues_with_uncollected_mail_…` | It collected all, and asked for any progress. | Collecting one message lets exactly one more in, as before. |
 | `hostile::a_thief_who_lies_about_every_size_…` | The types no longer let it build impossible shapes, so those cases were dropped. | `manifest::tests::impossible_sizes_…` feeds them as bytes. |
+| The outside check's `refusals` | It took 507 for any bad request, once disks could be filled. | Only while that office's disk is full. |
 | `a_plain_restart_marks_nothing_…` | Deleted. `marks.rs` had no case of a sender that is cut off. | Back, in `marks.rs`. |
 
 ### Wrong, and replaced
@@ -201,3 +202,5 @@ the work that changed them.
 | The outside check's marks | Stricter about clean stops. It admits a missing mark when both disks went back, as [the promises](../docs/promises.md#what-remains) do. |
 | `explore`: the load is taken once pending sends are answered, and a slow link drains before faults count as over | Both had charged the product for bytes that the link could not carry. The bound on isolation is unchanged. |
 | The checker trusts a manifest's stock below 15 columns, not 8 | Two batches of 7 bytes each cannot be found by their bytes. |
+| The checker counts a message as under way once a later one of its channel is keyed | A little wider. A slow split can be overtaken, and the sender marks by position. Mail that was never keyed is judged as before. |
+| The checkers' excuses for mailboxes | Only for sealed mail whose recipient's folder was copied back by hand, which the promises state. |

@@ -27,6 +27,7 @@ mod reader;
 mod rebuild;
 mod recover;
 mod rekey;
+mod repeated_bodies;
 mod replica;
 mod rows;
 mod shared_bodies;

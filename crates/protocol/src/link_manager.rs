@@ -2,6 +2,7 @@
 
 mod blame;
 mod card;
+mod config;
 mod confirmation;
 mod dialling;
 mod facade;
@@ -15,6 +16,7 @@ mod network_time;
 mod rates;
 mod report;
 mod revival;
+mod settling;
 mod slot_link;
 mod spares;
 mod standing;
@@ -29,6 +31,7 @@ pub(crate) use fleet::{Fleet, find_end, site_number};
 use crate::links::{Links, jitter};
 use crate::wire::{Frame, LinkReport, Refusal};
 use crate::{LinkId, Time, Tuning, Warning};
+pub(crate) use config::LinkConfig;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slot_link::{SlotLink, State};
@@ -48,15 +51,6 @@ struct OperatorLinks {
     scouted_at: Time,
     reopened_at: Time,
     bad_frames: u64,
-}
-
-/// An office's settings for its links.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LinkConfig {
-    /// How many standing links to keep. `None` links to every slot.
-    pub links: Option<u16>,
-    pub uplink_kbit_s: Option<u32>,
-    pub downlink_kbit_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

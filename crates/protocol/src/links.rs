@@ -1,6 +1,7 @@
 //! What offices and relays both do with a link: find out who is on it, and queue for it.
 
 mod rate_limit;
+mod ration;
 mod spacing;
 mod updates;
 
@@ -10,6 +11,7 @@ use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{RelayTuning, Tuning};
 use crate::wire::{Frame, FrameError, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, Warning};
+use ration::Ration;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
 use splitmesh_flow::Slot;
@@ -17,7 +19,6 @@ use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use updates::Ration;
 
 pub(crate) enum LinkEvent {
     Up(LinkId, Member),

@@ -6,20 +6,9 @@
 //!
 //! The digest is BLAKE3 of the two lengths, the envelope and the body.
 
+use crate::limits::{DIGEST_LEN, HEADER_LEN, MAX_BODY, MAX_PARCEL, MIN_PAYLOAD};
 use crate::{Envelope, Error, Shape, Threads};
 use splitmesh_planted::{Bug, is_planted};
-
-pub const MAX_BODY: usize = 8 << 20;
-/// Every short message looks the same size.
-pub(crate) const MIN_PAYLOAD: usize = 4096;
-pub(crate) const MAX_PAYLOAD: usize = HEADER_LEN + MAX_ENVELOPE + MAX_PARCEL;
-
-/// Leaves room for fields that a later version adds, so that this one still accepts its largest message.
-const MAX_ENVELOPE: usize = 4096;
-/// The largest message with its envelope, and all that seals it.
-const MAX_PARCEL: usize = MAX_BODY + 2 * MAX_ENVELOPE;
-const DIGEST_LEN: usize = blake3::OUT_LEN;
-const HEADER_LEN: usize = DIGEST_LEN + size_of::<u32>() + size_of::<u16>();
 
 /// How many bytes must be shared to carry this envelope and a body of `body_len` bytes.
 pub fn payload_len(envelope: &Envelope, body_len: usize) -> usize {

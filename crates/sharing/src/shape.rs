@@ -2,10 +2,9 @@
 
 use crate::Error;
 use crate::codec::Codec;
-use crate::payload::{MAX_PAYLOAD, MIN_PAYLOAD};
+use crate::limits::{MAX_PAYLOAD, MIN_PAYLOAD};
 use serde::{Deserialize, Serialize};
 
-pub const MAX_SHARES: u16 = 2048;
 /// Joining costs time in proportion to `n`, but a sender pays for only `z + k` shares.
 const MAX_SHARES_PER_NEEDED: u16 = 8;
 

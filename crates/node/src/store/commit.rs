@@ -1,8 +1,8 @@
 //! Any number of commands that become durable together, or not at all.
 
 use super::bodies::space;
+use super::repeated_bodies::RepeatedBodies;
 use super::rows::{Record, RecordKey, Totals};
-use super::shared_bodies::RepeatedBodies;
 use super::{Error, Result, Store};
 use rusqlite::Params;
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor};

@@ -1,25 +1,12 @@
 //! Trades roster updates over links, at rates that no member can abuse.
 
+use super::ration::Ration;
 use super::{Link, LinkEvent, Links};
 use crate::tuning::Rate;
 use crate::wire::{Frame, Refusal};
 use crate::{LinkId, MAX_FRAME, Notice, OfficeName, Time, Warning};
-use splitmesh_flow::OperatorId;
-use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Signer, Update, Versions};
+use splitmesh_roster::{Applied, Member, PublicKey, Signer, Update, Versions};
 use std::collections::BTreeSet;
-
-/// What may happen only so often. It is kept by member or signer, since a new link costs nothing.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Ration {
-    AskOf(Member),
-    /// Counted in pauses between syncs, of which a long answer costs several.
-    AnswerTo(Member),
-    InvalidFrom(Member),
-    CardBorneBy(OfficeId),
-    CardSignedBy(OfficeId),
-    EpochClaimedBy(OfficeId),
-    RelaySignedBy(OperatorId),
-}
 
 impl Links {
     fn rate(&self, ration: Ration) -> Rate {

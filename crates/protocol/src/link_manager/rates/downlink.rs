@@ -1,8 +1,8 @@
 //! The rate that peers are asked to keep to. A link that took its handshakes easily has none until it has had a
 //! queue, since what has arrived so far is only a lower bound.
 
+use super::arithmetic::{Rise, kbit_s, percent_of, probe_spacing};
 use super::handshakes::Bound;
-use super::{Rise, kbit_s, percent_of, probe_spacing};
 use crate::Time;
 use crate::tuning::RateTuning;
 

@@ -1,6 +1,6 @@
 //! A start's handshakes are the first load on the access link, and show what it carries before any mail is at stake.
 
-use super::kbit_s;
+use super::arithmetic::kbit_s;
 use crate::Time;
 use crate::tuning::RateTuning;
 

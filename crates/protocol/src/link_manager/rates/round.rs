@@ -1,6 +1,6 @@
 //! Gathers pongs from enough relays that their median is an honest relay's, or lies between two that are.
 
-use super::kbit_s;
+use super::arithmetic::kbit_s;
 use crate::Time;
 use splitmesh_flow::Slot;
 

@@ -1,8 +1,8 @@
 //! Keeps the uplink's pacer at the rate that the link really has.
 
+use super::arithmetic::{Rise, kbit_s, probe_spacing};
 use super::handshakes::Bound;
 use super::round::Summary;
-use super::{Rise, kbit_s, probe_spacing};
 use crate::Time;
 use crate::pacer::{Pacer, time_to_send};
 use crate::tuning::RateTuning;

@@ -85,3 +85,12 @@ Members share an incarnation, so they do not take each other for [twins](twins.m
 restart, the third is linked under the old incarnation until it hears of the new one. The others stood down for 15 s and warned of a theft.
 Telling twins apart by group, and not by incarnation, would have cured it. But a founder whose whole folder went back to when it was alone would
 then serve beside its own group, unseen. Instead a member that holds no conversation is nobody's rival, and asks again when it gets some.
+
+## A new owner's first seconds
+
+In one run of the independent check, a member muted an honest sender 2.5 s after it had taken its conversation over, which added 12.8 s. What
+is on its way on the last owner's credit finds no room at the new one, and counts as a flood. A member now counts no useless share against
+anyone until that credit has lapsed. Four attempts to reproduce it in the simulator failed: there the new owner refused 15 MB and still
+tolerated it, narrowly. So the cause is inferred from the logs, and only the outside check covers it.
+
+Each member first got a run of shards. With 60 offices one of three had 75% of the bytes, since busy offices are enrolled together.

@@ -15,6 +15,11 @@ pub(crate) fn shard_of(peer: OfficeId) -> usize {
     peer.0 as usize % SHARDS
 }
 
+/// Busy offices tend to be enrolled together, so a member must not get a run of shards. The stride is the golden section.
+fn scattered() -> impl Iterator<Item = usize> {
+    (0..SHARDS).map(|turn| turn * 39 % SHARDS)
+}
+
 /// One process of a member: the member's id, and the view in which it entered.
 pub type Holder = (u16, u32);
 
@@ -61,8 +66,10 @@ impl Deal {
             let owner = *self.owners.get(shard)?;
             places.iter().position(|holder| *holder == owner.0).map(|place| (places.remove(place), owner.1))
         };
-        let kept: Vec<_> = (0..SHARDS).map(&mut keep).collect();
-        self.owners = kept.into_iter().filter_map(|kept| kept.or_else(|| Some((places.pop()?, number)))).collect();
+        let mut kept = [None; SHARDS];
+        scattered().for_each(|shard| kept[shard] = keep(shard));
+        scattered().for_each(|shard| kept[shard] = kept[shard].or_else(|| Some((places.pop()?, number))));
+        self.owners = kept.into_iter().flatten().collect();
     }
 
     pub fn owner_of(&self, peer: OfficeId) -> Option<u16> {
@@ -170,6 +177,17 @@ mod tests {
             for (old, new) in before.owners.iter().zip(&deal.owners).filter(|(old, new)| old != new) {
                 assert!(new.1 > before.number && new.0.0 == member, "{old:?} to {new:?}");
             }
+        }
+    }
+
+    #[test]
+    fn offices_that_were_enrolled_together_are_spread_over_the_members() {
+        let mut deal = Deal::default();
+        deal.on_view(&[(0, 1), (1, 1), (2, 1)]);
+        (1..3).for_each(|member| deal.on_fitness(member, true));
+        for first in 0..64 {
+            let held = |member| (first..first + 12).filter(|id| deal.owner_of(OfficeId(*id)) == Some(member)).count();
+            assert!((0..3).all(|member| (2..=6).contains(&held(member))), "from {first}");
         }
     }
 

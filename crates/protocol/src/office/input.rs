@@ -197,7 +197,7 @@ impl Office {
         match intake {
             Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
             Intake::Spare | Intake::NoRoom => {}
-            Intake::Useless => self.links.note_useless(self.now, from, back, body.len()),
+            Intake::Useless => self.note_useless(from, back, body.len()),
             Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
         }
         self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));

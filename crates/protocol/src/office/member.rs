@@ -4,6 +4,7 @@ use super::state::Office;
 use crate::store::{Standing, Stored};
 use crate::wire::Post;
 use crate::{Hand, Time};
+use splitmesh_flow::Lane;
 use splitmesh_roster::OfficeId;
 
 impl Office {
@@ -17,6 +18,9 @@ impl Office {
         if before.is_empty() {
             // What it issued before it lost its last hand may never be applied, and nothing rests on it any more.
             self.on_durable(now, self.issued);
+        }
+        if hand.gains_on(&before) {
+            self.inherits_until = now + self.tuning.office.idle_credit;
         }
         self.announce_post();
         self.deadlines.look_again(&stored.header);
@@ -43,6 +47,13 @@ impl Office {
     /// Another member has set it.
     pub fn on_standing(&mut self, standing: Standing) {
         self.claims.adopt(standing, &mut self.lineage);
+    }
+
+    /// What was on its way to a conversation's last owner is of no use here, and no fault of its sender's.
+    pub(super) fn note_useless(&mut self, from: OfficeId, back: Lane, len: usize) {
+        if self.now >= self.inherits_until {
+            self.links.note_useless(self.now, from, back, len);
+        }
     }
 
     pub(super) fn announce_post(&mut self) {

@@ -52,6 +52,8 @@ pub struct Office {
     /// `None` for an office that is one process.
     pub(super) member: Option<u16>,
     pub(super) hand: Hand,
+    /// Until then, shares may come on credit that another member gave.
+    pub(super) inherits_until: Time,
     pub(super) identity: Identity,
     pub(super) tuning: Arc<Tuning>,
     pub(super) memory_bytes: usize,
@@ -143,6 +145,7 @@ impl Office {
         let mut office = Self {
             member: None,
             hand: Hand::all(),
+            inherits_until: Time::ZERO,
             identity: identity.clone(),
             memory_bytes,
             now,
@@ -314,7 +317,7 @@ impl Office {
                 self.credits.note_crowding(now, &self.tuning.office);
                 self.links.shed_first_windows(now);
             }
-            Event::Wasted(back, bytes) => self.links.note_useless(now, peer, back, bytes),
+            Event::Wasted(back, bytes) => self.note_useless(peer, back, bytes),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),

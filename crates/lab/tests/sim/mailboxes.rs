@@ -136,7 +136,7 @@ fn a_recipient_that_lost_its_disk_gets_its_uncollected_mail_back_marked_and_no_r
 
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     act(&mut sim, [Action::Stop(office(SENDER)), Action::Wipe { office: RECIPIENT }]);
-    (0..30).for_each(|_| sim.replay_parcel(MAILBOX));
+    (0..30).for_each(|_| sim.replay_parcel(MAILBOX, None));
     (0..2).for_each(|_| day(&mut sim));
     assert_eq!(sim.progress(uncollected), Some(Progress::Collected));
     assert_eq!([count_of(&sim, "delivered again after a rollback"), count_of(&sim, "shown again, and marked")], [1, 1]);
@@ -188,7 +188,50 @@ fn sealed_mail_that_is_replayed_to_a_new_store_is_caught() {
     shift(&mut sim, RECIPIENT, minutes(1));
     act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
     sim.run_for(minutes(1));
-    (0..20).for_each(|_| sim.replay_parcel(MAILBOX));
+    (0..20).for_each(|_| sim.replay_parcel(MAILBOX, None));
     sim.run_for(minutes(1));
     assert!(sim.breaches().is_empty(), "{:?}", sim.breaches());
+}
+
+#[test]
+fn a_replay_is_refused_after_the_recipient_has_forgotten_its_queue() {
+    let mut sim = recipient_away(&workload());
+    let on_channel =
+        |sim: &mut Sim, channel| sim.send_as(SENDER, RECIPIENT, 10, Mail { channel: Some(channel), ..Mail::default() });
+    let first = on_channel(&mut sim, 0);
+    await_held(&mut sim, &[first]);
+    // Eleven days of 99 channels are more queues than a recipient keeps cursors for.
+    for _ in 0..11 {
+        day(&mut sim);
+        let rows: Vec<usize> = (1..100).map(|channel| on_channel(&mut sim, channel)).collect();
+        await_held(&mut sim, &rows);
+    }
+    shift(&mut sim, RECIPIENT, minutes(1));
+    sim.replay_parcel(MAILBOX, Some(0));
+    day(&mut sim);
+    let again = on_channel(&mut sim, 0);
+    await_held(&mut sim, &[again]);
+    day(&mut sim);
+    assert_eq!((sim.readings().len(), sim.progress(again)), (2 + 11 * 99, Some(Progress::Collected)));
+    assert_no_breach(&mut sim);
+}
+
+#[test]
+fn an_epoch_that_is_claimed_on_a_peers_word_voids_no_held_mail() {
+    let mut sim = recipient_away(&workload());
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+    sim.send(RECIPIENT, THIRD, 10);
+    assert!(sim.settle(minutes(1)));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let row = sim.send(SENDER, RECIPIENT, 10);
+    await_held(&mut sim, &[row]);
+
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Stop(office(MAILBOX)), Action::Restore { office: RECIPIENT }]);
+    sim.send(THIRD, RECIPIENT, 10);
+    sim.run_for(minutes(1));
+    assert_eq!(count_of(&sim, "outbox_lost"), 1);
+    act(&mut sim, [Action::Start(office(MAILBOX))]);
+    sim.run_for(minutes(1));
+    shift(&mut sim, SENDER, minutes(1));
+    assert_eq!((sim.progress(row), count_of(&sim, "held")), (Some(Progress::Collected), 1));
 }

@@ -18,9 +18,6 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 
-/// Enough to encrypt for a 10 Gbit/s link.
-const MOST_THREADS: usize = 4;
-
 /// Makes `config.dir` a group of one around an existing replica. The group's running time starts at `now`.
 pub fn found(config: &Config, now: Duration) -> Result<()> {
     let disk = Arc::new(Folder::open(&config.dir)?);
@@ -55,8 +52,8 @@ impl Group {
         let (replica, machine, network) = (Arc::new(Boxing(replica)), Arc::new(ThisMachine), Arc::new(sockets.clone()));
         let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk };
 
-        let threads = thread::available_parallelism().map_or(1, usize::from).clamp(2, MOST_THREADS);
-        let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("group").enable_all().build()?;
+        // One thread: a proposal passes through a dozen tasks, and waking another thread for each cost more than the work.
+        let runtime = Builder::new_current_thread().thread_name("group-disk").enable_all().build()?;
         let handle = runtime.handle().clone();
         let ((launched, launch), (stop, stopping)) = (std::sync::mpsc::channel(), oneshot::channel());
         let life = async move {

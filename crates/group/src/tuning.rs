@@ -18,6 +18,8 @@ pub struct Tuning {
     pub longest_campaign: u32,
     /// Ticks for which a serving member may have no leader, lag, or not be whole.
     pub grace: u32,
+    /// The least time between two writes to the log. One after a longer pause goes at once.
+    pub round: Duration,
     /// Before a refused or failed request is made again.
     pub retry: Duration,
     /// Between offers of a parcel that too few have taken. It doubles from `retry`.
@@ -67,6 +69,7 @@ impl Default for Tuning {
             lease: Duration::from_millis(600),
             longest_campaign: 32,
             grace: 25,
+            round: Duration::from_millis(2),
             retry: Duration::from_millis(25),
             longest_retry: Duration::from_secs(1),
             control_patience: Duration::from_secs(2),

@@ -19,7 +19,7 @@ use crate::storage::segment::Segments;
 use crate::storage::spool::Spool;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
-use futures_util::future::BoxFuture;
+
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
@@ -99,8 +99,7 @@ pub struct Standing {
 pub struct Submission {
     pub command: Command,
     pub membership: Option<LogId>,
-    /// Takes a future that says whether the command was committed.
-    pub logged: oneshot::Sender<BoxFuture<'static, bool>>,
+    pub committed: oneshot::Sender<bool>,
 }
 
 pub type Barrier = oneshot::Sender<()>;

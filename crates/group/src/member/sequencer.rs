@@ -4,10 +4,12 @@ use super::process::{Process, Submission};
 use crate::entry::{Ballot, Command, LogId, Stamped};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
+use crate::task::spawn;
 use futures_util::future::Either;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, stream};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 
 /// Sends at once. The future says whether the command is known to be committed.
 pub fn submit(
@@ -33,27 +35,31 @@ pub async fn while_led_by<T>(process: &Process, leader: Ballot, call: impl Futur
 }
 
 pub fn receive(process: &Process, command: Command, membership: Option<LogId>) -> impl Future<Output = Reply> + use<> {
-    let (logged, wait) = oneshot::channel();
-    _ = process.submissions.send(Submission { command, membership, logged });
-    async {
-        let Ok(is_committed) = wait.await else { return Reply::Unable };
-        if is_committed.await { Reply::Done } else { Reply::Unable }
-    }
+    let (committed, wait) = oneshot::channel();
+    _ = process.submissions.send(Submission { command, membership, committed });
+    async { if wait.await == Ok(true) { Reply::Done } else { Reply::Unable } }
 }
 
+/// Logs in rounds. Each costs every member a sync of its log and one of its replica, however much it holds.
 pub async fn run(process: Arc<Process>, mut submissions: mpsc::UnboundedReceiver<Submission>) {
-    while let Some(Submission { command, membership, logged }) = submissions.recv().await {
-        let is_allowed = match command {
-            Command::Propose { .. } => membership == process.membership().id,
+    let mut round = Vec::new();
+    while submissions.recv_many(&mut round, usize::MAX).await > 0 {
+        let (next_round, now, latest) = (sleep(process.tuning.round), process.now(), process.membership().id);
+        let allowed = round.drain(..).filter(|submission| match submission.command {
+            Command::Propose { .. } => submission.membership == latest,
             // It would be dropped again at the next tick.
             Command::Enter { member, .. } => !process.is_silent(member),
             Command::Leave(_) => true,
-        };
-        let Some(raft) = process.leading().filter(|_| is_allowed) else { continue };
-        if let Ok(mut results) =
-            raft.client_write_many([Stamped { now: process.now(), command }], Default::default()).await
+        });
+        let (commands, waiters): (Vec<_>, Vec<_>) =
+            allowed.map(|Submission { command, committed, .. }| (Stamped { now, command }, committed)).unzip();
+        if let Some(raft) = process.leading().filter(|_| !commands.is_empty())
+            && let Ok(results) = raft.client_write_many(commands, Default::default()).await
         {
-            _ = logged.send(async move { matches!(results.next().await, Some(Ok(Ok(_)))) }.boxed());
+            spawn(results.zip(stream::iter(waiters)).for_each(async |(result, committed)| {
+                _ = committed.send(matches!(result, Ok(Ok(_))));
+            }));
         }
+        next_round.await;
     }
 }

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::sleep;
 
 #[derive(Clone, Default)]
 pub struct Image {
@@ -47,9 +49,15 @@ impl SimDisk {
         }
     }
 
+    /// One that is stuck ends soon after the disk has recovered.
     pub async fn sync(&self) {
         let millis = self.0.lock().sync_millis.clone();
-        pause(millis).await;
+        let mut left = fastrand::u64(millis.clone());
+        while left > 0 && self.0.lock().sync_millis == millis {
+            let step = left.min(100);
+            sleep(Duration::from_millis(step)).await;
+            left -= step;
+        }
     }
 
     fn put(&self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<usize> {

@@ -97,7 +97,7 @@ fn run(seed: u64) -> Result<Summary, String> {
 }
 
 fn run_all(seeds: Range<u64>, threads: usize) {
-    let (seeds, failures, confirmed) = (Mutex::new(seeds), Mutex::new(Vec::new()), Mutex::new(0));
+    let (seeds, failures, confirmed) = (Mutex::new(seeds), Mutex::new(0), Mutex::new(0));
     let next = || seeds.lock().next();
     thread::scope(|scope| {
         for _ in 0..threads {
@@ -105,15 +105,17 @@ fn run_all(seeds: Range<u64>, threads: usize) {
                 while let Some(seed) = next() {
                     match run(seed) {
                         Ok(summary) => *confirmed.lock() += summary.confirmed,
-                        Err(failure) => failures.lock().push(failure),
+                        Err(failure) => {
+                            println!("{failure}");
+                            *failures.lock() += 1;
+                        }
                     }
                 }
             });
         }
     });
     println!("{} proposals were confirmed", confirmed.into_inner());
-    let failures = failures.into_inner();
-    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+    assert_eq!(failures.into_inner(), 0, "seeds failed");
 }
 
 #[test]

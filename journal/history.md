@@ -87,5 +87,6 @@ take columns and zstd unless they needed over twice the disk. The range coder is
 | --- | --- | --- |
 | the first 127 messages of the format 1 fixture, as one block | 5,690 | 6,990 |
 | 128 messages to 3,000 offices, with 11,359 slots in their ledgers | under 14,559, its test's limit | 16,939 |
+| a message with 80 shares, all tables counted, once its key has expired (`bytes_of_a_hubs_history`) | 127 | 157 |
 
 Only the range coder's decoder stays, to upgrade released stores.

@@ -230,6 +230,11 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
         "fan-in --offices 21 --relays 120 --seconds 12 --mbit-s 1000 --bytes 4096 --rate=2000",
         "--observe 100 --drain-s 0 --no-shaping",
     ),
+    "overload-core": (
+        overload,
+        "fan-in --offices 21 --relays 120 --seconds 12 --mbit-s 1000 --bytes 4096 --rate=8000",
+        "--observe 100 --drain-s 0 --no-shaping --one-core hq",
+    ),
 }
 
 

@@ -75,6 +75,7 @@ fn main() -> Result<()> {
     let spec = Spec {
         role: Role::Relay,
         shaping,
+        has_one_core: false,
         observe: 1,
         seed: 0,
         place,

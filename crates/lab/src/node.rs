@@ -32,6 +32,11 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let rig = Rig::open(&args.rig)?;
     let (spec, panel) = (rig.spec()?, rig.panel());
+    if spec.has_one_core {
+        let mut core = rustix::thread::CpuSet::new();
+        core.set(rustix::thread::sched_getcpu());
+        rustix::thread::sched_setaffinity(None, &core)?;
+    }
     // Only a build for the tests has bugs to plant.
     std::env::var("SPLITMESH_LAB_PLANT").into_iter().for_each(splitmesh_planted::plant_in_process);
     skew::follow(panel.clone());

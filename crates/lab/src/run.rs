@@ -39,6 +39,9 @@ const MOST_CLIENT_THREADS: usize = 8;
 /// Whether every promise held. One host of several cannot tell, and leaves that to `check`.
 pub fn run(args: &Args) -> Result<bool> {
     let workload = Arc::new(Workload::read(&args.workload)?);
+    if let Some(name) = &args.one_core {
+        anyhow::ensure!(workload.nodes().any(|node| workload.name_of(node) == name), "the workload has no `{name}`");
+    }
     let seed = args.seed.map_or_else(getrandom::u64, Ok).map_err(|error| anyhow::anyhow!("no random seed: {error}"))?;
     let layout = Layout::new(&workload, &args.hosts)?;
     let shared_clock = args.hosts.shared_clock()?;

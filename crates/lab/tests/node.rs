@@ -36,6 +36,7 @@ impl Setup {
         let spec = Spec {
             role: Role::Relay,
             shaping: true,
+            has_one_core: false,
             observe: 1,
             seed: 1,
             place: Place::default(),

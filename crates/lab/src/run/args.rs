@@ -16,6 +16,9 @@ pub struct Args {
     /// Leave out the workload's delays and link rates
     #[arg(long)]
     pub(super) no_shaping: bool,
+    /// Give this node one processor, so that it can be overloaded long before the machine is
+    #[arg(long, value_name = "NAME")]
+    pub(super) one_core: Option<String>,
     /// End this long after the last message was due, if some have not settled
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(..=MAX_DRAIN_S))]
     pub(super) drain_s: u64,

@@ -101,6 +101,7 @@ impl Run<'_> {
         Spec {
             role,
             shaping: !self.args.no_shaping,
+            has_one_core: self.args.one_core.as_deref() == Some(self.workload.name_of(process.node)),
             observe: self.args.observe.into(),
             seed: self.layout.place(process) as u64,
             region_delays_us: self.workload.delays_ms[usize::from(place.region)].iter().copied().map(micros).collect(),

@@ -35,3 +35,17 @@ fn a_burst_on_a_long_fast_path_does_not_wait_a_round_trip_for_credit() {
     // Its shares take 230 ms to leave, and a round trip is over 600.
     assert_read_within(&mut sim, row, ms(750));
 }
+
+#[test]
+fn a_slow_recipient_of_a_bulletin_does_not_wait_for_all_the_fast_ones() {
+    let mut workload = uniform_workload(12, 120, 22);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (100.0, 100.0));
+    workload.offices[RECIPIENT].down_mbit_s = 8.0;
+    let mut sim = up(&workload);
+    (1..22).for_each(|to| _ = sim.send(SENDER, to, 10));
+    assert!(sim.settle(minutes(1)));
+    let row = sim.send(SENDER, RECIPIENT, 200_000);
+    (2..22).for_each(|to| _ = sim.send(SENDER, to, 200_000));
+    // Its own shares take 350 ms, and the others' fill the uplink for 560.
+    assert_read_within(&mut sim, row, ms(560));
+}

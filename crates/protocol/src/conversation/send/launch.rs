@@ -181,7 +181,7 @@ impl Sender {
             Some(_) => (plan.checked, None, Vec::new()),
         };
         let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };
-        let turn = cx.now + time_to_send(bytes, rate) * cx.tuning.patience;
+        let turn = turn_for(cx, bytes, rate);
         let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
         if let Some(ack) = self.resumable.iter().find(|ack| ack.id == transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
@@ -240,5 +240,17 @@ impl Sender {
             }
         }
         self.drop_transfers(|transfer| transfer.awaits(ticket));
+    }
+}
+
+/// A new transfer's place in the uplink's queue. One that its recipient's downlink holds back leaves most of the uplink to
+/// others, so it starts early, unless it is so slow that it would keep that place for long.
+fn turn_for(cx: &Context, bytes: usize, path_kbit_s: u32) -> Time {
+    let on_path = time_to_send(bytes, path_kbit_s);
+    let on_uplink = cx.links.uplink().kbit_s().map_or(on_path, |kbit_s| time_to_send(bytes, kbit_s));
+    if on_path <= cx.tuning.train_time {
+        (cx.now + on_uplink * cx.tuning.patience).saturating_sub(on_path - on_uplink)
+    } else {
+        cx.now + on_path * cx.tuning.patience
     }
 }

@@ -153,7 +153,7 @@ fn a_mailbox_serves_only_the_offices_that_the_delegate_allows() {
     set(office, "mailbox", "\"ofice-2\"");
     let _running = office.start();
     let status = office.run(&["status"]).ok().stdout();
-    assert!(status.contains("mailbox ofice-2, not in use") && status.contains("office-2"), "{status}");
+    assert!(status.contains("mailbox ofice-2, not in use") && status.contains("(office-2 still serves)"), "{status}");
 }
 
 #[test]

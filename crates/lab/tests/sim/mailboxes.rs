@@ -235,3 +235,17 @@ fn an_epoch_that_is_claimed_on_a_peers_word_voids_no_held_mail() {
     shift(&mut sim, SENDER, minutes(1));
     assert_eq!((sim.progress(row), count_of(&sim, "held")), (Some(Progress::Collected), 1));
 }
+
+#[test]
+fn delivered_mail_that_is_lost_and_cannot_be_sealed_again_is_reported_lost() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    day(&mut sim);
+    sim.damage(sim.id(row).unwrap());
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Wipe { office: RECIPIENT }]);
+    (0..2).for_each(|_| day(&mut sim));
+    assert_eq!(sim.progress(row), Some(Progress::DeliveredButLost));
+    assert_no_breach(&mut sim);
+}

@@ -2,6 +2,7 @@
 
 use super::state::Office;
 use super::status::MailboxStatus;
+use crate::OfficeName;
 use crate::store::{Content, Draft, Handling};
 use crate::wire::Address;
 use splitmesh_roster::{NamedMailbox, OfficeId};
@@ -49,7 +50,10 @@ impl Office {
     pub(super) fn mailbox_status(&self) -> Option<MailboxStatus> {
         let (name, roster, own) = (self.mailroom.name.clone()?, self.roster(), self.id());
         let problem = match roster.find_office(&name) {
-            Err(error) => Some(error.to_string()),
+            Err(error) => {
+                let earlier = roster.mailbox(own).map(|named| OfficeName::of(roster, named.office()));
+                Some(earlier.map_or_else(|| error.to_string(), |earlier| format!("{error} ({earlier} still serves)")))
+            }
             Ok(mailbox) if mailbox == own => Some("an office cannot be its own mailbox".into()),
             Ok(mailbox) if roster.office(mailbox).is_some_and(|entry| entry.revoked) => Some("it is revoked".into()),
             Ok(mailbox) if !roster.may_serve(mailbox, own) => {

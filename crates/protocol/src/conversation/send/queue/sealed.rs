@@ -65,11 +65,11 @@ impl Queue {
         self.after
     }
 
-    /// The withdrawn positions that need a tombstone.
+    /// The withdrawn positions that need a tombstone. Some may be delivered, lost, and unfit to be sent again.
     pub fn to_bury(&self) -> Ranges {
-        let mut overdue = self.rows.unsettled.difference(&self.rows.offered).difference(&self.rows.delivered);
-        self.copies().into_iter().for_each(|copies| overdue.remove_all(&copies.buried));
-        overdue
+        let mut withdrawn = self.rows.unsettled.difference(&self.rows.offered);
+        self.copies().into_iter().for_each(|copies| withdrawn.remove_all(&copies.buried));
+        withdrawn
     }
 
     pub fn note_buried(&mut self, below: u64) {

@@ -31,6 +31,7 @@ class MemberFaults(Faults):
     def of_one(self) -> list[Strike]:
         """None of these is a restart of the office, so none excuses anything."""
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
+        deck += [self.slow_and_wipe] * 2
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
         return deck + [self.fill_disk] * 2 * self.group.small_disks + [self.cut_from_relays] * 2 * self.group.cuts
 
@@ -156,20 +157,30 @@ class MemberFaults(Faults):
             self.group.await_health()
             sleep(1)
 
-    def change_disk(self, node: Node, wipe: bool) -> None:
+    def change_disk(self, node: Node, copy: Path | None) -> None:
         shutil.rmtree(node.folder / "data")
-        if not wipe:
-            shutil.copytree(self.random.choice(self.copies[node]), node.folder / "data")
+        if copy:
+            shutil.copytree(copy, node.folder / "data")
 
     def roll_back(self, victim: Node) -> None:
         self.have_a_copy(victim)
         self.take_down([victim])
-        self.change_disk(victim, wipe=False)
+        self.change_disk(victim, self.random.choice(self.copies[victim]))
         self.bring_up([victim], 1.5)
 
     def wipe(self, victim: Node) -> None:
         self.take_down([victim])
-        self.change_disk(victim, wipe=True)
+        self.change_disk(victim, None)
+        self.bring_up([victim], 1.5)
+
+    def slow_and_wipe(self, victim: Node) -> None:
+        """Its disk is lost while its latest bodies are still on their way to the others."""
+        ways = [(victim, other) for other in self.others(victim)]
+        with self.group.slowed(ways):
+            sleep(self.random.uniform(1, 3))
+            with self.group.held(ways, reset=True):
+                self.take_down([victim])
+        self.change_disk(victim, None)
         self.bring_up([victim], 1.5)
 
     def run_clone(self, victim: Node) -> None:
@@ -239,7 +250,21 @@ class MemberFaults(Faults):
     def kill_all_and_lose_a_disk(self, victim: Node) -> None:
         self.have_a_copy(victim)
         with self.all_down():
-            self.change_disk(victim, wipe=self.random.random() < 0.5)
+            self.change_disk(victim, self.random.choice([None, *self.copies[victim]]))
+
+    def roll_back_all(self, _: Node) -> None:
+        """The one fault of members that is a rollback of their office."""
+        begun = monotonic()
+        with self.all_down():
+            for node in self.nodes:
+                self.keep_copy(node)
+        self.group.await_health()
+        sleep(self.random.uniform(1, 3))
+        with self.all_down():
+            for node in self.nodes:
+                self.change_disk(node, self.copies[node][-1])
+            self.note("rollback", self.name, begun)
+            self.note("copy_back", self.name, begun)
 
     def kill_two(self, victim: Node) -> None:
         with self.outage():
@@ -249,17 +274,22 @@ class MemberFaults(Faults):
                 self.bring_up([node], 0.7)
 
     def outvote(self, victim: Node) -> None:
-        """Two members confirm writes. One dies, the other returns on an old disk, and the third never had them."""
+        """Two members confirm writes. One dies, the other returns on an old disk, and the third never had them.
+
+        The first returns where only the second can hear it, so that the other two could elect a leader without it.
+        """
         forgetful, absent = self.others(victim)[:2]
         self.have_a_copy(forgetful)
         with self.group.held(self.both_ways(absent, self.others(absent)), reset=True):
             sleep(3)
             self.take_down([victim, forgetful])
         with self.outage():
-            self.change_disk(forgetful, wipe=self.random.random() < 0.3)
+            self.change_disk(forgetful, self.random.choice([None, *self.copies[forgetful]]))
             self.bring_up([forgetful], 0)
-            sleep(4)
-            self.bring_up([victim], 0)
+            sleep(self.random.uniform(0, 4))
+            with self.group.held(self.both_ways(victim, [absent]), reset=True):
+                self.bring_up([victim], 0)
+                sleep(4)
 
     def split_all(self, _: Node) -> None:
         self.cut([(source, sink) for source in self.nodes for sink in self.others(source)])

@@ -69,11 +69,27 @@ transfers. These seeds now give 8 MiB. With that change and the fixes made meanw
 None gave wrong bytes, a repeat, a reordering or a breach of the cap. Nearly all the failures to make progress needed an office with
 1 MiB of memory, which stands in for a full-sized one with much larger messages.
 
+The first 70,000 seeds after [the isolation fixes](isolation-seeds.md), with members among them, found these:
+
+| seed | bug | fix |
+| --- | --- | --- |
+| 103029 | A message that was delivered, damaged and discarded before any receipt came failed as `superseded`, with a false warning of a rollback. | The ack says `lost`. |
+| 203841 | A copy for a damaged inbox was given up as stranded, and never sent again. | It is never given up. |
+| 213676 | A false mark after clean stops. The recipient took the sender's challenge for proof that its greeting had come. | It greets until the peer holds its report. |
+| 653, 695 | A member that heard its log late set the store's clock ahead, and mail expired early. | Its word on the time counts only for a second. |
+| 929 | A deposed member answered from its old state, and both ends warned of a rollback. | One incarnation is never taken to have lost mail. |
+
+Members run on an ideal log, since consensus has its own simulator. At first no seed caught `DeposedOwnerCarriesOn`: conversations moved only when a
+member had stopped, and so had no command under way. The explorer now moves them just after it sends.
+
 ## Checks that were wrong
 
 - `superseded` was judged by the epoch that an incarnation really reached. A copy taken before that cannot know it (seeds 7326,
   12246), so the checker now goes by the present disk.
 - A damaged inbox message had to heal whenever its sender held a good copy. It cannot if a merger has broken its ledger (seed 159).
+- The load that earns a link extra time was taken 5 ms before 43 waiting sends were accepted (seed 18805).
+- Faults were declared over while minutes of frames still crossed a slow link at its old rate (seed 4880).
+- A message counted as under way only once keyed, though a later one of its queue could be keyed first (seed 221327).
 
 ## Tests that went or changed
 

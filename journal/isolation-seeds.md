@@ -1,0 +1,57 @@
+# What the isolation seeds found
+
+**Decision.** The bound on a healthy pair's wait stays as it was written. Nine faults were fixed to meet it. A flood that begins behind a
+queue on a 400 kbit/s link still passes it, in about one isolation seed in 250.
+
+## The problem
+
+Of the 1,000 isolation seeds in 1000..7000, 46 passed the bound. All had been put down to "a stolen office floods a thin link". Printing each
+office's link queues beside its frames in the trace showed that this guess was wrong: a third had no thief, or no queue.
+
+## Causes
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 314, 566, 1748 | Unfinished transfers counted as a flood only past 64, which is 5 s of a thin link. | The limit follows the downlink, from 8, and senders keep to it. |
+| 338, 2258 | A jammer's 250 early pongs a second are 180 kbit/s. Six of them buried the link. | Its link is closed for a minute, and it is no longer pinged to measure. |
+| 602, 1514, 6752 | A wasteful plan waited as long as it would take to send, even when no link was missing. That doubled every wait on a small fleet. | It waits only if either office has lost links. The link report says so. |
+| 1256 | A 64 kbit/s sender held the whole downlink's credit. | Credit counts against the downlink only as fast as it is used. |
+| 3932 | A sender that wanted more than the downlink's worth never left the head of the line. | No sender wants more than that. |
+| 5858 | Small grants passed the first in line, who was waiting for the downlink and not for memory. | Only memory justifies passing. |
+| 4736, 125246 | The downlink's rate was measured across a pause, and fell to a twelfth. | It falls only if the rate during the pings agrees. |
+| 115544 | Between two satellite offices, credit took longer to come round than it covered, so it shrank to its least. | It also covers two round trips to the nearest relays. |
+| 8732, 11624 | A mute ended before the queue behind it had drained. | Junk near a mute's end starts the next. On a busy link a quarter of a flood is enough. |
+
+| after | seeds over the bound |
+| --- | --- |
+| nothing | 46 of 1,000 |
+| transfers, wasteful plans, credit in use | 13 of 1,117 |
+| closing the pongs' links, the cap on credit | 7 of 1,950 |
+| turns for the downlink, quicker mutes | 4 of 2,450 |
+
+These are seeds that we tuned on. [The simulator's page](../docs/simulator.md#results) has the figure for new ones.
+
+## What failed
+
+- **Not pinging a relay that guesses**, alone. The first ping on a link starts the stream.
+- **Taking the closed link's slot out of plans** was not tried: a fleet with no relay to spare would have no plan, at a jammer's choice. The slot stays, as one
+  of the jammers that plans allow for. Even the second that its redial took broke the bound (seed 14234), so it stays live through that too.
+- **Closing it for ten minutes.** A relay that had stopped jamming stayed shut out, and stranded a message (seed 1295).
+- **Taking the larger of the two downlink measures as the rate.** The model link in `rates/tests.rs` was then 87% busy, against a limit of 90.
+
+## What remains
+
+Junk is seen only when it leaves the queue. If two thieves send three times what the link carries, or one starts behind a first window, the queue is
+15 to 45 s long by the time that they are muted, and outlasts the 10 s that the bound allows for. The pair is late once, by up to four times the bound.
+
+| option | why not |
+| --- | --- |
+| Put a thin downlink in the office's card. | The best next step. A sender that keys on a card sends 384 KiB before it hears the rate, which is 8 s of this link, and most of these seeds begin so. It changes the roster's format. |
+| A smaller first window on a card. | It would add a round trip to large first messages, which set the mission's p99. Not measured. |
+| Mute the heaviest sender once pings show a long queue. | A ping shows a queue of 3 s only 3 s later, when it is 12 s. Argued, not built. |
+| Count what comes beyond credit. | Credit is renewed as bytes arrive, and they arrive at the link's rate, so the excess lies unseen in the queue. |
+
+For the same reason, a stolen office that ignores its credit and sends whole, valid messages is not muted until its share of the inbox is full. No
+seed draws that. Bytes from one sender that arrive while one ping is out, beyond its credit, would prove it.
+
+The model's downlink is one queue without loss. Real TCP would hold most of it at the relays, where a mute drops it.

@@ -1,51 +1,22 @@
 //! This peer's mail when it comes sealed, by way of a mailbox, and the receipts that go back for it.
 
-use super::cursors::{Due, Release};
+use super::cursors::Due;
+use super::cursors::sealed::Release;
+use super::sealed_state::{SealedMail, Untold};
 use super::{Receiver, incoming_id};
 use crate::conversation::context::Context;
 use crate::store::{Content, Era, Incoming, StoredInbox};
 use crate::wire::{Control, Docket, Item, Receipt};
-use crate::{Incarnation, Stream, Time, Warning};
+use crate::{Incarnation, Time, Warning};
 use splitmesh_roster::OfficeId;
-use std::collections::BTreeMap;
-
-#[derive(Default)]
-pub(super) struct SealedMail {
-    /// Those that wait for their predecessors.
-    tombstones: Vec<Docket>,
-    untold: Option<Untold>,
-}
-
-/// What the next receipt must tell.
-struct Untold {
-    /// The mailbox that the mail came by, or else this office's own.
-    came_by: OfficeId,
-    since: Time,
-    /// For each queue, the first position.
-    asked: BTreeMap<(Stream, Incarnation), u64>,
-    refused: BTreeMap<Stream, u32>,
-    /// The sender has inquired, so it has not heard directly.
-    is_awaited: bool,
-}
-
-impl Untold {
-    fn ask(&mut self, key: (Stream, Incarnation), from: u64) {
-        if self.asked.len() < Control::MAX_QUEUES || self.asked.contains_key(&key) {
-            self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
-        }
-    }
-}
 
 impl Receiver {
     fn untold(&mut self, cx: &Context, came_by: OfficeId) -> &mut Untold {
-        let (asked, refused, is_awaited) = Default::default();
-        self.sealed.get_or_insert_default().untold.get_or_insert(Untold {
-            came_by,
-            since: cx.now,
-            asked,
-            refused,
-            is_awaited,
-        })
+        let ((asked, refused, is_awaited), [since, latest]) = (Default::default(), [cx.now; 2]);
+        let new = Untold { came_by, since, latest, asked, refused, is_awaited };
+        let untold = self.sealed.get_or_insert_default().untold.get_or_insert(new);
+        untold.latest = latest;
+        untold
     }
 
     /// `key` is the hash of the sender's key. Returns whether a message was released.
@@ -142,17 +113,20 @@ impl Receiver {
 
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
     pub fn sealed_receipt(&mut self, cx: &Context, is_in_touch: bool) -> Result<(Receipt, OfficeId), Time> {
-        let [least, most] = cx.tuning.sealed_receipt_delays;
+        let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealed_receipt_gap);
+        self.sealed
+            .take_if(|sealed| sealed.untold.is_none() && sealed.tombstones.is_empty() && sealed.paid_at <= cx.now);
         let sealed = self.sealed.as_mut().ok_or(Time::MAX)?;
-        let since = sealed.untold.as_ref().ok_or(Time::MAX)?.since;
-        if cx.now < since + if cx.room.is_fetching { most } else { least } {
-            return Err(cx.now + least);
+        let Untold { since, latest, .. } = *sealed.untold.as_ref().ok_or(Time::MAX)?;
+        let quiet_at = if cx.room.is_fetching { cx.now } else { latest } + least;
+        let due = quiet_at.min(since + most).max(sealed.paid_at.saturating_sub(gap * cx.tuning.sealed_receipt_burst));
+        if cx.now < due {
+            return Err(due);
         }
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
         let goes_directly = is_in_touch && self.offer.is_some();
-        let untold = sealed.untold.take();
-        self.sealed.take_if(|sealed| sealed.tombstones.is_empty());
-        let untold = untold.filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        let untold = sealed.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        sealed.paid_at = sealed.paid_at.max(cx.now) + gap;
         let queues = self.cursors.tell(untold.asked.into_iter());
         Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect() }, untold.came_by))
     }

@@ -69,13 +69,14 @@ transfers. These seeds now give 8 MiB. With that change and the fixes made meanw
 None gave wrong bytes, a repeat, a reordering or a breach of the cap. Nearly all the failures to make progress needed an office with
 1 MiB of memory, which stands in for a full-sized one with much larger messages.
 
-The first 70,000 seeds after [the isolation fixes](isolation-seeds.md), with members among them, found these:
+The seeds after [the isolation fixes](isolation-seeds.md), with members among them, found these:
 
 | seed | bug | fix |
 | --- | --- | --- |
 | 103029 | A message that was delivered, damaged and discarded before any receipt came failed as `superseded`, with a false warning of a rollback. | The ack says `lost`. |
 | 203841 | A copy for a damaged inbox was given up as stranded, and never sent again. | It is never given up. |
 | 213676 | A false mark after clean stops. The recipient took the sender's challenge for proof that its greeting had come. | It greets until the peer holds its report. |
+| 1020913 | A cancelled message came back with a restore, and its recipient still took its shares for spares. | What needs no shares is forgotten with the incarnation that said so. |
 | 653, 695 | A member that heard its log late set the store's clock ahead, and mail expired early. | Its word on the time counts only for a second. |
 | 929 | A deposed member answered from its old state, and both ends warned of a rollback. | One incarnation is never taken to have lost mail. |
 

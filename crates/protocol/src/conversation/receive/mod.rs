@@ -103,6 +103,8 @@ impl Receiver {
     pub fn on_new_incarnation(&mut self) {
         (self.offer, self.refused, self.stock) = Default::default();
         self.credit.on_demand(None);
+        // A restore can bring back what it had called settled.
+        self.transfers.forget_finished();
     }
 
     /// Nothing that came under the sender's old key counts.

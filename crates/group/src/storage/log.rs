@@ -22,6 +22,7 @@ pub struct Log {
     pub vote: watch::Sender<Vote>,
     /// Those among the entries, oldest first.
     pub memberships: watch::Sender<Vec<Membership>>,
+    is_syncing_vote: AtomicBool,
 }
 
 struct Held {
@@ -32,6 +33,10 @@ struct Held {
 }
 
 impl Held {
+    fn last(&self) -> Option<LogId> {
+        self.entries.back().map(|(entry, _)| entry.id).or(self.base.purged)
+    }
+
     fn position(&self, index: u64) -> usize {
         (index.saturating_sub(next_index(self.base.purged)) as usize).min(self.entries.len())
     }
@@ -50,6 +55,7 @@ impl Log {
             held: Mutex::new(Held { base, entries: VecDeque::new(), total_weight: 0 }),
             jobs,
             is_failing: Arc::default(),
+            is_syncing_vote: AtomicBool::default(),
             memberships: watch::Sender::default(),
         };
         entries.into_iter().for_each(|entry| log.hold(&mut log.held.lock(), entry));
@@ -78,8 +84,7 @@ impl Log {
     }
 
     pub fn last(&self) -> Option<LogId> {
-        let held = self.held.lock();
-        held.entries.back().map(|(entry, _)| entry.id).or(held.base.purged)
+        self.held.lock().last()
     }
 
     /// Whether `id` is in this log. `None` if its place has been purged.
@@ -118,6 +123,18 @@ impl Log {
         self.vote.send_if_modified(|old| std::mem::replace(old, vote) != vote);
     }
 
+    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+        self.set_vote(vote);
+        self.is_syncing_vote.store(true, Ordering::Relaxed);
+        let synced = self.synced().await;
+        self.is_syncing_vote.store(false, Ordering::Relaxed);
+        synced
+    }
+
+    pub fn is_syncing_vote(&self) -> bool {
+        self.is_syncing_vote.load(Ordering::Relaxed)
+    }
+
     pub fn forget_founding(&self) {
         self.change_base(&mut self.held.lock(), |base| base.founding = None);
     }
@@ -125,7 +142,7 @@ impl Log {
     pub fn append(&self, entries: impl Iterator<Item = Entry>) {
         let mut held = self.held.lock();
         for entry in entries {
-            self.queue(Job::Write(Change::Append(entry.clone()).into()));
+            self.queue(Job::Write(Change::Append(entry.clone(), held.last()).into()));
             self.hold(&mut held, entry);
         }
     }
@@ -162,7 +179,7 @@ impl Log {
         self.queue(Job::Then(Box::new(callback)));
     }
 
-    pub async fn synced(&self) -> io::Result<()> {
+    async fn synced(&self) -> io::Result<()> {
         let (done, wait) = oneshot::channel();
         self.when_synced(move || _ = done.send(()));
         wait.await.map_err(io::Error::other)

@@ -2,12 +2,14 @@
 
 mod disk;
 mod faults;
+mod files;
 mod machine;
 mod net;
 mod oracle;
 mod replica;
 mod scenarios;
 mod seeds;
+mod store;
 mod workload;
 mod world;
 

@@ -103,9 +103,7 @@ async fn deliver(process: &Process, plan: Plan) {
     let is_hollow = plan.parcels.iter().any(|&id| process.spool.waiting(id).is_none());
     // The leader of a new era may commit old entries in place of some that were confirmed, and lost.
     let is_outdated = outbox.session().is_some_and(|session| session.era != era);
-    if is_hollow || is_outdated {
-        outbox.end(ProposeError::Unknown);
-    }
+    if is_hollow { outbox.give_up("it has missed a parcel"); } else if is_outdated { outbox.give_up("a new incarnation is beginning"); }
     let mut batch = Batch { view: before.view(*process.is_own.borrow()), now: before.now, deliveries: Vec::new() };
     let mut outcomes: Vec<Outcome> = Vec::new();
     for (now, step) in plan.steps {
@@ -164,7 +162,7 @@ impl Batch {
 
 async fn install(process: &Process, source: MemberId, last: LogId) {
     if process.applied().applied < Some(last) {
-        process.outbox.end(ProposeError::Unknown);
+        process.outbox.give_up("it needs a snapshot");
         if *process.is_own.borrow() {
             return;
         }

@@ -80,9 +80,19 @@ impl Health {
         }
     }
 
-    /// Whether it may stay in the view.
+    /// Why it may not stay in the view.
+    pub fn ailment(&self) -> Option<&'static str> {
+        let ailments = [
+            (!self.has_quorum, "it cannot reach a majority"),
+            (self.leaderless >= self.tuning.grace, "it has no leader"),
+            (self.broken >= self.tuning.grace, "its disk fails, or it lacks content"),
+            (self.owed.len() >= self.tuning.grace as usize, "it has fallen behind"),
+        ];
+        ailments.into_iter().find_map(|(is_so, ailment)| is_so.then_some(ailment))
+    }
+
     pub fn is_fit(&self) -> bool {
-        self.has_quorum && self.leaderless.max(self.broken).max(self.owed.len() as u32) < self.tuning.grace
+        self.ailment().is_none()
     }
 
     /// Stricter than [`Self::is_fit`], so that a member on the edge does not come and go.

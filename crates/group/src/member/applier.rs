@@ -94,7 +94,8 @@ async fn prepare(process: &Process) -> Plan {
             break;
         }
     }
-    fetch::gather(process, &plan.parcels).await;
+    let is_latest = plan.checkpoint.applied >= *process.committed.borrow();
+    fetch::gather(process, &plan.parcels, is_latest).await;
     plan
 }
 
@@ -103,7 +104,11 @@ async fn deliver(process: &Process, plan: Plan) {
     let is_hollow = plan.parcels.iter().any(|&id| process.spool.waiting(id).is_none());
     // The leader of a new era may commit old entries in place of some that were confirmed, and lost.
     let is_outdated = outbox.session().is_some_and(|session| session.era != era);
-    if is_hollow { outbox.give_up("it has missed a parcel"); } else if is_outdated { outbox.give_up("a new incarnation is beginning"); }
+    if is_hollow {
+        outbox.give_up("it has missed a parcel");
+    } else if is_outdated {
+        outbox.give_up("a new incarnation is beginning");
+    }
     let mut batch = Batch { view: before.view(*process.is_own.borrow()), now: before.now, deliveries: Vec::new() };
     let mut outcomes: Vec<Outcome> = Vec::new();
     for (now, step) in plan.steps {

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use tokio::time::{sleep, timeout};
 
 /// Returns once each parcel is in the spool, or in no spool that could still give it.
-pub async fn gather(process: &Process, ids: &[ProposalId]) {
+pub async fn gather(process: &Process, ids: &[ProposalId], is_latest: bool) {
     let arrival = async {
         for &id in ids {
             while process.spool.waiting(id).is_none() {
@@ -21,8 +21,8 @@ pub async fn gather(process: &Process, ids: &[ProposalId]) {
         }
     };
     let search = async {
-        // To a member that keeps up, the parcel is most likely on its way.
-        if process.outbox.session().is_some() {
+        // To a member that keeps up, the parcel is most likely on its way. One that is behind races the erasure.
+        if is_latest && process.outbox.session().is_some() {
             sleep(process.tuning.parcel_patience).await;
         }
         // A call also fails when its connection turns out to have broken earlier, so one failure proves nothing.

@@ -90,13 +90,15 @@ impl Outbox {
     }
 
     /// Ends the session before the log does, so what was submitted may yet be delivered.
-pub fn give_up(&self, why: &str) {
- if self.session().is_some() { tracing::warn!(why, "this member stops serving"); }
- self.end(ProposeError::Unknown);
-}
+    pub fn give_up(&self, why: &str) {
+        if self.session().is_some() {
+            tracing::warn!(why, "this member stops serving");
+        }
+        self.end(ProposeError::Unknown);
+    }
 
-/// Fails every proposal: with `error`, if it has been submitted.
-pub fn end(&self, error: ProposeError) {
+    /// Fails every proposal: with `error`, if it has been submitted.
+    pub fn end(&self, error: ProposeError) {
         let mut locked = self.queue.lock();
         self.session.send_if_modified(|session| session.take().is_some());
         let queue = std::mem::take(&mut *locked);
@@ -109,7 +111,9 @@ pub fn end(&self, error: ProposeError) {
     pub fn propose(&self, ticket: u64, body: Bytes, parcel: Bytes, is_chained: bool, outcome: Outcome) {
         if body.len() > self.tuning.longest_body || parcel.len() > self.tuning.longest_parcel {
             _ = outcome.send(Err(ProposeError::NoRoom));
-            if is_chained { self.give_up("a chained proposal is too long"); }
+            if is_chained {
+                self.give_up("a chained proposal is too long");
+            }
         } else {
             let mut queue = self.queue.lock();
             if self.session().is_some() {

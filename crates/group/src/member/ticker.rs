@@ -108,7 +108,9 @@ fn check_health(process: &Process, membership: &Membership) {
     health.has_quorum = membership.id.is_none() || membership.is_quorum(|member| !health.is_silent(member));
     let heard = leader.and_then(|leader| health.pulse(leader)).map_or(0, |pulse| pulse.committed);
     health.note_progress(heard.max(next_index(*process.committed.borrow())), next_index(applied));
-    if let Some(why) = health.ailment() { process.outbox.give_up(why); }
+    if let Some(why) = health.ailment() {
+        process.outbox.give_up(why);
+    }
 }
 
 /// Keeps what any member has yet to apply, within limits.

@@ -77,6 +77,7 @@ The seeds after [the isolation fixes](isolation-seeds.md), with members among th
 | 203841 | A copy for a damaged inbox was given up as stranded, and never sent again. | It is never given up. |
 | 213676 | A false mark after clean stops. The recipient took the sender's challenge for proof that its greeting had come. | It greets until the peer holds its report. |
 | 1020913 | A cancelled message came back with a restore, and its recipient still took its shares for spares. | What needs no shares is forgotten with the incarnation that said so. |
+| 1027666 | A message keyed 21 s before was given up as stranded. Its recipient had restarted, so it passed for one that had shared an earlier wait. | Only a queue that has keyed nothing for two minutes shares that wait. |
 | 653, 695 | A member that heard its log late set the store's clock ahead, and mail expired early. | Its word on the time counts only for a second. |
 | 929 | A deposed member answered from its old state, and both ends warned of a rollback. | One incarnation is never taken to have lost mail. |
 

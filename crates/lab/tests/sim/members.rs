@@ -3,6 +3,7 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
 use splitmesh_lab::workload::Action;
+use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::store::Progress;
 use std::time::Duration;
 
@@ -63,4 +64,28 @@ fn a_deposed_member_that_still_answers_is_not_taken_for_a_rollback() {
         }
         assert_eq!(["inbox_rolled_back", "recipient_rolled_back"].map(|warning| count_of(&sim, warning)), [0; 2]);
     }
+}
+
+#[test]
+fn what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_effect() {
+    let mut sim = with_members(&[RECIPIENT], 2);
+    for seat in sim.seats() {
+        introduce(&mut sim);
+        sim.cut_member_from_log(seat, true);
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        sim.run_for(seconds(1));
+        sim.declare_unfit(seat);
+        assert_read_within(&mut sim, row, seconds(10));
+        sim.cut_member_from_log(seat, false);
+        sim.run_for(seconds(5));
+    }
+    assert!(sim.breaches().is_empty(), "{:?}", sim.breaches());
+    assert!(count_of(&sim, "command for a conversation that has moved") > 0);
+}
+
+#[test]
+#[should_panic(expected = "delivered twice to one disk")]
+fn a_deposed_owner_that_carries_on_is_caught() {
+    plant(Some(Bug::DeposedOwnerCarriesOn));
+    what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_effect();
 }

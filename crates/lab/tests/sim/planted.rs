@@ -81,11 +81,6 @@ fn stock_that_is_left_off_its_messages_ledger_is_caught() {
 }
 
 #[test]
-fn a_deposed_owner_that_carries_on_is_caught() {
-    assert_caught(Bug::DeposedOwnerCarriesOn, Promise::ExactlyOnce);
-}
-
-#[test]
 fn a_parcel_that_its_mailbox_can_read_is_caught() {
     assert_caught_with_mailboxes(Bug::ParcelInTheClear, Promise::Secrecy);
 }

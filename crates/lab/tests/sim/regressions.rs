@@ -166,3 +166,18 @@ fn a_cancelled_message_that_a_restore_revives_is_not_taken_for_one_that_needs_no
     sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(1));
 }
+
+#[test]
+fn a_message_keyed_after_others_were_stranded_gets_its_own_wait_though_its_recipient_restarts() {
+    let mut sim = network(2);
+    keep_one_share_short(&mut sim);
+    let stranded = sim.send(SENDER, RECIPIENT, 100);
+    assert!(sim.run_until(minutes(5), |sim| sim.progress(stranded).is_some_and(Progress::is_settled)));
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(1));
+    restart(&mut sim, RECIPIENT);
+    sim.run_for(seconds(60));
+    sim.set_filter(None);
+    assert_read_within(&mut sim, row, seconds(90));
+    assert_no_breach(&mut sim);
+}

@@ -176,6 +176,9 @@ impl Sender {
         let messages = queue.take_ready(plan.train.shapes().len());
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
         let seqs = messages.iter().map(|message| message.seq).collect();
+        if messages[0].keying.is_none() {
+            queue.keyed_at = cx.now;
+        }
         let (checked, spends, stock) = match messages[0].keying {
             None => self.stock.spend(cx, path.links, &plan.train, plan.checked),
             Some(_) => (plan.checked, None, Vec::new()),

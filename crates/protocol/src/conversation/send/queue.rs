@@ -7,7 +7,7 @@ use crate::conversation::context::Context;
 use crate::conversation::context::Event;
 use crate::store::{Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
 use crate::wire::{QueueAck, QueueOffer};
-use crate::{Incarnation, MessageId, QueueId, Ranges, Warning};
+use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::VecDeque;
 
@@ -36,6 +36,8 @@ pub(super) struct Queue {
     pub reserved: usize,
     /// It has had to give messages back since its last launch, so reading ahead would only repeat that.
     pub was_unloaded: bool,
+    /// When this process last keyed any of it.
+    pub keyed_at: Time,
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
@@ -91,6 +93,7 @@ impl Queue {
             launch_bytes: 0,
             reserved: 0,
             was_unloaded: false,
+            keyed_at: Time::ZERO,
             audit_from: 0,
             doubt_below: 0,
             delivered_below,

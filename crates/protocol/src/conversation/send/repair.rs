@@ -110,8 +110,9 @@ impl Sender {
         cx.warn_about_peer(Warning::Stalled);
         let follows_others = self.stranded_at.is_some_and(|at| now < at + tuning.stranded_after / 2);
         let is_stranded = |transfer: &Transfer| {
-            let patience =
-                if follows_others && transfer.was_keyed_before { tuning.stalled_after } else { tuning.stranded_after };
+            let has_waited =
+                self.outbox.get(transfer.queue).is_some_and(|queue| now >= queue.keyed_at + tuning.stranded_after);
+            let patience = if follows_others && has_waited { tuning.stalled_after } else { tuning.stranded_after };
             transfer.stalled_since.is_some_and(|since| now >= since + patience)
         };
         // Only time in which a new plan would work counts, so relays that come back get their full time to finish it.

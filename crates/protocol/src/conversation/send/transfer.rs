@@ -59,7 +59,6 @@ pub(super) struct Transfer {
     /// The most shares that the recipient has had, and since when repairs have added none.
     pub most_arrived: usize,
     pub stalled_since: Option<Time>,
-    pub was_keyed_before: bool,
 }
 
 /// A frame, the slot to hand it to, and its share's bytes.
@@ -103,7 +102,6 @@ impl Transfer {
             slowest_lane: Time::ZERO,
             most_arrived: 0,
             stalled_since: None,
-            was_keyed_before,
         }
     }
 

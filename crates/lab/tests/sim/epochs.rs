@@ -4,6 +4,7 @@ use crate::support::*;
 use splitmesh_lab::sim::{Reader, Sim};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::wire::Frame;
 
 const MANY_STARTS: usize = 16;
 
@@ -234,4 +235,21 @@ fn a_sender_takes_no_receipt_for_a_later_incarnation_before_it_knows_the_fate_of
     sim.set_filter(None);
     sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
     assert_all_delivered(&mut sim, minutes(2));
+}
+
+#[test]
+fn a_recipient_that_learns_late_of_the_epoch_that_its_mail_came_from_reports_no_loss() {
+    let mut sim = network(2);
+    let is_roster = |frame: &Frame| matches!(frame, Frame::Update(_));
+    sim.set_filter(Some(Box::new(move |node, frame| node != Node::Office(RECIPIENT) || !is_roster(frame))));
+    act(&mut sim, [Action::Wipe { office: SENDER }]);
+    sim.run_for(seconds(10));
+    introduce(&mut sim);
+    for which in [SENDER, RECIPIENT] {
+        act(&mut sim, [Action::Stop(office(which)), Action::Start(office(which))]);
+    }
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    sim.set_filter(None);
+    sim.run_for(minutes(1));
+    assert_eq!(["store_replaced", "sender_replaced"].map(|warning| count_of(&sim, warning)), [1, 0]);
 }

@@ -9,7 +9,7 @@ use super::send::{MemoryUse, Path, SealingTurn, Sender, ShareOut};
 use super::session::Session;
 use crate::job::Output;
 use crate::pacer::Pacer;
-use crate::store::{Change, Contact, Content, Cursor, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
+use crate::store::{Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
 use crate::wire::{Known, Serial, ShareFrame, StockFrame};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
 use splitmesh_flow::{Lane, Slot};
@@ -182,8 +182,14 @@ impl Conversation {
         let epoch = roster.epoch(cx.peer).map(|epoch| epoch.number);
         let has_new_store = std::mem::replace(&mut self.their_epoch, epoch) < epoch;
         let living = self.session.adopted().map(|serial| serial.incarnation);
-        if has_new_store && self.receiver.last_received().is_some_and(|last| Some(last.incarnation) != living) {
-            self.note_replaced_store(cx);
+        if let Some(last) =
+            self.receiver.last_received().filter(|last| has_new_store && Some(last.incarnation) != living)
+        {
+            // This office may only have been late to hear of the epoch. If in doubt, the answer to the greeting tells.
+            let key = Keys::in_force(roster, cx.peer).map(Era::key_hash);
+            if Some(last.era.epoch) < epoch || Some(last.era.key) != key {
+                self.note_replaced_store(cx);
+            }
             self.announcement = Announcement::Greeting;
         }
     }

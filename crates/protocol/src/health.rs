@@ -137,7 +137,7 @@ mod tests {
         let mut reports = HealthReports::new(identity, OBSERVER, 1);
         reports.send(now, &mut links, health(NOW_S));
         for (sealer, health) in arrivals {
-            let secret = network.offices[sealer.0 as usize].agree(roster.office(OBSERVER).unwrap()).unwrap();
+            let secret = network.offices[sealer.0 as usize].agree(roster.office(OBSERVER).unwrap().key).unwrap();
             let body = health.seal(&tag_key(&secret, roster.network(), FIELD, OBSERVER));
             assert!(body.len() < 100, "{}", body.len());
             let Ok(Body::Health(sealed)) = Body::parse(&body) else { panic!("it is another kind of body") };

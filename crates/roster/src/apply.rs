@@ -1,8 +1,10 @@
 //! Checking an update, and taking it into the roster.
 
-use crate::claims::{Claims, Content, short_hash};
+use crate::Applied;
+use crate::claims::{Claims, Content};
 use crate::error::require;
 use crate::identity::encode;
+use crate::identity::short_hash;
 use crate::list::{Item, List, SignedDelta};
 use crate::sync::CLAIM_BITS;
 use crate::update::{FORMAT, Kind};
@@ -11,13 +13,6 @@ use crate::{Roster, Signer, Update};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Applied {
-    New,
-    /// Nothing changed, and no signature was checked.
-    Known,
-}
 
 impl Roster {
     /// Builds a roster from updates that came from elsewhere, checking each. The first charter must come first.

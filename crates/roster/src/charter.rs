@@ -2,14 +2,11 @@
 
 use crate::error::require;
 use crate::identity::{Signature, Statement};
-use crate::update::Kind;
-use crate::{Error, Identity, NetworkId, PublicKey, Signer, Update, check_address, check_name};
+use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey, Signer, check_address, check_name};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Operator, OperatorId, Policy, Rules};
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-pub const MAX_OPERATORS: usize = 256;
 pub const MAX_SLOTS: u16 = 4096;
 const MAX_ROOTS: usize = 16;
 const MAX_SEEDS: usize = 8;
@@ -207,9 +204,5 @@ impl Proposal {
         }
         // Whoever passes a charter on could otherwise pad it, and every node would keep the padding.
         if have == self.signatures.len() { Ok(()) } else { Err(Error::BadSignature(Signer::Root)) }
-    }
-
-    pub fn into_update(self) -> Update {
-        Update::new(Kind::Charter(Arc::new(self)))
     }
 }

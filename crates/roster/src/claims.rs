@@ -1,9 +1,9 @@
 //! What offices sign for themselves: of each kind of claim, the roster keeps an office's highest.
 
-use crate::identity::Statement;
+use crate::identity::{Statement, short_hash};
 use crate::list::List;
-use crate::update::Signed;
-use crate::{Applied, Error, NetworkId, OfficeEntry, OfficeId, PublicKey, Signer};
+use crate::signed::Signed;
+use crate::{Applied, Card, Error, NetworkId, OfficeEntry, OfficeId, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +26,25 @@ pub(crate) trait Content: Serialize {
     fn view(&self, enrolled: &OfficeEntry) -> Result<Self::View, Error>;
 }
 
+impl Content for Card {
+    const PURPOSE: &'static str = "splitmesh roster 1 card";
+    type Rank = u32;
+    /// The delegate's entry, with this card in it.
+    type View = OfficeEntry;
+
+    fn validate(&self) -> Result<(), Error> {
+        Card::validate(self)
+    }
+
+    fn rank(&self, version: u32) -> Result<u32, Error> {
+        Ok(version)
+    }
+
+    fn view(&self, enrolled: &OfficeEntry) -> Result<OfficeEntry, Error> {
+        Ok(OfficeEntry { card: self.clone(), ..enrolled.clone() })
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Claim<T> {
     pub office: OfficeId,
@@ -45,10 +64,6 @@ impl<T: Content> Claim<T> {
     fn rank(&self) -> Result<(T::Rank, u64), Error> {
         Ok((self.content.rank(self.version)?, short_hash(self.hash(NetworkId([0; 32])))))
     }
-}
-
-pub(crate) fn short_hash(hash: [u8; 32]) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|at| hash[at]))
 }
 
 pub(crate) struct Held<T: Content> {

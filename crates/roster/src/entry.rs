@@ -1,20 +1,16 @@
 //! What the roster says about one relay or one office.
 
-use crate::claims::Content;
 use crate::error::require;
 use crate::identity::{Signature, Statement};
-use crate::{Error, Identity, MAX_OPERATORS, NetworkId, PublicKey};
+use crate::{Error, Identity, NetworkId, OfficeId, PublicKey};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Slot};
 
+pub const MAX_OPERATORS: usize = 256;
 pub const MAX_OFFICES: u32 = 250_000;
 const MAX_NAME: usize = 100;
 const MAX_ADDRESS: usize = 255;
 const FORMER_KEYS_KEPT: usize = 8;
-
-/// Given at enrolment, and kept through every change of name and key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct OfficeId(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Member {
@@ -120,25 +116,6 @@ impl Card {
         let blocked = self.blocked.as_ref().map_or(0, Vec::len);
         require!(blocked <= MAX_OPERATORS, "a card lists at most {MAX_OPERATORS} blocked operators");
         Ok(())
-    }
-}
-
-impl Content for Card {
-    const PURPOSE: &'static str = "splitmesh roster 1 card";
-    type Rank = u32;
-    /// The delegate's entry, with this card in it.
-    type View = OfficeEntry;
-
-    fn validate(&self) -> Result<(), Error> {
-        Card::validate(self)
-    }
-
-    fn rank(&self, version: u32) -> Result<u32, Error> {
-        Ok(version)
-    }
-
-    fn view(&self, enrolled: &OfficeEntry) -> Result<OfficeEntry, Error> {
-        Ok(OfficeEntry { card: self.clone(), ..enrolled.clone() })
     }
 }
 

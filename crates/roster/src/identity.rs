@@ -1,16 +1,12 @@
 //! Keys and signatures.
 
 use crate::error::require;
-use crate::{Error, OfficeEntry};
+use crate::{Error, PublicKey};
 use ed25519_dalek::pkcs8::{EncodePrivateKey, KeypairBytes};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
-
-/// An Ed25519 public key, written as 64 hex digits, a dash and 8 more that check them.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PublicKey(pub [u8; 32]);
 
 /// The hash of a network's first charter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,6 +44,10 @@ impl Statement for Export {
     const PURPOSE: &'static str = "splitmesh audit export";
 }
 
+pub(crate) fn short_hash(hash: [u8; 32]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| hash[at]))
+}
+
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data always encodes into memory")
 }
@@ -56,11 +56,6 @@ impl PublicKey {
     /// False for bytes that are no curve point, or a point that anyone could sign for.
     pub fn is_usable(&self) -> bool {
         self.point().is_some()
-    }
-
-    /// About half of all mistyped keys are other valid keys.
-    fn checksum(&self) -> String {
-        hex::encode(&blake3::derive_key("splitmesh public key checksum", &self.0)[..4])
     }
 
     fn point(&self) -> Option<VerifyingKey> {
@@ -73,18 +68,6 @@ impl PublicKey {
 
     pub(crate) fn signed(&self, network: NetworkId, statement: &impl Statement, signature: Signature) -> bool {
         self.point().is_some_and(|key| key.verify_strict(&statement.hash(network), &signature.into()).is_ok())
-    }
-}
-
-impl fmt::Display for PublicKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", hex::encode(self.0), self.checksum())
-    }
-}
-
-impl fmt::Debug for PublicKey {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "PublicKey({self})")
     }
 }
 
@@ -142,8 +125,8 @@ impl Identity {
     }
 
     /// The X25519 secret that this office shares with another, or `None` if the other's key is weak.
-    pub fn agree(&self, peer: &OfficeEntry) -> Option<[u8; 32]> {
-        Some(peer.key.point()?.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    pub fn agree(&self, peer: PublicKey) -> Option<[u8; 32]> {
+        Some(peer.point()?.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
     }
 
     /// Signs the hash of an export of this office's ledgers.

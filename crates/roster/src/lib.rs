@@ -6,6 +6,7 @@
 //!
 //! Nothing here reads a clock, and only [`file`] and [`OwnFile`] touch a disk.
 
+mod applied;
 mod apply;
 mod charter;
 mod claims;
@@ -13,7 +14,9 @@ mod entry;
 mod error;
 pub mod file;
 pub mod founding;
+mod granting;
 mod identity;
+mod ids;
 mod index;
 mod list;
 mod mailboxes;
@@ -24,21 +27,25 @@ mod profile;
 mod roles;
 mod roster;
 mod sign;
+mod signed;
 mod sync;
 #[cfg(test)]
 mod tests;
 mod update;
 
-pub use apply::Applied;
-pub use charter::{Charter, MAX_OPERATORS, MAX_SLOTS, OperatorEntry, Proposal, Roots, SigningKey};
-pub use entry::{Card, Enrolment, MAX_OFFICES, Member, OfficeEntry, OfficeId, RelayEntry, check_address, check_name};
+pub use applied::Applied;
+pub use charter::{Charter, MAX_SLOTS, OperatorEntry, Proposal, Roots, SigningKey};
+pub use entry::{
+    Card, Enrolment, MAX_OFFICES, MAX_OPERATORS, Member, OfficeEntry, RelayEntry, check_address, check_name,
+};
 pub use error::{Error, Signer};
-pub use identity::{Identity, NetworkId, PublicKey};
+pub use granting::MAX_OBSERVERS;
+pub use identity::{Identity, NetworkId};
+pub use ids::{OfficeId, PublicKey};
 pub use names::NameError;
 pub use own_file::{OwnFile, Recorder};
 pub use presence::{Presence, SignedPresence};
 pub use profile::{Epoch, NamedMailbox};
-pub use roles::MAX_OBSERVERS;
 pub use roster::Roster;
 pub use sync::Versions;
 pub use update::{MAX_UPDATE, Update};

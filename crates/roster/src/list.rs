@@ -5,12 +5,12 @@
 //! So the signer adds a **seal**: the sum, over all places, of the version that last wrote each. A stale or empty
 //! place can only lower that sum, so it matches exactly when the list is whole.
 
-use crate::claims::short_hash;
 use crate::error::require;
 use crate::identity::Statement;
+use crate::identity::short_hash;
 use crate::index::{self, Index};
 use crate::names::spelling;
-use crate::update::Signed;
+use crate::signed::Signed;
 use crate::{Applied, Enrolment, Error, Identity, NetworkId, OfficeEntry, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::collections::btree_map::Entry;

@@ -1,19 +1,12 @@
 //! What the delegate allows an office, beyond sending and receiving mail.
 
-use crate::error::require;
+use crate::PublicKey;
 use crate::list::Item;
-use crate::update::Kind;
-use crate::{Error, Identity, OfficeId, PublicKey, Roster, Signer, Update};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-
-/// Every office reports to each observer, on a link that may be thin.
-pub const MAX_OBSERVERS: usize = 16;
-const OBSERVER: u64 = 1;
 
 /// One bit a role. A node keeps and passes on the bits that it does not know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Roles(u64);
+pub(crate) struct Roles(pub u64);
 
 impl Item for Roles {
     const PURPOSE: &'static str = "splitmesh roster 1 roles";
@@ -21,53 +14,5 @@ impl Item for Roles {
 
     fn key(&self) -> Option<PublicKey> {
         None
-    }
-}
-
-impl Roster {
-    /// The offices to which all others report their health. One that is revoked is left out until it is succeeded.
-    pub fn observers(&self) -> impl Iterator<Item = OfficeId> {
-        self.named_observers().filter(|id| self.office(*id).is_some_and(|office| !office.revoked)).take(MAX_OBSERVERS)
-    }
-
-    fn named_observers(&self) -> impl Iterator<Item = OfficeId> {
-        self.roles.iter().filter(|(_, roles)| roles.0 & OBSERVER != 0).map(|(id, _)| OfficeId(id))
-    }
-
-    /// Makes an office an observer, or ends that. There is no update if it already is as asked.
-    pub fn sign_observer(&self, delegate: &Identity, office: OfficeId, observes: bool) -> Result<Vec<Update>, Error> {
-        let has_room = self.named_observers().filter(|id| *id != office).count() < MAX_OBSERVERS;
-        require!(has_room || !observes, "a network has at most {MAX_OBSERVERS} observers");
-        self.change_roles(delegate, &[office], |bits| if observes { bits | OBSERVER } else { bits & !OBSERVER })
-    }
-
-    pub(crate) fn role_bits(&self, office: OfficeId) -> u64 {
-        self.roles.get(office.0).map_or(0, |roles| roles.0)
-    }
-
-    pub(crate) fn change_roles(
-        &self,
-        delegate: &Identity,
-        offices: &[OfficeId],
-        change: impl Fn(u64) -> u64,
-    ) -> Result<Vec<Update>, Error> {
-        let mut changed = BTreeMap::new();
-        for office in offices {
-            require!(self.office(*office).is_some(), "there is no office {}", office.0);
-            let old = self.role_bits(*office);
-            changed.extend((change(old) != old).then(|| (office.0, Roles(change(old)))));
-        }
-        self.sign_roles(delegate, changed)
-    }
-
-    /// It always signs something, since only a whole list from the new key ends what a thief gave with the old.
-    pub(crate) fn reissue_roles(&self, delegate: &Identity, good: &Roster) -> Result<Vec<Update>, Error> {
-        let cleared = self.roles.iter().map(|(id, _)| id).chain([0]).map(|id| (id, Roles::default()));
-        self.sign_roles(delegate, cleared.chain(good.roles.iter().map(|(id, roles)| (id, *roles))).collect())
-    }
-
-    fn sign_roles(&self, delegate: &Identity, roles: BTreeMap<u32, Roles>) -> Result<Vec<Update>, Error> {
-        let deltas = self.roles.sign(self.as_signer(delegate, Signer::Delegate)?, self.network, roles)?;
-        Ok(deltas.into_iter().map(Kind::Roles).map(Update::new).collect())
     }
 }

@@ -1,11 +1,10 @@
 //! The signed changes that travel between nodes.
 
 use crate::claims::SignedClaim;
-use crate::identity::{Signature, Statement};
 use crate::list::{Item, SignedDelta};
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
-use crate::{Card, Enrolment, Error, Identity, Member, NetworkId, OfficeEntry, Proposal, PublicKey, Signer};
+use crate::{Card, Enrolment, Member, OfficeEntry, Proposal, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -69,18 +68,8 @@ impl Update {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Signed<T> {
-    pub body: T,
-    signature: Signature,
-}
-
-impl<T: Statement> Signed<T> {
-    pub fn new(identity: &Identity, network: NetworkId, body: T) -> Arc<Self> {
-        Arc::new(Self { signature: identity.sign(network, &body), body })
-    }
-
-    pub fn verify(&self, network: NetworkId, key: PublicKey, signer: Signer) -> Result<(), Error> {
-        if key.signed(network, &self.body, self.signature) { Ok(()) } else { Err(Error::BadSignature(signer)) }
+impl Proposal {
+    pub fn into_update(self) -> Update {
+        Update::new(Kind::Charter(Arc::new(self)))
     }
 }

@@ -7,5 +7,5 @@ use splitmesh_sharing::TagKey;
 /// For what the holder of `identity` sends to `to`.
 pub fn between(identity: &Identity, roster: &Roster, to: OfficeId) -> Option<TagKey> {
     let Member::Office(from) = roster.member(&identity.public())? else { return None };
-    Some(tag_key(&identity.agree(roster.office(to)?)?, roster.network(), from, to))
+    Some(tag_key(&identity.agree(roster.office(to)?.key)?, roster.network(), from, to))
 }

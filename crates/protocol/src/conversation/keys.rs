@@ -24,7 +24,7 @@ impl Keys {
     }
 
     pub fn agree(identity: &Identity, roster: &Roster, own_id: OfficeId, peer: OfficeId) -> Option<Self> {
-        let (theirs, secret) = (Self::in_force(roster, peer)?, identity.agree(roster.office(peer)?)?);
+        let (theirs, secret) = (Self::in_force(roster, peer)?, identity.agree(roster.office(peer)?.key)?);
         let (sending, receiving) = Default::default();
         Some(Self { theirs, secret, network: roster.network(), own_id, peer, sending, receiving })
     }

@@ -16,7 +16,8 @@ use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::pacer::time_to_send;
-use crate::store::{Command, Standing, Start, Stored, StoredInbox};
+use crate::store::inbox_disk_for;
+use crate::store::{Command, Standing, Start, Stored};
 use crate::wire::forward_header;
 use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
@@ -333,7 +334,7 @@ impl Office {
         self.issued += u64::from(matches!(task, Task::Apply(_)));
         match &task {
             Task::Apply(Command::Deliver { content, .. }) => {
-                let disk = StoredInbox::disk_for(content.body.len());
+                let disk = inbox_disk_for(content.body.len());
                 self.credits.add_unsynced(self.issued, disk as usize);
                 self.inbox_room = self.inbox_room.saturating_sub(disk);
                 self.counters.messages_received += 1;

@@ -25,6 +25,7 @@ pub use command::{
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 
+pub(crate) use rows::inbox_disk_for;
 pub use rows::{
     Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, Era, Header, Incoming, Keying, Numbering, Outgoing,
     Progress, Reason, Round, Route, Standing, Start,

@@ -2,9 +2,9 @@
 
 use super::accept::admit;
 use super::{
-    Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, StoredInbox, Tables,
-    outbox,
+    Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, Tables, outbox,
 };
+use crate::store::inbox_disk_for;
 use crate::{QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -101,7 +101,7 @@ fn has_room<T: Tables>(
     (sender, draft): (OfficeId, &Draft),
     quota: u64,
 ) -> Result<bool, T::Error> {
-    let (disk, header, limits) = (StoredInbox::disk_for(draft.content.body.len()), *tables.header(), context.limits);
+    let (disk, header, limits) = (inbox_disk_for(draft.content.body.len()), *tables.header(), context.limits);
     let held = &tables.backlog(draft.to).parcels;
     let counts_only_urgent = draft.content.envelope.priority == Priority::Urgent;
     let own: u64 = held.range((sender, counts_only_urgent)..=(sender, true)).map(|(_, bytes)| bytes).sum();

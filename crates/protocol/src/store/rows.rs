@@ -273,7 +273,7 @@ impl Backlog {
         let Carriage::HeldFor(sender) = message.carriage else { return };
         let account = (sender, message.stream.priority() == Priority::Urgent);
         let held = self.parcels.remove(&account).unwrap_or(0);
-        let held = change(held, super::StoredInbox::disk_for(message.body_len as usize));
+        let held = change(held, inbox_disk_for(message.body_len as usize));
         self.parcels.extend((held > 0).then_some((account, held)));
     }
 }
@@ -383,4 +383,9 @@ impl Cursor {
     pub(crate) fn deliver(&mut self, seq: u64, rank: u64, era: Era) {
         (self.next, self.last_seq, self.rank, self.era) = (self.next + 1, seq, rank, era);
     }
+}
+
+/// What a message of the inbox takes of the disk. Even an empty message takes a page.
+pub(crate) fn inbox_disk_for(body_len: usize) -> u64 {
+    body_len.max(4096) as u64
 }

@@ -103,13 +103,8 @@ impl StoredQueue {
 }
 
 impl StoredInbox {
-    /// Even an empty message takes a page.
-    pub(crate) fn disk_for(body_len: usize) -> u64 {
-        body_len.max(4096) as u64
-    }
-
     pub(crate) fn add(&mut self, position: u64, body_len: usize) {
         self.uncollected.insert(position..position + 1);
-        self.bytes += Self::disk_for(body_len);
+        self.bytes += super::inbox_disk_for(body_len);
     }
 }

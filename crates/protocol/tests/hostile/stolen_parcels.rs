@@ -34,7 +34,7 @@ impl Carrier {
         let (roster, [victim, thief]) = (&network.roster, [VICTIM, STOLEN].map(|id| &network.offices[id.0 as usize]));
         Self {
             secret: PairSecret {
-                secret: thief.agree(roster.office(VICTIM).unwrap()).unwrap(),
+                secret: thief.agree(roster.office(VICTIM).unwrap().key).unwrap(),
                 network: roster.network(),
             },
             public: KemKey::derive(&victim.seed()).public(),

@@ -1,7 +1,8 @@
 use super::*;
 use crate::claims::Claim;
 use crate::profile::{EncodedProfile, MAX_PROFILE};
-use crate::update::{Kind, Signed};
+use crate::signed::Signed;
+use crate::update::Kind;
 
 const FIRST: OfficeId = OfficeId(0);
 

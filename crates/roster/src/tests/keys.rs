@@ -66,11 +66,11 @@ fn what_a_stolen_key_signed_is_undone_on_every_node() {
 fn two_offices_agree_on_a_secret_but_never_with_a_weak_key() {
     let net = network();
     let entry = |id| net.roster.office(OfficeId(id)).unwrap();
-    let secret = net.offices[0].agree(entry(1)).unwrap();
-    assert_eq!(net.offices[1].agree(entry(0)), Some(secret));
-    assert_ne!(net.offices[2].agree(entry(0)), Some(secret));
+    let secret = net.offices[0].agree(entry(1).key).unwrap();
+    assert_eq!(net.offices[1].agree(entry(0).key), Some(secret));
+    assert_ne!(net.offices[2].agree(entry(0).key), Some(secret));
     let weak = OfficeEntry { key: PublicKey([0; 32]), ..entry(1).clone() };
-    assert_eq!(net.offices[0].agree(&weak), None);
+    assert_eq!(net.offices[0].agree(weak.key), None);
     assert!(weak.key.to_string().parse::<PublicKey>().is_err());
 }
 

@@ -1,6 +1,7 @@
 use super::*;
 use crate::claims::Claim;
-use crate::update::{Kind, Signed};
+use crate::signed::Signed;
+use crate::update::Kind;
 
 #[test]
 fn an_old_roster_is_refused() {

@@ -4,6 +4,7 @@ pub(super) mod sealed;
 
 use super::transfers::Place;
 use crate::conversation::context::Context;
+use crate::store::inbox_disk_for;
 use crate::store::{Command, Content, Cursor, Era, Incoming, StoredInbox};
 use crate::wire::{Control, Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
@@ -107,7 +108,7 @@ impl Cursors {
                 queue.cursor.lose(message.position);
             }
         });
-        self.rebook(message.stream, |bytes| bytes.saturating_sub(StoredInbox::disk_for(message.body_len as usize)));
+        self.rebook(message.stream, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -143,7 +144,7 @@ impl Cursors {
             queue.cursor.deliver(id.seq, rank, era);
             queue.inbox.uncollected.insert(position);
         });
-        self.rebook(place.0, |bytes| bytes + StoredInbox::disk_for(len));
+        self.rebook(place.0, |bytes| bytes + inbox_disk_for(len));
         self.last_received = Some(Latest { incarnation: id.incarnation, seq: id.seq, era });
         rank
     }

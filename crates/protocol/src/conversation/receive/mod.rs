@@ -15,6 +15,7 @@ pub(crate) use credit::CreditUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
+use crate::store::inbox_disk_for;
 use crate::store::{Cursor, Era, Incoming, StoredInbox};
 use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
@@ -419,7 +420,7 @@ impl Receiver {
             }
             let Some(len) = self.transfers.body_len(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();
-            if name.is_of_parcels() || !self.deliver_one(cx, due, StoredInbox::disk_for(len), standing.era) {
+            if name.is_of_parcels() || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era) {
                 break;
             }
         }

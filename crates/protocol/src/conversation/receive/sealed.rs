@@ -5,7 +5,8 @@ use super::cursors::sealed::Release;
 use super::sealed_state::{SealedMail, Untold};
 use super::{Receiver, incoming_id};
 use crate::conversation::context::Context;
-use crate::store::{Content, Era, Incoming, StoredInbox};
+use crate::store::inbox_disk_for;
+use crate::store::{Content, Era, Incoming};
 use crate::wire::{Control, Docket, Item, Receipt};
 use crate::{Incarnation, Time, Warning};
 use splitmesh_roster::OfficeId;
@@ -76,7 +77,7 @@ impl Receiver {
         key: u64,
     ) -> Option<bool> {
         let place = (docket.stream, docket.incarnation, content.envelope.position.unwrap_or(seq));
-        let (id, disk) = (incoming_id(cx, place, seq), StoredInbox::disk_for(content.body.len()));
+        let (id, disk) = (incoming_id(cx, place, seq), inbox_disk_for(content.body.len()));
         (place.2.max(seq) < u64::MAX).then_some(())?;
         let may_be_forgotten = match self.cursors.judge(cx, (docket, place.2), key) {
             Release::Due(may_be_forgotten) => may_be_forgotten,

@@ -51,7 +51,7 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
 
 impl Thief {
     pub fn new(network: &Founded) -> Self {
-        let secret = network.offices[STOLEN.0 as usize].agree(network.roster.office(VICTIM).unwrap()).unwrap();
+        let secret = network.offices[STOLEN.0 as usize].agree(network.roster.office(VICTIM).unwrap().key).unwrap();
         let [key, hearing] =
             [(STOLEN, VICTIM), (VICTIM, STOLEN)].map(|(from, to)| tag_key(&secret, network.roster.network(), from, to));
         Self {

@@ -2,9 +2,9 @@
 
 use super::accept::admit;
 use super::{
-    Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, Tables, outbox,
+    Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, Tables,
+    inbox_disk_for, outbox,
 };
-use crate::store::inbox_disk_for;
 use crate::{QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;

@@ -4,8 +4,7 @@ pub(super) mod sealed;
 
 use super::transfers::Place;
 use crate::conversation::context::Context;
-use crate::store::inbox_disk_for;
-use crate::store::{Command, Content, Cursor, Era, Incoming, StoredInbox};
+use crate::store::{Command, Content, Cursor, Era, Incoming, StoredInbox, inbox_disk_for};
 use crate::wire::{Control, Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::Priority;

@@ -15,8 +15,7 @@ pub(crate) use credit::CreditUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
-use crate::store::inbox_disk_for;
-use crate::store::{Cursor, Era, Incoming, StoredInbox};
+use crate::store::{Cursor, Era, Incoming, StoredInbox, inbox_disk_for};
 use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};

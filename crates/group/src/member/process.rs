@@ -19,7 +19,7 @@ use crate::storage::segment::Segments;
 use crate::storage::spool::Spool;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
-use futures_util::future::BoxFuture;
+
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
@@ -69,6 +69,8 @@ pub struct Process {
     /// Removed or refused, for good.
     pub fate: watch::Sender<Option<Phase>>,
     pub status: watch::Sender<Status>,
+    /// Held while the status is worked out, so that an older one never replaces a newer.
+    pub reporting: Mutex<()>,
     pub is_stopping: AtomicBool,
     /// Held during a change of members.
     pub changing: Arc<tokio::sync::Mutex<()>>,
@@ -97,8 +99,7 @@ pub struct Standing {
 pub struct Submission {
     pub command: Command,
     pub membership: Option<LogId>,
-    /// Takes a future that says whether the command was committed.
-    pub logged: oneshot::Sender<BoxFuture<'static, bool>>,
+    pub committed: oneshot::Sender<bool>,
 }
 
 pub type Barrier = oneshot::Sender<()>;
@@ -139,7 +140,8 @@ impl Process {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk } = parts;
         let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
         let log = Arc::new(Log::open(segments(LOG), tuning.tick).await?);
-        let checkpoint = stored_checkpoint(&*replica, seat.group)?.or_else(|| log.founding());
+        let founding = log.founding().filter(|founding| founding.group == seat.group);
+        let checkpoint = stored_checkpoint(&*replica, seat.group)?.or(founding);
         let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
         log.continue_from(checkpoint.applied);
         let clock_offset = AtomicI64::new(checkpoint.now.as_micros() as i64);
@@ -162,6 +164,7 @@ impl Process {
             wanted_snapshot: watch::Sender::default(),
             fate: watch::Sender::default(),
             status: watch::Sender::default(),
+            reporting: Mutex::default(),
             is_stopping: AtomicBool::default(),
             changing: Arc::default(),
             started: Instant::now(),

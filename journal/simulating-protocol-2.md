@@ -79,10 +79,11 @@ The seeds after [the isolation fixes](isolation-seeds.md), with members among th
 | 1020913 | A cancelled message came back with a restore, and its recipient still took its shares for spares. | What needs no shares is forgotten with the incarnation that said so. |
 | 1027666 | A message keyed 21 s before was given up as stranded. Its recipient had restarted, so it passed for one that had shared an earlier wait. | Only a queue that has keyed nothing for two minutes shares that wait. |
 | 653, 695 | A member that heard its log late set the store's clock ahead, and mail expired early. | Its word on the time counts only for a second. |
-| 929 | A deposed member answered from its old state, and both ends warned of a rollback. | One incarnation is never taken to have lost mail. |
+| 929, 1044449 | A deposed member spoke from its old state, and either end warned of a rollback. | One incarnation is never taken to have lost mail. |
 
 Members run on an ideal log, since consensus has its own simulator. At first no seed caught `DeposedOwnerCarriesOn`: conversations moved only when a
-member had stopped, and so had no command under way. The explorer now moves them just after it sends.
+member had stopped, and so had no command under way. The explorer now moves them just after it sends. That caught it only in some seeds, which change with every
+change of timing, so the test of the planted bug is a scenario.
 
 ## Checks that were wrong
 

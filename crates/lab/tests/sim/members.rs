@@ -1,7 +1,7 @@
 //! An office of several members, on an ideal log.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::sim::{Mail, Reader, Sim};
 use splitmesh_lab::workload::Action;
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::store::Progress;
@@ -88,4 +88,30 @@ fn what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_ef
 fn a_deposed_owner_that_carries_on_is_caught() {
     plant(Some(Bug::DeposedOwnerCarriesOn));
     what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_effect();
+}
+
+#[test]
+fn a_deposed_member_that_hears_of_later_mail_does_not_take_its_own_store_for_rolled_back() {
+    for deposed in 0..2 {
+        let mut sim = with_members(&[SENDER, RECIPIENT], 2);
+        let (deposed, successor) = ((SENDER, deposed), (SENDER, 1 - deposed));
+        introduce(&mut sim);
+        // It hears of the mail, and keys only the first of it before it is cut off.
+        sim.pause_member(deposed, true);
+        let send_on = |channel: usize| {
+            sim.send_as(SENDER, RECIPIENT, 200_000, Mail { channel: Some(channel % 2), ..Mail::default() })
+        };
+        let rows: Vec<usize> = (0..8).map(send_on).collect();
+        sim.run_for(ms(100));
+        sim.drop_from_view(deposed);
+        sim.pause_member(deposed, false);
+        sim.cut_member_from_log(deposed, true);
+        rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(10)));
+        sim.kill_member(successor, false);
+        for member in 0..2 {
+            sim.declare_unfit((RECIPIENT, member));
+            sim.run_for(seconds(30));
+        }
+        assert_eq!(count_of(&sim, "outbox_rolled_back"), 0);
+    }
 }

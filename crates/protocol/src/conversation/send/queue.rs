@@ -413,7 +413,10 @@ impl Queue {
         let Fates { skipped, lost, collected, present, first_untold } = fates;
         let arrived_below = collected.end().max(present.end()).max(lost.end());
         let skipped_though_owed = skipped.intersection(&self.rows.offered);
-        if arrived_below > self.left_below() || !skipped_though_owed.difference(&self.rows.delivered).is_empty() {
+        let is_unknown =
+            arrived_below > self.left_below() || !skipped_though_owed.difference(&self.rows.delivered).is_empty();
+        // The living incarnation forgets nothing, though a deposed member of it may lag.
+        if is_unknown && self.id.incarnation != cx.incarnation() {
             cx.warn_about_peer(Warning::OutboxRolledBack);
         }
         self.delivered_below = self.delivered_below.max(arrived_below);

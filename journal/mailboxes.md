@@ -3,7 +3,7 @@
 ## The problem
 
 Relays store nothing, so two offices that are never online together exchanged nothing. In the `office-hours` workload (300 offices, half of the field offices
-in two shifts), 144 to 191 of about 12,400 messages were never read. The fix must keep all five promises through a third office that may lose, reorder,
+in two shifts), 144 to 191 of about 12,300 messages were never read. The fix must keep all five promises through a third office that may lose, reorder,
 replay and lie, and must cost direct mail nothing.
 
 The hard part is not the storing. The direct route rests on a live challenge: a recipient delivers only under the offer of the sender's living incarnation,
@@ -60,7 +60,7 @@ office with a mailbox, or 2 MB for 1,500. Fetching it from the mailbox on demand
 | guess | what happened | found by |
 | --- | --- | --- |
 | Sealing to the whole epoch is safe | A store claims an epoch whenever a peer names an incarnation that it does not know, and one peer did so at every start. Each day voided all held mail, for ever. A stolen office could have done it on purpose. Mail is now sealed to half of the epoch's id, which such a claim keeps. | Seed 58499 at `c2df5f2`, by the rule that mail must settle with the two offices apart. It did not recur in the next 10,000 seeds, whose timing had moved. |
-| Only overdue mail needs a tombstone | Delivered mail that the recipient had lost, and that could not be sealed again, stayed `delivered` until the two met. | Seed 244103 at `f2dce6c` |
+| Only overdue mail needs a tombstone | Delivered mail that the recipient had lost, and that could not be sealed again, stayed `delivered` until the two met. | Seeds 244103 and 281903 at `f2dce6c` |
 | One back-off for a mailbox that refuses | A quota full of ordinary mail held up urgent mail for minutes. Each priority now has its own. | The test of quotas |
 | Receipts are small | Each is an urgent message of 4 KiB, 18 KB on the link, and an inquiry could draw one twice a second. They are now paced. | Reading the code as a stolen sender |
 | A forgotten cursor is harmless, as on the direct route | There an old queue needs an offer. Here it needs only a replay. A full table now takes only queues that are provably recent, and keeps those that have only skipped. | Reading `make_room` |

@@ -33,6 +33,7 @@ enum Question {
     Activities(Vec<(MessageId, Priority)>),
     Undelivered,
     Reports,
+    Body(MessageId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +124,19 @@ pub async fn undelivered(api: &Api) -> Vec<(usize, f64)> {
     ask_all(api, &Question::Undelivered).await
 }
 
+/// From the member that received it, which is most likely its conversation's owner.
+pub async fn body(api: &Api, id: MessageId) -> Option<Vec<u8>> {
+    let fellows = api.office.fellows.as_ref()?;
+    let (owner, mut others) = (fellows.standing.borrow().deal.owner_of(id.from), fellows.others());
+    others.sort_by_key(|member| Some(*member) != owner);
+    for member in others {
+        if let Some(body) = fellows.ask::<serde_bytes::ByteBuf>(member, &Question::Body(id)).await {
+            return Some(body.into_vec());
+        }
+    }
+    None
+}
+
 /// The fleet's reports that the other members have heard.
 pub async fn reports(api: &Api) -> Vec<Reports> {
     ask_all::<String>(api, &Question::Reports).await.iter().filter_map(|json| serde_json::from_str(json).ok()).collect()
@@ -147,6 +161,16 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
     match postcard::from_bytes(question).ok()? {
         Question::Activities(ids) => {
             postcard::to_stdvec(&office.ask(move |office, _, _| own_activities(office, &ids)).await.ok()?)
+        }
+        Question::Body(id) => {
+            if office.reader().in_inbox(id).ok()?.is_none() {
+                catch_up(api).await.ok()?;
+            }
+            let row = office.reader().in_inbox(id).ok()??;
+            let body = office.reader().body(&row).ok()??;
+            postcard::to_stdvec(&serde_bytes::Bytes::new(
+                Some(&body).filter(|body| body.len() == row.message.body_len as usize)?,
+            ))
         }
         Question::Undelivered => {
             let status = office.ask(|office, _, now| office.status(now)).await.ok()?;

@@ -211,7 +211,14 @@ async fn load(api: &Api, id: MessageId, patience: Duration) -> Result<Option<Loa
         let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
         if !(has_waited && row.message.damaged) {
             let memory = api.downloads.reserve(row.message.body_len as usize).await?;
-            match api.office.reader().body(&row) {
+            let read = api.office.reader().body(&row);
+            match read {
+                Ok(Some(body)) if body.len() != row.message.body_len as usize => {
+                    if let Some(body) = super::fellows::body(api, id).await {
+                        return Ok(Some((body, memory)));
+                    }
+                    has_waited = true;
+                }
                 Err(store::Error::Damaged(_)) => has_waited = true,
                 body => return Ok(body?.map(|body| (body, memory))),
             }

@@ -164,8 +164,9 @@ impl Applier {
 
     fn apply(&mut self, batch: &[Delivery], checkpoint: Vec<u8>) -> Result<()> {
         let before = Replication { checkpoint, ..self.replication.clone() };
-        let mut effects =
-            self.persist(|applier| entries::apply(&mut applier.store, applier.key, before.clone(), batch))?;
+        let mut effects = self.persist(|applier| {
+            entries::apply(&mut applier.store, applier.key, before.clone(), batch, &applier.shared.received)
+        })?;
         self.replication = std::mem::take(&mut effects.replication);
         *self.shared.checkpoint.lock() = Some(before.checkpoint);
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);

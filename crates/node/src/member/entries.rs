@@ -23,8 +23,16 @@ pub struct Effects {
     pub progressed: Vec<MessageId>,
 }
 
+type Received = parking_lot::Mutex<std::collections::HashMap<MessageId, bytes::Bytes>>;
+
 /// `key` is the hash of the office's key.
-pub fn apply(store: &mut Store, key: u64, replication: Replication, batch: &[Delivery]) -> Result<Effects> {
+pub fn apply(
+    store: &mut Store,
+    key: u64,
+    replication: Replication,
+    batch: &[Delivery],
+    received: &Received,
+) -> Result<Effects> {
     let (mut commit, mut effects) = (store.begin()?, Effects { replication, ..Effects::default() });
     for delivery in batch {
         match delivery {
@@ -41,7 +49,7 @@ pub fn apply(store: &mut Store, key: u64, replication: Replication, batch: &[Del
                 let proposal =
                     Proposal::decode(body, parcel.clone()).map_err(|error| Error::Damaged(error.to_string()))?;
                 commit.begin_entry(*now, parcel.is_none());
-                let answer = effects.apply(&mut commit, (*from, ticket.is_some()), proposal)?;
+                let answer = effects.apply(&mut commit, (*from, ticket.is_some()), proposal, received)?;
                 effects.answers.extend(ticket.map(|ticket| (ticket, answer)));
                 effects.is_hollow |= parcel.is_none();
                 effects.replication.position += 1;
@@ -54,12 +62,23 @@ pub fn apply(store: &mut Store, key: u64, replication: Replication, batch: &[Del
 }
 
 impl Effects {
-    fn apply(&mut self, commit: &mut Commit, (from, is_own): (MemberId, bool), proposal: Proposal) -> Result<Answer> {
+    fn apply(
+        &mut self,
+        commit: &mut Commit,
+        (from, is_own): (MemberId, bool),
+        proposal: Proposal,
+        received: &Received,
+    ) -> Result<Answer> {
         let context = (proposal.wall_clock, proposal.limits);
         match proposal.action {
             Action::Fitness(is_fit) => self.replication.deal.on_fitness(from, is_fit),
-            Action::Commands { deal, commands } => {
-                for command in commands.iter().filter(|command| self.replication.deal.admits(from, deal, command)) {
+            Action::Commands { deal, mut commands } => {
+                for command in commands.iter_mut().filter(|command| self.replication.deal.admits(from, deal, command)) {
+                    if let Command::Deliver { id, content, .. } = command {
+                        let own = received.lock().remove(id);
+                        commit.lacks_body = own.is_none();
+                        content.body = own.unwrap_or(content.body.clone());
+                    }
                     let changes = commit.apply_logged(context, command)?.into_iter();
                     self.changes.extend(changes.filter(|change| is_own || !matches!(change, Change::Deadlines(_))));
                     match command {

@@ -52,6 +52,7 @@ impl Proposal {
                 items.extend([envelope.encode().expect("it was checked when it came").into(), body.clone()]);
             }
             Slot::Secret(Secret::Key(key)) => items.push(Bytes::copy_from_slice(key.as_bytes())),
+            Slot::Envelope(envelope) => items.push(envelope.encode().expect("it was checked when it came").into()),
             Slot::Document(bytes) => items.push(Bytes::copy_from_slice(bytes)),
         });
         pack(&items)
@@ -68,6 +69,7 @@ impl Proposal {
                     *content = Content { envelope: Envelope::decode(&items.next()?)?, body: items.next()? };
                 }
                 Slot::Secret(Secret::Key(key)) => *key = Key::from_bytes(items.next()?.to_vec()),
+                Slot::Envelope(envelope) => *envelope = Envelope::decode(&items.next()?)?,
                 Slot::Document(bytes) => *bytes = items.next()?.to_vec(),
             }
             Some(())
@@ -80,6 +82,8 @@ impl Proposal {
 enum Slot<'a> {
     Secret(Secret<'a>),
     Document(&'a mut Vec<u8>),
+    /// Of a delivery, whose body stays with the member that received it.
+    Envelope(&'a mut Envelope),
 }
 
 impl Action {
@@ -92,7 +96,12 @@ impl Action {
             }
             Self::Client { wish: Wish::Note { .. }, .. } | Self::Fitness(_) => return,
         };
-        commands.iter_mut().for_each(|command| command.visit_content(|secret| visit(Slot::Secret(secret))));
+        for command in commands {
+            match command {
+                Command::Deliver { content, .. } => visit(Slot::Envelope(&mut content.envelope)),
+                command => command.visit_content(|secret| visit(Slot::Secret(secret))),
+            }
+        }
     }
 }
 

@@ -70,6 +70,11 @@ impl Proposer {
         }
         let (deal, commands) = (chain.deal, std::mem::take(&mut chain.commands));
         chain.bytes = 0;
+        for command in &commands {
+            if let Command::Deliver { id, content, .. } = command {
+                self.shared.received.lock().insert(*id, content.body.clone());
+            }
+        }
         let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
         let mut proposal = Proposal::new(self.limits, Action::Commands { deal, commands });

@@ -22,6 +22,8 @@ pub struct Shared {
     pub has_new_wants: Notify,
     /// By ticket, until the applier or a failure takes it.
     pub proposed: Mutex<HashMap<u64, Proposed>>,
+    /// The bodies of this member's deliveries, until they are applied.
+    pub received: Mutex<HashMap<splitmesh_protocol::MessageId, bytes::Bytes>>,
     tickets: AtomicU64,
     pub standing: watch::Sender<Standing>,
     pub questions: mpsc::UnboundedSender<Question>,
@@ -60,6 +62,7 @@ impl Shared {
             wants: Mutex::new(Wants { hollowed: 1, filled: 0, damaged: BTreeSet::new(), lost: BTreeSet::new() }),
             has_new_wants: Notify::new(),
             proposed: Mutex::default(),
+            received: Mutex::default(),
             tickets: AtomicU64::new(0),
             standing: watch::Sender::default(),
             questions,

@@ -20,6 +20,8 @@ pub struct Commit<'a> {
     pub(super) now: Time,
     /// The content that it is given is not the real one, and is stored as absent.
     pub(super) is_hollow: bool,
+    /// The next delivery's body is on another member.
+    pub lacks_body: bool,
     /// Why it takes no new messages or documents, if it takes none.
     pub(super) stall: Option<String>,
     /// Bytes of the file of bodies.
@@ -77,6 +79,7 @@ impl Store {
             totals: self.totals,
             now: self.now(),
             is_hollow: false,
+            lacks_body: false,
             changes_before: self.db.total_changes(),
             store: self,
             stall: None,

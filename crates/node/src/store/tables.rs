@@ -133,7 +133,8 @@ impl Tables for Commit<'_> {
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
         let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
-        let content = self.write_content(content)?;
+        let body = if std::mem::take(&mut self.lacks_body) { Default::default() } else { content.body.clone() };
+        let content = self.write_content(&Content { envelope: content.envelope.clone(), body })?;
         self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, content })
     }
 

@@ -45,8 +45,23 @@ third of the conversations before it had a single link. Now it asks for them onc
 
 The plan was two copies of each body. That needs a protocol to make a third when a member dies, reads through another member, and backups
 that gather from several. **Every member stores everything** instead: the store's code is unchanged, any member serves any read, a backup is
-also a snapshot, and erasing is the log's own doing. The price is that disk and inbound bytes do not shrink as members are added. The
-two-copy designs were not built, so this choice rests on the profile and on what the full copy measured, and not on a comparison.
+also a snapshot, and erasing is the log's own doing. The price is that disk and inbound bytes do not shrink as members are added.
+
+The other extreme was built to see what that costs: an inbox body only on the member that received it, with the sender's copy to fall back on
+(`9bd788c`, against `d7eec99`). It has the reads through another member, and no repair after a death, so it is that design at its cheapest.
+`variants.py hub-part --seed 9102 --offices 100 --relays 120 --load 60 --links 10 --members 3 --seconds 10`, unshaped, in turn, on a machine
+with three times as much work as cores, so only the CPU is to be trusted:
+
+| 3,027 messages | on every member | on one, and the sender's |
+| --- | --- | --- |
+| CPU of the three members, s | 14.9, 15.2, 14.2 | 17.3, 16.5, 16.9 |
+| p50 wait, ms | 348, 310, 368 | 1,975, 1,626, 1,852 |
+| p99 wait, ms | 713, 663, 996 | 4,681, 3,520, 3,022 |
+| p99 to `accepted`, ms | 312, 294, 375 | 206, 311, 211 |
+
+The guess was that it would save a fifth of the CPU. It cost 14% more: parcels go in batches, and a read through another member is a round trip and
+several wake-ups for each message. Fetching in batches would cure the wait, and was not tried. It also loses delivered mail with one disk whenever the
+sender is gone too, which R15 forbids. Exactly two copies lies between the two, and was not built.
 
 No body may be in the log, so content goes beside it, as a parcel. Three ways to make a parcel safe were considered:
 

@@ -358,7 +358,8 @@ class Reader:
             rows.append(row := json.loads(line))
             digest = hashlib.sha256(stream.read(row["bytes"])).hexdigest()
             self.history.reads.append(Read(*outcome, row["id"], digest))
-        self.note(outcome, rows, self.cursor is not None, len(rows) < 20)
+        # A message that is collected meanwhile counts against the limit, so a short answer need not be the end.
+        self.note(outcome, rows, self.cursor is not None, not rows)
 
     def note(self, outcome: Outcome, rows: list[dict[str, Any]], after_cursor: bool, to_the_end: bool) -> None:
         entries = [entry_of(self.office, row) for row in rows if is_ordinary(row) and row.get("channel") != FILES]

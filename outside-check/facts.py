@@ -148,6 +148,11 @@ class Facts:
         revivals = (f for f in self.history.faults if f.kind == "revival" and f.node == message.part.to)
         return any(message.first_tried <= f.start <= had_it_by <= f.end <= now for f in revivals)
 
+    def mailbox_may_repeat(self, message: Message, settled_by: float, now: float) -> bool:
+        """Its recipient has a mailbox, and its folder was copied back by hand to before `settled_by`."""
+        copies = self.during("copy_back", message.part.to, message.first_tried, settled_by)
+        return any(copy.end <= now for copy in copies) and bool(self.during("mailbox", message.part.to, 0, now))
+
     def on_release_until(self, message: Message, now: float) -> float:
         """The last moment before `now` at which one of its two offices ran the released binary."""
         ends = (message.sender, message.part.to)

@@ -268,6 +268,7 @@ LOST_THEN_LATER = [(10, "u"), (12, "v")]
 STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
 FAILED_YET_READ = both(lambda h: h.listings[0].entries.append(entry("w")), fault("rollback", "b", 0, 10))
+COPY_B_BACK = fault("copy_back", "b", 4, 10)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
 DOCTORED: list[tuple[str, Doctor]] = [
@@ -371,6 +372,14 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("warnings", warn("standing_down"), fault("twin", "a", 0, 5), fault("run_clone", "a#1", 0, 5)),
     ("streams", pulse(0), pulse(0, 1, 2), pulse(1, 2)),
     ("failover", time_a_death, pulse(0, 1, 2, last_wait=3), pulse(0, 1, 2, last_wait=3.2)),
+    ("redelivered", both(UNMARKED_REPEAT, COPY_B_BACK), fault("mailbox", "b", 0, 0), fault("mailbox", "a", 0, 0)),
+    ("redelivered", both(UNMARKED_REPEAT, fault("mailbox", "b", 0, 0)), COPY_B_BACK, fault("copy_back", "b", 7, 10)),
+    (
+        "failed_excludes_delivered",
+        both(show_w_late, fault("mailbox", "b", 0, 0)),
+        fault("copy_back", "b", 3, 25),
+        fault("rollback", "b", 3, 25),
+    ),
     ("mailboxes", hold_x, fault("mailbox", "b", 0, 0), fault("mailbox", "a", 0, 0)),
     ("service", refuse_for_room, fault("full", "a#1", 11, 13), fault("full", "a#1", 8, 10)),
     ("claims", claim(7, "x"), claim(8.5, "xy"), claim(7.5, "xy")),

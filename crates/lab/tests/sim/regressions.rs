@@ -147,3 +147,22 @@ fn a_damaged_inbox_body_heals_however_long_its_shares_could_not_get_through() {
     sim.set_filter(None);
     assert_all_delivered(&mut sim, minutes(1));
 }
+
+#[test]
+fn a_cancelled_message_that_a_restore_revives_is_not_taken_for_one_that_needs_no_shares() {
+    let mut sim = network(2);
+    keep_one_share_short(&mut sim);
+    sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    restart(&mut sim, SENDER);
+    let revived = sim.send(SENDER, RECIPIENT, 100);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.cancel(revived);
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    sim.run_for(seconds(30));
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    sim.set_filter(None);
+    assert_all_delivered(&mut sim, minutes(1));
+}

@@ -4,7 +4,7 @@ pub(super) mod sealed;
 
 use super::transfers::Place;
 use crate::conversation::context::Context;
-use crate::store::{Command, Content, Cursor, Era, Incoming, StoredInbox};
+use crate::store::{Command, Content, Cursor, Era, Incoming, StoredInbox, inbox_disk_for};
 use crate::wire::{Control, Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
 use splitmesh_sharing::Priority;
@@ -107,7 +107,7 @@ impl Cursors {
                 queue.cursor.lose(message.position);
             }
         });
-        self.rebook(message.stream, |bytes| bytes.saturating_sub(StoredInbox::disk_for(message.body_len as usize)));
+        self.rebook(message.stream, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
     }
 
     pub fn on_damaged(&mut self, message: &Incoming) {
@@ -143,7 +143,7 @@ impl Cursors {
             queue.cursor.deliver(id.seq, rank, era);
             queue.inbox.uncollected.insert(position);
         });
-        self.rebook(place.0, |bytes| bytes + StoredInbox::disk_for(len));
+        self.rebook(place.0, |bytes| bytes + inbox_disk_for(len));
         self.last_received = Some(Latest { incarnation: id.incarnation, seq: id.seq, era });
         rank
     }

@@ -249,3 +249,27 @@ fn delivered_mail_that_is_lost_and_cannot_be_sealed_again_is_reported_lost() {
     assert_eq!(sim.progress(row), Some(Progress::DeliveredButLost));
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn a_restored_sender_takes_no_receipt_from_a_store_that_has_been_replaced() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.cancel(row);
+    sim.run_for(minutes(1));
+    day(&mut sim);
+    assert!(matches!(sim.progress(row), Some(Progress::Failed { .. })));
+
+    // The cancel is forgotten at both ends, and the new store gets the message.
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Restore { office: SENDER }]);
+    assert_read_within(&mut sim, row, minutes(5));
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Stop(office(SENDER))]);
+    // The mailbox has had the message, its tombstone, and then the receipt that tells of the skip.
+    sim.replay_parcel(MAILBOX, Some(2));
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    sim.run_for(minutes(1));
+    assert_eq!(sim.progress(row), Some(Progress::Pending));
+    day(&mut sim);
+    assert_eq!(sim.progress(row), Some(Progress::Collected));
+}

@@ -123,7 +123,10 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
     let item = match draw.below(5) {
         0 => {
             let (queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
-            return carrier.secret.seal_receipt(FROM_THIEF, &Receipt { store: carrier.store, queues, refused });
+            return carrier.secret.seal_receipt(
+                FROM_THIEF,
+                &Receipt { store: StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN).unwrap(), queues, refused },
+            );
         }
         1 => Item::Tombstone(draw.number()),
         2 => Item::Inquiry,
@@ -151,7 +154,7 @@ fn an_office_outlasts_random_parcels() {
         let (mut draw, mut world) =
             (Draw(Unstructured::new(&script)), World::new(&SMALL_NETWORK, OfficeConfig::default()));
         // The victim then takes receipts in the name of that store.
-        let greeting = Greeting { store: StoreId::in_roster(&SMALL_NETWORK.roster, VICTIM), ..Greeting::default() };
+        let greeting = Greeting { store: StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN), ..Greeting::default() };
         for _ in 0..2 {
             let body = world.thief.control(|control| (control.ask, control.greeting) = (1, Some(greeting)));
             world.inject(&body);

@@ -81,17 +81,21 @@ impl Outbox {
 
     /// The mailbox has refused this message, so the recipient could release none that follows it.
     pub fn recall_from(&mut self, cx: &mut Context, id: QueueId, position: u64) {
+        let commands = cx.events.commands;
         let at = self.index(id).unwrap_or_else(|| self.queues.partition_point(|queue| queue.id.stream < id.stream));
         for queue in self.queues[at..].iter_mut().take_while(|queue| queue.id.stream == id.stream) {
             queue.recall_from(cx, if queue.id == id { position } else { 0 }, false);
         }
-        self.round().into_iter().for_each(|round| self.begin_round(cx, round.route, self.contact.store));
+        // The first refusal of a batch recalls it all.
+        if let Some(round) = self.round().filter(|_| cx.events.commands > commands) {
+            self.begin_round(cx, round.route, self.contact.store);
+        }
     }
 
     /// Returns whether it told anything new.
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) -> bool {
-        // Doubts are noted against the store in the contact, so no other's word on what it skipped is good.
-        if self.contact.store != Some(receipt.store) {
+        // Doubts are noted against the store in the contact, and what a replaced store skipped, its successor may not.
+        if [self.contact.store, StoreId::in_roster(cx.links.roster(), cx.peer)] != [Some(receipt.store); 2] {
             return false;
         }
         let told_of = |id: QueueId| {

@@ -2,12 +2,11 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually, http, seeded_bytes, signal};
+use common::{Network, Office, Process, eventually, free_address, http, seeded_bytes, signal};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::TcpListener;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -121,12 +120,6 @@ fn under_load(members: &[Office], field: &Office, disturb: impl FnOnce() -> Vec<
             assert_eq!(send(&[member], field, 0), sent[0]);
         }
     });
-}
-
-/// An address of the test's own, since another test may take a port that is free on 127.0.0.1.
-fn free_address(host: u8) -> String {
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    TcpListener::bind(format!("127.{high}.{low}.{host}:0")).unwrap().local_addr().unwrap().to_string()
 }
 
 /// Runs `member ARGS` to make a new folder.

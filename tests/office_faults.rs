@@ -2,10 +2,9 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually, seeded_bytes, signal};
+use common::{Network, Office, Process, eventually, free_address, seeded_bytes, signal};
 use rustix::process::Signal;
 use serde_json::Value;
-use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
@@ -25,7 +24,7 @@ impl Office {
 fn a_copy_that_starts_beside_the_original_stands_down_and_no_mail_suffers() {
     let network = Network::small();
     let (original, peer) = network.pair();
-    let api = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let api = free_address(1);
     let copy = Office { dir: network.path("copy").into(), api: format!("http://{api}"), ..original.clone() };
     let mut outward = vec![original.send(peer, b"before", &["--wait"])];
     signal(original.pid, Signal::STOP);

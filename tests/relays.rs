@@ -2,9 +2,9 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually};
+use common::{Network, Office, Process, eventually, free_address};
 use rustix::process::Signal;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -17,7 +17,7 @@ fn setting(dir: &Path, name: &str) -> String {
 /// A copy of a stopped office's folder, with an address of its own for the API.
 fn copy_of(office: &Office, dir: &Path) -> Office {
     assert!(Command::new("cp").arg("-a").args([&office.dir, dir]).status().unwrap().success());
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let address = free_address(1);
     let settings = std::fs::read_to_string(dir.join("settings.toml")).unwrap();
     std::fs::write(dir.join("settings.toml"), settings.replace(&setting(dir, "api"), &address)).unwrap();
     Office { dir: dir.to_owned(), api: format!("http://{address}"), ..office.clone() }

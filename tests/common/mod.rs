@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
 use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -32,6 +33,12 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
         assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(25));
     }
+}
+
+/// An address of the test's own, since another test may take a port that is free on 127.0.0.1.
+pub fn free_address(host: u8) -> String {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    TcpListener::bind(format!("127.{high}.{low}.{host}:0")).unwrap().local_addr().unwrap().to_string()
 }
 
 pub fn seeded_bytes(seed: u64, len: usize) -> Vec<u8> {

@@ -7,10 +7,10 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use splitmesh_group::{Config, Delivery, Group, MemberId, Phase, Replica, Seat, Status, Tls, admin, found};
 use std::io::{self, Read, Write};
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 /// Only so that a failure ends.
 pub const LONG: Duration = Duration::from_secs(60);
@@ -81,8 +81,12 @@ pub fn new_tls() -> Tls {
     Tls { client: client.unwrap().into(), server: server.unwrap().into(), is_member: Arc::new(|_| true) }
 }
 
+/// The port stays bound, without listening, so that no outgoing connection takes it while its member is down.
 pub fn free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    let holder = Box::leak(Box::new(TcpSocket::new_v4().unwrap()));
+    holder.set_reuseaddr(true).unwrap();
+    holder.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    holder.local_addr().unwrap().to_string()
 }
 
 pub struct Machine {

@@ -249,3 +249,20 @@ fn delivered_mail_that_is_lost_and_cannot_be_sealed_again_is_reported_lost() {
     assert_eq!(sim.progress(row), Some(Progress::DeliveredButLost));
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn a_spent_budget_at_any_of_the_three_lets_only_urgent_mail_and_its_receipt_through() {
+    for metered in [SENDER, MAILBOX, RECIPIENT] {
+        let mut sim = recipient_away(&workload());
+        sim.set_faults(metered, |office| office.budget_spent = true);
+        sim.send(SENDER, RECIPIENT, 1_000_000);
+        let urgent = sim.send_as(SENDER, RECIPIENT, 4_000, Mail { priority: Priority::Urgent, ..Mail::default() });
+        sim.run_for(minutes(2));
+        day(&mut sim);
+        assert_eq!((rows_read(&sim), sim.progress(urgent)), (vec![urgent], Some(Progress::Collected)), "at {metered}");
+        sim.set_faults(metered, |office| office.budget_spent = false);
+        sim.run_for(minutes(2));
+        day(&mut sim);
+        assert_all_delivered(&mut sim, seconds(1));
+    }
+}

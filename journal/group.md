@@ -62,7 +62,7 @@ To see what the 300 seeds of `cargo test` can catch, four more bugs were put in 
 | Polling a majority, and not all | 2 |
 | Acknowledging an append before its sync | 1 |
 
-The last two are thin. Without the fault that rolls a follower back and then takes the leader away, a vote from an old disk would be left to chance too.
+The last two are thin.
 
 ## Order, and a full disk
 

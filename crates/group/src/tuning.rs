@@ -49,9 +49,9 @@ pub struct Tuning {
     pub log_bytes: usize,
     /// The most that it keeps for one that answers, which may be taking a long snapshot.
     pub catch_up_bytes: usize,
-    /// Unapplied parcels that a member holds before it pushes back.
+    /// Unapplied parcels that a member holds before it refuses more.
     pub spool_bytes: usize,
-    /// Parcels under way to one member.
+    /// Parcels under way to one member. One that has twice this to apply slows the proposers.
     pub window_bytes: usize,
     /// The size at which a message or a batch is closed.
     pub batch_bytes: usize,
@@ -85,8 +85,8 @@ impl Default for Tuning {
             purge_every: 25,
             log_bytes: 128 * MIB,
             catch_up_bytes: 512 * MIB,
-            spool_bytes: 512 * MIB,
-            window_bytes: 64 * MIB,
+            spool_bytes: 256 * MIB,
+            window_bytes: 32 * MIB,
             batch_bytes: 16 * MIB,
             submits_in_flight: 4,
             longest_body: 256 * MIB,

@@ -25,6 +25,10 @@ pub async fn gather(process: &Process, ids: &[ProposalId], is_latest: bool) {
         if is_latest && process.outbox.session().is_some() {
             sleep(process.tuning.parcel_patience).await;
         }
+        // A second copy would only add to the queue on a slow link.
+        while missing(process, ids).into_iter().all(|id| process.spool.is_on_its_way(id)) {
+            sleep(process.tuning.retry).await;
+        }
         // A call also fails when its connection turns out to have broken earlier, so one failure proves nothing.
         let mut is_first = true;
         while !search(process, ids, std::mem::take(&mut is_first)).await {

@@ -37,27 +37,41 @@ async fn unpark(process: &Process) {
 }
 
 /// Takes a parcel from its proposer.
-pub fn receive(process: &Process, id: ProposalId, parcel: Bytes) -> impl Future<Output = Reply> + Send + use<> {
-    // Only a replica that is behind pushes back. Any other may be waiting for this very parcel.
-    let is_behind = || process.applied().applied < *process.committed.borrow() || process.outbox.session().is_none();
+pub fn receive(process: &Process, id: ProposalId, parcel: Bytes) -> impl Future<Output = Reply> + Send {
+    let is_serving = || process.outbox.session().is_some();
     let stored = if !process.spool.needs(id) {
         Err(Reply::Done)
     } else if !process.replica.has_room(parcel.len()) {
         Err(Reply::NoRoom)
-    } else if process.spool.waiting_bytes() > process.tuning.spool_bytes && is_behind() {
+    } else if process.spool.waiting_bytes() > process.tuning.spool_bytes && (is_behind(process) || !is_serving()) {
         Err(Reply::Unable)
     } else {
         process.spool.hold(id, parcel.clone());
         Ok(process.spool.store(id, parcel))
     };
-    async {
-        match stored {
+    process.spool.note_push(id);
+    async move {
+        let reply = match stored {
             Ok(stored) => {
                 stored.await.map_or(Reply::Unable, |is_stored| if is_stored { Reply::Done } else { Reply::NoRoom })
             }
             Err(at_once) => at_once,
+        };
+        // A late answer fills the proposer's window, and so slows it to this replica's pace.
+        while is_swamped(process) && is_serving() {
+            sleep(process.tuning.retry).await;
         }
+        reply
     }
+}
+
+/// Only a replica that is behind pushes back. Any other may be waiting for the very parcel that it holds up.
+fn is_behind(process: &Process) -> bool {
+    process.applied().applied < *process.committed.borrow()
+}
+
+fn is_swamped(process: &Process) -> bool {
+    process.spool.waiting_bytes() > 2 * process.tuning.window_bytes && is_behind(process)
 }
 
 /// Starts over when the voters change, or when one restarts and so may have lost what it took.
@@ -81,7 +95,8 @@ async fn spread_in_order(process: &Process, session: Session, membership: &Membe
     let (mut next, mut bytes, mut spreading) = (ProposalId { session, sequence: 0 }, 0, FuturesOrdered::new());
     loop {
         // The slowest member that serves sets the pace. It would otherwise fall out of the view.
-        let is_held_up = process.applied().sessions().any(|(session, _)| is_backed_up(process, session.member));
+        let is_held_up = is_swamped(process)
+            || process.applied().sessions().any(|(session, _)| is_backed_up(process, session.member));
         tokio::select! {
             biased;
             Some((id, len, has_room)) = spreading.next() => {

@@ -29,6 +29,8 @@ pub struct Drive {
     /// For new parcels. Without it, a reserve is left until the disk is full.
     pub has_room: bool,
     pub is_full: bool,
+    /// What the replica takes for each entry.
+    pub entry_time: Duration,
     pub sync_millis: RangeInclusive<u64>,
 }
 
@@ -37,7 +39,13 @@ pub struct SimDisk(pub Arc<Mutex<Drive>>);
 
 impl SimDisk {
     pub fn new(image: Image, sync_millis: RangeInclusive<u64>) -> Self {
-        Self(Arc::new(Mutex::new(Drive { image, has_room: true, is_full: false, sync_millis })))
+        Self(Arc::new(Mutex::new(Drive {
+            image,
+            has_room: true,
+            is_full: false,
+            entry_time: Duration::ZERO,
+            sync_millis,
+        })))
     }
 
     /// Each file keeps some part of what was not synced.

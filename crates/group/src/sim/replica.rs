@@ -91,7 +91,11 @@ impl Replica for Toy {
     async fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) {
         let mut next = self.with_store(|store| Store { checkpoint: Some(checkpoint), ..store.clone() });
         assert!(next.is_founded, "the log is applied to an empty replica");
+        let work = self.disk.0.lock().entry_time * batch.len() as u32;
         batch.into_iter().for_each(|delivery| self.take_on(&mut next, delivery));
+        if !work.is_zero() {
+            tokio::time::sleep(work).await;
+        }
         while !self.can_write() {
             pause(50..=100).await;
         }

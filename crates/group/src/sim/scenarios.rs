@@ -170,3 +170,25 @@ fn a_founder_whose_disk_dates_from_when_it_was_alone_rejoins_the_others() {
         assert_eq!(view(&world, 0).incarnation, before.incarnation);
     });
 }
+
+#[test]
+fn a_slow_replica_slows_the_proposers_and_stays_in_the_view() {
+    for seed in 0..5 {
+        fastrand::seed(seed);
+        simulated::run(async {
+            let tuning = Tuning { window_bytes: 2000, batch_bytes: 1000, ..Tuning::default() };
+            let world = World::grow(3, tuning, 1..=4, Oracle::default()).await;
+            let (before, slow) = (view(&world, 0), fastrand::usize(..3));
+            world.computer(slow).disk.0.lock().entry_time = Duration::from_millis(20);
+            let (start, node) = (Instant::now(), world.node(other_than(&world, slow)).unwrap());
+            let mut flood = futures_util::future::join_all((0..1000).map(|_| node.propose(false))).boxed();
+            while (&mut flood).now_or_never().inspect(|outcomes| assert!(outcomes.iter().all(Result::is_ok))).is_none()
+            {
+                assert!(world.node(slow).unwrap().process.spool.waiting_bytes() < 10_000);
+                pause(50..=50).await;
+            }
+            assert!(start.elapsed() < Duration::from_secs(25), "{:?}", start.elapsed());
+            assert_eq!(view(&world, 0), before);
+        });
+    }
+}

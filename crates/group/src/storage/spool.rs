@@ -6,6 +6,7 @@
 use super::segment::{Segment, Segments, Tail};
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
+use crate::config::MemberId;
 use crate::entry::ProposalId;
 use crate::tuning::Tuning;
 use bytes::Bytes;
@@ -36,6 +37,8 @@ struct Held {
     /// Each with whoever wants to know whether it became durable.
     to_write: Vec<(ProposalId, Bytes, oneshot::Sender<bool>)>,
     files: BTreeMap<u64, File>,
+    /// The furthest that each proposer has pushed, and when.
+    pushes: BTreeMap<MemberId, (ProposalId, Instant)>,
 }
 
 struct File {
@@ -98,6 +101,22 @@ impl Spool {
             held.hold(id, parcel);
             self.arrival.notify_one();
         }
+    }
+
+    pub fn note_push(&self, id: ProposalId) {
+        let now = (id, Instant::now());
+        self.held
+            .lock()
+            .pushes
+            .entry(id.session.member)
+            .and_modify(|furthest| *furthest = now.max(*furthest))
+            .or_insert(now);
+    }
+
+    /// Whether the parcels before it are still arriving.
+    pub fn is_on_its_way(&self, id: ProposalId) -> bool {
+        let furthest = self.held.lock().pushes.get(&id.session.member).copied();
+        furthest.is_some_and(|(pushed, at)| pushed < id && at.elapsed() < self.tuning.parcel_patience)
     }
 
     /// Whether the parcel is neither durable here nor passed.

@@ -69,6 +69,13 @@ The last two are thin.
 Strict order deadlocked: a key that waited for room held up the deletions that would have made it. A second sequence for urgent entries would have needed rules between the two.
 Instead a chained proposal that finds no room is withdrawn, with those behind it, and proposed again later under a new number.
 
+## A member that cannot keep up
+
+On separate machines past their limit, a member left the view and came back again and again, holding up to 1.5 GB. Proposers were paced only by what a member had not yet *synced*,
+so a slow replica just fell behind. It now answers a parcel late while it has two windows to apply, which fills the proposers' windows. The price is that one slow
+member slows all, for up to 5 s if it has hung. A member also fetched parcels that were still queued on a full link, which doubled the queue. It now waits while earlier ones keep arriving.
+The first cure is shown in the simulator, and the second is reasoned. Neither was measured on those machines.
+
 ## Speed
 
 All on a machine that others kept at a load of 40 to 90, so only large differences count. Three members, parcels of 85 KB, one run for each figure.

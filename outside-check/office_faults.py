@@ -88,7 +88,7 @@ class OfficeFaults(Faults):
         """A copy of the whole folder runs beside the office, with no clients. That excuses nothing."""
         node, folder = self.random.choice(self.nodes[1:]), self.shelf / "twin"
         self.take_down([node])
-        shutil.copytree(node.folder, folder)
+        shutil.copytree(node.folder, folder, ignore=shutil.ignore_patterns("*token-*", ".*"))  # They come and go.
         self.resume([node])
         sleep(2)
         change_setting(folder, "api", "127.0.0.1:0")

@@ -122,18 +122,25 @@ def list_outbox(office: Office, query: str = "") -> list[Report] | None:
     return [report_of(outcome, message) for message in filter(is_ordinary, json.loads(answer)["messages"])]
 
 
-def audit(office: Office, query: str = "") -> Audit:
+def read_ledgers(office: Office, query: str) -> tuple[Outcome, list[dict[str, Any]]]:
     outcome, answer = call(office, "GET", f"/v1/audit{query}")
-    rows = json.loads(answer)["ledgers"] if outcome[3] == 200 else []
+    return outcome, json.loads(answer)["ledgers"] if outcome[3] == 200 else []
+
+
+def audit_of(outcome: Outcome, rows: list[dict[str, Any]]) -> Audit:
     texts = {row["id"]: json.dumps([row["sharing"], row["shape"], row["ledger"]], sort_keys=True) for row in rows}
     return Audit(*outcome, {message: hashlib.sha256(text.encode()).hexdigest() for message, text in texts.items()})
 
 
-def whole_audit(office: Office) -> Iterator[Audit]:
-    page = audit(office, "?limit=5000")
-    yield page
-    while page.ledgers:
-        yield (page := audit(office, f"?limit=5000&after={list(page.ledgers)[-1]}"))
+def last_audit(office: Office, ids: set[str]) -> Iterator[Audit]:
+    """In pages, and only of those messages, since a flood leaves a great many ledgers."""
+    after = ""
+    while True:
+        outcome, rows = read_ledgers(office, f"?limit=5000{after}")
+        yield replace(audit_of(outcome, [row for row in rows if row["id"] in ids]), final=True)
+        if not rows:
+            return
+        after = f"&after={rows[-1]['id']}"
 
 
 def sample_ledgers(office: Office, history: History, stop: Event) -> None:
@@ -141,7 +148,7 @@ def sample_ledgers(office: Office, history: History, stop: Event) -> None:
     while not stop.wait(1):
         outcome, answer = call(office, "GET", "/v1/messages?order=newest&limit=20")
         if outcome[3] == 200 and (rows := json.loads(answer)["messages"]):
-            history.audits.append(audit(office, f"?after={rows[-1]['cursor']}&limit=20"))
+            history.audits.append(audit_of(*read_ledgers(office, f"?after={rows[-1]['cursor']}&limit=20")))
 
 
 def labels_of(part: Part) -> dict[str, str]:

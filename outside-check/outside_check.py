@@ -81,7 +81,9 @@ def main() -> int:
     parser.add_argument(
         "--mailboxes", action="store_true", help="add mailboxes, and offices that are never on together"
     )
-    parser.add_argument("--flood", action="store_true", help="also send 4 KB messages as fast as they are delivered")
+    parser.add_argument(
+        "--flood", action="store_true", help="also send up to 2,000 messages of 4 KB a second, each way"
+    )
     parser.add_argument("--nodes", type=absolute, help="only be the clients of the running network in this nodes.json")
     parser.add_argument("--faults", type=Path, help="with --record: the faults that were struck during such a run")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs after a pass too")

@@ -11,7 +11,7 @@ from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, call, list_outbox, sample_ledgers, whole_audit
+from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, call, last_audit, list_outbox, sample_ledgers
 from disks import has_plain_text, residue
 from faults import Faults, RelayFaults
 from history import History, Report
@@ -110,8 +110,9 @@ class Clients:
                 self.history.reports += self.settle()
                 print(f"the drain took {monotonic() - start:.0f} s")
                 self.end(self.settled, shifts, reading)
+                ids = {report.id for report in self.history.reports}
                 for office in self.offices:
-                    self.history.audits += [replace(page, final=True) for page in whole_audit(office)]
+                    self.history.audits += last_audit(office, ids)
                 self.end(self.done, reading, [])
             finally:
                 for _, stop in stages:

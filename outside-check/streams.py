@@ -13,7 +13,7 @@ from processes import Node, Office
 
 PULSE, FLOOD = STREAM + "pulse", STREAM + "flood"
 BATCH = {PULSE: 1, FLOOD: 200}
-GAP_S = {PULSE: 0.1, FLOOD: 0}
+GAP_S = 0.1
 HEDGE_S = {PULSE: 0.2, FLOOD: 2}
 MOST_UNREAD = 3000
 
@@ -65,7 +65,7 @@ class Stream:
         client, count = Hedged(self.sender, HEDGE_S[self.channel]), BATCH[self.channel]
         head = f'--{BOUNDARY}\r\nContent-Disposition: form-data; name="{self.recipient.name}"\r\n'
         head += f"Channel: {self.channel}\r\n\r\n"
-        while not stop.wait(GAP_S[self.channel]):
+        while not stop.wait(GAP_S):
             if self.sent - self.read > MOST_UNREAD:
                 sleep(0.01)
                 continue

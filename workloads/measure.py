@@ -189,7 +189,7 @@ def member_dies(bench: Bench) -> Figures:
         max(run.waits[row] - run.floor[row] for row in hub if (run.read[row] >= death) == is_after)
         for is_after in (False, True)
     )
-    return {"unread": run.read.count(inf), "before_ms": before, "after_ms": after, "added_ms": after - before}
+    return {"unread": run.read.count(inf), "before_ms": before, "after_ms": after}
 
 
 def accepting(bench: Bench) -> Figures:

@@ -1,18 +1,16 @@
 //! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
 
-mod pace;
-
+use super::deposit_state::{Deposits, Original, Stage};
 use super::queue::Queue;
 use super::sender::Sender;
 use crate::conversation::context::{Context, Event};
 use crate::conversation::keys::Keys;
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
-use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Round, Route};
+use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Route};
 use crate::wire::{Address, Docket, Item, Receipt};
 use crate::{QueueId, StoreId, Task, Time, Warning};
 use bytes::Bytes;
-use pace::Pace;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Envelope, Error, Priority};
 
@@ -25,34 +23,6 @@ pub(crate) enum SealingTurn {
     Unwanted,
     Wanted,
     InUse,
-}
-
-/// The message that a parcel is a sealed copy of, unless it is a tombstone or an inquiry.
-type Original = Option<(QueueId, u64)>;
-
-#[derive(Default)]
-enum Stage {
-    #[default]
-    Idle,
-    Loading(u64),
-    Sealing(u64, Vec<(Priority, Original)>),
-    /// Until this command is durable.
-    Storing(u64),
-}
-
-#[derive(Default)]
-pub(super) struct Deposits {
-    stage: Stage,
-    mailbox: Option<OfficeId>,
-    /// The round in which the batch under way was begun.
-    begun_in: Option<Round>,
-    paces: [Pace; 3],
-    /// After a failure of the disk or of sealing.
-    paused_until: Time,
-    inquire_at: Time,
-    inquiries: u32,
-    /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
-    left_to_mailbox_until: Option<Time>,
 }
 
 /// `None` if the peer has no mailbox, or if that is this office, whose own mail can wait for the peer as it is.
@@ -89,14 +59,13 @@ impl Sender {
             return (Time::MAX, SealingTurn::Unwanted);
         };
         let mut deposits = self.deposits.take().unwrap_or_default();
-        if deposits.mailbox.replace(mailbox).is_none() {
-            deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
-        }
-        if self.outbox.round().is_none_or(|round| round.route != route) {
-            deposits.paces = Default::default();
-        }
+        let last_round = self.outbox.round();
         self.outbox.take_route(cx, route);
-        deposits.begun_in = self.outbox.round();
+        if last_round.is_some() && last_round != self.outbox.round() {
+            deposits.paces = Default::default();
+            deposits.note_new_round(cx);
+        }
+        (deposits.mailbox, deposits.begun_in) = (Some(mailbox), self.outbox.round());
         let next = self.begin_batch(cx, keys, &mut deposits);
         self.deposits = Some(deposits);
         next
@@ -108,7 +77,7 @@ impl Sender {
         }
         // Receipts that wait at this office's own mailbox may answer all that it would ask.
         if cx.now >= deposits.inquire_at && cx.room.is_fetching {
-            deposits.inquire_at = cx.now + cx.tuning.inquiry_lead;
+            deposits.inquire_at = cx.now + cx.tuning.fetching;
         } else if cx.now >= deposits.inquire_at {
             if deposits.inquiries > 0 {
                 self.outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
@@ -268,8 +237,13 @@ impl Sender {
     }
 
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {
+        let last_round = self.outbox.round();
         if self.outbox.on_receipt(cx, receipt) {
             self.waiting_since = cx.now;
+            self.deposits.iter_mut().for_each(|deposits| deposits.fruitless_rounds = 0);
+        }
+        if last_round != self.outbox.round() {
+            self.deposits.get_or_insert_default().note_new_round(cx);
         }
         self.land();
     }

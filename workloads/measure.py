@@ -13,6 +13,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import groupby, takewhile
 from math import inf
 from pathlib import Path
 
@@ -189,14 +190,13 @@ def hub_load(bench: Bench) -> Figures:
 
 
 def hub_rate(bench: Bench) -> Figures:
-    """Headquarters' messages, both ways, after the first third of the traffic."""
+    """Messages a second, over 5 s of a rising load: the most read, and the most offered before p90 passed 1.5 s."""
     run = bench.play()
-    hub, begin, end = list(filter(run.of_hub, run.rows)), run.due[-1] / 3, run.due[-1]
-
-    def rate(times: list[float]) -> float:
-        return 1e3 * sum(begin <= times[row] < end for row in hub) / (end - begin)
-
-    return {"hub_p99_ms": run.wait(hub, 0.99), "offered_a_second": rate(run.due), "read_a_second": rate(run.read)}
+    steps = [list(rows) for _, rows in groupby(run.rows, key=lambda row: run.due[row] // 5000)]
+    held = takewhile(lambda rows: run.wait(rows, 0.9) < 1500, steps)
+    read = Counter(at // 5000 for at in run.read if at < inf)
+    figures = {"most_offered_a_second": max(map(len, steps)) / 5, "most_read_a_second": max(read.values()) / 5}
+    return figures | {"held_a_second": max(map(len, held), default=0) / 5}
 
 
 def member_dies(bench: Bench) -> Figures:
@@ -241,7 +241,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
     "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
     "hub-load": (hub_load, f"plain {TENFOLD} --seconds 300", "--observe 100"),
-    "hub-rate": (hub_rate, "hub-part --load 25 --links 25 --members 3 --seconds 30", "--observe 100 --drain-s 0"),
+    "hub-rate": (hub_rate, "hub-ramp --load 25 --links 25 --members 3 --seconds 80", "--observe 100 --drain-s 0"),
     "member-dies": (member_dies, f"hub-part {TENFOLD} --seconds 60 --kill-member 1", "--observe 100"),
     "accepting": (accepting, "hub-part --members 3 --seconds 60", LARGE),
     "overload-link": (overload, "fan-in --offices 41 --seconds 24 --mbit-s 100 --rate=150", f"{LARGE} --drain-s 0"),

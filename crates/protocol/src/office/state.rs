@@ -16,7 +16,7 @@ use crate::ids::short_hash;
 use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::pacer::time_to_send;
-use crate::store::{Command, Standing, Start, Stored, StoredInbox};
+use crate::store::{Command, Standing, Start, Stored, inbox_disk_for};
 use crate::wire::forward_header;
 use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
@@ -52,6 +52,8 @@ pub struct Office {
     /// `None` for an office that is one process.
     pub(super) member: Option<u16>,
     pub(super) hand: Hand,
+    /// Until then, shares may come on credit that another member gave.
+    pub(super) inherits_until: Time,
     pub(super) identity: Identity,
     pub(super) tuning: Arc<Tuning>,
     pub(super) memory_bytes: usize,
@@ -143,6 +145,7 @@ impl Office {
         let mut office = Self {
             member: None,
             hand: Hand::all(),
+            inherits_until: Time::ZERO,
             identity: identity.clone(),
             memory_bytes,
             now,
@@ -314,7 +317,7 @@ impl Office {
                 self.credits.note_crowding(now, &self.tuning.office);
                 self.links.shed_first_windows(now);
             }
-            Event::Wasted(back, bytes) => self.links.note_useless(now, peer, back, bytes),
+            Event::Wasted(back, bytes) => self.note_useless(peer, back, bytes),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),
@@ -330,7 +333,7 @@ impl Office {
         self.issued += u64::from(matches!(task, Task::Apply(_)));
         match &task {
             Task::Apply(Command::Deliver { content, .. }) => {
-                let disk = StoredInbox::disk_for(content.body.len());
+                let disk = inbox_disk_for(content.body.len());
                 self.credits.add_unsynced(self.issued, disk as usize);
                 self.inbox_room = self.inbox_room.saturating_sub(disk);
                 self.counters.messages_received += 1;

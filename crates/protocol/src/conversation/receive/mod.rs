@@ -15,7 +15,7 @@ pub(crate) use credit::CreditUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
-use crate::store::{Cursor, Era, Incoming, StoredInbox};
+use crate::store::{Cursor, Era, Incoming, StoredInbox, inbox_disk_for};
 use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
@@ -103,6 +103,8 @@ impl Receiver {
     pub fn on_new_incarnation(&mut self) {
         (self.offer, self.refused, self.stock) = Default::default();
         self.credit.on_demand(None);
+        // A restore can bring back what it had called settled.
+        self.transfers.forget_finished();
     }
 
     /// Nothing that came under the sender's old key counts.
@@ -419,7 +421,7 @@ impl Receiver {
             }
             let Some(len) = self.transfers.body_len(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();
-            if name.is_of_parcels() || !self.deliver_one(cx, due, StoredInbox::disk_for(len), standing.era) {
+            if name.is_of_parcels() || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era) {
                 break;
             }
         }

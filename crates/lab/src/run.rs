@@ -116,6 +116,10 @@ impl Run<'_> {
         network.play_faults(clock).await?;
         let deadline_ms = workload.last_event_ms().max(workload.last_due_ms() + self.args.drain_s as f64 * 1e3);
         clients.finish(clock.at(deadline_ms), shared_clock.is_some()).await?;
+        // A reader on another host may still be emptying their inbox.
+        if shared_clock.is_some() && self.layout.processes().any(|process| workload.is_member(process)) {
+            sleep_until(Clients::last_read_by(clock.at(deadline_ms))).await;
+        }
 
         let run = RunFacts {
             description: self.description(),
@@ -147,7 +151,10 @@ impl Run<'_> {
         let hubs = self.workload.hubs();
         let open = |office: usize, processes: &[Process]| {
             let addresses = processes.iter().map(|&process| self.layout.api(process)).collect();
-            client::Api::new(addresses, &self.token(office), hubs[office]).map(Arc::new)
+            let mut api = client::Api::new(addresses, &self.token(office), hubs[office])?;
+            let is_spread = processes.iter().any(|&process| !self.layout.is_here(process));
+            api.nearest = processes.iter().position(|&process| is_spread && self.layout.is_here(process));
+            anyhow::Ok(Arc::new(api))
         };
         let (mut apis, mut own_apis) = (client::Apis::new(), client::OwnApis::new());
         for office in self.layout.clients() {

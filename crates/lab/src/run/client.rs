@@ -105,6 +105,11 @@ impl Clients {
         }
         Ok(())
     }
+
+    /// When the readers on every host have ended.
+    pub fn last_read_by(deadline: Instant) -> Instant {
+        deadline + LAST_ANSWER + STATE_POLL + LAST_READ
+    }
 }
 
 async fn measure_lag(journal: Arc<Journal>) -> Result<()> {

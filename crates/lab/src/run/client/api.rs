@@ -31,6 +31,8 @@ pub struct Api {
     addresses: Vec<String>,
     healthy: watch::Sender<Vec<bool>>,
     turn: AtomicUsize,
+    /// The member on the client's own host. It is read from while it is healthy, since one reader is one stream.
+    pub nearest: Option<usize>,
     bearer: HeaderValue,
     /// How many requests of one kind a client makes at once.
     pub width: usize,
@@ -46,7 +48,7 @@ impl Api {
         let mut bearer = HeaderValue::try_from(format!("Bearer {token}"))?;
         bearer.set_sensitive(true);
         let (healthy, width) = (watch::Sender::new(vec![true; addresses.len()]), width * addresses.len());
-        Ok(Self { client, addresses, healthy, turn: AtomicUsize::new(0), bearer, width })
+        Ok(Self { client, addresses, healthy, turn: AtomicUsize::new(0), nearest: None, bearer, width })
     }
 
     pub fn has_members(&self) -> bool {
@@ -73,7 +75,7 @@ impl Api {
 
     /// An error means that there was no whole answer.
     pub async fn send(&self, request: Builder, body: Bytes) -> Result<(StatusCode, Bytes)> {
-        self.at_a_member(|member| self.ask(member, request, body)).await
+        self.at_a_member(None, |member| self.ask(member, request, body)).await
     }
 
     /// Has `read` take the body of a successful GET as it arrives.
@@ -81,7 +83,7 @@ impl Api {
     where
         F: Future<Output = Result<T>>,
     {
-        self.at_a_member(|member| async move {
+        self.at_a_member(self.nearest, |member| async move {
             let response = self.open(member, self.request(Method::GET, path), Bytes::new()).await?;
             ensure!(response.status().is_success(), "{path} gave {}", response.status());
             read(response.into_body()).await
@@ -94,10 +96,10 @@ impl Api {
     }
 
     /// Gives up on a member that turns unhealthy, if there is another to try.
-    async fn at_a_member<T, F: Future<Output = Result<T>>>(&self, exchange: impl FnOnce(usize) -> F) -> Result<T> {
+    async fn at_a_member<T, F: Future<Output = Result<T>>>(&self, preferred: Option<usize>, exchange: impl FnOnce(usize) -> F) -> Result<T> {
         let (mut healthy, count) = (self.healthy.subscribe(), self.addresses.len());
-        let mut in_turn = (0..count).map(|_| self.turn.fetch_add(1, Relaxed) % count);
-        let member = in_turn.find(|&member| healthy.borrow()[member]).unwrap_or(0);
+        let in_turn = (0..count).map(|_| self.turn.fetch_add(1, Relaxed) % count);
+        let member = preferred.into_iter().chain(in_turn).find(|&member| healthy.borrow()[member]).unwrap_or(0);
         tokio::select! {
             outcome = exchange(member) => outcome,
             _ = healthy.wait_for(|all| !all[member] && all.contains(&true)) => Err(anyhow!("that member is down")),

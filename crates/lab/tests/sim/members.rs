@@ -1,8 +1,9 @@
 //! An office of several members, on an ideal log.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::sim::{Mail, Reader, Sim};
 use splitmesh_lab::workload::Action;
+use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::store::Progress;
 use std::time::Duration;
 
@@ -62,5 +63,55 @@ fn a_deposed_member_that_still_answers_is_not_taken_for_a_rollback() {
             sim.run_for(seconds(10));
         }
         assert_eq!(["inbox_rolled_back", "recipient_rolled_back"].map(|warning| count_of(&sim, warning)), [0; 2]);
+    }
+}
+
+#[test]
+fn what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_effect() {
+    let mut sim = with_members(&[RECIPIENT], 2);
+    for seat in sim.seats() {
+        introduce(&mut sim);
+        sim.cut_member_from_log(seat, true);
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        sim.run_for(seconds(1));
+        sim.declare_unfit(seat);
+        assert_read_within(&mut sim, row, seconds(10));
+        sim.cut_member_from_log(seat, false);
+        sim.run_for(seconds(5));
+    }
+    assert!(sim.breaches().is_empty(), "{:?}", sim.breaches());
+    assert!(count_of(&sim, "command for a conversation that has moved") > 0);
+}
+
+#[test]
+#[should_panic(expected = "delivered twice to one disk")]
+fn a_deposed_owner_that_carries_on_is_caught() {
+    plant(Some(Bug::DeposedOwnerCarriesOn));
+    what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_effect();
+}
+
+#[test]
+fn a_deposed_member_that_hears_of_later_mail_does_not_take_its_own_store_for_rolled_back() {
+    for deposed in 0..2 {
+        let mut sim = with_members(&[SENDER, RECIPIENT], 2);
+        let (deposed, successor) = ((SENDER, deposed), (SENDER, 1 - deposed));
+        introduce(&mut sim);
+        // It hears of the mail, and keys only the first of it before it is cut off.
+        sim.pause_member(deposed, true);
+        let send_on = |channel: usize| {
+            sim.send_as(SENDER, RECIPIENT, 200_000, Mail { channel: Some(channel % 2), ..Mail::default() })
+        };
+        let rows: Vec<usize> = (0..8).map(send_on).collect();
+        sim.run_for(ms(100));
+        sim.drop_from_view(deposed);
+        sim.pause_member(deposed, false);
+        sim.cut_member_from_log(deposed, true);
+        rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(10)));
+        sim.kill_member(successor, false);
+        for member in 0..2 {
+            sim.declare_unfit((RECIPIENT, member));
+            sim.run_for(seconds(30));
+        }
+        assert_eq!(count_of(&sim, "outbox_rolled_back"), 0);
     }
 }

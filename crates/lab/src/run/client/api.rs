@@ -96,7 +96,11 @@ impl Api {
     }
 
     /// Gives up on a member that turns unhealthy, if there is another to try.
-    async fn at_a_member<T, F: Future<Output = Result<T>>>(&self, preferred: Option<usize>, exchange: impl FnOnce(usize) -> F) -> Result<T> {
+    async fn at_a_member<T, F: Future<Output = Result<T>>>(
+        &self,
+        preferred: Option<usize>,
+        exchange: impl FnOnce(usize) -> F,
+    ) -> Result<T> {
         let (mut healthy, count) = (self.healthy.subscribe(), self.addresses.len());
         let in_turn = (0..count).map(|_| self.turn.fetch_add(1, Relaxed) % count);
         let member = preferred.into_iter().chain(in_turn).find(|&member| healthy.borrow()[member]).unwrap_or(0);

@@ -62,6 +62,7 @@ office with a mailbox, or 2 MB for 1,500. Fetching it from the mailbox on demand
 | Sealing to the whole epoch is safe | A store claims an epoch whenever a peer names an incarnation that it does not know, and one peer did so at every start. Each day voided all held mail, for ever. A stolen office could have done it on purpose. Mail is now sealed to half of the epoch's id, which such a claim keeps. | Seed 58499 at `c2df5f2`, by the rule that mail must settle with the two offices apart. It did not recur in the next 10,000 seeds, whose timing had moved. |
 | Only overdue mail needs a tombstone | Delivered mail that the recipient had lost, and that could not be sealed again, stayed `delivered` until the two met. | Seeds 244103 and 281903 at `f2dce6c` |
 | A receipt is good if it is from the store that the sender last wrote to | A restored sender remembers an old store. A replayed receipt from that one failed a message which its successor had delivered. The roster must now name the store too. | Seed 1040759 at `43a22da` |
+| The epoch can stand in for vouching | Mail that had gone directly to a folder since copied back failed with no `maybe_delivered`, where the direct route gives one. A docket now names the incarnation that held the last offer, and the receipt vouches for it or not. | Seed 2049431, soon after `b407a7e` |
 | One back-off for a mailbox that refuses | A quota full of ordinary mail held up urgent mail for minutes. Each priority now has its own. | The test of quotas |
 | Receipts are small | Each is an urgent message of 4 KiB, 18 KB on the link, and an inquiry could draw one twice a second. They are now paced. | Reading the code as a stolen sender |
 | A forgotten cursor is harmless, as on the direct route | There an old queue needs an offer. Here it needs only a replay. A full table now takes only queues that are provably recent, and keeps those that have only skipped. | Reading `make_room` |

@@ -290,3 +290,19 @@ fn a_restored_sender_takes_no_receipt_from_a_store_that_has_been_replaced() {
     day(&mut sim);
     assert_eq!(sim.progress(row), Some(Progress::Collected));
 }
+
+#[test]
+fn mail_that_went_directly_to_a_folder_since_copied_back_fails_as_maybe_delivered() {
+    let mut sim = up(&workload());
+    introduce(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    filter_control(&mut sim, RECIPIENT, SENDER, |_| false);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    assert_read_within(&mut sim, row, seconds(1));
+    sim.cancel(row);
+    sim.run_for(ms(10));
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Restore { office: RECIPIENT }]);
+    (0..2).for_each(|_| day(&mut sim));
+    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: true }));
+    assert_no_breach(&mut sim);
+}

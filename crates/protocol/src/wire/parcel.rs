@@ -55,6 +55,9 @@ pub struct Docket {
     /// For queues of this stream, the sender asks what became of the positions from these on.
     #[n(9)]
     pub asks: Vec<(Incarnation, u64)>,
+    /// The last of the recipient's incarnations that was offered mail directly.
+    #[n(10)]
+    pub knew: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -86,6 +89,9 @@ pub struct Receipt {
     /// The streams whose mail it lacks or could not release, each with the round in which it found that.
     #[n(2)]
     pub refused: Vec<(Stream, u32)>,
+    /// Answers a docket's `knew`: whether this store holds all that that incarnation did.
+    #[n(3)]
+    pub vouches: Option<(Incarnation, bool)>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most parcels are mail")]

@@ -58,6 +58,7 @@ impl Carrier {
             began,
             epoch,
             asks: vec![(incarnation, 0)],
+            knew: None,
         }
     }
 
@@ -125,7 +126,12 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
             let (queues, refused) = (draw.ack(None, &[]).queues, vec![(Stream::DEFAULT, draw.number() as u32)]);
             return carrier.secret.seal_receipt(
                 FROM_THIEF,
-                &Receipt { store: StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN).unwrap(), queues, refused },
+                &Receipt {
+                    store: StoreId::in_roster(&SMALL_NETWORK.roster, STOLEN).unwrap(),
+                    queues,
+                    refused,
+                    vouches: draw.maybe(|draw| (draw.incarnation(), draw.any())),
+                },
             );
         }
         1 => Item::Tombstone(draw.number()),

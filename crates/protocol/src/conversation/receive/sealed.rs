@@ -13,7 +13,7 @@ use splitmesh_roster::OfficeId;
 impl Receiver {
     fn untold(&mut self, cx: &Context, came_by: OfficeId) -> &mut Untold {
         let ((asked, refused, is_awaited), [since, latest]) = (Default::default(), [cx.now; 2]);
-        let new = Untold { came_by, since, latest, asked, refused, is_awaited };
+        let new = Untold { came_by, since, latest, asked, refused, is_awaited, knew: None };
         let untold = self.sealed.get_or_insert_default().untold.get_or_insert(new);
         untold.latest = latest;
         untold
@@ -49,6 +49,7 @@ impl Receiver {
             untold.refused.insert(docket.stream, docket.round);
         }
         untold.is_awaited |= is_inquiry;
+        untold.knew = docket.knew;
         outcome == Some(true)
     }
 
@@ -128,6 +129,7 @@ impl Receiver {
         let untold = sealed.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
         sealed.paid_at = sealed.paid_at.max(cx.now) + gap;
         let queues = self.cursors.tell(untold.asked.into_iter());
-        Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect() }, untold.came_by))
+        let vouches = untold.knew.map(|knew| (knew, knew == cx.incarnation() || cx.lineage.vouches_for(knew)));
+        Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect(), vouches }, untold.came_by))
     }
 }

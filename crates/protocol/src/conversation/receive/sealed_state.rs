@@ -26,6 +26,7 @@ pub(super) struct Untold {
     pub refused: BTreeMap<Stream, u32>,
     /// The sender has inquired, so it has not heard directly.
     pub is_awaited: bool,
+    pub knew: Option<Incarnation>,
 }
 
 impl Untold {

@@ -5,7 +5,7 @@ use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
 use crate::store::{Contact, Round, Route};
 use crate::wire::{Docket, Item, Receipt};
-use crate::{QueueId, StoreId, Stream};
+use crate::{QueueId, Ranges, StoreId, Stream};
 
 /// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
 const SHORT_PROOF: usize = 8;
@@ -69,6 +69,7 @@ impl Outbox {
             follows: queue.after().into_iter().chain(earlier).take(proof_len).collect(),
             began: start.map(|start| start.era).unwrap_or_default(),
             epoch: cx.lineage.highest_epoch?,
+            knew: self.contact.incarnation,
             asks: (asked.filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
                 .take(Docket::MAX_ASKS)
                 .collect(),
@@ -106,7 +107,15 @@ impl Outbox {
         for at in 0..self.queues.len() {
             let (id, is_next) = (self.queues[at].id, !self.earlier(at).any(Queue::has_pending));
             if let Some(told) = told_of(id) {
-                let effect = self.queues[at].on_receipt(cx, told, is_next);
+                // What it says was skipped, an incarnation that held a direct offer may have shown and forgotten.
+                let mut told = told.clone();
+                match receipt.vouches.filter(|(knew, _)| Some(*knew) == self.contact.incarnation) {
+                    _ if !was_offered(cx, &self.contact, &self.queues[at]) => {}
+                    Some((_, true)) => {}
+                    Some((_, false)) => self.queues[at].doubt_keyed(),
+                    None => told.skipped = Ranges::default(),
+                }
+                let effect = self.queues[at].on_receipt(cx, &told, is_next);
                 self.note(effect);
                 is_news |= effect.is_news;
             }

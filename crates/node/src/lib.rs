@@ -10,6 +10,7 @@ pub mod office;
 mod page;
 pub mod relay;
 mod runtime;
+pub mod scratch;
 pub mod settings;
 pub mod store;
 pub mod traffic;

@@ -77,7 +77,8 @@ impl Process {
         let (store, stored) =
             Store::open(&data, owner, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
         let clock = store.clock();
-        let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
+        let mut office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
+        crate::scratch::attach(&mut office, config(settings).memory_bytes, &data)?;
         let access = (store.reader()?, store.backups(), None);
         let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, news.clone())?);
         self.serve((office, incarnation, clock), transport, access, start_store, |committed| {

@@ -17,6 +17,7 @@ mod office;
 mod pacer;
 mod ranges;
 mod relay;
+mod scratch;
 pub mod store;
 mod tuning;
 mod warning;
@@ -31,6 +32,7 @@ pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError};
 pub use office::{BytesByPurpose, Office, OfficeCounters, OfficeStatus};
 pub use ranges::Ranges;
 pub use relay::{Relay, RelayStats};
+pub use scratch::{Extent, Scratch};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
 pub use warning::{OfficeName, Warning};
 

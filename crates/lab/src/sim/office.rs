@@ -158,7 +158,10 @@ impl OfficeNode {
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
         let (id, incarnation, stored) = (self.id, Incarnation(context.random.u64(..)), self.disk.tables.open());
         let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
-        let office = Office::new(identity, roster, self.config.clone(), incarnation, stored, self.disk.running_time)?;
+        let mut office =
+            Office::new(identity, roster, self.config.clone(), incarnation, stored, self.disk.running_time)?;
+        splitmesh_node::scratch::attach(&mut office, self.config.memory_bytes, &std::env::temp_dir())
+            .expect("a scratch file");
         context.clock_at_start = self.disk.running_time;
         if !self.is_twin {
             context.report(report);

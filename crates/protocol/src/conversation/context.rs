@@ -17,6 +17,7 @@ pub(crate) struct Context<'a> {
     pub lineage: &'a Lineage,
     pub tuning: &'a OfficeTuning,
     pub room: Room,
+    pub scratch: Option<&'a dyn crate::Scratch>,
     /// How many of the office's commands are durable.
     pub durable: u64,
     /// Only a cache: what it remembers never changes a plan.

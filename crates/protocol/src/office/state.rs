@@ -69,6 +69,7 @@ pub struct Office {
     pub(super) stock_memory: StockMemory,
     pub(super) inbox_room: u64,
     planner: Planner,
+    scratch: Option<Box<dyn crate::Scratch>>,
     pub(super) events: Events,
     pub(super) tasks: VecDeque<Task>,
     /// How many commands have been handed to `tasks`, and how many are durable.
@@ -157,6 +158,7 @@ impl Office {
             stock_memory: StockMemory::new(stock),
             inbox_room: u64::MAX,
             planner: Planner::default(),
+            scratch: None,
             events: Events::default(),
             tasks: VecDeque::new(),
             issued: 0,
@@ -183,6 +185,12 @@ impl Office {
             let inbox = stored.inbox.remove(&id).unwrap_or_default();
             self.wake(id.peer, |it, _| it.restore_cursor(id, cursor, inbox));
         }
+    }
+
+    /// Peers' stock is then kept there, up to `bytes`. Call before any frame.
+    pub fn set_scratch(&mut self, scratch: Box<dyn crate::Scratch>, bytes: usize) {
+        self.stock_memory = StockMemory::new([self.stock_memory.free()[0], bytes]);
+        self.scratch = Some(scratch);
     }
 
     pub fn id(&self) -> OfficeId {
@@ -237,6 +245,7 @@ impl Office {
             lineage,
             tuning: &tuning.office,
             room,
+            scratch: self.scratch.as_deref(),
             durable: *durable,
             planner,
             events,

@@ -267,7 +267,7 @@ impl Receiver {
             return Intake::BadTag;
         }
         let was_due = self.ack_at;
-        let is_whole = self.stock.add(cx.now, frame);
+        let is_whole = self.stock.add(cx, frame);
         self.ack_by(cx.now + if is_whole { cx.tuning.receipt_delay } else { cx.tuning.heartbeat / 2 });
         if self.ack_at == was_due { Intake::Taken } else { Intake::TakenWithNews }
     }

@@ -9,10 +9,38 @@ use std::collections::BTreeMap;
 /// An ack lists so many batches, in case the one before it was lost.
 const BATCHES_ACKED: usize = 2;
 
+enum Bytes {
+    Memory(Vec<u8>),
+    Disk(Box<dyn crate::Extent>),
+}
+
+impl Bytes {
+    fn write(&mut self, at: usize, bytes: &[u8]) -> bool {
+        match self {
+            Self::Memory(all) => all[at..][..bytes.len()].copy_from_slice(bytes),
+            Self::Disk(extent) => return extent.write(at, bytes).is_ok(),
+        }
+        true
+    }
+
+    fn append_to(&self, at: usize, len: usize, bytes: &mut Vec<u8>) -> bool {
+        let start = bytes.len();
+        match self {
+            Self::Memory(all) => bytes.extend_from_slice(&all[at..][..len]),
+            Self::Disk(extent) => {
+                bytes.resize(start + len, 0);
+                return extent.read(at, &mut bytes[start..]).is_ok();
+            }
+        }
+        true
+    }
+}
+
 struct Batch {
     width: usize,
     /// Room for all its rows, end to end.
-    bytes: Vec<u8>,
+    bytes: Bytes,
+    len: usize,
     have: Bits,
     spent_columns: usize,
     begun_at: Time,
@@ -28,7 +56,7 @@ pub(super) struct HeldStock {
 
 impl HeldStock {
     pub fn bytes(&self) -> usize {
-        self.batches.values().map(|batch| batch.bytes.len() + size_of::<Batch>()).sum()
+        self.batches.values().map(|batch| batch.len + size_of::<Batch>()).sum()
     }
 
     /// No sender may hold more than is still free, so there is always room for the next.
@@ -41,7 +69,7 @@ impl HeldStock {
         let (header, width) = (frame.header, frame.data.len());
         match self.batches.get(&header.start) {
             Some(batch) => {
-                (batch.width, batch.bytes.len()) == (width, width * usize::from(header.rows))
+                (batch.width, batch.len) == (width, width * usize::from(header.rows))
                     && !batch.have.contains(header.row)
             }
             None => {
@@ -53,20 +81,23 @@ impl HeldStock {
     }
 
     /// Takes a frame that it wants. Returns whether its batch now has all its rows.
-    pub fn add(&mut self, now: Time, frame: &StockFrame) -> bool {
+    pub fn add(&mut self, cx: &Context, frame: &StockFrame) -> bool {
         let (header, width) = (frame.header, frame.data.len());
         self.floor = self.floor.max(header.start.saturating_sub(header.unspent.into()));
         self.batches.retain(|start, batch| start + batch.width as u64 > self.floor);
+        let len = width * usize::from(header.rows);
         let new = || Batch {
+            len,
             width,
-            bytes: vec![0; width * usize::from(header.rows)],
+            bytes: cx.scratch.map_or_else(|| Bytes::Memory(vec![0; len]), |scratch| Bytes::Disk(scratch.allocate(len))),
             have: Bits::default(),
             spent_columns: 0,
-            begun_at: now,
+            begun_at: cx.now,
         };
         let batch = self.batches.entry(header.start).or_insert_with(new);
-        batch.bytes[usize::from(header.row) * width..][..width].copy_from_slice(frame.data);
-        batch.have.insert(header.row);
+        if batch.bytes.write(usize::from(header.row) * width, frame.data) {
+            batch.have.insert(header.row);
+        }
         batch.have.count() == usize::from(header.rows)
     }
 
@@ -81,7 +112,9 @@ impl HeldStock {
                 return Vec::new();
             }
             for (bytes, row) in stock.iter_mut().zip(spend.rows.iter()) {
-                bytes.extend_from_slice(&batch.bytes[usize::from(row) * batch.width..][within.clone()]);
+                if !batch.bytes.append_to(usize::from(row) * batch.width + within.start, within.len(), bytes) {
+                    return Vec::new();
+                }
             }
             (batch.spent_columns, column) = (batch.spent_columns + within.len(), column + within.len() as u64);
         }

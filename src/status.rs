@@ -2,15 +2,17 @@
 
 use crate::client::{self, Client, OfficeDir};
 use crate::describe;
+use crate::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
 use splitmesh_node::api::{Message, State, Status};
+use splitmesh_node::folder::Folder;
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
-const STATES: [&str; 6] = ["waiting", "sending", "overdue", "delivered", "collected", "failed"];
+const STATES: [&str; 7] = ["waiting", "sending", "held", "overdue", "delivered", "collected", "failed"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,10 +53,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (Some(id), _) if args.json => output::json(&client.message(id, Duration::ZERO)?)?,
         (Some(id), _) => show_message(&client, &client.message(id, Duration::ZERO)?)?,
         (None, Some(state)) => list(&client, state, &args)?,
-        (None, None) if args.json => output::json(&client.get::<Status>("status", &[])?)?,
-        (None, None) => show_office(&client.get("status", &[])?)?,
+        (None, None) => show_office_and_members(&client, &args)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The members are asked directly, since one that has yet to serve has no API.
+fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
+    let (status, dir) = (client.get::<Status>("status", &[]), &args.office.dir);
+    let survey = || Survey::take(&Credentials::of(&Folder::at(dir)).ok()??).ok();
+    match &status {
+        Ok(status) if args.json => output::json(status)?,
+        Ok(status) => show_office(status)?,
+        Err(_) if args.json => {
+            if let Some(group) = survey().as_ref().and_then(Survey::own) {
+                output::json(&serde_json::json!({ "can_send": false, "why_not": group.why_not(), "group": group }))?;
+            }
+        }
+        Err(_) => {}
+    }
+    if !args.json
+        && let Some(survey) = survey()
+    {
+        say!("");
+        survey.show(dir)?;
+    }
+    status.map(drop)
 }
 
 fn show_message(client: &Client, message: &Message) -> Result<()> {
@@ -67,6 +91,7 @@ fn show_message(client: &Client, message: &Message) -> Result<()> {
     }
     match &message.exposure {
         Some(exposure) => say!("{}", describe::picture(exposure)),
+        None if message.state == State::Held => say!("It went sealed, in a parcel whose ledger is in the audit."),
         None => say!("This office has no record of any share of it leaving."),
     }
     Ok(())
@@ -96,6 +121,13 @@ fn show_office(status: &Status) -> Result<()> {
     say!("memory  {} of {}", HumanBytes(office.memory_bytes as u64), HumanBytes(office.memory_budget_bytes as u64));
     let (month, bytes) = (plain(&status.traffic.month), status.traffic.this_month);
     say!("links   {} sent and {} received in {month}", HumanBytes(bytes.sent_bytes), HumanBytes(bytes.received_bytes));
+    if let Some(budget) = describe::budget(&status.traffic) {
+        say!("budget  {budget}");
+    }
+    if let Some(mailbox) = &office.mailbox {
+        let problem = mailbox.problem.as_ref().map(|problem| format!(", not in use: {}", plain(problem)));
+        say!("mailbox {}{}", plain(&mailbox.name), problem.unwrap_or_default());
+    }
     let width = office.operators.iter().map(|operator| operator.name.chars().count()).fold(8, usize::max);
     say!("\n{:width$}  relays  linked  down  bad shares", "operator");
     for operator in &office.operators {

@@ -22,7 +22,10 @@ pub fn send(client: &Client, draft: &Draft, args: &Args) -> Result<ExitCode> {
 
 /// How many recipients may still get it, or may have it already.
 pub fn undecided(report: &BulletinReport) -> usize {
-    [State::Waiting, State::Sending, State::Overdue].iter().filter_map(|state| report.counts.get(state)).sum()
+    [State::Waiting, State::Sending, State::Held, State::Overdue]
+        .iter()
+        .filter_map(|state| report.counts.get(state))
+        .sum()
 }
 
 fn wait(client: &Client, id: &str, args: &Args) -> Result<ExitCode> {

@@ -4,10 +4,10 @@ use crate::api;
 use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
-use crate::runtime::{Committer, Driver, Fellows, Handle, Mailbox, News, Request, Workers};
+use crate::runtime::{Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, Workers};
 use crate::settings::OfficeSettings;
 use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
-use crate::traffic::{Saver, Traffic};
+use crate::traffic::{Accountant, Traffic};
 use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
@@ -76,6 +76,7 @@ impl Process {
         let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
         let (store, stored) =
             Store::open(&data, owner, incarnation, limits(settings)).map_err(|error| explain(error, &data))?;
+        store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let mut office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
         crate::scratch::attach(&mut office, config(settings).memory_bytes, &data)?;
@@ -100,7 +101,8 @@ impl Process {
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
         let (store, own_id) = (Store::open_replica(&data, owner, limits(settings)).map_err(explain)?, seat.member);
-        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), transport.waker())?;
+        store.add_writers(settings.threads / 2)?;
+        let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };
             let (living, clock) = (
@@ -135,15 +137,17 @@ impl Process {
         judge: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
         let Self { folder, identity, roster, settings, proxy, id, news } = self;
-        let traffic = Arc::new(Traffic::open(&folder.data_path()));
-        let (transport, _saver) = (traffic.meter.around(transport), Saver::start(traffic.clone())?);
+        let traffic = Arc::new(Traffic::open(&folder.data_path(), settings.monthly_budget()));
+        let (transport, accountant) = (traffic.meter.around(transport), Accountant::start(traffic.clone())?);
         let notices = Notices::new(folder.roster_file()?, roster.clone())?;
         let (to_store, requests) = mpsc::channel();
         let (to_driver, events) = Mailbox::new(transport.waker());
         let handle = Handle::new(*id, incarnation, access, news.clone(), to_store.clone(), to_driver.clone());
         let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);
+        let loader = handle.fellows.is_none().then(|| handle.reader().another()).transpose()?;
+        let loader = loader.map(|reader| Loader::start(reader, to_driver.clone())).transpose()?;
         let workers = Workers::start(settings.threads, &to_driver)?;
-        let mut driver = Driver::new(office, notices, to_store.clone(), workers, news.clone());
+        let mut driver = Driver::new(office, notices, accountant, to_store.clone(), loader, workers, news.clone());
         // The office's first command must come before any client's.
         driver.hand_out_tasks(clock.now());
         let reader = handle.shared_reader();
@@ -226,6 +230,8 @@ fn config(settings: &OfficeSettings) -> OfficeConfig {
         uplink_kbit_s: settings.uplink_kbit_s,
         downlink_kbit_s: settings.downlink_kbit_s,
         memory_bytes: (settings.memory_mb as usize) << 20,
+        mailbox: settings.mailbox.clone(),
+        mailbox_quota_bytes: settings.mailbox_mb_per_office.saturating_mul(1 << 20),
     }
 }
 

@@ -20,6 +20,7 @@ mod documents;
 mod error;
 mod history;
 mod keys;
+mod outbox_reading;
 mod prune;
 mod reader;
 mod rebuild;
@@ -117,6 +118,11 @@ impl Store {
         Ok(self.bodies.file().disk(self.totals.space)?)
     }
 
+    /// One thread encrypts and writes large commits' content, until more are added.
+    pub fn add_writers(&self, count: u16) -> Result<()> {
+        Ok((0..count).try_for_each(|_| self.bodies.add_writer())?)
+    }
+
     pub fn reader(&self) -> Result<Reader> {
         Reader::open(&self.dir, self.db.cipher.clone(), self.limits.history_bytes)
     }
@@ -125,8 +131,8 @@ impl Store {
         Backups::new(self.dir.clone(), self.db.cipher.clone(), self.bodies.pins())
     }
 
-    pub fn load(&mut self, request: &Load) -> Result<Loaded> {
-        store::load(&mut self.begin_as_is()?, request)
+    pub fn load(&self, request: &Load) -> Result<Loaded> {
+        outbox_reading::load(&self.db, self.bodies.file(), request)
     }
 
     pub fn is_checkpoint_due(&self) -> bool {

@@ -5,8 +5,8 @@ mod fleet;
 mod isolation;
 mod load;
 mod schedule;
+mod shifts;
 
-use super::context::Event;
 use super::world::Sim;
 use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
@@ -37,6 +37,13 @@ pub struct ExploreArgs {
     /// Print each fault, durable write, warning and frame between offices
     #[arg(long)]
     pub trace: bool,
+    /// Run only those of the seeds that have mailboxes
+    #[arg(long)]
+    pub only_mailboxes: bool,
+}
+
+pub fn has_mailboxes(seed: u64) -> bool {
+    seed % 12 == 11
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -71,7 +78,8 @@ impl Findings {
 /// Returns whether every seed kept every promise.
 pub fn explore(args: &ExploreArgs) -> Result<bool> {
     let jobs = args.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
-    let (seeds, total) = (Mutex::new(args.seeds.clone()), Mutex::new(Findings::default()));
+    let chosen = args.seeds.clone().filter(|seed| !args.only_mailboxes || has_mailboxes(*seed));
+    let (seeds, total) = (Mutex::new(chosen.clone()), Mutex::new(Findings::default()));
     let work = || -> Result<()> {
         while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
             // A thread's name puts the seed in the message of a panic.
@@ -95,7 +103,7 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
 
     let total = total.into_inner()?;
     total.counts.iter().for_each(|(mark, count)| println!("{count:>12}  {mark}"));
-    let (seeds, failed) = (args.seeds.end - args.seeds.start, total.breaches.len());
+    let (seeds, failed) = (chosen.count(), total.breaches.len());
     println!("{seeds} seeds, {} messages, {} events: {failed} seeds with a breach", total.messages, total.events);
     Ok(failed == 0)
 }
@@ -119,6 +127,9 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
         let mut schedule = Schedule::draw(fleet, random, seed);
         schedule.play(&mut sim)?;
         let members = schedule.end_faults(&mut sim)?;
+        if has_mailboxes(seed) && members.len() == sim.offices() {
+            shifts::settle_apart(&mut sim, &members)?;
+        }
         if sim.checker.breaches.is_empty() && settles(&mut sim, &members) {
             schedule.appoint_successors(&mut sim)?;
             check_recovery(&mut sim);
@@ -176,10 +187,7 @@ fn discard_what_cannot_heal(sim: &mut Sim, members: &[usize]) {
     let damaged = inboxes.filter(|received| received.message.damaged).map(|received| received.message.id);
     for id in damaged.filter(|id| !can_heal(*id)).collect::<Vec<_>>() {
         sim.checker.count("damaged at both ends");
-        sim.at_office(id.to.0 as usize, |node, context| {
-            node.discard(id);
-            context.events.after(0, Event::Serve);
-        });
+        sim.discard(id);
     }
 }
 
@@ -207,7 +215,9 @@ fn first_unsettled(sim: &Sim, members: &[usize], has_time: impl Fn(&Outgoing) ->
         if !sim.office_node(office).requests.is_empty() {
             return Some(format!("a client of office {office} never got an answer"));
         }
-        let activity = |sent: &Outgoing| sim.office_node(office).office().map(|office| office.activity(sent.id));
+        let activity = |sent: &Outgoing| {
+            sim.office_node(office).office().map(|office| office.activity(sent.id, sent.stream.priority()))
+        };
         let may_wait = |sent: &Outgoing| {
             let says_why = sent.progress == Progress::Pending
                 && activity(sent) == Some(Activity::Waiting(Reason::RecipientRevoked));

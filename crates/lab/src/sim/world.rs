@@ -31,6 +31,8 @@ pub struct Options {
     /// The taps keep one message in this many.
     pub observe: u32,
     pub deployment: deployment::Options,
+    /// The delegate lets every office be a mailbox, whatever the workload names.
+    pub any_mailbox: bool,
     /// Also follow every share as it leaves its sender, which a full-size run has no memory for.
     pub thorough: bool,
     /// Run busy hosts on the current thread pool. The result is the same.
@@ -41,7 +43,15 @@ pub struct Options {
 
 impl Options {
     pub fn new(seed: u64) -> Self {
-        Self { seed, observe: 1, deployment: Default::default(), thorough: true, parallel: false, trace: false }
+        Self {
+            seed,
+            observe: 1,
+            deployment: Default::default(),
+            any_mailbox: false,
+            thorough: true,
+            parallel: false,
+            trace: false,
+        }
     }
 }
 
@@ -74,6 +84,9 @@ impl Sim {
                 entry.seeds = vec![format!("operator-{operator}.invalid:7400")];
             }
         })?;
+        if options.any_mailbox {
+            deployment.network.allow_all_mailboxes()?;
+        }
         let region_delays = workload.delays_ms.iter().map(|row| row.iter().copied().map(from_ms).collect()).collect();
         let mut sim = Self {
             deployment,
@@ -102,7 +115,12 @@ impl Sim {
             uplink_kbit_s: setup.uplink_kbit_s,
             downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
+            mailbox: self.workload.mailbox_of(index),
+            ..OfficeConfig::default()
         };
+        if config.mailbox.is_some() {
+            self.checker.names_mailbox(index);
+        }
         let node = OfficeNode::new(OfficeId(index as u32), config, self.options.thorough);
         self.add_office_host(index, node, self.deployment.network.offices[index].clone());
     }

@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 fn stage(state: State) -> Stage {
     match state {
-        State::Waiting | State::Sending => Stage::Pending,
+        State::Waiting | State::Sending | State::Held => Stage::Pending,
         State::Overdue => Stage::Overdue,
         State::Delivered => Stage::Delivered,
         State::Collected => Stage::Collected,
@@ -40,7 +40,8 @@ type Standing = (State, Option<&'static str>);
 
 /// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
 async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
-    let pending: Vec<_> = rows.iter().filter(|row| row.progress == Progress::Pending).map(|row| row.id).collect();
+    let pending = rows.iter().filter(|row| row.progress == Progress::Pending && !row.is_held);
+    let pending: Vec<_> = pending.map(|row| (row.id, row.priority)).collect();
     let mut activities = Vec::new();
     let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
     if !pending.is_empty() && barred.is_none() {
@@ -48,6 +49,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     }
     let mut activities = activities.into_iter();
     let standing = |row: &SentRow| match row.progress {
+        Progress::Pending if row.is_held => (State::Held, None),
         Progress::Pending => match activities.next() {
             Some(Activity::Waiting(reason)) => (State::Waiting, Some(reason.code())),
             Some(Activity::Sending) => (State::Sending, None),
@@ -98,6 +100,12 @@ pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {
 /// A sent message, provided that the token opens its channel.
 fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
     let row = row(api, id)?;
+    if row.is_parcel() {
+        return Err(Error::new(
+            Code::UnknownMessage,
+            format!("{id} is a parcel of sealed mail, and no client's message"),
+        ));
+    }
     access.require_channel(row.channel.as_deref())?;
     Ok(row)
 }
@@ -150,8 +158,13 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     let channels = params::channels(&access, query.channel)?;
     let to = query.to.map(|name| params::office(&api, &name)).transpose()?;
     let after = query.after.map(|after| order_of(&api, &after)).transpose()?;
-    let filter =
-        Filter { channels: None, stage: query.state.map(stage), to, after, newest_first: query.order == Order::Newest };
+    let filter = Filter {
+        stage: query.state.map(stage),
+        to,
+        after,
+        newest_first: query.order == Order::Newest,
+        ..Filter::default()
+    };
     listing::respond("messages", Sent { api: api.0, filter, channels, state: query.state }, after, query.limit).await
 }
 

@@ -4,7 +4,8 @@ use super::access::{self, Access};
 use super::error::{Error, Result};
 use super::types::{Code, Right};
 use super::{
-    Api, audit, backup, bulletins, claim, fellows, fleet, founding, inbox, mail, messages, roster, send, status,
+    Api, audit, backup, bulletins, claim, fellows, fleet, founding, inbox, mail, messages, roster, send, shared_tokens,
+    status,
 };
 use crate::metrics::CONTENT_TYPE;
 use axum::Router;
@@ -12,7 +13,7 @@ use axum::extract::{Request, State};
 use axum::http::header;
 use axum::middleware::{from_fn_with_state, map_request_with_state};
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use std::sync::Arc;
 
 const OPENAPI: &str = include_str!("openapi.json");
@@ -34,6 +35,8 @@ pub fn router(api: Arc<Api>) -> Router {
     let administering = Router::new()
         .route("/v1/roster", post(roster::submit).get(roster::export))
         .route("/v1/members", post(founding::found))
+        .route("/v1/tokens", post(shared_tokens::create).route_layer(at_the_keeper.clone()).get(shared_tokens::list))
+        .route("/v1/tokens/{name}", delete(shared_tokens::revoke))
         .route("/v1/audit", get(audit::export))
         .route("/v1/backup", get(backup::stream));
     let directory = Router::new().route("/v1/offices", get(roster::offices));

@@ -58,12 +58,16 @@ impl Server {
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let _tasks_go_here = runtime.enter();
+        if office.group().is_some() {
+            TokenFiles::of(folder).remove_all()?;
+        }
         let api = Arc::new(Api {
             office,
             traffic,
             folder: folder.clone(),
             own_token: Digest::of(&folder.token()?),
             scoped_tokens: TokenFiles::of(folder),
+            making_a_token: Default::default(),
             uploads: Budget::new(budget, folder.data_path()),
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),

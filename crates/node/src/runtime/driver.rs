@@ -1,11 +1,13 @@
-//! The machine's thread: feeds the protocol machine, and hands its tasks to the committer and the workers.
+//! The machine's thread: feeds the protocol machine, and hands its tasks to the committer, the loader and the workers.
 
 use super::heap::Trimmer;
+use super::loader::Loader;
 use super::mailbox::Event;
 use super::news::News;
 use super::request::Request;
 use super::workers::Workers;
 use crate::net::{Carrier, Notices};
+use crate::traffic::Accountant;
 use anyhow::Result;
 use splitmesh_protocol::{Machine, Office, Task, Time};
 use splitmesh_sharing::OsEntropy;
@@ -15,7 +17,10 @@ use std::sync::{Arc, mpsc};
 pub struct Driver {
     office: Office,
     notices: Notices,
+    accountant: Accountant,
     committer: mpsc::Sender<Vec<Request>>,
+    /// A member has none, since its applier knows what the others can heal.
+    loader: Option<Loader>,
     workers: Option<Workers>,
     news: Arc<News>,
 }
@@ -24,11 +29,13 @@ impl Driver {
     pub fn new(
         office: Office,
         notices: Notices,
+        accountant: Accountant,
         committer: mpsc::Sender<Vec<Request>>,
+        loader: Option<Loader>,
         workers: Option<Workers>,
         news: Arc<News>,
     ) -> Self {
-        let driver = Self { office, notices, committer, workers, news };
+        let driver = Self { office, notices, accountant, committer, loader, workers, news };
         driver.publish();
         driver
     }
@@ -40,6 +47,7 @@ impl Driver {
             trimmer.trim_if_due(links.now());
             let now = links.now();
             events.try_iter().for_each(|event| self.on_event(event, now));
+            self.office.set_budget_spent(self.accountant.is_budget_spent());
             let due = self.office.advance(now);
             let has_news = self.hand_out_tasks(now);
             self.notices.drain(&mut self.office);
@@ -85,7 +93,10 @@ impl Driver {
         while let Some(task) = self.office.poll_task() {
             match (task, &self.workers) {
                 (Task::Apply(command), _) => requests.push(Request::Apply(command)),
-                (Task::Load(load), _) => requests.push(Request::Load(load)),
+                (Task::Load(load), _) => match &self.loader {
+                    Some(loader) => loader.submit(load),
+                    None => requests.push(Request::Load(load)),
+                },
                 (Task::Work(job), Some(workers)) => workers.submit(job),
                 (Task::Work(job), None) => {
                     // The disk works while this thread does.

@@ -79,7 +79,7 @@ impl Commit<'_> {
             let place = match bytes {
                 None => continue,
                 Some(bytes) if bytes.len() <= LONGEST_IN_ROW && !self.is_hollow => Place::InRow(bytes.clone()),
-                Some(bytes) => Place::InBodies(self.write_bytes(bytes)?),
+                Some(bytes) => Place::InBodies(self.write_bytes(bytes.clone().into())?),
             };
             let document = Document { name: name.clone(), place };
 

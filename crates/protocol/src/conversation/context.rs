@@ -45,11 +45,17 @@ pub(crate) struct Room {
     pub disk_is_behind: bool,
     /// Disk for the inbox.
     pub inbox: u64,
+    /// The month's bytes that are left are kept for urgent mail.
+    pub is_budget_spent: bool,
     /// Deadlines that passed while the office was off have been dealt with.
     pub may_send: bool,
     /// To a peer that has not been heard from lately: an ask may go, and shares may go with it.
     pub may_probe: bool,
     pub may_speculate: bool,
+    /// One conversation at a time holds mail in memory to seal it.
+    pub may_seal: bool,
+    /// The office is fetching from its mailbox.
+    pub is_fetching: bool,
 }
 
 #[allow(clippy::large_enum_variant, reason = "most events are tasks")]

@@ -9,7 +9,7 @@ use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
 use crate::Time;
 use crate::ids::short_hash;
-use crate::wire::{Control, Greeting, Known, SealedControl, cost_on_link};
+use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
@@ -43,6 +43,7 @@ impl Conversation {
                     (frame.serial.incarnation, self.session.count()),
                     greeting.vouches_for,
                 );
+                frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
                 let disowned = unknown.map(|last| last.incarnation);
                 if std::mem::replace(&mut self.disowned, disowned) != disowned {
@@ -63,6 +64,9 @@ impl Conversation {
         self.asking.on_heard(cx.now, frame.echo.map_or(0, |echo| echo.count), cx.tuning);
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
+        if self.session.adopted() == Some(frame.serial) {
+            self.sender.is_their_budget_spent = frame.is_budget_spent == Some(true);
+        }
         if frame.ask > 0 {
             self.owed = Some(owed);
             self.wide_until = if frame.ask > cx.tuning.few_lanes { cx.now + cx.tuning.stay_wide } else { Time::ZERO };
@@ -95,6 +99,10 @@ impl Conversation {
         let uplink = cx.links.uplink().kbit_s().unwrap_or(tuning.nominal_kbit_s);
         self.control_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_control));
         self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
+        // A peer that holds mail for this office's budget polls only rarely.
+        if !cx.room.is_budget_spent && std::mem::take(&mut self.has_told_of_budget) {
+            self.announcement = Announcement::Greeting;
+        }
         if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
             let Withheld { lanes, body, .. } = *withheld;
             cx.emit(Event::Control(lanes, body));
@@ -150,7 +158,14 @@ impl Conversation {
             vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),
             last_received: self.receiver.last_received(),
             disowns: self.disowned,
+            store: cx.lineage.store,
         }
+    }
+
+    fn next_frame(&mut self, cx: &Context, echo: Option<Serial>) -> Control {
+        self.has_told_of_budget = cx.room.is_budget_spent;
+        let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
+        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), ..bare }
     }
 
     /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
@@ -159,7 +174,7 @@ impl Conversation {
             ask: owed.lanes,
             report: Some(cx.links.report().clone()),
             greeting: Some(self.greeting(cx, knew)),
-            ..Control::bare(self.session.next_serial(cx.incarnation()), Some(serial))
+            ..self.next_frame(cx, Some(serial))
         };
         let lanes = self.pick_lanes(cx, Some(owed), owed.lanes, false);
         let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
@@ -174,11 +189,7 @@ impl Conversation {
         let width = owed.map_or(if asks { ask } else { unasked }, |owed| owed.lanes.max(ask));
         let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
 
-        let mut frame = Control {
-            ask,
-            report_held: self.their_links.report.version,
-            ..Control::bare(self.session.next_serial(cx.incarnation()), echo)
-        };
+        let mut frame = Control { ask, report_held: self.their_links.report.version, ..self.next_frame(cx, echo) };
         let mut command = 0;
         // A probe of an absent peer carries nothing, and a peer's first answer is a challenge that reads nothing.
         if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {
@@ -237,8 +248,8 @@ impl Conversation {
     fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
         let is_routine = !is_searching && count == cx.tuning.few_lanes;
         let versions = self.their_links.versions(cx.links);
-        let usual = self.usual_lanes.take().filter(|(picked_with, _)| is_routine && *picked_with == versions);
-        let usual = usual.map(|(_, lanes)| lanes).unwrap_or_default();
+        let usual = self.usual_lanes.take().filter(|usual| is_routine && usual.0 == versions);
+        let usual = usual.map(|usual| usual.1).unwrap_or_default();
         let mut lanes: Vec<Lane> =
             owed.map(|owed| owed.lane).filter(|lane| cx.links.is_live(lane.first)).into_iter().collect();
         let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
@@ -251,7 +262,7 @@ impl Conversation {
             &mut self.rng,
         );
         if is_routine && self.rng.u8(..cx.tuning.lane_reuses) > 0 {
-            self.usual_lanes = Some((versions, if usual.is_empty() { lanes.clone() } else { usual }));
+            self.usual_lanes = Some(Box::new((versions, if usual.is_empty() { lanes.clone() } else { usual })));
         }
         lanes
     }

@@ -9,6 +9,7 @@ use crate::wire::{Body, Refusal};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
 use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, PublicKey, Update};
+use splitmesh_sharing::Priority;
 
 impl Office {
     pub fn poll_task(&mut self) -> Option<Task> {
@@ -41,7 +42,9 @@ impl Office {
                 return;
             }
             Change::Refused(_) => return,
+            Change::Parcel { from, carrier, content } => return self.open_parcel(from, carrier, &content.body),
             Change::Withdrawn(row) => row.id.to,
+            Change::Deposited { queue, .. } => queue.peer,
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };
         if self.hand.holds(peer) {
@@ -78,6 +81,13 @@ impl Office {
         self.waiting.woken.append(&mut self.waiting.for_inbox_room);
     }
 
+    /// While the month's budget of bytes is spent, only urgent mail leaves, and senders are asked for no other.
+    pub fn set_budget_spent(&mut self, is_spent: bool) {
+        if std::mem::replace(&mut self.is_budget_spent, is_spent) != is_spent {
+            self.waiting.woken.extend(self.conversations.keys());
+        }
+    }
+
     /// Applies a roster update, and hands it to relays.
     pub fn submit_update(&mut self, now: Time, update: &Update) -> Result<Applied, splitmesh_roster::Error> {
         self.now = now;
@@ -87,10 +97,13 @@ impl Office {
     }
 
     /// The live view of a pending message.
-    pub fn activity(&self, id: MessageId) -> Activity {
-        let activity = self.conversations.get(&id.to).map(|it| it.activity(self.now, id, &self.tuning.office));
-
+    pub fn activity(&self, id: MessageId, priority: Priority) -> Activity {
+        let activity =
+            self.conversations.get(&id.to).map(|it| it.activity(self.now, (id, priority), &self.tuning.office));
         match activity.unwrap_or(Activity::Waiting(Reason::Queued)) {
+            Activity::Waiting(_) if self.is_budget_spent && priority != Priority::Urgent => {
+                Activity::Waiting(Reason::BudgetSpent)
+            }
             Activity::Waiting(Reason::Queued | Reason::RecipientUnreachable) if !self.can_plan() => {
                 Activity::Waiting(Reason::NoSafePlan)
             }
@@ -157,6 +170,7 @@ impl Office {
             memory_bytes: self.send_memory.used() + self.credits.used() + self.stock_memory.used(),
             memory_budget_bytes: self.memory_bytes,
             counters,
+            mailbox: self.mailbox_status(),
         }
     }
 
@@ -167,7 +181,13 @@ impl Office {
             _ if !is_enrolled => Intake::Useless,
             // Relays hear of a new deal a moment after the members.
             _ if !self.hand.holds(from) => Intake::NoRoom,
-            Ok(Body::Shares(frame)) => self.call(from, |it, cx| it.on_share(cx, &frame, back)),
+            Ok(Body::Shares(frame)) => {
+                let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
+                if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
+                    self.note_share_from(from);
+                }
+                intake
+            }
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame)),

@@ -2,7 +2,7 @@
 
 use super::{Bits, LinkReport, TransferId};
 use crate::store::Era;
-use crate::{Incarnation, Ranges, Stream};
+use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
@@ -56,6 +56,9 @@ pub struct Control {
     pub offer: Option<Offer>,
     #[n(7)]
     pub ack: Option<Ack>,
+    /// The speaker's budget of bytes for the month is spent, so it is to be sent only urgent mail, and no stock.
+    #[n(8)]
+    pub is_budget_spent: Option<bool>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -77,6 +80,9 @@ pub struct Greeting {
     /// Answers `last_received`: the speaker's store has no record of that incarnation.
     #[n(3)]
     pub disowns: Option<Incarnation>,
+    /// The speaker's store, unless it has yet to claim an epoch.
+    #[n(4)]
+    pub store: Option<StoreId>,
 }
 
 /// The last delivery from a sender, in one stream or in all.
@@ -180,6 +186,9 @@ pub struct Ack {
     pub full_from: Option<u8>,
     #[n(6)]
     pub stock: Option<StockAck>,
+    /// The recipient is fetching from its mailbox, so what is held there need not be sent as well.
+    #[n(9)]
+    pub is_fetching: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -224,6 +233,9 @@ pub struct QueueAck {
     /// `latest` came after a delivery from this queue.
     #[n(10)]
     pub is_overtaken: Option<bool>,
+    /// Of the skipped, those that were delivered first, and could not be read.
+    #[n(11)]
+    pub lost: Option<Ranges>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -263,7 +275,17 @@ impl Control {
     pub const MAX_PLEASE_LINK: usize = 64;
 
     pub fn bare(serial: Serial, echo: Option<Serial>) -> Self {
-        Self { serial, echo, ask: 0, report_held: 0, report: None, greeting: None, offer: None, ack: None }
+        Self {
+            serial,
+            echo,
+            ask: 0,
+            report_held: 0,
+            report: None,
+            greeting: None,
+            offer: None,
+            ack: None,
+            is_budget_spent: None,
+        }
     }
 
     pub(super) fn is_within_limits(&self) -> bool {

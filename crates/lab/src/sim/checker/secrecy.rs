@@ -77,7 +77,7 @@ fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: Sh
         (id, Part { index: shares.index, stripe: shares.stripe, stocked }, FxBuildHasher.hash_one(bytes))
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
-    let rows = manifest.spends.filter(|spend| spend.columns >= 8).map_or(0, |spend| spend.rows.count());
+    let rows = manifest.spends.filter(|spend| spend.columns >= 15).map_or(0, |spend| spend.rows.count());
     Some(Box::new(move |checker| {
         let first = (parts[0].0, manifest.sharing);
         if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
@@ -105,11 +105,8 @@ impl Checker {
             self.count("shared afresh after a restore");
         }
         let wave_bytes = u64::from(ledger.first_wave()) * u64::from(keying.shape.share_len);
-        let met = self.last_start_met(id);
-        self.messages.entry(id).and_modify(|facts| {
-            facts.wave_bytes = wave_bytes;
-            facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
-        });
+        self.messages.entry(id).and_modify(|facts| facts.wave_bytes = wave_bytes);
+        self.note_left(id);
         let rules = self.number_of(rules);
         let sharing = Sharing { ledger, claimed, rules, stocked: None, in_record: None, frames: FxHashMap::default() };
         self.sharings.insert((id, keying.sharing), sharing);

@@ -15,6 +15,8 @@ pub struct Fleet {
     pub operators: usize,
     /// As many relays as may jam. In a test of isolation they may have lied about themselves.
     pub jammers: Vec<usize>,
+    /// Offices 2 and 3 are then there to be the mailboxes of the first two.
+    pub has_mailboxes: bool,
     /// How many relays of each operator every office links to, at the least.
     links_each: usize,
     blocked: Vec<Option<usize>>,
@@ -46,10 +48,13 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
         Policy { spies: random.u16(1..=3), jammers: random.u16(1..=2) }
     };
     let (operators, offices) = (random.usize(2..=6), random.usize(2..=4) + usize::from(tests_isolation));
+    let has_mailboxes = super::has_mailboxes(seed);
+    let offices = if has_mailboxes { 4 } else { offices };
     let links_each = fewest_relays(policy).div_ceil(operators - 1) + [0, 0, 1, 2, 3][random.usize(..5)];
     let slots_each = links_each + [0, 0, 1, links_each.min(4)][random.usize(..4)];
     let jammers = random.choose_multiple(0..operators * slots_each, policy.jammers.into());
-    let mut fleet = Fleet { policy, offices, operators, jammers, links_each, blocked: vec![None; offices] };
+    let mut fleet =
+        Fleet { policy, offices, operators, jammers, has_mailboxes, links_each, blocked: vec![None; offices] };
     let apart: Vec<usize> = (0..operators).collect();
     for office in 0..offices {
         fleet.blocked[office] = (random.u8(..3) == 0).then(|| random.usize(..operators));
@@ -75,7 +80,7 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
         }
     }
 
-    let mut options = Options { trace, ..Options::new(seed) };
+    let mut options = Options { trace, any_mailbox: has_mailboxes, ..Options::new(seed) };
     options.deployment.policy = policy;
     options.deployment.office_links = (links_each * operators) as u16;
     options.deployment.unknown_reach = random.bool();
@@ -92,6 +97,10 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
         });
         let (config, setup) = (&sim.office_node(office).config, &workload.offices[office]);
         sim.checker.trace(format_args!("{setup:?}, {config:?}"));
+    }
+    if has_mailboxes {
+        sim.set_mailbox(0, [None, Some(2), Some(3), Some(3)][random.usize(..4)]);
+        sim.set_mailbox(1, Some(2));
     }
     sim.checker.trace(format_args!("{policy:?}, {operators} operators of {slots_each}, {:?}", sim.options.deployment));
     if random.u8(..4) == 0 && !tests_isolation {

@@ -85,7 +85,10 @@ impl Conversations {
                 let NotesRecord::First { their_run, doubts, recent_runs } = decode(value)?;
                 self.in_notes.extend(recent_runs);
                 let doubts = doubts.into_iter().map(|(run, below)| (Stream::DEFAULT, run, below)).collect();
-                Some(Record::Contact(peer, Contact { incarnation: their_run, offered_by: u64::MAX, doubts }))
+                Some(Record::Contact(
+                    peer,
+                    Contact { incarnation: their_run, offered_by: u64::MAX, doubts, ..Contact::default() },
+                ))
             }
             (peer, Some(incarnation)) => {
                 let (PlaceRecord::First(place) | PlaceRecord::Second(place)) = decode(value)?;
@@ -117,6 +120,6 @@ impl Conversations {
 impl From<Place> for Cursor {
     fn from(Place { rank, next, passed, known_from }: Place) -> Self {
         let last_seq = Ranges::from(0..next).difference(&passed).end().saturating_sub(1);
-        Self { next, skipped: passed, known_from, rank, era: Era::default(), last_seq }
+        Self { next, skipped: passed, known_from, rank, last_seq, ..Self::default() }
     }
 }

@@ -121,6 +121,7 @@ impl Heads {
             [Field::N, Field::Z, Field::K, Field::WorstCoalition].map(|field| value(field) as u16);
         let seen = block.fleet.iter().zip(counts).map(|(&(operator, _), &count)| (operator, count as u16));
         let row = SentRow {
+            is_held: false,
             id: MessageId { from, to: OfficeId(value(Field::Recipient) as u32), incarnation, seq: value(Field::Seq) },
             order: value(Field::Order),
             progress,

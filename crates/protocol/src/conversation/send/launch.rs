@@ -22,11 +22,12 @@ impl Sender {
                 .collect();
         }
         (self.wanted, self.window.overdraft) = (None, self.overdraft(cx, path));
+        self.hold_back(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         for priority in Priority::ALL.into_iter().filter(|_| may_launch) {
             self.reload(cx, priority);
-            while self.has_disk_for(priority) && self.launch(cx, path, priority).is_some() {}
+            while self.may_go(cx, priority) && self.launch(cx, path, priority).is_some() {}
         }
         self.outbox.queues_mut().iter_mut().filter(|queue| !queue.is_loading()).for_each(|queue| queue.reserved = 0);
         // What could not leave yet stays in memory only while that is idle, and its turn is near.
@@ -37,9 +38,11 @@ impl Sender {
         for queue in self.outbox.queues_mut().iter_mut().filter(|queue| queue.ready.len() > 1 || keep == 0) {
             queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
         }
-        let (is_idle, kbit_s) = (may_launch && !self.has_work(), self.kbit_s(cx));
+        let (is_idle, kbit_s) = (may_launch && self.may_stock(cx), self.kbit_s(cx));
         let stock_due = self.stock.step(cx, is_idle.then_some((path.links, kbit_s)), &mut self.rng);
-        let retry_at = [self.planning.retry_at(), stock_due].into_iter().filter(|at| cx.now < *at);
+        let has_unsent = self.outbox.queues().iter().any(Queue::has_unsent);
+        let train_due = if has_unsent { self.next_train_at } else { Time::MAX };
+        let retry_at = [self.planning.retry_at(), stock_due, train_due].into_iter().filter(|at| cx.now < *at);
         self.paused.map(|(until, _)| until).into_iter().chain(retry_at).min().unwrap_or(Time::MAX)
     }
 
@@ -78,12 +81,13 @@ impl Sender {
             };
             queue.id.stream.priority() == priority
                 && queue.has_unsent()
+                && !self.leaves_to_mailbox(cx, queue)
                 && !self.outbox.earlier(*at).any(Queue::has_unsent)
                 && (is_known || is_all_new() && (!path.is_stranger || cx.room.may_speculate))
         };
         // A queue that waits for memory keeps its turn.
         let waiting = (0..queues.len()).filter(|at| queues[*at].launch_bytes > 0);
-        let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last.stream));
+        let after = self.last_launched.map_or(0, |last| queues.partition_point(|queue| queue.id.stream <= last));
         waiting.chain(after..queues.len()).chain(0..after).find(may_go)
     }
 
@@ -100,7 +104,9 @@ impl Sender {
         let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
         let fills_pipeline =
             pipeline_room >= tuning.train_bytes && (queue.ready_bytes() >= train_bytes || queue.has_unloaded());
-        let is_due = (is_link_short || fills_pipeline)
+        let awaits_company =
+            cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
+        let is_due = (is_link_short && !awaits_company || fills_pipeline)
             && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority);
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
@@ -184,7 +190,9 @@ impl Sender {
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left.max(0) as usize)));
         }
-        self.last_launched = Some(queue.id);
+        self.last_launched = Some(queue.id.stream);
+        let (gap, burst) = (cx.tuning.train_gap, cx.tuning.train_burst);
+        self.next_train_at = (self.next_train_at.max(cx.now.saturating_sub(gap * burst))).min(cx.now) + gap;
         self.transfers.push(transfer);
         self.note_progress(cx.now);
     }

@@ -20,7 +20,9 @@ impl Sender {
         self.discount_waiting(cx);
         self.stock.on_ack(ack.stock.take().unwrap_or_default());
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
-        if self.outbox.on_ack(cx, &ack) {
+        let is_news = self.outbox.on_ack(cx, &ack);
+        self.note_fetching(cx, ack.is_fetching.is_some(), is_news);
+        if is_news {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
         }
@@ -37,9 +39,7 @@ impl Sender {
         self.delivered.add(cx.now, cx.tuning.pipeline_time, before - bytes(&self.transfers));
         self.full_from =
             ack.full_from.map(|from| Priority::ALL.get(usize::from(from)).copied().unwrap_or(Priority::Bulk));
-        if let Some(from) = self.full_from {
-            self.drop_transfers(|transfer| transfer.priority() >= from);
-        }
+        self.hold_back(cx);
 
         let listed = |transfer: &Transfer| ack.transfers.iter().find(|listed| listed.id == transfer.id);
         let mut has_gained = false;

@@ -1,0 +1,36 @@
+//! Mail that goes by way of a mailbox: the mailbox must not read it, and only one more thing is excused.
+
+use super::Checker;
+use crate::check::Promise;
+use splitmesh_protocol::MessageId;
+
+/// So many random bytes do not turn up by chance.
+const SAMPLE: usize = 16;
+
+impl Checker {
+    pub fn sealed(&mut self, id: MessageId, parcel: &[u8]) {
+        let body = self.requests[self.messages[&id].row].body();
+        if body.first_chunk::<SAMPLE>().is_some_and(|sample| parcel.windows(SAMPLE).any(|bytes| bytes == sample)) {
+            self.breach(Promise::Secrecy, format_args!("the mailbox can read {id}"));
+        }
+        self.messages.entry(id).and_modify(|facts| facts.sealed = true);
+        self.note_left(id);
+    }
+
+    pub fn names_mailbox(&mut self, office: usize) {
+        self.offices[office].has_had_mailbox = true;
+    }
+
+    /// Its recipient's folder has been copied back by hand, which leaves no new epoch to void a sealed copy.
+    pub(super) fn may_be_replayed(&self, id: MessageId) -> bool {
+        self.messages[&id].sealed && self.recipient(id).copied_back
+    }
+
+    /// It has left for a recipient with a mailbox, and that one has had another store.
+    pub(super) fn may_be_in_another_store(&self, id: MessageId) -> bool {
+        let (facts, recipient) = (&self.messages[&id], self.recipient(id));
+        (facts.sealed || facts.keyed_at.is_some())
+            && recipient.has_had_mailbox
+            && (recipient.went_back_after.is_some() || recipient.has_new_key)
+    }
+}

@@ -34,3 +34,6 @@ pub use warning::{OfficeName, Warning};
 
 /// Monotonic. For an office it is running time, which goes on from where the last run stopped.
 pub type Time = std::time::Duration;
+
+#[macro_export] // KNOB
+macro_rules! knob { ($n:ident, $d:expr) => {{ static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var(stringify!($n)).map_or($d, |v| v.parse().unwrap())) }}; }

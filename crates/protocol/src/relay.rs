@@ -154,7 +154,7 @@ impl Relay {
     }
 
     fn deliver(&mut self, now: Time, link: LinkId, (from, via): (OfficeId, Option<Slot>), to: OfficeId, body: &[u8]) {
-        self.forward((link, from), self.offices.route(now, from, via, to), &Frame::Deliver { from, via, body });
+        self.forward((link, from), self.offices.route(now, (from, via), to, body), &Frame::Deliver { from, via, body });
     }
 
     fn forward(&mut self, source: (LinkId, OfficeId), next: Result<LinkId, NoRoute>, frame: &Frame) {
@@ -294,7 +294,7 @@ impl Relay {
 }
 
 fn is_muted_by(target: MuteTarget, frame: &Frame) -> bool {
-    matches!(*frame, Frame::Deliver { from, via, .. } if MuteTarget::covering(from, via).any(|each| each == target))
+    matches!(*frame, Frame::Deliver { from, via, body } if MuteTarget::covering(from, via, body).any(|each| each == target))
 }
 
 impl Machine for Relay {

@@ -41,6 +41,12 @@ impl<'a> Routes<'a> {
         Time::from_millis(u64::from(own) + u64::from(theirs))
     }
 
+    /// One way, through the best site. Control frames take about this long.
+    pub fn least_delay(&self) -> Time {
+        let through = |&(site, own): &(u16, u16)| u64::from(own) + u64::from(self.their_delay(site));
+        Time::from_millis(self.own.report().site_delays.iter().map(through).min().unwrap_or(0))
+    }
+
     pub fn is_open(&self, lane: Lane) -> bool {
         self.own.is_live(lane.first) && self.theirs.has(lane.last())
     }

@@ -259,7 +259,9 @@ impl Conversation {
     }
 
     pub fn usage(&mut self, cx: &Context) -> (MemoryUse, CreditUse) {
-        (self.sender.usage(), self.receiver.usage(cx))
+        // A shed first window takes four round trips to become a demand.
+        let head_start = (self.their_links.report.nearest() * 8).min(cx.tuning.horizon * crate::knob!(HEAD, 1) as u32);
+        (self.sender.usage(), CreditUse { head_start, ..self.receiver.usage(cx) })
     }
 
     pub fn send_shares(&mut self, cx: &mut Context, priority: Priority, most: usize) -> Vec<ShareOut> {

@@ -4,7 +4,7 @@
 //! lane, and an office is muted everywhere only for what no set of jammers can have sent.
 
 use crate::links::{Links, RateLimit};
-use crate::wire::{Frame, MuteTarget};
+use crate::wire::{Frame, MuteTarget, UNSOLICITED_SHARES};
 use crate::{LinkId, OfficeName, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{OfficeId, PublicKey};
@@ -84,6 +84,7 @@ pub(super) struct Floods {
     arrivals: Arrivals,
     muted: BTreeMap<OfficeId, Muted>,
     relays: BTreeMap<Slot, LinkId>,
+    sheds_until: Time,
 }
 
 impl Floods {
@@ -105,6 +106,16 @@ impl Floods {
             0 => arrivals.bytes[0] += bytes,
             1 => arrivals.bytes = [bytes, arrivals.bytes[0]],
             _ => arrivals.bytes = [bytes, 0],
+        }
+    }
+
+    /// First windows that this office would turn away are better dropped before they take up its downlink.
+    pub fn shed_first_windows(&mut self, now: Time, links: &mut Links) {
+        if now >= self.sheds_until {
+            let length = links.tuning().floods.shedding;
+            self.sheds_until = now + length;
+            let frame = mute_frame(MuteTarget::Kind(UNSOLICITED_SHARES), length);
+            self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
         }
     }
 
@@ -173,7 +184,7 @@ impl Floods {
         let names = muted.iter().filter(|target| matches!(target, MuteTarget::Lane(_, via) if *via == back.second));
         let forger = back.second.filter(|_| names.count() >= tuning.forged_names);
         let target = forger.map_or(MuteTarget::Lane(from, back.second), MuteTarget::Relay);
-        let is_covered = MuteTarget::covering(from, back.second).any(|target| muted.contains(&target));
+        let is_covered = MuteTarget::covering(from, back.second, &[]).any(|target| muted.contains(&target));
         if !is_covered && limit.take(now, tuning.lane_mutes) {
             muted.insert(target);
             links.send_upkeep(link, &mute_frame(target, tuning.window));

@@ -59,6 +59,10 @@ impl LinkManager {
         self.note_junk(now, Junk { from, back, bytes: cost_on_link(len) as u64, has_bad_tag: false });
     }
 
+    pub fn shed_first_windows(&mut self, now: Time) {
+        self.guards.floods.shed_first_windows(now, &mut self.links);
+    }
+
     fn note_junk(&mut self, now: Time, junk: Junk) {
         let downlink_kbit_s = self.downlink_kbit_s();
         self.guards.floods.note(now, &mut self.links, junk, downlink_kbit_s);

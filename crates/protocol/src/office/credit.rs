@@ -20,8 +20,8 @@ pub(super) struct Credits {
     /// Delivered, and waiting for the disk: each command's number and bytes.
     unsynced: VecDeque<(u64, usize)>,
     unsynced_bytes: usize,
-    /// Urgent mail first, and then by ticket.
-    line: Line<(bool, u64)>,
+    /// Urgent mail first, and then by time and ticket.
+    line: Line<(bool, Time, u64)>,
     /// Those in line that are in the middle of a leased transfer.
     under_way: BTreeSet<OfficeId>,
     tickets: u64,
@@ -70,7 +70,7 @@ impl Credits {
         self.limit / 3
     }
 
-    pub fn book(&mut self, peer: OfficeId, usage: CreditUse) {
+    pub fn book(&mut self, now: Time, peer: OfficeId, usage: CreditUse) {
         let is_idle = usage.held + usage.promised + usage.wanted == 0;
         let old =
             if is_idle { self.accounts.remove(&peer) } else { self.accounts.insert(peer, usage) }.unwrap_or_default();
@@ -78,10 +78,13 @@ impl Credits {
         *self.pool_of(usage) += usage.held + usage.promised;
         self.promised = self.promised - old.promised + usage.promised;
 
-        let ticket =
-            self.line.key(peer).filter(|_| usage.turns == old.turns).map_or(self.tickets + 1, |(_, ticket)| ticket);
+        let (since, ticket) = match self.line.key(peer) {
+            Some((_, since, ticket)) if usage.turns == old.turns => (since, ticket),
+            None if self.is_crowded(now) => (now.saturating_sub(usage.head_start), self.tickets + 1),
+            _ => (now, self.tickets + 1),
+        };
         self.tickets = self.tickets.max(ticket);
-        self.line.set(peer, (usage.wanted > 0).then_some((!usage.is_urgent, ticket)));
+        self.line.set(peer, (usage.wanted > 0).then_some((!usage.is_urgent, since, ticket)));
         if usage.wanted > 0 && usage.has_lease && usage.held > 0 {
             self.under_way.insert(peer);
         } else {
@@ -186,12 +189,12 @@ mod tests {
     #[test]
     fn slow_transfers_share_memory_that_could_not_hold_them_all_whole_and_all_finish() {
         let (mut credits, mut held, mut most_at_once) = (Credits::new(16 * MB), [0; 20], 0);
-        (0..20).for_each(|peer| credits.book(OfficeId(peer), slow(0, 4 * MB)));
+        (0..20).for_each(|peer| credits.book(Time::ZERO, OfficeId(peer), slow(0, 4 * MB)));
         while let Some(peer) = next(&mut credits) {
             held[peer as usize] += MB / 4;
             let so_far = held[peer as usize];
-            credits.book(OfficeId(peer), CreditUse { wanted: 0, ..slow(so_far, 4 * MB) });
-            credits.book(OfficeId(peer), if so_far < 4 * MB { slow(so_far, 4 * MB) } else { CreditUse::default() });
+            credits.book(Time::ZERO, OfficeId(peer), CreditUse { wanted: 0, ..slow(so_far, 4 * MB) });
+            credits.book(Time::ZERO, OfficeId(peer), if so_far < 4 * MB { slow(so_far, 4 * MB) } else { CreditUse::default() });
             most_at_once = most_at_once.max(held.iter().filter(|held| (1..4 * MB).contains(held)).count());
             assert!(credits.used() <= 12 * MB);
         }

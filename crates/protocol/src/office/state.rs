@@ -106,7 +106,7 @@ impl Office {
             probes: Probes::default(),
             send_memory: SendMemory::new(sending),
             credits: Credits::new(memory_bytes - sending - stock.iter().sum::<usize>()),
-            stock_memory: StockMemory::new(stock),
+            stock_memory: StockMemory::new([stock[0], stock[1] * crate::knob!(STOCKX, 1) as usize]),
             inbox_room: u64::MAX,
             planner: Planner::default(),
             events: Events::default(),
@@ -213,7 +213,7 @@ impl Office {
         let (rate, patience) =
             (self.links.uplink().kbit_s().unwrap_or(self.tuning.office.nominal_kbit_s), self.tuning.office.patience);
         self.send_memory.book(peer, memory, |bytes| self.now + time_to_send(bytes, rate) * patience);
-        self.credits.book(peer, credit);
+        self.credits.book(self.now, peer, credit);
         result
     }
 
@@ -257,7 +257,10 @@ impl Office {
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
                 self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
             }
-            Event::Crowded => self.credits.note_crowding(now, &self.tuning.office),
+            Event::Crowded => {
+                self.credits.note_crowding(now, &self.tuning.office);
+                self.links.shed_first_windows(now);
+            }
             Event::Wasted(back, bytes) => self.links.note_useless(now, peer, back, bytes),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,

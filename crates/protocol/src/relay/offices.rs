@@ -69,9 +69,9 @@ impl Offices {
     }
 
     /// The link for a frame that has come from an office, through the relay `via` if not directly.
-    pub fn route(&self, now: Time, from: OfficeId, via: Option<Slot>, to: OfficeId) -> Result<LinkId, NoRoute> {
+    pub fn route(&self, now: Time, (from, via): (OfficeId, Option<Slot>), to: OfficeId, body: &[u8]) -> Result<LinkId, NoRoute> {
         let office = self.linked.get(&to).ok_or(NoRoute::NotLinked)?;
-        if MuteTarget::covering(from, via).any(|target| office.mutes.get(&target).is_some_and(|until| now < *until)) {
+        if MuteTarget::covering(from, via, body).any(|target| office.mutes.get(&target).is_some_and(|until| now < *until)) {
             return Err(NoRoute::Muted);
         }
         office.route.ok_or(NoRoute::NotLinked)

@@ -54,6 +54,8 @@ pub struct OfficeTuning {
     // Credit.
     /// What a sender may have on its way without credit: about what a field link sends in one round trip.
     pub first_window: usize,
+    /// Credit takes up to two round trips to come. Meanwhile a sender keeps a long, fast path full, up to this much.
+    pub widest_first_window: usize,
     /// What urgent mail may have on its way, whatever the credit.
     pub urgent_window: usize,
     /// Credit covers this much time at the rate that a sender's shares arrive, and all credit as much of the downlink.
@@ -143,6 +145,12 @@ impl OfficeTuning {
         let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
         carried.clamp(self.urgent_window / 2, self.first_window)
     }
+
+    /// How far past its first window a sender may run ahead of credit. It must know the downlink's rate.
+    pub(crate) fn overdraft_at(&self, downlink_kbit_s: Option<u32>) -> usize {
+        let carried = downlink_kbit_s.map_or(0, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
+        carried.min(self.widest_first_window).saturating_sub(self.first_window)
+    }
 }
 
 impl Default for OfficeTuning {
@@ -176,6 +184,7 @@ impl Default for OfficeTuning {
             longest_probe_of_stranger: seconds(20),
 
             first_window: 384 * KIB,
+            widest_first_window: crate::knob!(WIDEST, 4096) as usize * KIB,
             urgent_window: 64 * KIB,
             horizon: seconds(2),
             least_credit: 128 * KIB,
@@ -187,11 +196,11 @@ impl Default for OfficeTuning {
             stock_percent: [5, 15],
 
             transfers_for_stock: 6,
-            sent_parts_for_stock: 4,
-            fastest_for_stock_kbit_s: 16_000,
+            sent_parts_for_stock: crate::knob!(PARTS, 4) as usize,
+            fastest_for_stock_kbit_s: crate::knob!(FAST, 16_000) as u32,
             sent_half_life: seconds(1800),
             stock_columns: 12 * KIB,
-            stock_batch: 2 * KIB..=4 * KIB,
+            stock_batch: crate::knob!(BATCH, 2048) as usize..=4 * KIB,
             stock_life: seconds(3600),
             stock_pause: ms(500),
             stock_lead: ms(1),
@@ -203,7 +212,7 @@ impl Default for OfficeTuning {
             transfers: 56,
             train_time: seconds(1),
             train_bytes: 1024 * KIB,
-            small_message: 64 * KIB,
+            small_message: crate::knob!(SMALL, 64) as usize * KIB,
             patience: 4,
             turn_costs: [1, 16, 64],
             turn_bytes: 4096 * KIB,

@@ -232,6 +232,8 @@ pub struct FloodTuning {
     pub mutes_an_office: usize,
     /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
     pub key_change_time: Time,
+    /// Relays drop first windows for this long after one did not fit: about as long as a crowd takes to send them.
+    pub shedding: Time,
 }
 
 impl Default for FloodTuning {
@@ -250,6 +252,7 @@ impl Default for FloodTuning {
             lane_mutes: Rate { burst: 16, interval: Time::from_secs(1) },
             mutes_an_office: 256,
             key_change_time: Time::from_secs(10),
+            shedding: Time::from_secs(crate::knob!(SHED, 2)),
         }
     }
 }

@@ -6,6 +6,8 @@
 //! health:  2 | encrypted CBOR health report | tag
 //! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
 //! ```
+//!
+//! Shares that a recipient has not asked for, and may have no room for, are of kind 4 in place of 0.
 
 use super::cbor::append;
 use super::{Control, Health, Malformed, Manifest, TransferId, forward_header};
@@ -19,6 +21,8 @@ const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
 const HEALTH: u8 = 2;
 const STOCK: u8 = 3;
+/// A crowded office has its relays drop bodies of this kind.
+pub(crate) const UNSOLICITED_SHARES: u8 = 4;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
 const CONTROL_PADDING: usize = 32;
 
@@ -41,7 +45,7 @@ pub enum Body<'a> {
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
-            (&SHARES, _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
+            (&(SHARES | UNSOLICITED_SHARES), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
             (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
@@ -96,23 +100,24 @@ impl<'a> ShareFrame<'a> {
 
     /// For tests that play a stolen office. An office sends shares only by [`Self::forward`].
     pub fn seal(manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_shares(Vec::new(), manifest, (index, stripe), data, key)
+        append_shares(Vec::new(), (SHARES, manifest), (index, stripe), data, key)
     }
 
     /// The whole frame for a link, along the lane that the ledger cleared.
     pub(crate) fn forward(
         (clearance, stripe): (&Clearance, u16),
         (manifest, data): (&[u8], &[u8]),
-        to: OfficeId,
+        (to, is_unsolicited): (OfficeId, bool),
         key: &TagKey,
     ) -> Vec<u8> {
         let header = forward_header(to, clearance.lane().second, 8 + manifest.len() + data.len() + TAG_LEN);
-        append_shares(header, manifest, (clearance.index(), stripe), data, key)
+        let kind = if is_unsolicited { UNSOLICITED_SHARES } else { SHARES };
+        append_shares(header, (kind, manifest), (clearance.index(), stripe), data, key)
     }
 }
 
-fn append_shares(bytes: Vec<u8>, manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
-    append_tagged(bytes, (SHARES, &Place { index, stripe: (stripe > 0).then_some(stripe) }), [manifest, data], key)
+fn append_shares(bytes: Vec<u8>, (kind, manifest): (u8, &[u8]), (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
+    append_tagged(bytes, (kind, &Place { index, stripe: (stripe > 0).then_some(stripe) }), [manifest, data], key)
 }
 
 fn append_tagged(

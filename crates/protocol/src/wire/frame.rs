@@ -123,12 +123,16 @@ pub enum MuteTarget {
     /// One office, when it comes through this first relay, or with `None` through no other.
     #[n(2)]
     Lane(#[cbor(n(0), with = "number")] OfficeId, #[cbor(n(1), with = "optional_number", has_nil)] Option<Slot>),
+    /// Every body that begins with this byte.
+    #[n(3)]
+    Kind(#[n(0)] u8),
 }
 
 impl MuteTarget {
-    /// Each target that takes in a frame from this office, through this first relay.
-    pub(crate) fn covering(from: OfficeId, via: Option<Slot>) -> impl Iterator<Item = Self> {
-        [Self::Office(from), Self::Lane(from, via)].into_iter().chain(via.map(Self::Relay))
+    /// Each target that takes in this body from this office, through this first relay.
+    pub(crate) fn covering(from: OfficeId, via: Option<Slot>, body: &[u8]) -> impl Iterator<Item = Self> {
+        let kind = body.first().copied().map(Self::Kind);
+        [Self::Office(from), Self::Lane(from, via)].into_iter().chain(via.map(Self::Relay)).chain(kind)
     }
 }
 

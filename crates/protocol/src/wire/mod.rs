@@ -10,6 +10,7 @@ mod manifest;
 mod report;
 
 pub use bits::Bits;
+pub(crate) use body::UNSOLICITED_SHARES;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, tag_key};
 pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, StockAck, TransferAck,

@@ -32,6 +32,11 @@ impl LinkReport {
         self.site_delays.len() <= Self::MAX_SITES && self.slots.is_sorted_by(|a, b| a.0 < b.0)
     }
 
+    /// The delay to the nearest site.
+    pub fn nearest(&self) -> crate::Time {
+        crate::Time::from_millis(self.site_delays.iter().map(|(_, delay)| u64::from(*delay)).min().unwrap_or(0))
+    }
+
     /// The delay to the farthest site.
     pub fn farthest(&self) -> crate::Time {
         crate::Time::from_millis(self.site_delays.iter().map(|(_, delay)| u64::from(*delay)).max().unwrap_or(0))

@@ -1,5 +1,6 @@
 //! How much one sender may have on its way: what it needs, up to what its path carries within the horizon.
 
+use crate::conversation::context::Context;
 use crate::wire::Demand;
 use crate::{OfficeTuning, Time};
 
@@ -17,6 +18,8 @@ pub(crate) struct CreditUse {
     pub is_urgent: bool,
     /// Counts its finished transfers, each of which ends its turn.
     pub turns: u64,
+    /// In a crowd, a far sender would be last to ask and slowest to finish. So it joins the line as of this long ago.
+    pub head_start: Time,
 }
 
 /// What a sender's transfers add up to.
@@ -75,12 +78,13 @@ impl Credit {
     }
 
     /// Whether an honest sender may have sent this share that is of no use: a spare, or one that found no room.
-    pub fn tolerate(&mut self, now: Time, len: usize, tuning: &OfficeTuning) -> bool {
+    pub fn tolerate(&mut self, cx: &Context, len: usize) -> bool {
+        let (now, tuning) = (cx.now, cx.tuning);
         if now >= self.wasted_since + tuning.idle_credit {
             (self.wasted, self.wasted_since) = (self.wasted.min(0) / 2, now);
         }
         self.wasted += len as isize;
-        self.wasted <= 2 * tuning.first_window as isize
+        self.wasted <= (2 * tuning.first_window + tuning.overdraft_at(cx.links.downlink_kbit_s())) as isize
     }
 
     pub fn on_transfer_done(&mut self) {
@@ -164,6 +168,7 @@ impl Credit {
             to_finish: holdings.to_finish.unwrap_or(next).saturating_sub(self.promised),
             is_urgent: self.demand.is_urgent,
             turns: self.turns,
+            head_start: Time::ZERO,
         }
     }
 

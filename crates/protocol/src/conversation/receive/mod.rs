@@ -141,7 +141,7 @@ impl Receiver {
 
     pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
         match self.take_share(cx, (frame, back), key) {
-            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) => {
+            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx, frame.data.len()) => {
                 Intake::Useless
             }
             intake => intake,
@@ -257,7 +257,7 @@ impl Receiver {
         let is_of_living =
             self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == frame.header.incarnation);
         if !is_of_living || !self.stock.wants(cx, frame) {
-            return if self.credit.tolerate(cx.now, frame.data.len(), cx.tuning) {
+            return if self.credit.tolerate(cx, frame.data.len()) {
                 Intake::Spare
             } else {
                 Intake::Useless

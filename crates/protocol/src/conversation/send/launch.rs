@@ -21,7 +21,7 @@ impl Sender {
                 .map(|transfer| transfer.take_permit(cx.durable))
                 .collect();
         }
-        self.wanted = None;
+        (self.wanted, self.window.overdraft) = (None, self.overdraft(cx, path));
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
         for priority in Priority::ALL.into_iter().filter(|_| may_launch) {

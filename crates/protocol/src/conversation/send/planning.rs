@@ -144,6 +144,8 @@ impl Planning {
             self.state = State::AwaitingLinks { since: cx.now, until: cx.now + cx.tuning.retry_pause };
             return None;
         }
+        let behind = (ready.len() - lens.len()).min(crate::knob!(BEHIND, 0) as usize) as u32;
+        let kbit_s = kbit_s.map(|rate| rate / (1 + behind));
         let plan = find_ledger(cx, theirs, (total, kbit_s), seed).and_then(|checked| {
             let ledger = checked.ledger();
             let train =

@@ -55,6 +55,7 @@ impl Sender {
             self.note_progress(cx.now);
         }
         (self.window.left, self.window.was_closed, self.window.heard_at) = (left, ack.credit == 0, cx.now);
+        (self.window.is_first, self.window.overdraft) = (false, 0);
         ack.transfers.retain(|listed| self.transfers.iter().all(|transfer| transfer.id != listed.id));
         self.resumable = ack.transfers;
     }

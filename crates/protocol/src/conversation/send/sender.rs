@@ -40,6 +40,9 @@ pub(crate) struct MemoryUse {
 pub(super) struct Window {
     /// What may still be sent, less what has been since. Repairs and urgent mail can overdraw it.
     pub left: isize,
+    /// No ack has come since this burst began. Until one does, `left` may fall below zero by `overdraft`.
+    pub is_first: bool,
+    pub overdraft: isize,
     pub was_closed: bool,
     pub heard_at: Time,
     /// The demand that the recipient has been told of, less what has been sent since.
@@ -92,7 +95,7 @@ impl Sender {
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::default(),
-            window: Window { left: tuning.first_window as isize, was_closed: false, heard_at: now, announced: 0 },
+            window: Window { left: tuning.first_window as isize, is_first: true, overdraft: 0, was_closed: false, heard_at: now, announced: 0 },
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
             awaits_answer_to: Some(0),
@@ -198,7 +201,7 @@ impl Sender {
             let is_closed = self.window.was_closed && cx.now < self.window.heard_at + cx.tuning.crowding;
             let is_recent = cx.now < self.window.heard_at + cx.tuning.stall;
             if !is_closed && !is_recent {
-                self.window.left = self.first_window(cx);
+                (self.window.left, self.window.is_first) = (self.first_window(cx), true);
             }
             self.window.announced = 0;
         }
@@ -292,6 +295,16 @@ impl Sender {
         cx.tuning.first_window_at(self.downlink.kbit_s()) as isize
     }
 
+    /// A recipient with room grants credit as soon as it sees the need. This covers the time until that is heard here.
+    pub(super) fn overdraft(&self, cx: &Context, path: &Path) -> isize {
+        if !self.window.is_first || path.is_stranger || !self.has_work() {
+            return 0;
+        }
+        let two_round_trips = Routes::new(cx, &path.links.report).least_delay() * 4 + cx.tuning.receipt_grace;
+        let carried = bytes_in(two_round_trips, self.assumed_kbit_s(cx));
+        carried.saturating_sub(cx.tuning.first_window).min(cx.tuning.overdraft_at(self.downlink.kbit_s())) as isize
+    }
+
     /// The slower of this office's uplink and the recipient's downlink, if known.
     pub(super) fn kbit_s(&self, cx: &Context) -> Option<u32> {
         cx.links.uplink().kbit_s().into_iter().chain(self.downlink.kbit_s()).min()
@@ -321,7 +334,7 @@ impl Sender {
 
     pub(super) fn has_credit_for(&self, transfer: &Transfer, tuning: &OfficeTuning) -> bool {
         let urgent = self.transfers.iter().filter(|transfer| transfer.priority() == Priority::Urgent);
-        self.window.left > 0
+        self.window.left + self.window.overdraft > 0
             || transfer.is_finishing()
             || transfer.priority() == Priority::Urgent
                 && urgent.map(Transfer::bytes_on_their_way).sum::<usize>() < tuning.urgent_window
@@ -358,17 +371,20 @@ impl Sender {
     ) -> Vec<ShareOut> {
         let Some(at) = self.next_to_send(priority, cx.tuning) else { return Vec::new() };
         let (routes, mut uplink) = (Routes::new(cx, &path.links.report), cx.links.uplink().clone());
-        let (mut frames, mut cost) = (Vec::new(), 0);
+        // Small transfers are spared when a crowded recipient sheds the others, whatever their priority.
+        let is_unsolicited = self.window.is_first && self.transfers[at].whole_bytes() > cx.tuning.urgent_window;
+        let (mut frames, mut cost, mut arrives_by) = (Vec::new(), 0, cx.now);
         while cost < most
             && !uplink.is_full(cx.now)
             && !self.downlink.is_full(cx.now)
             && self.has_credit_for(&self.transfers[at], cx.tuning)
         {
-            let Some(out) = self.transfers[at].next_frame(&routes, key, &mut self.rng) else { break };
+            let Some(out) = self.transfers[at].next_frame((&routes, is_unsolicited), key, &mut self.rng) else { break };
             let bytes = crate::wire::cost_on_link(out.frame.len());
             [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
             self.window.left -= out.len as isize;
             self.window.announced = self.window.announced.saturating_sub(out.len);
+            arrives_by = arrives_by.max(uplink.free_at().max(self.downlink.free_at()) + out.delay);
             cost += bytes;
             frames.push(out);
         }
@@ -376,7 +392,13 @@ impl Sender {
             self.note_progress(cx.now);
         }
         let left_by = uplink.free_at().max(self.downlink.free_at()).max(cx.now);
+        let way_back = routes.least_delay() + cx.tuning.receipt_grace + path.lag * 3 / 2;
         self.transfers[at].note_sent(left_by, cx.tuning.receipt_grace + path.lag * 3 / 2, path.count);
+        if crate::knob!(TIGHT, 1) == 1 {
+            let t = &mut self.transfers[at];
+            t.arrives_by = t.arrives_by.max(arrives_by);
+            t.last_sent.as_mut().unwrap().ack_due = t.arrives_by + way_back;
+        }
         let (own, theirs) = self.transfers[at].links_needed(&routes, &mut self.rng);
         self.please_link.extend(theirs);
         self.please_link.truncate(Control::MAX_PLEASE_LINK);

@@ -91,7 +91,7 @@ impl OwnStock {
         let (now, tuning) = (cx.now, cx.tuning);
         self.expire(cx);
         let expires_at = self.batches.front().map_or(Time::MAX, |batch| batch.begun_at + tuning.stock_life);
-        let is_wanted = self.sent.transfers.round() >= tuning.transfers_for_stock as f32
+        let is_wanted = self.sent.transfers.round() >= match crate::knob!(KPT, 0) { 0 => 6.0, k => (idle.and_then(|i| i.1).unwrap_or(0) as f32 / k as f32).powf(crate::knob!(POW, 10) as f32 / 10.0).round().max(crate::knob!(MINT, 2) as f32) }
             && self.batches.back().is_none_or(|batch| matches!(batch.stage, Stage::Held(_)));
         let Some((links, kbit_s)) = idle.filter(|(links, kbit_s)| {
             is_wanted
@@ -108,6 +108,8 @@ impl OwnStock {
         let rows = self.rows().max(policy.lanes_needed());
         let allowance =
             (self.sent.bytes as usize / tuning.sent_parts_for_stock).saturating_sub(self.sent.wasted as usize);
+        let useful = crate::pacer::bytes_in(Time::from_millis(crate::knob!(STOCKMS, 100000)), kbit_s.unwrap_or(0)).max((self.sent.bytes / self.sent.transfers / 4.0) as usize).max(rows * 2300);
+        let allowance = allowance.min(useful);
         let target = (allowance / rows).min(tuning.stock_columns);
         // A quarter more than is planned for leaves room for a ledger with more rows.
         let room = self.their_room.min(cx.room.for_own_stock / 2) / (rows + rows / 4);

@@ -56,6 +56,7 @@ pub(super) struct Transfer {
     pub turn: Time,
     pub last_sent: Option<LastSent>,
     slowest_lane: Time,
+    pub arrives_by: Time,
     /// The most shares that the recipient has had, and since when repairs have added none.
     pub most_arrived: usize,
     pub stalled_since: Option<Time>,
@@ -68,6 +69,7 @@ pub(crate) struct ShareOut {
     pub frame: Vec<u8>,
     pub is_repair: bool,
     pub(super) len: usize,
+    pub(super) delay: Time,
 }
 
 impl Transfer {
@@ -101,6 +103,7 @@ impl Transfer {
             turn,
             last_sent: None,
             slowest_lane: Time::ZERO,
+            arrives_by: Time::ZERO,
             most_arrived: 0,
             stalled_since: None,
             was_keyed_before,
@@ -262,7 +265,7 @@ impl Transfer {
     }
 
     /// The next frame, unless the shares that are left have no lanes or are not in memory.
-    pub fn next_frame(&mut self, routes: &Routes, key: &TagKey, rng: &mut fastrand::Rng) -> Option<ShareOut> {
+    pub fn next_frame(&mut self, (routes, is_unsolicited): (&Routes, bool), key: &TagKey, rng: &mut fastrand::Rng) -> Option<ShareOut> {
         loop {
             let next @ (stripe, _) = self.next().filter(|next| self.share(*next).is_some())?;
             let Stage::Permitted(permit) = &self.stage else { return None };
@@ -271,12 +274,13 @@ impl Transfer {
             let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
             let data = &self.share(next)?[stocked..];
             let frame =
-                ShareFrame::forward((&clearance, stripe as u16), (&self.encoded_manifest, data), self.queue.peer, key);
+                ShareFrame::forward((&clearance, stripe as u16), (&self.encoded_manifest, data), (self.queue.peer, is_unsolicited), key);
             let out = ShareOut {
                 first: clearance.lane().first,
                 frame,
                 is_repair: self.waves[stripe].is_repair(),
                 len: data.len(),
+                delay: routes.delay(clearance.lane()),
             };
             if let Cache::Some(shares) = &mut self.cache {
                 shares.remove(&next);

@@ -33,7 +33,6 @@ and drop the key's part. The price is that every stripe but the last carries its
 | A full sender should start afresh. | With 1 MB of memory, two priorities evicted each other for ever. | It keeps the transfer that is furthest on. |
 | One allowance can cover probes and shares sent on a card. | One 384 KiB window to an absent office would have silenced all probes on a thin link for minutes. | Asks are paid off first, and shares hold up no ask. |
 
-## Not solved
+## Later
 
-A roll call still arrives as 3,000 first windows at once, most of which are refused and sent again. A smaller first window for hubs would
-cost every large message a round trip. Spilling first windows to a scratch disk is untried.
+A roll call arrived as 3,000 first windows at once, most of which were refused and sent again. [first-windows.md](first-windows.md) has the cure.

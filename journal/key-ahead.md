@@ -52,7 +52,32 @@ Someone who had not written it tried to break it, and found no leak. They did fi
 | A stolen sender could pad a manifest's bitmap of rows to 60 KB, which its memory account did not see. | The bitmap is bounded. |
 | A replayed share used up held stock though its transfer was refused. | Stock is taken only once the transfer has room. |
 
-## Not built
+## A hub's stock: memory or a scratch disk
 
-A hub keeps the stock that it receives in memory: 15% of its budget, of which no sender may hold more than is still free. The other design, a scratch
-disk, would let 3,000 senders each keep a full stock. We did not build it, so we do not know what it would gain at full size.
+A hub keeps the stock that it receives in 15% of its memory, which at headquarters is 38 MB for 3,000 senders. `3d1a2f0` keeps it in an unnamed sparse
+file instead, up to 2 GiB.
+
+| | memory (kept) | scratch disk |
+| --- | --- | --- |
+| 600 offices, real processes, seeds 9701 to 9703: p99 over the floor | 1.327, 1.332, 1.397 | 1.331, 1.324, 1.393 |
+| bytes a byte | 1.695, 1.698, 1.697 | 1.698, 1.701, 1.699 |
+| peak memory of headquarters, MB | 118, 125, 125 | 76, 77, 79 |
+| 3,000 offices, simulated, seed 8008, with 30 times the room standing for the disk: p99 | 1.312 | 1.297 |
+| bytes a byte | 1.698 | 1.702 |
+
+We expected a large gain at full size, since headquarters can hold only a small part of what it would be sent. It is 1%: only a fifth of the mail goes there, and
+the further stock takes bytes past their target. The disk would also have key shares on it, which would need encrypting, and its reads block the protocol's thread.
+Memory is well within its budget, so it stays.
+
+## Other rules for who gets stock
+
+A byte of stock saves more waiting on a thinner path, so we expected much from favouring those. On the full mission, simulated, seed 8008:
+
+| rule | p99 over the floor | bytes a byte |
+| --- | --- | --- |
+| 6 transfers, a quarter (kept) | 1.312 | 1.698 |
+| one transfer for each 1.25 Mbit/s, a half | 1.304 | 1.703 |
+| (rate / 2.5 Mbit/s)² transfers, a quarter | 1.308 | 1.695 |
+| that, a half, and no more stock than the path sends in 350 ms | 1.307 | 1.694 |
+
+That is under half a percent, for more constants fitted to one workload.

@@ -39,7 +39,6 @@ The mission's p99 is 6 to 8% lower, and its p50 4 to 7%. These are worse:
 | the mission's bytes | 2% | Stock that is unspent at the end. |
 | CPU a message | 3 to 11% unshaped; 5 to 28% in the shaped mission, on different machines | The profile is flat. We did not find one cause. |
 | peak memory, 600 offices | A field office 29 to 40 MB, a relay 15 to 19, headquarters 66 to 125 | At headquarters it is mostly stock. |
-| p50 of long bursts, simulated | 3% | Longer trains. The real runs were 2 to 3% better. |
 
 ## The misses
 

@@ -12,6 +12,7 @@ use splitmesh_protocol::wire::Frame;
 fn the_seeds_that_found_bugs_keep_every_promise() {
     let evicted_for_ever = [56, 76, 103, 121];
     let evicted_for_a_dead_sharing = [56640];
+    let stranded_after_an_eviction = [1061577, 1073312];
     let sent_after_a_merger = [817, 1477, 2391, 3043];
     let collapsed_a_thin_link = [980, 1618, 21514, 107938];
     let withdrawn_before_the_sync = [5828, 11105, 21115];
@@ -20,6 +21,7 @@ fn the_seeds_that_found_bugs_keep_every_promise() {
         [
             &evicted_for_ever[..],
             &evicted_for_a_dead_sharing,
+            &stranded_after_an_eviction,
             &sent_after_a_merger,
             &collapsed_a_thin_link,
             &withdrawn_before_the_sync,
@@ -56,6 +58,23 @@ fn a_message_too_small_to_ask_for_a_grant_is_not_evicted_for_ever() {
 }
 
 #[test]
+fn a_message_that_is_sent_again_after_its_recipient_lost_most_of_it_is_not_stranded() {
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices[RECIPIENT].down_mbit_s = 0.4;
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    sim.bring_up();
+    let row = sim.send(SENDER, RECIPIENT, 8_000_000);
+    sim.run_for(minutes(3));
+    assert!(!sim.progress(row).is_some_and(Progress::is_settled));
+    restart(&mut sim, RECIPIENT);
+    sim.run_for(seconds(10));
+    keep_one_share_short(&mut sim);
+    sim.run_for(seconds(20));
+    sim.set_filter(None);
+    assert_all_delivered(&mut sim, minutes(30));
+}
+
+#[test]
 fn shares_that_wait_for_a_slow_link_do_not_leave_after_a_merger() {
     let mut workload = uniform_workload(5, 60, 2);
     workload.offices[SENDER].up_mbit_s = 1.0;
@@ -63,7 +82,7 @@ fn shares_that_wait_for_a_slow_link_do_not_leave_after_a_merger() {
     sim.configure(SENDER, |config| config.uplink_kbit_s = None);
     sim.bring_up();
     introduce(&mut sim);
-    sim.send(SENDER, RECIPIENT, 4_000_000);
+    sim.send(SENDER, RECIPIENT, 8_000_000);
     sim.run_for(seconds(8));
     let merger = sim.merge_owners(0, 1).unwrap();
     assert!(sim.hand_over(Node::Office(SENDER), &merger));

@@ -386,6 +386,9 @@ impl Receiver {
         // A sender whose room is full keeps only the transfer that is furthest on, which fits, and sends the rest again.
         let is_full = self.holdings.stored + tuning.least_credit > self.holdings.limit && !cx.room.disk_is_behind;
         if is_full && !self.credit.is_receiving(now, tuning) {
+            // One that the sender has put aside goes first, or it would outlast each new try at the others.
+            let newest = self.transfers.iter().map(|partial| partial.progress_at).max().unwrap_or(now);
+            self.evict(cx, |partial| partial.is_arriving() && newest >= partial.progress_at + tuning.stalled_after);
             let furthest = self.transfers.iter().filter(|partial| !partial.is_whole()).map(Partial::stored).max();
             self.evict(cx, |partial| partial.is_whole() || partial.is_arriving() && Some(partial.stored()) != furthest);
             self.count_holdings(cx);

@@ -45,9 +45,7 @@ impl Sender {
         let mut has_gained = false;
         for transfer in &mut self.transfers {
             transfer.on_ack(listed(transfer));
-            if transfer.arrived() > transfer.most_arrived {
-                (transfer.most_arrived, transfer.stalled_since, has_gained) = (transfer.arrived(), None, true);
-            }
+            has_gained |= transfer.note_gain();
         }
         if let Some(answered) = ack.answers {
             self.repair(cx, path, &ack, answered);

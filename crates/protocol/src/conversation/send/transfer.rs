@@ -33,6 +33,9 @@ enum Cache {
     Some(BTreeMap<(usize, u16), Vec<u8>>),
 }
 
+/// After an eviction, sending the stripes again counts as gain. Past this many, a message that never fits is stranded.
+const FORGIVEN_SETBACKS: u8 = 3;
+
 /// The last share that left.
 #[derive(Clone, Copy)]
 pub(super) struct LastSent {
@@ -57,8 +60,10 @@ pub(super) struct Transfer {
     pub last_sent: Option<LastSent>,
     slowest_lane: Time,
     /// The most shares that the recipient has had, and since when repairs have added none.
-    pub most_arrived: usize,
+    most_arrived: usize,
     pub stalled_since: Option<Time>,
+    /// How often the recipient has lost stripes that were complete.
+    setbacks: u8,
 }
 
 /// A frame, the slot to hand it to, and its share's bytes.
@@ -102,6 +107,7 @@ impl Transfer {
             slowest_lane: Time::ZERO,
             most_arrived: 0,
             stalled_since: None,
+            setbacks: 0,
         }
     }
 
@@ -158,7 +164,7 @@ impl Transfer {
         self.bytes(Wave::on_their_way)
     }
 
-    pub fn arrived(&self) -> usize {
+    fn arrived(&self) -> usize {
         self.waves.iter().map(Wave::arrived).sum()
     }
 
@@ -314,8 +320,21 @@ impl Transfer {
 
     /// `None` if the recipient has none of it.
     pub fn on_ack(&mut self, ack: Option<&TransferAck>) {
-        let nothing = Bits::default();
+        let complete = |waves: &[Wave]| waves.iter().filter(|wave| wave.is_complete()).count();
+        let (nothing, before) = (Bits::default(), complete(&self.waves));
         (0..).zip(&mut self.waves).for_each(|(stripe, wave)| wave.on_ack(have(ack, stripe, &nothing)));
+        if complete(&self.waves) < before && self.setbacks < FORGIVEN_SETBACKS {
+            (self.most_arrived, self.setbacks) = (self.arrived(), self.setbacks + 1);
+        }
+    }
+
+    /// Ends a stall, and returns true, if the recipient has more shares than it has had.
+    pub fn note_gain(&mut self) -> bool {
+        let has_gained = self.arrived() > self.most_arrived;
+        if has_gained {
+            (self.most_arrived, self.stalled_since) = (self.arrived(), None);
+        }
+        has_gained
     }
 
     /// Goes on from what the recipient already has, from before a restart or a cut.

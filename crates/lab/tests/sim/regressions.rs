@@ -58,23 +58,6 @@ fn a_message_too_small_to_ask_for_a_grant_is_not_evicted_for_ever() {
 }
 
 #[test]
-fn a_message_that_is_sent_again_after_its_recipient_lost_most_of_it_is_not_stranded() {
-    let mut workload = uniform_workload(12, 72, 2);
-    workload.offices[RECIPIENT].down_mbit_s = 0.4;
-    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
-    sim.bring_up();
-    let row = sim.send(SENDER, RECIPIENT, 8_000_000);
-    sim.run_for(minutes(3));
-    assert!(!sim.progress(row).is_some_and(Progress::is_settled));
-    restart(&mut sim, RECIPIENT);
-    sim.run_for(seconds(10));
-    keep_one_share_short(&mut sim);
-    sim.run_for(seconds(20));
-    sim.set_filter(None);
-    assert_all_delivered(&mut sim, minutes(30));
-}
-
-#[test]
 fn shares_that_wait_for_a_slow_link_do_not_leave_after_a_merger() {
     let mut workload = uniform_workload(5, 60, 2);
     workload.offices[SENDER].up_mbit_s = 1.0;

@@ -113,7 +113,9 @@ one office for 12 s:
 | 55,000 | on disk | one core | 11,082, 12,356, 12,244 |
 
 At 80,000 the senders put 640 MB a second of backlog on the recipient's disk, which takes new blocks at 280. With the folders in memory they and the lab fill
-27 of the 32 cores. So `overload-core` gives the recipient one core, and leaves room for five times its limit. There it delivered 97% as much at 55,000 as at 24,000.
+27 of the 32 cores. So `overload-core` gives the recipient one core, and leaves room for five times its limit. It gave 1.02 and 1.16 on seeds 8802 and 8803, from limits of 11,457 and 11,604 a second,
+since trains fill as the backlog grows. Seed 8801 was cut off after 150 s, with no figure. The cap on time was ours, and the others took 100 s.
+`overload-cpu` itself was not run to its end, and by the first two rows would still give about 0.6.
 
 ## Two smaller things
 

@@ -110,7 +110,7 @@ impl World {
     pub fn all_serve(&self) -> bool {
         let members = self.members();
         members.iter().all(|&site| {
-            self.node(site).is_some_and(|node| {
+            self.node(site).filter(|node| !node.toy.told.lock().must_restart).is_some_and(|node| {
                 let status = node.process.status.borrow();
                 status.phase == Phase::Serving
                     && [status.view.serving.len(), status.members.len()] == [members.len(); 2]

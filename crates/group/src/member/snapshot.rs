@@ -46,9 +46,12 @@ pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Resul
 
 /// The ticker may not be watching the source: this member's own membership can be old, or empty.
 async fn until_silent(process: &Process, source: MemberId) {
-    let mut failures = 0;
-    while failures < process.tuning.silence {
+    let (mut failures, mut sender) = (0, None);
+    // Another process at the source's address would answer the pulses, but never the old connection.
+    while failures < process.tuning.silence && sender.is_none_or(|sender| process.peers.process(source) == Some(sender))
+    {
         sleep(process.tuning.tick).await;
+        sender = sender.or(process.peers.process(source));
         failures = process.peers.tell(source, Lane::Control, &Request::Pulse).await.map_or(failures + 1, |_| 0);
     }
 }

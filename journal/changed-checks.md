@@ -182,6 +182,8 @@ the work that changed them.
 | --- | --- | --- |
 | `epochs::a_replaced_disk_claims_its_epoch_…` | It asked a wiped disk for the state of mail from before the wipe. | It checks what was read, and also that the send was accepted within its second. |
 | `the_coding_of_a_block_is_fixed` | The coding changed, before its release. | The new hash. |
+| The planted bugs `IgnoreSealedEpoch` and `DeposedOwnerCarriesOn` | Drawn seeds caught them only by luck, which a change of timing ended. | Each has a scenario that passes without the bug and fails with it. |
+| Three tests' choice of a port | They freed it before use, and once another connection took it. | It stays bound, or is on a loopback address of the test's own. |
 | The hostile scripts' count of repairs | Only 4 of 200 scripts reached one, and a change of the draws left none. | The thief plays along at times, and 8% do. 10,000 scripts passed. |
 
 ### Changed, and left so

@@ -205,4 +205,6 @@ the work that changed them.
 | `explore`: the load is taken once pending sends are answered, and a slow link drains before faults count as over | Both had charged the product for bytes that the link could not carry. The bound on isolation is unchanged. |
 | The checker trusts a manifest's stock below 15 columns, not 8 | Two batches of 7 bytes each cannot be found by their bytes. |
 | The checker counts a message as under way once a later one of its channel is keyed | A little wider. A slow split can be overtaken, and the sender marks by position. Mail that was never keyed is judged as before. |
-| The checkers' excuses for mailboxes | Only for sealed mail whose recipient's folder was copied back by hand, which the promises state. |
+| Mailboxes: a replay is excused | Only for sealed mail whose recipient's folder was copied back by hand, which the promises state. That includes mail that its sender has lost, of which no disk holds a record. |
+| Mailboxes: the lab's check of its taps | A message that no tap saw needs a decodable parcel of its own on each leg. With `--observe` above 1 that cannot be asked, and is not. |
+| Mailboxes: marks, once the recipient has had another store | **Wider than it need be.** It excuses any later mail too. Limited to mail that left before its sender met a start after the rollback, the simulator's tests pass, and so do seeds 0 to 2,399 but one. Seed 1943 fails a cancelled message as `maybe_delivered`. Whether that mark is needless was not settled, so the check is unchanged. |

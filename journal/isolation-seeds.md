@@ -1,7 +1,7 @@
 # What the isolation seeds found
 
 **Decision.** The bound on a healthy pair's wait stays as it was written. Nine faults were fixed to meet it. A flood that begins behind a
-queue on a 400 kbit/s link still passes it, in about one isolation seed in 250.
+queue on a 400 kbit/s link still passes it, in about one isolation seed in 360.
 
 ## The problem
 
@@ -55,3 +55,15 @@ For the same reason, a stolen office that ignores its credit and sends whole, va
 seed draws that. Bytes from one sender that arrive while one ping is out, beyond its credit, would prove it.
 
 The model's downlink is one queue without loss. Real TCP would hold most of it at the relays, where a mute drops it.
+
+## An honest office muted
+
+The outside check saw this twice on real processes, 2 to 4 s after 37 of 72 relays restarted (its seeds 606 and 634). It is open. These did not
+reproduce it, on 1 Gbit/s links of unknown rate, with 40 MiB at the recipient and messages of up to 8 MiB:
+
+- half the relays killed mid-transfer, with and without a restore of the recipient, from one sender and from three;
+- 10 to 30 relays paused for 4 s, so that shares came after their repairs;
+- mail keyed on the relays that were left, with the recipient then restarted or paused.
+
+Not tried: slow decoding, and mail that a mailbox delivers while its shares are on their way. `Credit::tolerate` excuses a fixed amount of waste,
+whatever credit was given, and is the first suspect. We did not loosen it without a failing test.

@@ -67,3 +67,12 @@ reproduce it, on 1 Gbit/s links of unknown rate, with 40 MiB at the recipient an
 
 Not tried: slow decoding, and mail that a mailbox delivers while its shares are on their way. `Credit::tolerate` excuses a fixed amount of waste,
 whatever credit was given, and is the first suspect. We did not loosen it without a failing test.
+
+A trial check, that no seed without a thief warns of `muted`, failed in 31 of seeds 5000000..5008000. It is not in `explore`, since nothing fixes them yet.
+
+| seeds | seen |
+| --- | --- |
+| 5005863, 5006643, 5003419 | The recipient has just restarted, on 400 kbit/s, and its sender's frames fail their tags on many lanes. We suspect a successor's key that the sender has yet to hear of. |
+| 5001315, 5002080 | The network repeats most frames, and holds many for up to 10 s. That is more than the policy's jammers could do. |
+
+Bad tags were most of the junk in 11 of the 12 seeds whose junk we counted.

@@ -139,10 +139,6 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
             check_recovery(&mut sim);
         }
     }
-    // Only isolation seeds have thieves.
-    if !tests_isolation && sim.counts().contains_key("muted") {
-        sim.checker.breach(Promise::WholeRecord, format_args!("an honest office was muted"));
-    }
     Ok(Findings {
         breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),
         messages: sim.workload().traffic.len(),

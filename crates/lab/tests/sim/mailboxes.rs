@@ -266,3 +266,43 @@ fn a_spent_budget_at_any_of_the_three_lets_only_urgent_mail_and_its_receipt_thro
         assert_all_delivered(&mut sim, seconds(1));
     }
 }
+
+#[test]
+fn a_restored_sender_takes_no_receipt_from_a_store_that_has_been_replaced() {
+    let mut sim = recipient_away(&workload());
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    act(&mut sim, [Action::Snapshot { office: SENDER }]);
+    sim.cancel(row);
+    sim.run_for(minutes(1));
+    day(&mut sim);
+    assert!(matches!(sim.progress(row), Some(Progress::Failed { .. })));
+
+    // The cancel is forgotten at both ends, and the new store gets the message.
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Restore { office: SENDER }]);
+    assert_read_within(&mut sim, row, minutes(5));
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Stop(office(SENDER))]);
+    // The mailbox has had the message, its tombstone, and then the receipt that tells of the skip.
+    sim.replay_parcel(MAILBOX, Some(2));
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    sim.run_for(minutes(1));
+    assert_eq!(sim.progress(row), Some(Progress::Pending));
+    day(&mut sim);
+    assert_eq!(sim.progress(row), Some(Progress::Collected));
+}
+
+#[test]
+fn mail_that_went_directly_to_a_folder_since_copied_back_fails_as_maybe_delivered() {
+    let mut sim = up(&workload());
+    introduce(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    filter_control(&mut sim, RECIPIENT, SENDER, |_| false);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    assert_read_within(&mut sim, row, seconds(1));
+    sim.cancel(row);
+    sim.run_for(ms(10));
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Restore { office: RECIPIENT }]);
+    (0..2).for_each(|_| day(&mut sim));
+    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: true }));
+    assert_no_breach(&mut sim);
+}

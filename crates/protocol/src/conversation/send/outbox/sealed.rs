@@ -5,7 +5,7 @@ use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
 use crate::store::{Contact, Round, Route};
 use crate::wire::{Docket, Item, Receipt};
-use crate::{QueueId, StoreId, Stream};
+use crate::{QueueId, Ranges, StoreId, Stream};
 
 /// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
 const SHORT_PROOF: usize = 8;
@@ -69,6 +69,7 @@ impl Outbox {
             follows: queue.after().into_iter().chain(earlier).take(proof_len).collect(),
             began: start.map(|start| start.era).unwrap_or_default(),
             epoch: cx.lineage.highest_epoch?,
+            knew: self.contact.incarnation,
             asks: (asked.filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
                 .take(Docket::MAX_ASKS)
                 .collect(),
@@ -81,17 +82,21 @@ impl Outbox {
 
     /// The mailbox has refused this message, so the recipient could release none that follows it.
     pub fn recall_from(&mut self, cx: &mut Context, id: QueueId, position: u64) {
+        let commands = cx.events.commands;
         let at = self.index(id).unwrap_or_else(|| self.queues.partition_point(|queue| queue.id.stream < id.stream));
         for queue in self.queues[at..].iter_mut().take_while(|queue| queue.id.stream == id.stream) {
             queue.recall_from(cx, if queue.id == id { position } else { 0 }, false);
         }
-        self.round().into_iter().for_each(|round| self.begin_round(cx, round.route, self.contact.store));
+        // The first refusal of a batch recalls it all.
+        if let Some(round) = self.round().filter(|_| cx.events.commands > commands) {
+            self.begin_round(cx, round.route, self.contact.store);
+        }
     }
 
     /// Returns whether it told anything new.
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) -> bool {
-        // Doubts are noted against the store in the contact, so no other's word on what it skipped is good.
-        if self.contact.store != Some(receipt.store) {
+        // Doubts are noted against the store in the contact, and what a replaced store skipped, its successor may not.
+        if [self.contact.store, StoreId::in_roster(cx.links.roster(), cx.peer)] != [Some(receipt.store); 2] {
             return false;
         }
         let told_of = |id: QueueId| {
@@ -102,7 +107,15 @@ impl Outbox {
         for at in 0..self.queues.len() {
             let (id, is_next) = (self.queues[at].id, !self.earlier(at).any(Queue::has_pending));
             if let Some(told) = told_of(id) {
-                let effect = self.queues[at].on_receipt(cx, told, is_next);
+                // What it says was skipped, an incarnation that held a direct offer may have shown and forgotten.
+                let mut told = told.clone();
+                match receipt.vouches.filter(|(knew, _)| Some(*knew) == self.contact.incarnation) {
+                    _ if !was_offered(cx, &self.contact, &self.queues[at]) => {}
+                    Some((_, true)) => {}
+                    Some((_, false)) => self.queues[at].doubt_keyed(),
+                    None => told.skipped = Ranges::default(),
+                }
+                let effect = self.queues[at].on_receipt(cx, &told, is_next);
                 self.note(effect);
                 is_news |= effect.is_news;
             }

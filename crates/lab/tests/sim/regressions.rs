@@ -4,7 +4,7 @@
 use crate::explored::explore_clean;
 use crate::support::*;
 use splitmesh_lab::sim::{Options, Reader, Sim, uniform_workload};
-use splitmesh_lab::workload::{Action, Node};
+use splitmesh_lab::workload::{Action, Jam, Node};
 use splitmesh_protocol::store::Progress;
 use splitmesh_protocol::wire::Frame;
 
@@ -182,4 +182,40 @@ fn a_message_keyed_after_others_were_stranded_gets_its_own_wait_though_its_recip
     sim.set_filter(None);
     assert_read_within(&mut sim, row, seconds(90));
     assert_no_breach(&mut sim);
+}
+
+#[test]
+fn a_sender_that_has_yet_to_hear_of_a_new_key_is_not_muted() {
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices[RECIPIENT].down_mbit_s = 1.0;
+    let mut sim = up(&workload);
+    introduce(&mut sim);
+    sim.set_filter(Some(Box::new(|at, frame| at != Node::Office(SENDER) || !matches!(frame, Frame::Update(_)))));
+    sim.succeed(RECIPIENT, true).unwrap();
+    sim.run_for(seconds(3));
+    sim.send(SENDER, RECIPIENT, 100_000);
+    sim.run_for(seconds(5));
+    assert_eq!((sim.readings().len(), count_of(&sim, "muted")), (1, 0));
+    sim.set_filter(None);
+    assert_all_delivered(&mut sim, minutes(3));
+}
+
+#[test]
+fn shares_sent_on_credit_that_come_after_a_cancel_do_not_get_their_sender_muted() {
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (1000.0, 1000.0));
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    for office in [SENDER, RECIPIENT] {
+        sim.configure(office, |config| {
+            (config.uplink_kbit_s, config.downlink_kbit_s, config.memory_bytes) = (None, None, 40 << 20);
+        });
+    }
+    sim.bring_up();
+    introduce(&mut sim);
+    act(&mut sim, (0..37).map(|relay| Action::Jam { relay, jam: Jam::Hold { ms: 3_000 } }));
+    let row = sim.send(SENDER, RECIPIENT, 8 << 20);
+    sim.run_for(seconds(1));
+    sim.cancel(row);
+    sim.run_for(seconds(17));
+    assert_eq!((sim.readings().len(), count_of(&sim, "muted")), (1, 0));
 }

@@ -272,8 +272,13 @@ impl Conversation {
         [self.sender.stock_bytes(), self.receiver.stock_bytes()]
     }
 
-    pub fn grant(&mut self, now: Time, bytes: usize) {
-        self.receiver.grant(now, bytes);
+    /// Whether an honest sender may have sent this many more bytes that are of no use.
+    pub fn tolerate(&mut self, cx: &Context, len: usize) -> bool {
+        self.receiver.tolerate(cx, len)
+    }
+
+    pub fn grant(&mut self, cx: &Context, bytes: usize) {
+        self.receiver.grant(cx, bytes);
     }
 
     pub fn shed(&mut self, cx: &Context) {

@@ -26,14 +26,26 @@ impl Blame {
         }
     }
 
-    pub fn note_bad_tag(&mut self, now: Time, roster: &Roster, sender: OfficeId, lane: Lane) -> Option<OperatorId> {
-        let office = roster.office(sender)?;
-        let Some((_, from)) = self.proved.get(&sender).filter(|(key, _)| *key == office.key && !office.revoked) else {
+    /// From when a bad tag in its name is not of its own making, if it is an office whose key in force has verified.
+    fn proved_from(&self, roster: &Roster, sender: OfficeId) -> Option<Time> {
+        let (office, (key, from)) = (roster.office(sender)?, self.proved.get(&sender)?);
+        (*key == office.key && !office.revoked).then_some(*from)
+    }
+
+    pub fn is_proved(&self, now: Time, roster: &Roster, sender: OfficeId) -> bool {
+        self.proved_from(roster, sender).is_some_and(|from| now >= from)
+    }
+
+    pub fn doubt(&mut self, roster: &Roster, sender: OfficeId) {
+        if roster.office(sender).is_some() && self.proved_from(roster, sender).is_none() {
             self.proved.remove(&sender);
             self.doubted.insert(sender);
-            return None;
-        };
+        }
+    }
+
+    pub fn note_bad_tag(&mut self, now: Time, roster: &Roster, sender: OfficeId, lane: Lane) -> Option<OperatorId> {
+        self.doubt(roster, sender);
         let operator = lane.first.operator;
-        (now >= *from && lane.slots().all(|slot| slot.operator == operator)).then_some(operator)
+        (self.is_proved(now, roster, sender) && lane.slots().all(|slot| slot.operator == operator)).then_some(operator)
     }
 }

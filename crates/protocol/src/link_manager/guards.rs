@@ -50,6 +50,16 @@ impl LinkManager {
         self.guards.blame.note_good_tag(now, self.links.roster(), from, self.links.tuning().floods.key_change_time);
     }
 
+    /// Whether the sender has tagged under this office's key for so long that none of its older frames is on its way.
+    pub fn knows_this_key(&self, now: Time, from: OfficeId) -> bool {
+        self.guards.blame.is_proved(now, self.links.roster(), from)
+    }
+
+    /// For a bad tag that may be under this office's former key, and so counts against nobody.
+    pub fn note_old_tag(&mut self, from: OfficeId) {
+        self.guards.blame.doubt(self.links.roster(), from);
+    }
+
     /// For a body that does not parse or fails its tag.
     pub fn note_bad_tag(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
         let culprit = self.guards.blame.note_bad_tag(now, self.links.roster(), from, back);

@@ -8,7 +8,7 @@ use crate::store::{Admission, Change, Load, Loaded, Reason};
 use crate::wire::{Body, Refusal};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
 use splitmesh_flow::{Planner, Request};
-use splitmesh_roster::{Applied, PublicKey, Update};
+use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
 use splitmesh_sharing::Priority;
 
 impl Office {
@@ -198,12 +198,22 @@ impl Office {
             Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
             Intake::Spare | Intake::NoRoom => {}
             Intake::Useless => self.note_useless(from, back, body.len()),
+            Intake::BadTag if self.may_be_under_old_key(from, body.len()) => self.links.note_old_tag(from),
             Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
         }
         self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));
         if matches!(intake, Intake::TakenWithNews | Intake::NoRoom) {
             self.wake(from, |_, _| {});
         }
+    }
+
+    /// A sender that has yet to hear of this office's new key tags under the old one. It gets no ack, so it soon stops.
+    fn may_be_under_old_key(&mut self, from: OfficeId, len: usize) -> bool {
+        let is_successor = self.roster().office(self.lineage.office).is_some_and(|own| !own.former_keys.is_empty());
+        is_successor
+            && self.hand.holds(from)
+            && !self.links.knows_this_key(self.now, from)
+            && self.call(from, |it, cx| it.tolerate(cx, len))
     }
 }
 

@@ -96,7 +96,7 @@ impl Office {
             let downlink =
                 self.links.downlink_kbit_s().map_or(usize::MAX, |rate| bytes_in(self.tuning.office.horizon, rate));
             while let Some((peer, bytes)) = self.credits.next_grant(self.now, downlink, &self.tuning.office) {
-                self.wake(peer, |it, cx| it.grant(cx.now, bytes));
+                self.wake(peer, |it, cx| it.grant(cx, bytes));
             }
             let probing = || {
                 self.probes

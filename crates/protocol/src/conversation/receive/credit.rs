@@ -48,6 +48,8 @@ pub(super) struct Credit {
     /// The part of the sender's stored and promised bytes that credit covers.
     leased: usize,
     granted_at: Time,
+    /// The most that was promised in the latest run of grants. It may be on its way though the promise has lapsed.
+    most_promised: usize,
     /// What the sender has said that it could use, less what has come since.
     demand: Demand,
     /// What the last ack allowed, less what has come since. `None` before any.
@@ -90,15 +92,21 @@ impl Credit {
             (self.wasted, self.wasted_since) = (self.wasted.min(0) / 2, now);
         }
         self.wasted += len as isize;
-        self.wasted <= (2 * tuning.first_window + tuning.overdraft_at(cx.links.downlink_kbit_s())) as isize
+        let without_credit = 2 * tuning.first_window + tuning.overdraft_at(cx.links.downlink_kbit_s());
+        self.wasted <= (without_credit + self.lately_promised(now, tuning)) as isize
+    }
+
+    fn lately_promised(&self, now: Time, tuning: &OfficeTuning) -> usize {
+        if now < self.granted_at + tuning.idle_credit * 2 { self.most_promised } else { 0 }
     }
 
     pub fn on_transfer_done(&mut self) {
         self.turns += 1;
     }
 
-    pub fn grant(&mut self, now: Time, bytes: usize, stored: usize) {
+    pub fn grant(&mut self, now: Time, bytes: usize, stored: usize, tuning: &OfficeTuning) {
         self.promised += bytes;
+        self.most_promised = self.lately_promised(now, tuning).max(self.promised);
         (self.leased, self.granted_at) = (stored + self.promised, now);
     }
 

@@ -302,8 +302,13 @@ impl Receiver {
         }
     }
 
-    pub fn grant(&mut self, now: Time, bytes: usize) {
-        self.credit.grant(now, bytes, self.holdings.stored);
+    pub fn tolerate(&mut self, cx: &Context, len: usize) -> bool {
+        self.credit.tolerate(cx, len)
+    }
+
+    pub fn grant(&mut self, cx: &Context, bytes: usize) {
+        let now = cx.now;
+        self.credit.grant(now, bytes, self.holdings.stored, cx.tuning);
         self.refused = None;
         self.ack_by(now);
     }

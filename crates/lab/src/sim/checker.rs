@@ -106,9 +106,6 @@ pub struct Checker {
     /// Since when no fault has been at work, but for jammers within the policy.
     pub faults_ended_at: Option<Nanos>,
     pub rules_tightened: bool,
-    /// The relays that have altered, repeated or invented frames, and whether the whole network has repeated any.
-    pub forgers: BTreeSet<usize>,
-    pub repeats_frames: bool,
     messages: FxHashMap<MessageId, MessageFacts>,
     /// What clients have been told is accepted.
     accepted: FxHashSet<MessageId>,

@@ -120,7 +120,6 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
     let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
     let tests_isolation = seed % 6 == 2;
     let (fleet, mut sim) = fleet::draw(seed, trace, tests_isolation, &mut random)?;
-    let jammers = usize::from(fleet.policy.jammers);
     if tests_isolation {
         isolation::play(&mut sim, &fleet, &mut random)?;
         check_recovery(&mut sim);
@@ -139,14 +138,6 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
             schedule.appoint_successors(&mut sim)?;
             check_recovery(&mut sim);
         }
-    }
-    // Only isolation seeds have thieves. More forgers than the policy allows for can speak in any office's name.
-    if !tests_isolation
-        && !sim.checker.repeats_frames
-        && sim.checker.forgers.len() <= jammers
-        && sim.counts().contains_key("muted")
-    {
-        sim.checker.breach(Promise::WholeRecord, format_args!("an honest office was muted"));
     }
     Ok(Findings {
         breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),

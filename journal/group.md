@@ -53,6 +53,14 @@ Four tests on real sockets passed at their first run. Some 50,000 seeds then fou
 
 One failure was the simulator's own: a sync of 12 s outlived the fault that had slowed it.
 
+Seeds 100,000 to 199,999 then ran on 7f73fa0. None broke a promise of safety, and 99,996 passed.
+
+- 175381 waited a minute for a snapshot from a machine that had been swapped. A transfer now ends when its source's process changes.
+- 163398 read from a member that the simulator was about to restart. It no longer counts such a member as serving.
+- Two never ended, and the run did not say which. Their tasks kept running, so the final write, which has no deadline, probably waited on a process that had been restarted in the same way. That is not confirmed.
+
+After those cures and back-pressure, seeds 210,000 to 219,999 passed on a5272c8.
+
 To see what the 300 seeds of `cargo test` can catch, four more bugs were put in by hand:
 
 | bug | seeds that failed |

@@ -40,6 +40,7 @@ BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
 CANARY = "plain-text-canary"  # In subjects and bodies, to be looked for on disks.
 JOBS, FILES = "jobs", "files"  # The channels that workers and `recv` collect.
 STREAM = "stream."  # Begins the channels of streams, which have readers of their own.
+CLASHING = "other"  # Only for requests that reuse a key.
 BULLETIN = "bulletin."
 
 Outcome = tuple[float, float, str, int]
@@ -305,7 +306,7 @@ class Writer:
             part, body = self.draft(to, 100)
             moved = replace(part, name=f"{part.name}.moved")
             clashes = [(replace(moved, to=other), body), self.draft(to, 100)]
-            clashes += [] if self.load.released else [(replace(moved, channel="other"), body)]
+            clashes += [] if self.load.released else [(replace(moved, channel=CLASHING), body)]
             if self.post([(part, body)], part.name).status == 202:
                 self.post([self.random.choice(clashes)], part.name, must_refuse=409)
 

@@ -11,7 +11,20 @@ from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from clients import DEFAULT_STREAM, LARGE, USUAL, Reader, Writer, call, last_audit, list_outbox, sample_ledgers
+from clients import (
+    CLASHING,
+    DEFAULT_STREAM,
+    FILES,
+    LARGE,
+    STREAMS,
+    USUAL,
+    Reader,
+    Writer,
+    call,
+    last_audit,
+    list_outbox,
+    sample_ledgers,
+)
 from disks import has_plain_text, residue
 from faults import Faults, RelayFaults
 from history import History, Report
@@ -130,6 +143,14 @@ class Clients:
             if is_over:
                 return
 
+    def outbox(self, office: Office) -> list[Report] | None:
+        """Beside a flood, by channel: parsing all of it each second would starve the readers."""
+        channels = sorted({channel for channel, _ in STREAMS} | {FILES, CLASHING})
+        lists = [
+            list_outbox(office, query) for query in ([f"?channel={c}" for c in channels] if self.streams else [""])
+        ]
+        return None if None in lists else [report for each in lists for report in each or []]
+
     def settle(self) -> list[Report]:
         """Each outbox is read until it has settled, which need not be at the same moment as the others."""
         give_up = monotonic() + self.options.drain_s
@@ -141,7 +162,7 @@ class Clients:
                     print(f"{office.name}: {call(office, 'GET', '/v1/status')[1].decode()}")
                 break
             sleep(1)
-            outboxes |= {office.name: rows for office in unsettled if (rows := list_outbox(office)) is not None}
+            outboxes |= {office.name: rows for office in unsettled if (rows := self.outbox(office)) is not None}
             unsettled = [o for o in unsettled if o.name not in outboxes or not all(map(is_settled, outboxes[o.name]))]
         if len(outboxes) < len(self.offices):
             raise RuntimeError("an office does not list its outbox: see its log")

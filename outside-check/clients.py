@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import socket
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass, field, replace
@@ -36,6 +37,9 @@ from processes import Node, Office
 
 MAX_BODY = 8 << 20
 ANSWER_S = 120
+# A machine that loses power closes no connection. Without probes, that would pass for a request that hangs.
+KEEPALIVE = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1), (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, ANSWER_S)]
+KEEPALIVE += [(socket.IPPROTO_TCP, option, 1) for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL)]
 BOUNDARY = "5d1c0e7a9b3f48c6a2e4d7f1b8093c5e"
 CANARY = "plain-text-canary"  # In subjects and bodies, to be looked for on disks.
 JOBS, FILES = "jobs", "files"  # The channels that workers and `recv` collect.
@@ -79,6 +83,9 @@ def call(
     headers = {"Authorization": f"Bearer {office.token}", "Content-Length": str(len(body)), **(headers or {})}
     try:
         with closing(HTTPConnection(urlsplit(office.api).netloc, timeout=ANSWER_S)) as connection:
+            connection.connect()
+            for level, option, value in KEEPALIVE:
+                connection.sock.setsockopt(level, option, value)
             connection.request(method, path, body[:hang_up_at], headers)
             if hang_up_at is None:
                 response = connection.getresponse()

@@ -1,0 +1,55 @@
+# Checking members and mailboxes from outside
+
+## The problem
+
+The outside check knew one process for each office, and excused much after any restart. Members promise that one machine's failure is no
+restart, and mailboxes that two offices need never meet. The simulator held both, but over a faked disk and network, and below the API.
+
+## Choices
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| How to check "any member answers any request" | Send each request to a random member, and record a member's faults under another name than its office's | New checks for members | All 25 checks then apply, with no exception left. Only tokens, warnings, erasure and the wait needed new ones. |
+| How to cut members apart on one machine | A proxy at each member's `address`, with `listen` behind it | Network namespaces | It needs no rights, and can hold or slow one direction. |
+| How the proxy knows who dialled | `sock_diag` | `/proc/net/tcp` | That file took 0.24 s to read at 29,000 sockets. With it, two restarted members took over a minute to rejoin; without, seconds. |
+| How to get members | `member add` under traffic | `up --members` | It checks growth too, and that found three of the faults below. |
+| How to time a failover | Clients that ask all members after 0.2 s | One member and a timeout | The timeout would be most of what is measured. |
+| How to see erasure on an encrypted disk | Every byte outside the bookkeeping is zero once all mail has gone | Searching for the text | There is none to find. |
+
+## Can it fail?
+
+Doctored records show that each check can fail, but not that the faults reach anything. So the simulator's planted bugs were built into the binary,
+for one run of 80 or 90 s each.
+
+| planted bug | at first | after |
+| --- | --- | --- |
+| `VoteFromOldDisk` | **Passed.** The member with the newest log came back in time to win the election. | It now returns where only the forgetful member hears it. The office never recovers, and the run fails. |
+| `ConfirmOnOneCopy` | **Passed.** On loopback a body is on the others before a kill can land. | Its links are slowed to 100 kB/s before the wipe. The run fails likewise. |
+| `IgnorePredecessor` | 183 breaches of three checks | |
+| `DeposedOwnerCarriesOn` | **Passed**, and was not pursued. | Only the simulator holds it. |
+
+The same two seeds, with nothing planted, recover from those faults.
+
+## What it found
+
+| seed | finding | outcome |
+| --- | --- | --- |
+| 601 | The first `member add` read `member.toml` before the office had written it. | Fixed. |
+| 602 | A token that was revoked while an office became a member came back for good. | Fixed. |
+| 603 | After two of three restarted, the new incarnation took the survivor for a twin, and refused mail for 15 s. | Fixed. |
+| 604 | Receipts that a restored mailbox had lost were never asked for in turns of under 10 s. | The sender asks sooner, and the manual asks for turns of 30 s. |
+| 605 | `send` exited 1 when the outcome was unknown. | It exits 3. |
+| 606 | A member muted an honest peer after a change of owner. | A fix went in, with no reproduction. |
+| 611 | An office's first epoch, learnt late, was reported as a replaced store. | Fixed. |
+| 634 | A plain office muted an honest peer for 8 s, just after half the relays restarted. | **Open.** It costs time and a false warning. |
+
+Reading the design against the manual found one more before any run: leases lay in one member's memory, so its death would have given a worker's mail
+to a second worker. They now go through the log. No run lost, repeated, altered or reordered mail beyond what the manual admits.
+
+## Wrong guesses
+
+- **That a short answer from `/v1/inbox/bodies` is the end.** A message that is collected meanwhile counts against `limit`. The check reported a delivered
+  message as missing, and now takes only an empty answer for the end.
+- **That `recv` prints every file that it saves.** It prints none that it then fails to collect. The check reads the folder.
+- **That a dead server closes its connections.** In the first run on separate machines, a reader waited its whole 120 s on a machine that had lost power.
+  The drain ran out with 2,087 messages delivered and uncollected, and the run failed. Its added waits were 0.5 to 1.3 s. The clients now probe their connections.

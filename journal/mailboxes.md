@@ -76,3 +76,13 @@ office with a mailbox, or 2 MB for 1,500. Fetching it from the mailbox on demand
 - A sender learns that a mailbox is full by sending to it. Those tries are held to 32 kbit/s.
 - Nobody is warned of a mailbox that cheats. Its senders only seal again.
 - Finding a recipient away takes 8 s at each start, though the sender knew it yesterday.
+
+## Ten thousand more seeds
+
+`explore --seeds 3000000..3120000 --only-mailboxes` at `7a8999f` gave two breaches.
+
+- Seed 3039839: a receipt settled an overdue message as collected while an earlier queue of its stream was still pending. Had the recipient then lost its disk,
+  the earlier mail could have come after it. Overdue mail now waits its turn, as it does on the direct route.
+- Seed 3119435: a cancelled message arrived before its tombstone. The recipient's folder then went back, the tombstone came, and the sender reported the message
+  as lost where it might have sent it again. The report is true, and nothing can recall a tombstone that a mailbox holds. This is not fixed, and the checker
+  still counts it.

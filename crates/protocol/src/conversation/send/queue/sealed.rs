@@ -131,11 +131,10 @@ impl Queue {
     /// A receipt may be old, so unlike an ack it never shows what the living recipient holds. With `is_next`, no
     /// earlier queue of its stream has pending mail.
     pub fn on_receipt(&mut self, cx: &mut Context, told: &QueueAck, is_next: bool) -> Effect {
-        let pending = self.pending();
-        // Overdue mail may have arrived too, but need not be told of before what follows it.
-        let mut fates = self.read(told, &pending, is_next);
-        let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
         let undelivered = self.rows.unsettled.difference(&self.rows.delivered);
+        // Overdue mail may have arrived too. It need not be told of before what follows it, but waits for what precedes it.
+        let mut fates = self.read(told, &if is_next { self.pending() } else { undelivered.clone() }, is_next);
+        let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
         fates.present = told.uncollected.within(known).collect::<Ranges>().intersection(&undelivered);
         fates.present = fates.present.difference(&told.skipped).difference(&told.collected);
         let mut effect = self.record(cx, told, &fates);

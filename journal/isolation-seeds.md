@@ -58,21 +58,36 @@ The model's downlink is one queue without loss. Real TCP would hold most of it a
 
 ## An honest office muted
 
-The outside check saw this twice on real processes, 2 to 4 s after 37 of 72 relays restarted (its seeds 606 and 634). It is open. These did not
-reproduce it, on 1 Gbit/s links of unknown rate, with 40 MiB at the recipient and messages of up to 8 MiB:
+The outside check saw this twice on real processes, 2 to 4 s after 37 of 72 relays restarted (its seeds 606 and 634). A trial check, that no
+seed without a thief warns of `muted`, failed in 31 of seeds 5000000..5008000. Printing each useless frame with its reason gave these causes.
+Two are fixed and two are open. We do not know which, if any, the outside check met.
+
+| cause | seen in | state |
+| --- | --- | --- |
+| The recipient has a new key, and the sender sends a first window under the old one. | 5005863, 5006643, 5003419 | Fixed. A successor takes bad tags as spares, from the same allowance, until 10 s after the sender's first good one. |
+| Shares sent on credit come after a cancel. The allowance was 768 KiB, and the credit 10 MB. | a scenario | Fixed. The allowance also covers the most that was lately promised. |
+| The sender has a new key, and the recipient has yet to hear of it. | 5003535 | **Open.** The recipient can use none of those frames, and the new key ends the mute, so the harm is the false warning. |
+| More than half the relays deliver 3 s late. | a scenario | **Open.** See below. |
+| More relays forge or repeat frames than the policy allows for. | 5000299, 5001105, 5001315, 5002080 | No fault. So many can speak in any office's name. |
+
+Commit 6bfc334 has the check, which passes over the last kind of seed. It now fails in 1 of the 8,000, seed 5003535, so it is not in `explore`.
+
+We did not excuse bad tags at every office. A jammer's would use up the sender's allowance, and its lanes would be muted later. Nor did we only raise
+the bar for muting the office: each of its lanes would then be muted instead, for 20 s.
+
+### Late relays
+
+Take the scenario `regressions::shares_sent_on_credit_…`, and leave out the cancel. For one message of 8 MiB, the recipient gets 12 MB of shares that it
+uses and over 45 MB that it has already. Most come in lots of 3 MB, four times a second. That fits the sender's repairs: each answer says that a stripe has
+stalled, and a stripe that is nearly there is repaired without credit. When the late copies come, the sender is muted.
+
+This is the nearest that we have come to the outside check's case. Excusing what each such answer asks for would let a thief ask for any amount. The
+better fix is that the sender waits longer after each repair that gains nothing. That may slow mail under jammers, and has not been built or measured.
+
+These did not reproduce it, on 1 Gbit/s links of unknown rate, with 40 MiB at the recipient and messages of up to 8 MiB:
 
 - half the relays killed mid-transfer, with and without a restore of the recipient, from one sender and from three;
-- 10 to 30 relays paused for 4 s, so that shares came after their repairs;
+- 10 to 60 relays paused for 2 to 4 s, or 12 that deliver late;
 - mail keyed on the relays that were left, with the recipient then restarted or paused.
 
-Not tried: slow decoding, and mail that a mailbox delivers while its shares are on their way. `Credit::tolerate` excuses a fixed amount of waste,
-whatever credit was given, and is the first suspect. We did not loosen it without a failing test.
-
-A trial check, that no seed without a thief warns of `muted`, failed in 31 of seeds 5000000..5008000. It is not in `explore`, since nothing fixes them yet.
-
-| seeds | seen |
-| --- | --- |
-| 5005863, 5006643, 5003419 | The recipient has just restarted, on 400 kbit/s, and its sender's frames fail their tags on many lanes. We suspect a successor's key that the sender has yet to hear of. |
-| 5001315, 5002080 | The network repeats most frames, and holds many for up to 10 s. That is more than the policy's jammers could do. |
-
-Bad tags were most of the junk in 11 of the 12 seeds whose junk we counted.
+Not tried: slow decoding, and mail that a mailbox delivers while its shares are on their way.

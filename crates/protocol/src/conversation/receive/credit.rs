@@ -49,7 +49,7 @@ pub(super) struct Credit {
     leased: usize,
     granted_at: Time,
     /// The most that was promised in the latest run of grants. It may be on its way though the promise has lapsed.
-    most_promised: usize,
+    most_promised: u32,
     /// What the sender has said that it could use, less what has come since.
     demand: Demand,
     /// What the last ack allowed, less what has come since. `None` before any.
@@ -97,7 +97,7 @@ impl Credit {
     }
 
     fn lately_promised(&self, now: Time, tuning: &OfficeTuning) -> usize {
-        if now < self.granted_at + tuning.idle_credit * 2 { self.most_promised } else { 0 }
+        if now < self.granted_at + tuning.idle_credit * 2 { self.most_promised as usize } else { 0 }
     }
 
     pub fn on_transfer_done(&mut self) {
@@ -106,7 +106,7 @@ impl Credit {
 
     pub fn grant(&mut self, now: Time, bytes: usize, stored: usize, tuning: &OfficeTuning) {
         self.promised += bytes;
-        self.most_promised = self.lately_promised(now, tuning).max(self.promised);
+        self.most_promised = u32::try_from(self.lately_promised(now, tuning).max(self.promised)).unwrap_or(u32::MAX);
         (self.leased, self.granted_at) = (stored + self.promised, now);
     }
 

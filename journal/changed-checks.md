@@ -208,3 +208,9 @@ the work that changed them.
 | Mailboxes: a replay is excused | Only for sealed mail whose recipient's folder was copied back by hand, which the promises state. That includes mail that its sender has lost, of which no disk holds a record. |
 | Mailboxes: the lab's check of its taps | A message that no tap saw needs a decodable parcel of its own on each leg. With `--observe` above 1 that cannot be asked, and is not. |
 | Mailboxes: marks, once the recipient has had another store | **Wider than it need be.** It excuses any later mail too. Limited to mail that left before its sender met a start after the rollback, the simulator's tests pass, and so do seeds 0 to 2,399 but one. Seed 1943 fails a cancelled message as `maybe_delivered`. Whether that mark is needless was not settled, so the check is unchanged. |
+
+## The sweep's aim
+
+`each_call_fails_in_one_way` named a call by its number among all of a life's calls. Since content is written and loaded on threads of their own, that number
+drifts, and on a busy machine no case hit the sync of `bodies`. The test's own check of its coverage said so. A case now names the call's kind, its file and its
+number among those. The faults, the cases' count and every assertion are as they were.

@@ -42,11 +42,29 @@ fn faults() -> Vec<Fault> {
     .collect()
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Case {
     victim: usize,
+    /// The `nth` of the calls like this one fails. Threads interleave differently each time, so a count of all would drift.
+    like: Call,
     nth: usize,
     fault: Fault,
+}
+
+fn are_alike(a: &Call, b: &Call) -> bool {
+    // Drafts have random names.
+    a.kind == b.kind && (a.file == b.file || a.file.starts_with('.') && b.file.starts_with('.'))
+}
+
+impl Case {
+    fn aimed_at(victim: usize, calls: &[Call], place: usize, fault: Fault) -> Self {
+        let like = calls[place].clone();
+        Self { victim, nth: calls[..place].iter().filter(|call| are_alike(call, &like)).count(), like, fault }
+    }
+
+    fn place_in(&self, calls: &[Call]) -> Option<usize> {
+        (0..calls.len()).filter(|place| are_alike(&calls[*place], &self.like)).nth(self.nth)
+    }
 }
 
 struct Life<'a> {
@@ -65,17 +83,19 @@ impl<'a> Life<'a> {
             Folder::at(office.dir.path()).prepare_first_store().unwrap();
         }
         let (disk, calls) = (Disk::beneath(&offices[case.victim].data()), Arc::<Mutex<Vec<Call>>>::default());
-        let (Case { nth, fault, .. }, seen, mut began) = (case, calls.clone(), None);
+        let (aim, fault, seen, mut began) = (case.clone(), case.fault, calls.clone(), None);
         disk.follow(move |call| {
             let mut seen = seen.lock();
             seen.push(call.clone());
-            let Some(first) = seen.get(nth) else { return Verdict::Succeed };
+            let Some(place) = aim.place_in(&seen) else { return Verdict::Succeed };
             let since = began.get_or_insert_with(Instant::now).elapsed();
             match (fault.lasts, fault.crash) {
-                _ if seen.len() == nth + 1 => fault.verdict,
+                _ if seen.len() == place + 1 => fault.verdict,
                 (false, Crash::Kill | Crash::PowerCut) => Verdict::Fail,
                 // The other files still work, so the office can do harm as it stops.
-                (true, crash) if call.file == first.file && (crash != Crash::None || since < A_WHILE) => fault.verdict,
+                (true, crash) if call.file == seen[place].file && (crash != Crash::None || since < A_WHILE) => {
+                    fault.verdict
+                }
                 _ => Verdict::Succeed,
             }
         });
@@ -201,16 +221,18 @@ fn stopped_pair(network: &Network) -> [Office; 2] {
 }
 
 fn calls_of_a_sound_life(offices: &mut [Office; 2], victim: usize) -> Vec<Call> {
-    Life::begin(offices, Case { victim, nth: usize::MAX, fault: faults()[0] }).live()
+    let like = Call { kind: Kind::Read, file: String::new() };
+    Life::begin(offices, Case { victim, like, nth: usize::MAX, fault: faults()[0] }).live()
 }
 
 /// Runs the cases that `choose` picks, and checks that every kind of call on each of the store's files did fail.
 fn sweep(choose: impl Fn(usize, usize) -> bool) {
     let (network, mut cases, mut expected) = (Network::start(SAFE_FLEET), Vec::new(), BTreeSet::new());
     for victim in [SENDER, RECIPIENT] {
-        for (nth, call) in calls_of_a_sound_life(&mut stopped_pair(&network), victim).into_iter().enumerate() {
+        let calls = calls_of_a_sound_life(&mut stopped_pair(&network), victim);
+        for (nth, call) in calls.iter().cloned().enumerate() {
             let chosen = faults().into_iter().enumerate().filter(|(fault, _)| choose(nth, *fault));
-            cases.extend(chosen.map(|(_, fault)| Case { victim, nth, fault }));
+            cases.extend(chosen.map(|(_, fault)| Case::aimed_at(victim, &calls, nth, fault)));
             // The count of traffic is saved there too, through drafts with random names.
             expected.extend((!call.file.starts_with('.')).then_some((call.kind, call.file)));
         }
@@ -221,9 +243,9 @@ fn sweep(choose: impl Fn(usize, usize) -> bool) {
         let network = Network::start(SAFE_FLEET);
         let mut offices = stopped_pair(&network);
         while let Some(case) = { cases.lock().pop() } {
-            let calls = catch_unwind(AssertUnwindSafe(|| Life::begin(&mut offices, case).live()));
+            let calls = catch_unwind(AssertUnwindSafe(|| Life::begin(&mut offices, case.clone()).live()));
             let calls = calls.unwrap_or_else(|_| panic!("{case:?} broke a promise"));
-            failed.lock().extend(calls.get(case.nth).map(|call| (call.kind, call.file.clone())));
+            failed.lock().extend(case.place_in(&calls).map(|place| (calls[place].kind, calls[place].file.clone())));
         }
     };
     std::thread::scope(|scope| (0..WORKERS).for_each(|_| drop(scope.spawn(work))));
@@ -252,7 +274,7 @@ fn the_sweep_catches_a_committer_that_accepts_before_it_syncs() {
         let mut offices = stopped_pair(&network);
         offices[SENDER].bug = bug;
         let case =
-            Case { victim: SENDER, nth, fault: Fault { verdict: Verdict::Fail, lasts: false, crash: Crash::PowerCut } };
+            Case::aimed_at(SENDER, &calls, nth, Fault { verdict: Verdict::Fail, lasts: false, crash: Crash::PowerCut });
         let panic = catch_unwind(AssertUnwindSafe(|| Life::begin(&mut offices, case).live())).err();
         panic.is_some_and(|panic| {
             panic.downcast_ref::<String>().is_some_and(|words| words.contains("no record of sending"))

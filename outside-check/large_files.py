@@ -40,8 +40,8 @@ def save_files(office: Office, history: History, shelf: Path, stop: Event) -> No
     folder = shelf / f"{office.name}.saved"
     while not stop.wait(0.5):
         start, node = monotonic(), office.any_member
-        node.attempt("recv", "--dir", node.folder, "--channel", FILES, "--out", folder)
+        status = node.attempt("recv", "--dir", node.folder, "--channel", FILES, "--out", folder).returncode
         for path in sorted(folder.glob("file-*"), key=lambda path: path.stat().st_mtime_ns):
             name, digest = path.name.partition(".")[0], hashlib.sha256(path.read_bytes()).hexdigest()
-            history.files_saved.append(File(start, monotonic(), office.name, 0, name, office.name, digest))
+            history.files_saved.append(File(start, monotonic(), office.name, status, name, office.name, digest))
             path.unlink()

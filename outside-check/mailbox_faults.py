@@ -47,7 +47,7 @@ class Shifts(OfficeFaults):
             is_frail = self.forks and off is self.nodes[1] and not calm.is_set()
             if is_frail and self.past[off.name] and self.random.random() < 0.6:
                 self.replace_disk(off, self.random.choice([None, *self.past[off.name]]))
-            if is_frail and self.random.random() < 0.5:
+            elif is_frail and self.random.random() < 0.7:
                 self.shelve(off, partial(shutil.copytree, off.folder / "data"))
             self.bring_up([off], 0)
             self.await_api([off])

@@ -9,7 +9,20 @@ from statistics import median
 
 from clients import JOBS
 from facts import Facts, Message
-from history import CUT_SHORT, NO_ANSWER, NO_SERVICE, NOT_SENT, TIMED_OUT, Call, Claim, Fault, History, Report, Stretch
+from history import (
+    CUT_SHORT,
+    NO_ANSWER,
+    NO_SERVICE,
+    NOT_SENT,
+    TIMED_OUT,
+    Call,
+    Claim,
+    Fault,
+    File,
+    History,
+    Report,
+    Stretch,
+)
 from streams import PULSE
 
 Breaches = Iterator[str]
@@ -377,21 +390,23 @@ def scopes(facts: Facts) -> Breaches:
 
 def large_files(facts: Facts) -> Breaches:
     sent = {file.name: file for file in facts.history.files_sent}
-    first_saved: dict[str, float] = {}
+    last_saved: dict[str, File] = {}
     newest: dict[tuple[str, str], float] = {}
     for saved in facts.history.files_saved:
         file = sent.get(saved.name)
         if file is None or (file.to, file.sha256) != (saved.to, saved.sha256):
             yield f"{saved.office} saved {saved.name}, which nobody sent it with those bytes"
-        elif file.name in first_saved:
-            if not facts.restarted(file.to, first_saved[file.name], saved.end):
+        elif earlier := last_saved.get(file.name):
+            # A `recv` that fails may have saved the file and not collected it.
+            if not earlier.status and not facts.forgot(file.to, earlier.start, earlier.end, saved.end):
                 yield f"{file.name} was saved twice"
         else:
             if file.start < newest.get((file.office, file.to), 0):
                 yield f"{file.name} was saved after a later file"
-            first_saved[file.name], newest[file.office, file.to] = saved.start, file.start
+            newest[file.office, file.to] = file.start
+        last_saved[saved.name] = saved
     for file in sent.values():
-        if file.status or file.name not in first_saved:
+        if file.status or file.name not in last_saved:
             yield f"{file.name} was sent to {file.to} with exit code {file.status}, or never saved"
 
 

@@ -224,6 +224,10 @@ def send_files(*saved: str, sha256: str = "sha") -> Doctor:
     return doctor
 
 
+def fail_recv(number: int) -> Doctor:
+    return lambda h: setattr(h.files_saved[number], "status", 3)
+
+
 def lose_a_bulletin(history: History) -> None:
     history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, [], bulletin=True))
 
@@ -385,7 +389,8 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("claims", claim(7, "x"), claim(8.5, "xy"), claim(7.5, "xy")),
     ("claims", both(claim(7, "x"), claim(7.5, "x")), fault("restart", "b", 7.3, 7.3), fault("restart", "b", 6, 6)),
     ("redelivered", mark_x, claim(5, "x"), claim(7, "x")),
-    ("large_files", send_files("f", "g", "g"), fault("restart", "b", 6.5, 6.5), fault("restart", "a", 6.5, 6.5)),
+    ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
+    ("large_files", send_files("f", "g", "g"), fail_recv(1), fail_recv(2)),
     ("batches", lose_a_bulletin, fault("rollback", "a", 11, 13), fault("rollback", "a", 12.5, 13)),
     ("never_weaker", fault("starved", "relays", 0.5, 7), fault("cut", "a", 0, 1.5), fault("cut", "b", 0, 1.5)),
     ("once", show_x_again, fault("rollback", "b", 8, 10), fault("rollback", "b", 9.5, 10)),

@@ -59,7 +59,7 @@ Seeds 100,000 to 199,999 then ran on 7f73fa0. None broke a promise of safety, an
 - 163398 read from a member that the simulator was about to restart. It no longer counts such a member as serving.
 - Two never ended, and the run did not say which. Their tasks kept running, so the final write, which has no deadline, probably waited on a process that had been restarted in the same way. That is not confirmed.
 
-After those cures and back-pressure, seeds 210,000 to 219,999 passed on a5272c8.
+After those cures and back-pressure, seeds 210,000 to 219,999 passed on a5272c8. So did seeds 1,000,000 to 1,099,999 on b78f718, with 23 million proposals confirmed. None failed to end.
 
 To see what the 300 seeds of `cargo test` can catch, four more bugs were put in by hand:
 

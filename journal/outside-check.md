@@ -41,15 +41,27 @@ The same two seeds, with nothing planted, recover from those faults.
 | 605 | `send` exited 1 when the outcome was unknown. | It exits 3. |
 | 606 | A member muted an honest peer after a change of owner. | A fix went in, with no reproduction. |
 | 611 | An office's first epoch, learnt late, was reported as a replaced store. | Fixed. |
-| 634 | A plain office muted an honest peer for 8 s, just after half the relays restarted. | **Open.** It costs time and a false warning. |
+| 634 | A plain office muted an honest peer for 8 s, just after half the relays restarted. | **Open.** It costs time and a false warning. It came again in 809, where an office muted itself, and on `e06f09d` in 902, after the fixes in [isolation-seeds.md](isolation-seeds.md#an-honest-office-muted). In 634 and 809 the recipient had just started on an old disk with 37 relays dead. |
+| 901 | On `e06f09d`, with `--seconds 150 --forks --cuts --twins --threads 4 --large`, office 4 took no mail from anyone for the whole 200 s of the drain. Some 610 messages waited, with all links up. | **Open.** See below. |
 
 Reading the design against the manual found one more before any run: leases lay in one member's memory, so its death would have given a worker's mail
 to a second worker. They now go through the log. No run lost, repeated, altered or reordered mail beyond what the manual admits.
+
+### The stall
+
+Office 4 ran on one thread with 40 MB, of which it held 16. It had been wiped, and then restarted twice, about 20 s before the faults ended. The first of its own 47
+waiting messages was one of 8 MiB to itself, already keyed, and office 1's first was one of 6.4 MB. It had counted 60 evictions, and warned of no mute. The two other
+senders held 128 KiB each. When all were started again on the same stores, the mail moved.
+
+We suspect the recipient's memory or credit behind a large message. Thirty messages of 6 and 8 MiB to one office, from itself and two others, with no faults, did
+not reproduce it. The run was interrupted before it saved its record, so its other checks were never judged. An interrupted run now saves it.
 
 ## Wrong guesses
 
 - **That a short answer from `/v1/inbox/bodies` is the end.** A message that is collected meanwhile counts against `limit`. The check reported a delivered
   message as missing, and now takes only an empty answer for the end.
 - **That `recv` prints every file that it saves.** It prints none that it then fails to collect. The check reads the folder.
+- **That only an office's restart lets `recv` save a file twice.** Seeds 802 and 806 did so as a member was killed, by the times between a save and its collection. The
+  record held no exit code to prove that. It now does, and only a failed `recv` or a rollback excuses a repeat; a restart alone no longer does.
 - **That a dead server closes its connections.** In the first run on separate machines, a reader waited its whole 120 s on a machine that had lost power.
   The drain ran out with 2,087 messages delivered and uncollected, and the run failed. Its added waits were 0.5 to 1.3 s. The clients now probe their connections.

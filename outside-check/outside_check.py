@@ -114,7 +114,7 @@ def main() -> int:
                 shelf = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=out)))
                 network = stack.enter_context(running_network(options.released or options.binary, out, options.offices))
                 Scenario(network, history, shelf, options).play(stack)
-    except Exception:
+    except (Exception, KeyboardInterrupt):
         traceback.print_exc()
         finished = False
     history.save(out / "record.json")

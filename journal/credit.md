@@ -36,3 +36,13 @@ and drop the key's part. The price is that every stripe but the last carries its
 ## Later
 
 A roll call arrived as 3,000 first windows at once, most of which were refused and sent again. [first-windows.md](first-windows.md) has the cure.
+
+## Open: a recipient that takes nothing more
+
+Once in about 30 long runs of the outside check (`--seed 901 --seconds 150 --forks --cuts --twins --threads 4 --large`, at `e06f09d`), all mail for one office stood
+still for the whole 200 s drain, with every link up. It had `memory_mb` 40, held 16,059,788 bytes, and had evicted 60 transfers. Three senders waited for it,
+itself among them, and two had a keyed message of 6.4 or 8 MiB at the head. They held only 128 KiB each, so they had no credit. After a restart of the same
+stores the mail moved. None was lost.
+
+The cause is not known. The first place to look is `Credits::next_grant`: one transfer may pass the limit only if all other leased memory belongs to senders in
+`under_way`. A sender that holds leased memory and wants no more is not among those, and is not evicted while it awaits credit.

@@ -56,6 +56,11 @@ senders held 128 KiB each. When all were started again on the same stores, the m
 We suspect the recipient's memory or credit behind a large message. Thirty messages of 6 and 8 MiB to one office, from itself and two others, with no faults, did
 not reproduce it. The run was interrupted before it saved its record, so its other checks were never judged. An interrupted run now saves it.
 
+Seed 906, with `--seconds 120 --members --forks --large`, stalled too. Office 3 had just been wiped and restored, and held 8.8 MB. For the whole drain of 150 s it
+took nothing more from offices 1 and 2, whose mail for it included 8 MB that it had lost. 85 messages never settled. 17 of them stayed `delivered` and could not be
+read, since their second sending never ended. That is two stalls in five finished runs with `--large` on `e06f09d`, and none in five before `97df8fc`. Both ran on a machine with
+far more work than cores, so the commit may be blameless. It has not been bisected.
+
 ## Wrong guesses
 
 - **That a short answer from `/v1/inbox/bodies` is the end.** A message that is collected meanwhile counts against `limit`. The check reported a delivered
@@ -63,5 +68,6 @@ not reproduce it. The run was interrupted before it saved its record, so its oth
 - **That `recv` prints every file that it saves.** It prints none that it then fails to collect. The check reads the folder.
 - **That only an office's restart lets `recv` save a file twice.** Seeds 802 and 806 did so as a member was killed, by the times between a save and its collection. The
   record held no exit code to prove that. It now does, and only a failed `recv` or a rollback excuses a repeat; a restart alone no longer does.
+- **That a list with nothing of the reader's in it moves no cursor.** Three pieces of a file filled a list from the start, and seeds 911 and 912 failed `cursors`.
 - **That a dead server closes its connections.** In the first run on separate machines, a reader waited its whole 120 s on a machine that had lost power.
   The drain ran out with 2,087 messages delivered and uncollected, and the run failed. Its added waits were 0.5 to 1.3 s. The clients now probe their connections.

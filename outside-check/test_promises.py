@@ -367,6 +367,12 @@ DOCTORED: list[tuple[str, Doctor]] = [
 EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("nothing_lost", forget_y, fault("rollback", "a", 1.5, 10), fault("rollback", "a", 2.5, 10)),
     ("nothing_lost", forget_y, fault("rollback", "a", 0, 10), fault("rollback", "a#1", 0, 10)),
+    (
+        "cursors",
+        repeat_past_a_cursor,
+        lambda h: h.listings.append(listing(6.5)),
+        lambda h: h.listings.append(listing(6.5, after_cursor=True)),
+    ),
     ("cursors", repeat_past_a_cursor, fault("outage", "b", 5, 6.5), fault("outage", "b", 4, 5.5)),
     ("cursors", repeat_past_a_cursor, fault("restart", "b", 6.5, 6.5), fault("restart", "b#1", 6.5, 6.5)),
     ("redelivered", mark_x, fault("outage", "a", 4, 30), fault("kill leader", "a#1", 4, 5)),

@@ -39,10 +39,8 @@ A roll call arrived as 3,000 first windows at once, most of which were refused a
 
 ## Open: a recipient that takes nothing more
 
-Once in about 30 long runs of the outside check (`--seed 901 --seconds 150 --forks --cuts --twins --threads 4 --large`, at `e06f09d`), all mail for one office stood
-still for the whole 200 s drain, with every link up. It had `memory_mb` 40, held 16,059,788 bytes, and had evicted 60 transfers. Three senders waited for it,
-itself among them, and two had a keyed message of 6.4 or 8 MiB at the head. They held only 128 KiB each, so they had no credit. After a restart of the same
-stores the mail moved. None was lost.
+The outside check has seen this twice ([the stall](outside-check.md#the-stall)), and the cause is not known. Two places to look:
 
-The cause is not known. The first place to look is `Credits::next_grant`: one transfer may pass the limit only if all other leased memory belongs to senders in
-`under_way`. A sender that holds leased memory and wants no more is not among those, and is not evicted while it awaits credit.
+- `Credits::next_grant` lets one transfer pass the limit only if all other leased memory belongs to senders in `under_way`. A sender that holds leased memory and wants
+  no more is not among those, and is not evicted while it awaits credit.
+- After a wipe or a restore, a recipient may hold a whole later message while an earlier one is sent again. `Receiver::step` evicts that one only if the sender's room counts as full.

@@ -71,6 +71,20 @@ export function panel(key, label, content) {
 /** @type {WeakMap<HTMLElement, string>} */
 const drawn = new WeakMap();
 
+/** What the pointer is down on. To replace it would swallow the click. @type {Node | null} */
+let pressed = null;
+/** @type {Map<HTMLElement, () => void>} */
+const postponed = new Map();
+
+function release() {
+  pressed = null;
+  for (const draw of [...postponed.values()]) draw();
+}
+
+addEventListener("pointerdown", ({ target }) => (pressed = target instanceof Node ? target : null), true);
+addEventListener("click", () => (pressed = null), true);
+for (const end of ["pointerup", "pointercancel", "contextmenu"]) addEventListener(end, () => setTimeout(release), true);
+
 /**
  * Fills `container` anew if `state` or the language has changed. The focus and open panels are kept.
  * @param {HTMLElement} container
@@ -78,6 +92,8 @@ const drawn = new WeakMap();
  * @param {() => Child[]} draw
  */
 export function redraw(container, state, draw) {
+  postponed.delete(container);
+  if (container.contains(pressed)) return void postponed.set(container, () => redraw(container, state, draw));
   const signature = JSON.stringify([document.documentElement.lang, state]);
   if (drawn.get(container) === signature) return;
   drawn.set(container, signature);

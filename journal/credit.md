@@ -44,3 +44,5 @@ The outside check has seen this twice ([the stall](outside-check.md#the-stall)),
 - `Credits::next_grant` lets one transfer pass the limit only if all other leased memory belongs to senders in `under_way`. A sender that holds leased memory and wants
   no more is not among those, and is not evicted while it awaits credit.
 - After a wipe or a restore, a recipient may hold a whole later message while an earlier one is sent again. `Receiver::step` evicts that one only if the sender's room counts as full.
+
+Sixteen simulated runs, each with a wipe and a restart under three senders of 6 and 8 MiB, did not reproduce it.

@@ -59,3 +59,14 @@ The mission's p99 is 6 to 8% lower, and its p50 4 to 7%. These are worse:
   (0.3, seed 9713) the check reported a breach: one first delivery was marked `redelivered` without cause. A greeting from the last run's copy of that office
   would make it look wiped, and the mark right; we did not prove that. The same workload with keys of its own had no breach. `baseline`'s one roll call,
   in the same conditions, left 5,006 of 25,082 messages unread after 28 s.
+
+## The mission again, after the last fixes
+
+`measure.py mission --offices 600` on `e06f09d`, built without link-time optimisation, for 15 minutes on three machines of 8 cores, one seed each. All 300,383 messages
+were read, with no breach.
+
+| seed | p99 over the floor | p50 over the floor | uplink bytes a byte |
+| --- | --- | --- | --- |
+| 9801 | 1.329 | 1.94 | 1.710 |
+| 9802 | 1.330 | 2.26 | 1.698 |
+| 9803 | 1.374 | 2.06 | 1.690 |

@@ -91,3 +91,13 @@ These did not reproduce it, on 1 Gbit/s links of unknown rate, with 40 MiB at th
 - mail keyed on the relays that were left, with the recipient then restarted or paused.
 
 Not tried: slow decoding, and mail that a mailbox delivers while its shares are on their way.
+
+## Earlier runs
+
+| commit | seeds | over the isolation bound | not settled in time | other breaches |
+| --- | --- | --- | --- | --- |
+| `43a22da` | 1000000..1100000 | 42 | 5 | 8 |
+| `3b11afe` | 2000000..2020000 | 10 | 0 | 0 |
+| `ba85eeb`, less a few commits that it was rebased on | 3000000..3020000 | 10 | 1 | 0 |
+
+Of the eight others, four messages were given up as `stranded` without cause, two failovers warned of a rollback, and two faults were in mailboxes. All were fixed.

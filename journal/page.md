@@ -37,3 +37,8 @@ The page polls every 2 seconds while it is visible, and sooner after an action. 
 one for each unsettled message, and a browser allows six connections to a host.
 
 How it became a mail program is in [mail.md](mail.md) and [search.md](search.md).
+
+## A click that was lost
+
+On a busy machine one browser test clicked a row of Sent, and nothing opened. The likely cause is that the list was drawn afresh between press and release, as the
+bulletin's deliveries came in. Nothing is now redrawn under a pointer that is down. The failure came once, and no test aims at it.

@@ -1,9 +1,11 @@
 //! What an office asks of its driver.
 
+use crate::Tuning;
 use crate::job::Job;
 use crate::store::{Command, Load, Reason};
+use std::sync::Arc;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct OfficeConfig {
     /// How many standing links to keep. `None` links to every slot.
     pub links: Option<u16>,
@@ -16,6 +18,8 @@ pub struct OfficeConfig {
     pub mailbox: Option<String>,
     /// What this office holds for each one that it is the mailbox of.
     pub mailbox_quota_bytes: u64,
+    /// Only simulations change it, to shrink limits until they are reached.
+    pub tuning: Arc<Tuning>,
 }
 
 impl Default for OfficeConfig {
@@ -27,6 +31,7 @@ impl Default for OfficeConfig {
             memory_bytes: 40 << 20,
             mailbox: None,
             mailbox_quota_bytes: 1 << 30,
+            tuning: Arc::default(),
         }
     }
 }

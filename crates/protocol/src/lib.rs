@@ -28,7 +28,7 @@ pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream};
 pub use job::{Done, Job};
 pub use link_manager::{OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError};
-pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus};
+pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, RoomReporter};
 pub use ranges::Ranges;
 pub use relay::{Relay, RelayStats};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};

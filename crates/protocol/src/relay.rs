@@ -68,12 +68,23 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(identity: &Identity, roster: Roster, seed: u64, now: Time) -> Result<Self, StartError> {
+        Self::with_tuning(identity, roster, seed, now, Arc::default())
+    }
+
+    /// For simulations, which shrink limits until they are reached.
+    pub fn with_tuning(
+        identity: &Identity,
+        roster: Roster,
+        seed: u64,
+        now: Time,
+        tuning: Arc<crate::Tuning>,
+    ) -> Result<Self, StartError> {
         let Some(Member::Relay(slot)) = roster.member(&identity.public()) else {
             return Err(StartError::NotEnrolled("a relay"));
         };
         Ok(Self {
             slot,
-            links: Links::new(identity.public(), roster, Arc::default()),
+            links: Links::new(identity.public(), roster, tuning),
             offices: Offices::default(),
             neighbours: BTreeMap::new(),
             neighbour_on: FxHashMap::default(),

@@ -17,7 +17,7 @@ use super::request::Request;
 use crate::check::Promise;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded, Stored};
-use splitmesh_protocol::{Done, Incarnation, Job, MessageId, Office, OfficeConfig, StartError, Task};
+use splitmesh_protocol::{Done, Incarnation, Job, MessageId, Office, OfficeConfig, RoomReporter, StartError, Task};
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use splitmesh_sharing::Entropy;
 use std::collections::{BTreeMap, VecDeque};
@@ -38,6 +38,8 @@ pub struct MachineFaults {
     pub disk_full: bool,
     /// The bytes that the inbox may hold.
     pub inbox_limit: Option<u64>,
+    /// The bytes that the inbox may hold, less those in the outbox.
+    pub disk_bytes: Option<u64>,
     /// The month's bytes are spent, but for those kept for urgent mail.
     pub budget_spent: bool,
     /// The chance that a read of queued messages fails.
@@ -86,7 +88,7 @@ struct Process {
     queue: VecDeque<Operation>,
     syncing: bool,
     durable_commands: u64,
-    inbox_room: u64,
+    inbox_room: RoomReporter,
     cursors: clients::Cursors,
 }
 
@@ -210,6 +212,8 @@ impl OfficeNode {
 
     /// From here on a member's process hears of the log. Returns what the store holds now.
     pub fn attach(&mut self, member: MemberProcess, line: Line) -> Stored {
+        // The new process has heard no measurement.
+        self.process.iter_mut().for_each(|process| process.inbox_room = RoomReporter::default());
         self.process
             .iter_mut()
             .filter_map(|process| process.audience.log())
@@ -232,8 +236,15 @@ impl OfficeNode {
         }
         context.trace(|| format!("Office({}) starts as {:016x}", id.0, incarnation.0));
         let (queue, syncing, durable_commands, cursors) = Default::default();
-        let process =
-            Process { audience, incarnation, queue, syncing, durable_commands, inbox_room: u64::MAX, cursors };
+        let process = Process {
+            audience,
+            incarnation,
+            queue,
+            syncing,
+            durable_commands,
+            inbox_room: RoomReporter::default(),
+            cursors,
+        };
         let process = self.process.insert(process);
         if self.member_lag.is_some() {
             context.started_at = context.now();
@@ -357,11 +368,13 @@ impl OfficeNode {
     }
 
     fn tell_limits(&mut self, context: &mut Context) {
-        let used = self.disk.tables.header.inbox_bytes;
-        let room = self.faults.inbox_limit.map_or(u64::MAX, |limit| limit.saturating_sub(used));
+        let header = self.disk.tables.header;
+        let left_of = |size: Option<u64>, used| size.map_or(u64::MAX, |size| size.saturating_sub(used));
+        let room = left_of(self.faults.inbox_limit, header.inbox_bytes)
+            .min(left_of(self.faults.disk_bytes, header.inbox_bytes + header.outbox_bytes));
         let Some(process) = &mut self.process else { return };
         process.audience.office_mut().into_iter().for_each(|office| office.set_budget_spent(self.faults.budget_spent));
-        if std::mem::replace(&mut process.inbox_room, room) != room {
+        if let Some(room) = process.inbox_room.report(room, &header) {
             match &mut process.audience {
                 Audience::Office(office) => office.set_inbox_room(context.clock(), room),
                 Audience::Members(log) => log.tell_all(context, |_| News::InboxRoom(room)),

@@ -58,3 +58,13 @@ fn a_sender_hears_of_every_second_one_of_10000_being_collected() {
     sim.run_for(minutes(1));
     assert_eq!(rows.iter().filter(|&&row| sim.progress(row) == Some(Progress::Collected)).count(), 5_000);
 }
+
+#[test]
+fn an_office_takes_many_times_its_free_disk_while_its_mail_is_collected() {
+    let mut sim = small_network(2);
+    sim.set_faults(RECIPIENT, |office| office.disk_bytes = Some(20 << 20));
+    for _ in 0..120 {
+        let row = sim.send(SENDER, RECIPIENT, 500_000);
+        assert_read_within(&mut sim, row, seconds(5));
+    }
+}

@@ -1,7 +1,7 @@
 //! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
 
 use crate::store::Store;
-use splitmesh_sharing::MAX_BODY;
+use splitmesh_protocol::RoomReporter;
 use std::time::{Duration, Instant};
 
 /// Freed space is zeroed within two of these.
@@ -18,21 +18,20 @@ pub struct Upkeep {
     erase_at: Option<Instant>,
     pruned_at: Instant,
     has_more_to_prune: bool,
-    /// As the office last heard it.
-    inbox_room: Option<u64>,
+    inbox_room: RoomReporter,
 }
 
 impl Upkeep {
     pub fn new(store: &Store) -> Self {
         let has_more_to_prune = store.totals().header.accepted > 0;
-        Self { erase_at: None, pruned_at: Instant::now(), has_more_to_prune, inbox_room: None }
+        Self { erase_at: None, pruned_at: Instant::now(), has_more_to_prune, inbox_room: RoomReporter::default() }
     }
 
     pub fn due_at(&mut self, store: &Store) -> Instant {
         if self.erase_at.is_none() && store.has_bytes_to_erase() {
             self.erase_at = Some(Instant::now() + ERASE_ROUND);
         }
-        let is_room_short = self.inbox_room < Some(store.totals().header.inbox_bytes + 2 * MAX_BODY as u64);
+        let is_room_short = self.inbox_room.is_short(&store.totals().header);
         let measure_at = is_room_short.then(|| Instant::now() + MEASURE_ROOM_EVERY);
         [self.erase_at, measure_at].into_iter().flatten().fold(self.prune_at(store), Instant::min)
     }
@@ -57,11 +56,9 @@ impl Upkeep {
         }
     }
 
-    /// The disk that the inbox may still take, if that has moved by a sixteenth since it was last given.
+    /// The disk that the inbox may still take, if the office must hear of it.
     pub fn new_inbox_room(&mut self, store: &Store) -> Option<u64> {
-        let room = store.disk().ok()?.inbox_room();
-        let has_moved = self.inbox_room.is_none_or(|last| last.abs_diff(room) > last / 16);
-        has_moved.then(|| *self.inbox_room.insert(room))
+        self.inbox_room.report(store.disk().ok()?.inbox_room(), &store.totals().header)
     }
 
     fn erase(&mut self, store: &mut Store) {

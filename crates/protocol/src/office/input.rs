@@ -57,6 +57,9 @@ impl Office {
     pub fn on_durable(&mut self, now: Time, commands: u64) {
         (self.now, self.durable) = (now, commands.max(self.durable));
         self.credits.on_durable(commands);
+        if self.inbox_room.on_durable(commands) {
+            self.waiting.woken.append(&mut self.waiting.for_inbox_room);
+        }
         self.waiting.woken.append(&mut self.waiting.for_disk);
     }
 
@@ -77,7 +80,8 @@ impl Office {
 
     /// The free disk that the inbox may still take, after what is kept for the office's own mail.
     pub fn set_inbox_room(&mut self, now: Time, bytes: u64) {
-        (self.now, self.inbox_room) = (now, bytes);
+        self.now = now;
+        self.inbox_room.on_measured(bytes);
         self.waiting.woken.append(&mut self.waiting.for_inbox_room);
     }
 

@@ -4,6 +4,7 @@ mod credit;
 mod deadlines;
 mod epoch;
 mod fleet;
+mod inbox_room;
 mod input;
 mod line;
 mod mailbox;
@@ -17,5 +18,6 @@ mod status;
 mod stock_memory;
 mod uplink;
 
+pub use inbox_room::RoomReporter;
 pub use state::Office;
 pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};

@@ -3,6 +3,7 @@
 use super::credit::Credits;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
+use super::inbox_room::InboxRoom;
 use super::line::Line;
 use super::mailroom::Mailroom;
 use super::probes::{Allowance, Debt, Probes};
@@ -71,7 +72,7 @@ pub struct Office {
     pub(super) send_memory: SendMemory,
     pub(super) credits: Credits,
     pub(super) stock_memory: StockMemory,
-    pub(super) inbox_room: u64,
+    pub(super) inbox_room: InboxRoom,
     pub(super) is_budget_spent: bool,
     planner: Planner,
     pub(super) events: Events,
@@ -136,7 +137,7 @@ impl Office {
         let own = roster.offices().find(|(_, office)| office.key == identity.public());
         let (id, entry) = own.ok_or(StartError::NotEnrolled("an office"))?;
         let former_keys = entry.former_keys.iter().map(|key| short_hash(&key.0)).collect();
-        let (tuning, mut rng) = (Arc::new(Tuning::default()), fastrand::Rng::with_seed(seed));
+        let (tuning, mut rng) = (config.tuning.clone(), fastrand::Rng::with_seed(seed));
         let rules = roster.rules().clone();
         let OfficeConfig { links, uplink_kbit_s, downlink_kbit_s, memory_bytes, .. } = config;
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
@@ -162,7 +163,7 @@ impl Office {
             send_memory: SendMemory::new(sending),
             credits: Credits::new(memory_bytes - sending - stock.iter().sum::<usize>()),
             stock_memory: StockMemory::new(stock),
-            inbox_room: u64::MAX,
+            inbox_room: InboxRoom::unmeasured(),
             is_budget_spent: false,
             planner: Planner::default(),
             events: Events::default(),
@@ -217,7 +218,7 @@ impl Office {
             for_one_sender: self.credits.for_one_sender(),
             is_crowded: self.credits.is_crowded(self.now),
             disk_is_behind: self.credits.is_disk_behind(),
-            inbox: self.inbox_room,
+            inbox: self.inbox_room.bytes(),
             is_budget_spent: self.is_budget_spent,
             may_send: !self.deadlines.is_catching_up(),
             may_seal: self.mailroom.may_seal(peer),
@@ -335,7 +336,7 @@ impl Office {
             Task::Apply(Command::Deliver { content, .. }) => {
                 let disk = inbox_disk_for(content.body.len());
                 self.credits.add_unsynced(self.issued, disk as usize);
-                self.inbox_room = self.inbox_room.saturating_sub(disk);
+                self.inbox_room.on_delivery(self.issued, disk);
                 self.counters.messages_received += 1;
             }
             Task::Apply(command @ Command::TakeParcel { .. }) => {

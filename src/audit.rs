@@ -11,6 +11,7 @@ use crate::recv;
 use anyhow::Result;
 use export::export;
 use format::Period;
+use report::Periods;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::file;
 use std::path::PathBuf;
@@ -63,11 +64,15 @@ pub fn run(command: Command) -> Result<ExitCode> {
             eprintln!("Exported {}.", count(ledgers, "ledger"));
             Ok(ExitCode::SUCCESS)
         }
-        Command::Check { exports, roster, options } => report::run(&exports, &file::import(&roster)?, &options),
+        Command::Check { exports, roster, options } => {
+            options.period.validate()?;
+            report::run(&exports, &file::import(&roster)?, &options, Periods::Any)
+        }
         Command::Gather { office, out, options } => {
+            options.period.validate()?;
             let roster = Folder::at(&office.dir).roster()?;
             recv::save_channel(office, CHANNEL, out.clone())?;
-            report::run(&[out], &roster, &options)
+            report::run(&[out], &roster, &options, Periods::Same)
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Checks one export, with no office and no network.
 
-use super::format::{FORMAT, Footer, Header, Period};
+use super::format::{Day, FORMAT, Footer, Header, Period};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use splitmesh_node::api::AuditEntry;
@@ -18,6 +18,7 @@ pub struct Checked {
     pub office: Option<String>,
     #[serde(flatten)]
     pub period: Period,
+    pub made_on: Option<Day>,
     pub ledgers: u64,
     pub signature: Signature,
     #[serde(skip)]
@@ -79,6 +80,7 @@ pub fn check(path: &Path, roster: &Roster) -> Result<Checked> {
     Ok(Checked {
         office: office.map(|office| office.name.clone()),
         period: header.period,
+        made_on: header.made_on,
         ledgers,
         signature,
         breaches,

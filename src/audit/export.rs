@@ -1,6 +1,6 @@
 //! Writes a running office's ledgers, and signs them with its key.
 
-use super::format::{FORMAT, Footer, Header, Period};
+use super::format::{Day, FORMAT, Footer, Header, Period};
 use crate::client::Client;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,8 @@ pub fn export(dir: &Path, period: Period, out: impl Write) -> Result<u64> {
 
     let mut lines = Lines { out: BufWriter::new(out), hasher: blake3::Hasher::new() };
     let network = roster.network();
-    lines.write(&Header { splitmesh_audit: FORMAT, network: network.to_string(), office: Some(office), period })?;
+    let (office, made_on) = (Some(office), Some(Day::today()));
+    lines.write(&Header { splitmesh_audit: FORMAT, network: network.to_string(), office, period, made_on })?;
     let mut ledgers = 0;
     while let Some(last) = page.ledgers.last() {
         for entry in page.ledgers.iter().filter(|entry| period.holds(entry.accepted_at)) {

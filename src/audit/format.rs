@@ -18,6 +18,8 @@ pub struct Header {
     pub office: Option<OfficeId>,
     #[serde(flatten)]
     pub period: Period,
+    /// Version 0.3 does not say.
+    pub made_on: Option<Day>,
 }
 
 /// Without it, an export that was cut short would pass.
@@ -27,7 +29,7 @@ pub struct Footer {
     pub signature: Option<String>,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize, clap::Args)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::Args)]
 pub struct Period {
     /// Only messages accepted on this day or later, such as 2027-03-01 (UTC)
     #[arg(long, value_name = "DATE")]
@@ -41,6 +43,11 @@ impl Period {
     pub fn validate(self) -> Result<()> {
         ensure!(self.from.zip(self.until).is_none_or(|(from, until)| from <= until), "--from is after --until");
         Ok(())
+    }
+
+    /// An end that `wanted` leaves open asks for nothing.
+    pub fn covers(self, wanted: Self) -> bool {
+        [wanted.from, wanted.until].into_iter().flatten().all(|day| self.holds(day.0 * DAY_S))
     }
 
     pub fn holds(self, unix_s: u64) -> bool {
@@ -64,6 +71,12 @@ impl fmt::Display for Period {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Day(u64);
+
+impl Day {
+    pub fn today() -> Self {
+        Self(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / DAY_S)
+    }
+}
 
 impl FromStr for Day {
     type Err = anyhow::Error;

@@ -1,17 +1,24 @@
 //! Checks many exports, and says what they show together.
 
 use super::check::{Breach, Checked, Signature, check};
+use super::format::{Day, Period};
 use crate::output::{self, count, plain, say, some_of};
 use crate::parallel;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use splitmesh_roster::Roster;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
+#[command(
+    mut_arg("from", |arg| arg.help("Every export must cover this day, such as 2027-03-01 (UTC)")),
+    mut_arg("until", |arg| arg.help("Every export must cover this day too, and all between"))
+)]
 pub struct Options {
+    #[command(flatten)]
+    pub period: Period,
     /// Pass exports that have no signature, as those of version 0.2 and earlier
     #[arg(long)]
     allow_unsigned: bool,
@@ -26,7 +33,7 @@ struct Report {
     ledgers: u64,
     breaches: Vec<Breach>,
     exports: Vec<Export>,
-    /// The offices that signed none of the exports with their present key.
+    /// The offices with no export that passes and is signed with their present key.
     missing: Vec<String>,
 }
 
@@ -39,18 +46,31 @@ struct Export {
     error: Option<String>,
 }
 
+/// What the exports must cover if no period is given.
+#[derive(Clone, Copy)]
+pub enum Periods {
+    Any,
+    /// That which most of them have.
+    Same,
+}
+
 /// Each source is an export, or a folder of them.
-pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options) -> Result<ExitCode> {
+pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options, periods: Periods) -> Result<ExitCode> {
     let files = files_in(sources)?;
     let mut report = Report { network: roster.network().to_string(), ..Report::default() };
     let threads = std::thread::available_parallelism()?.get();
-    for (file, mut checked) in files.iter().zip(parallel::map(&files, threads, |file| check(file, roster))) {
+    let all = parallel::map(&files, threads, |file| check(file, roster));
+    let period = match periods {
+        Periods::Same if options.period == Period::default() => commonest_period(all.iter().flatten()),
+        _ => options.period,
+    };
+    for (file, mut checked) in files.iter().zip(all) {
         let error = match &mut checked {
             Err(error) => Some(format!("{error:#}")),
             Ok(checked) => {
                 report.ledgers += checked.ledgers;
                 report.breaches.append(&mut checked.breaches);
-                signature_fault(checked.signature, options).map(str::to_owned)
+                signature_fault(checked.signature, options).map(str::to_owned).or_else(|| period_fault(checked, period))
             }
         };
         if let Some(error) = &error {
@@ -58,7 +78,7 @@ pub fn run(sources: &[PathBuf], roster: &Roster, options: &Options) -> Result<Ex
         }
         report.exports.push(Export { file: file.display().to_string(), checked: checked.ok(), error });
     }
-    let checked = report.exports.iter().filter_map(|export| export.checked.as_ref());
+    let checked = report.exports.iter().filter(|export| export.error.is_none()).flat_map(|export| &export.checked);
     let signed = checked.filter(|checked| checked.signature == Signature::Good);
     let signers: BTreeSet<_> = signed.filter_map(|checked| checked.office.as_ref()).collect();
     let silent = roster.offices().filter(|(_, office)| !office.revoked && !signers.contains(&office.name));
@@ -83,6 +103,21 @@ fn files_in(sources: &[PathBuf]) -> Result<Vec<PathBuf>> {
     }
     ensure!(!files.is_empty(), "there is no export to check");
     Ok(files.into_iter().collect())
+}
+
+fn commonest_period<'a>(exports: impl Iterator<Item = &'a Checked>) -> Period {
+    let mut counts = BTreeMap::<Period, usize>::new();
+    exports.for_each(|export| *counts.entry(export.period).or_default() += 1);
+    counts.into_iter().max_by_key(|(_, count)| *count).unwrap_or_default().0
+}
+
+fn period_fault(export: &Checked, wanted: Period) -> Option<String> {
+    if !export.period.covers(wanted) {
+        return Some(format!("it covers {}, and the audit {wanted}", export.period));
+    }
+    let last_day = wanted.until?.min(Day::today());
+    let too_early = export.made_on.filter(|day| *day < last_day)?;
+    Some(format!("it was made on {too_early}, and lacks the days since; export it again"))
 }
 
 fn signature_fault(signature: Signature, options: &Options) -> Option<&'static str> {

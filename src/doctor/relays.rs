@@ -50,7 +50,8 @@ impl Fault {
             Self::ProxyRefusal => (
                 "proxy_refused",
                 "are out of the proxy's reach, or forbidden by it",
-                "Have the proxy allow the relays' ports, or ask the operators for second addresses on port 443.",
+                "Ask whoever runs the proxy what its log says of this machine: it may want a login, or forbid these \
+                 hosts or ports. If it allows only port 443, ask the operators for second addresses there.",
             ),
             Self::NoName => ("no_dns", "have names that do not resolve", "Check this machine's connection and DNS."),
             Self::NoConnection => (

@@ -15,10 +15,18 @@ pub trait Settings: Serialize + DeserializeOwned {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let settings: Self = toml::from_str(text)?;
+        let settings: Self = toml::from_str(text).map_err(|error| without_values(&error, text))?;
         settings.validate()?;
         Ok(settings)
     }
+}
+
+/// The parser would quote the whole line, which may hold the proxy's password.
+fn without_values(error: &toml::de::Error, text: &str) -> anyhow::Error {
+    let number = text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count();
+    let line = text.lines().nth(number).unwrap_or_default().trim_start();
+    let key: String = line.chars().take_while(|c| c.is_alphanumeric() || "_-".contains(*c)).collect();
+    anyhow::anyhow!("line {} (`{key}`): {}", number + 1, error.message())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

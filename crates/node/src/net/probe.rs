@@ -62,11 +62,12 @@ fn connect(address: &str, timeout: Duration) -> Result<TcpStream, ProbeError> {
 /// A proxy is silent for as long as its own connection does not go through.
 fn open_tunnel(mut stream: TcpStream, mut tunnel: Tunnel, deadline: Instant) -> Result<TcpStream, ProbeError> {
     let (mut step, mut received) = (Step::Send(tunnel.opening.clone()), [0; 1024]);
+    let unanswered = |error: io::Error| TunnelError::Refused(error.to_string());
     while step != Step::Open {
         if let Step::Send(message) = step {
-            stream.write_all(&message).map_err(ProbeError::Connect)?;
+            stream.write_all(&message).map_err(unanswered)?;
         }
-        let len = read_before(&mut stream, deadline, &mut received).map_err(ProbeError::Connect)?;
+        let len = read_before(&mut stream, deadline, &mut received).map_err(unanswered)?;
         step = tunnel.on_bytes(&received[..len])?;
     }
     Ok(stream)

@@ -1,6 +1,6 @@
 //! Asks a proxy for a connection, by HTTP CONNECT or SOCKS5 (RFC 1928 and 1929). It does no I/O.
 
-use hyper_util::client::proxy::matcher::Intercept;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use std::mem;
 use std::net::IpAddr;
 
@@ -8,6 +8,21 @@ const LONGEST_ANSWER: usize = 16 << 10;
 const SOCKS: u8 = 5;
 const NO_PASSWORD: u8 = 0;
 const PASSWORD: u8 = 2;
+
+/// Some proxies refuse a request that names no program. The version is no business of theirs.
+const USER_AGENT: &str = "splitmesh";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Protocol {
+    Http,
+    Socks,
+}
+
+/// Bytes, since a proxy's passwords need not be UTF-8.
+pub struct Login {
+    pub user: Vec<u8>,
+    pub password: Vec<u8>,
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TunnelError {
@@ -44,16 +59,17 @@ pub struct Tunnel {
 
 impl Tunnel {
     /// The proxy resolves names, since a site that needs one often has no DNS of its own.
-    pub fn new(proxy: &Intercept, host: &str, port: u16) -> Self {
-        let (opening, awaiting) = if proxy.uri().scheme_str() == Some("http") {
-            let mut request = format!("CONNECT {host}:{port} HTTP/1.1\r\nHost: {host}:{port}\r\n").into_bytes();
-            if let Some(credentials) = proxy.basic_auth() {
-                request.extend([b"Proxy-Authorization: ", credentials.as_bytes(), b"\r\n"].concat());
+    pub fn new(protocol: Protocol, login: Option<&Login>, host: &str, port: u16) -> Self {
+        let (opening, awaiting) = if protocol == Protocol::Http {
+            let mut request =
+                format!("CONNECT {host}:{port} HTTP/1.1\r\nHost: {host}:{port}\r\nUser-Agent: {USER_AGENT}\r\n");
+            if let Some(Login { user, password }) = login {
+                let credentials = BASE64_STANDARD.encode([user, &b":"[..], password].concat());
+                request += &format!("Proxy-Authorization: Basic {credentials}\r\n");
             }
-            request.extend(b"\r\n");
-            (request, Awaiting::HttpResponse)
+            ((request + "\r\n").into_bytes(), Awaiting::HttpResponse)
         } else {
-            let login = proxy.raw_auth().map(|(user, password)| [vec![1], counted(user), counted(password)].concat());
+            let login = login.map(|login| [vec![1], counted(&login.user), counted(&login.password)].concat());
             let methods =
                 if login.is_some() { vec![SOCKS, 2, NO_PASSWORD, PASSWORD] } else { vec![SOCKS, 1, NO_PASSWORD] };
             (methods, Awaiting::SocksMethod { login, request: socks_request(host, port) })
@@ -83,16 +99,16 @@ impl Tunnel {
     }
 }
 
-fn counted(text: &str) -> Vec<u8> {
+fn counted(text: &[u8]) -> Vec<u8> {
     let len = u8::try_from(text.len()).unwrap_or(u8::MAX);
-    [len].into_iter().chain(text.bytes().take(len.into())).collect()
+    [len].into_iter().chain(text.iter().copied().take(len.into())).collect()
 }
 
 fn socks_request(host: &str, port: u16) -> Vec<u8> {
     let (kind, address) = match host.trim_matches(['[', ']']).parse() {
         Ok(IpAddr::V4(ip)) => (1, ip.octets().to_vec()),
         Ok(IpAddr::V6(ip)) => (4, ip.octets().to_vec()),
-        Err(_) => (3, counted(host)),
+        Err(_) => (3, counted(host.as_bytes())),
     };
     [&[SOCKS, 1, 0, kind], &address[..], &port.to_be_bytes()].concat()
 }
@@ -109,29 +125,30 @@ fn read_socks_reply(answer: &[u8]) -> Result<Step, TunnelError> {
     Ok(if answer.len() < 4 + address_len + 2 { Step::Wait } else { Step::Open })
 }
 
-fn read_http_response(answer: &[u8]) -> Result<Step, TunnelError> {
-    let mut headers = [httparse::EMPTY_HEADER; 100];
-    let mut response = httparse::Response::new(&mut headers);
-    if response.parse(answer).map_err(|_| TunnelError::Garbled)?.is_partial() {
-        return Ok(Step::Wait);
-    }
-    match response.code.unwrap_or_default() {
-        200..300 => Ok(Step::Open),
-        407 => Err(TunnelError::Credentials),
-        code => Err(TunnelError::Refused(format!("HTTP {code}"))),
+fn read_http_response(mut answer: &[u8]) -> Result<Step, TunnelError> {
+    loop {
+        let mut headers = [httparse::EMPTY_HEADER; 100];
+        let mut response = httparse::Response::new(&mut headers);
+        let httparse::Status::Complete(len) = response.parse(answer).map_err(|_| TunnelError::Garbled)? else {
+            return Ok(Step::Wait);
+        };
+        match response.code.unwrap_or_default() {
+            100..200 => answer = &answer[len..],
+            200..300 => return Ok(Step::Open),
+            401 | 407 => return Err(TunnelError::Credentials),
+            code => return Err(TunnelError::Refused(format!("HTTP {code}"))),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hyper_util::client::proxy::matcher::Matcher;
+    use crate::net::Proxy;
 
     /// Feeds the answers a byte at a time, and returns all that was sent and how it ended.
     fn converse(url: &str, target: &str, answers: &[u8]) -> (Vec<u8>, Result<Step, TunnelError>) {
-        let target: hyper::Uri = format!("https://{target}").parse().unwrap();
-        let proxy = Matcher::builder().all(url).build_lossy().intercept(&target).unwrap();
-        let mut tunnel = Tunnel::new(&proxy, target.host().unwrap(), target.port_u16().unwrap());
+        let mut tunnel = Proxy::from_setting(url).unwrap().route(target).1.unwrap();
         let (mut sent, mut last) = (tunnel.opening.clone(), Ok(Step::Wait));
         for byte in answers {
             assert_ne!(last, Ok(Step::Open), "it opened before the answer ended");
@@ -147,9 +164,13 @@ mod tests {
 
     #[test]
     fn connect_carries_decoded_credentials() {
-        let (sent, end) = converse("http://a:b%40@gate", "[fd00::1]:443", b"HTTP/1.0 200 OK\r\nVia: x\r\n\r\n");
-        let expected =
-            "CONNECT [fd00::1]:443 HTTP/1.1\r\nHost: [fd00::1]:443\r\nProxy-Authorization: Basic YTpiQA==\r\n\r\n";
+        let (sent, end) = converse(
+            "http://a:b%40@gate",
+            "[fd00::1]:443",
+            b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.0 200 OK\r\nVia: x\r\n\r\n",
+        );
+        let expected = "CONNECT [fd00::1]:443 HTTP/1.1\r\nHost: [fd00::1]:443\r\nUser-Agent: splitmesh\r\n\
+             Proxy-Authorization: Basic YTpiQA==\r\n\r\n";
         assert_eq!((String::from_utf8(sent).unwrap().as_str(), end), (expected, Ok(Step::Open)));
     }
 
@@ -164,7 +185,8 @@ mod tests {
 
     #[test]
     fn each_refusal_says_why() {
-        let cases: [(&str, &[u8], TunnelError); 7] = [
+        let cases: [(&str, &[u8], TunnelError); 8] = [
+            ("http://gate", b"HTTP/1.1 401 Who\r\n\r\n", TunnelError::Credentials),
             ("http://gate", b"HTTP/1.1 407 Who\r\n\r\n", TunnelError::Credentials),
             ("http://gate", b"HTTP/1.1 403 No\r\n\r\n", TunnelError::Refused("HTTP 403".into())),
             ("http://gate", b"\x05\xff", TunnelError::Garbled),

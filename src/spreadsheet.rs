@@ -1,5 +1,6 @@
 //! Reads a CSV file as people save one: with any usual separator, a title above the header, and empty rows.
 
+use crate::output::some_of;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::io::Read;
 use std::path::Path;
@@ -53,7 +54,15 @@ impl Row<'_> {
 
 struct Header {
     places: Vec<(&'static str, usize)>,
-    width: usize,
+    names: Vec<String>,
+}
+
+impl Header {
+    fn unused(&self) -> Vec<String> {
+        let is_unused = |place: &usize| self.places.iter().all(|(_, used)| used != place);
+        let names = (0..self.names.len()).filter(is_unused).map(|place| &self.names[place]);
+        names.filter(|name| !name.is_empty()).map(|name| format!("{name:?}")).collect()
+    }
 }
 
 /// Parses every row, or fails with a list of all the bad ones.
@@ -73,10 +82,14 @@ fn read_text(path: &Path) -> Result<String> {
 
 fn parse_rows<T>(text: &str, columns: &[Column], mut parse: impl FnMut(&Row) -> Result<T>) -> Result<Vec<T>> {
     let (separator, titles, names) = find_header(text, columns)?;
-    let header = Header { places: locate(&names, columns)?, width: names.len() };
+    let header = Header { places: locate(&names, columns)?, names };
+    if let unused @ [_, ..] = &header.unused()[..] {
+        let (unused, known) = (some_of(unused), known_names(columns));
+        eprintln!("splitmesh: these columns are not used: {unused}. To use one, name it as one of: {known}.");
+    }
     let (mut parsed, mut faults) = (Vec::new(), Vec::new());
     for (line, cells) in records(text, separator).skip(titles + 1) {
-        let outcome = if cells.iter().skip(header.width).all(String::is_empty) {
+        let outcome = if cells.iter().skip(header.names.len()).all(String::is_empty) {
             parse(&Row { line, cells, header: &header })
         } else {
             Err(anyhow!("it has more cells than the header: put quotes round any that holds {:?}", separator as char))
@@ -117,10 +130,13 @@ fn find_header(text: &str, columns: &[Column]) -> Result<(u8, usize, Vec<String>
     let best = candidates.min_by_key(|(_, _, cells)| missing(cells).len()).context("it is empty")?;
     let missing = missing(&best.2);
     if !missing.is_empty() {
-        let all: Vec<_> = columns.iter().map(|column| column.names[0]).collect();
-        bail!("no header row has a column `{}` (the columns are {})", missing.join("` or `"), all.join(", "));
+        bail!("no header row has a column `{}` (the columns are {})", missing.join("` or `"), known_names(columns));
     }
     Ok(best)
+}
+
+fn known_names(columns: &[Column]) -> String {
+    Vec::from_iter(columns.iter().map(|column| column.names[0])).join(", ")
 }
 
 fn locate(header: &[String], columns: &[Column]) -> Result<Vec<(&'static str, usize)>> {

@@ -301,3 +301,11 @@ fn the_version_is_no_earlier_releases() {
     let version = printed.split(' ').nth(1);
     assert!([version, Some("Unreleased")].contains(&releases[0]) && !releases[1..].contains(&version), "{printed}");
 }
+
+#[test]
+fn a_column_that_an_import_does_not_use_is_named() {
+    let agency = Agency::enrolled(1, 0, 0);
+    agency.write("offices.csv", format!("Name,Key,Location\nWau,{},south\n", agency.new_office("wau")));
+    let said = agency.run("delegate import --dir delegate offices.csv --dry-run").ok().stderr();
+    assert!(said.contains("not used: \"Location\"") && said.contains("site"), "{said}");
+}

@@ -9,10 +9,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 const MAX_RELAYS: usize = u16::MAX as usize;
-const COLUMNS: [Column; 3] = [
+const COLUMNS: [Column; 4] = [
     Column { names: &["name", "relay", "relay name"], required: true },
     Column { names: &["operator", "operator name", "provider"], required: true },
     Column { names: &["mbit_s", "mbps", "mbit"], required: true },
+    // A workload has it. It changes no plan, since the two offices have no place.
+    Column { names: &["region"], required: false },
 ];
 
 pub struct Relay {

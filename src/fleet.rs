@@ -4,12 +4,10 @@ use crate::client::{Client, OfficeDir};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_node::api::{Fleet, FleetOffice};
+use splitmesh_node::api::{Fleet, FleetOffice, Trouble};
 use std::process::ExitCode;
 use std::time::Duration;
 
-/// Three reports in a row have not come.
-const SILENT_AFTER: Duration = Duration::from_secs(50 * 60);
 const HEADINGS: [&str; 8] =
     ["last contact", "version", "undelivered", "uncollected", "safe plan", "disk free", "trouble", "office"];
 
@@ -30,7 +28,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     // Those in trouble come last, where a long table leaves them in sight.
     let mut offices: Vec<_> = fleet.offices.iter().filter(|office| !office.revoked).collect();
-    offices.sort_by_cached_key(|office| (trouble(office).is_some(), office.name.to_lowercase()));
+    offices.sort_by_cached_key(|office| (office.trouble.is_some(), office.name.to_lowercase()));
     let rows: Vec<_> =
         std::iter::once(HEADINGS.map(String::from)).chain(offices.iter().map(|office| cells(office))).collect();
     let widths: [usize; 8] = std::array::from_fn(|at| rows.iter().map(|row| row[at].len()).max().unwrap_or(0));
@@ -39,36 +37,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
         padded.trim_end().to_owned()
     };
     say!("{}", rows.iter().map(line).collect::<Vec<_>>().join("\n"));
-    let troubled = offices.iter().filter(|office| trouble(office).is_some()).count();
+    let troubled = offices.iter().filter(|office| office.trouble.is_some()).count();
     say!("{}, {troubled} in trouble.", count(offices.len(), "office"));
     Ok(ExitCode::SUCCESS)
 }
 
-fn silence(office: &FleetOffice) -> Option<Duration> {
-    Some(humantime::parse_rfc3339(office.last_contact.as_deref()?).ok()?.elapsed().unwrap_or_default())
-}
-
-fn trouble(office: &FleetOffice) -> Option<&'static str> {
-    match silence(office) {
-        None => Some("never heard"),
-        Some(silence) if silence > SILENT_AFTER => Some("silent"),
-        _ if office.disk_full == Some(true) => Some("disk full"),
-        _ if office.disk_failing == Some(true) => Some("disk failing"),
-        _ if office.safe_plan == Some(false) => Some("no safe plan"),
-        _ => None,
+fn describe(trouble: Trouble) -> &'static str {
+    match trouble {
+        Trouble::NeverHeard => "never heard",
+        Trouble::Silent => "silent",
+        Trouble::DiskFull => "disk full",
+        Trouble::DiskFailing => "disk failing",
+        Trouble::NoSafePlan => "no safe plan",
+        Trouble::BudgetSpent => "budget spent",
     }
 }
 
 /// The name comes last, since no width suits every script.
 fn cells(office: &FleetOffice) -> [String; 8] {
     let cells = [
-        silence(office).map(|silence| format!("{:#} ago", HumanDuration(silence))),
+        office.silent_s.map(|seconds| format!("{:#} ago", HumanDuration(Duration::from_secs(seconds)))),
         office.version.clone(),
         office.undelivered.map(|messages| messages.to_string()),
         office.uncollected.map(|messages| messages.to_string()),
         office.safe_plan.map(|is_safe| if is_safe { "yes" } else { "no" }.into()),
         office.disk_free_bytes.map(|bytes| HumanBytes(bytes).to_string()),
-        trouble(office).map(String::from),
+        office.trouble.map(|trouble| describe(trouble).into()),
         Some(plain(&office.name)),
     ];
     cells.map(|cell| cell.unwrap_or_else(|| "-".into()))

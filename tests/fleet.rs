@@ -68,3 +68,42 @@ fn exports_that_offices_send_are_gathered_and_checked_in_one_command() {
     );
     assert_eq!(hq.run(&["recv"]).ok().stdout(), "ordinary mail");
 }
+
+#[test]
+fn an_export_of_another_period_does_not_pass_and_its_office_is_missing() {
+    let agency = Agency::enrolled(2, 1, 1);
+    let _relays = agency.start_relays(2);
+    let [(hq, _hq), (goma, goma_process)] = ["hq", "goma"].map(|name| agency.start_office(name, name));
+    let export = |office: &str, month: &str, out: &str| {
+        agency.run(&format!("audit export --dir {office} --from 2020-{month}-01 --until 2020-{month}-28 --out {out}"))
+    };
+    export("goma", "02", "goma.ledgers").ok();
+    goma.send(&hq, &agency.read("goma.ledgers"), &["--wait", "--channel", "audit"]);
+    std::fs::create_dir(agency.path("march")).unwrap();
+    export("hq", "03", "march/hq").ok();
+
+    agency.run("audit gather --dir hq --out march").fails_with("it covers 2020-02-01 to 2020-02-28");
+    let report = agency.run("audit gather --dir hq --out march --from 2020-03-01 --until 2020-03-28 --json");
+    assert_eq!(report.code(1).json()["missing"], json!(["goma"]));
+    agency.ok("audit check march/hq --roster net --from 2020-03-01 --until 2020-03-28");
+
+    drop(goma_process);
+    export("goma", "03", "late.ledgers").code(3);
+    assert!(!agency.path("late.ledgers").exists(), "the guide's recipe would have something to send");
+}
+
+#[test]
+fn an_office_that_has_spent_its_budget_is_flagged() {
+    let agency = Agency::enrolled(2, 1, 1);
+    let _relays = agency.start_relays(2);
+    agency.write("goma/settings.toml", format!("api = \"{}\"\nmonthly_budget_mb = 1000", free_address()));
+    let month = &humantime::format_rfc3339(std::time::SystemTime::now()).to_string()[..7];
+    agency.write(
+        "goma/data/traffic.json",
+        json!({ month: { "sent_bytes": 0, "received_bytes": 900 << 20 } }).to_string(),
+    );
+    let _offices = ["hq", "goma"].map(|name| agency.start_office(name, name));
+    agency.ok("delegate observer --dir delegate hq --office hq");
+    eventually("it is flagged", || (seen(&agency, "goma")["trouble"] == "budget_spent").then_some(()));
+    assert!(agency.ok("fleet --dir hq").contains("budget spent"));
+}

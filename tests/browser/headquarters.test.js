@@ -70,8 +70,8 @@ test("the fleet shows only at an observer and to a token that may see it, with t
   const tab = await open(hq);
   tab.proxy.treat(/\/v1\/fleet/, (json) => {
     const { offices } = JSON.parse(json);
-    offices[4].last_contact = new Date(Date.now() - 51 * 60_000).toISOString();
-    offices[7].disk_full = true;
+    offices[4].trouble = "silent";
+    offices[7].trouble = "disk_full";
     const more = Array.from({ length: 2990 }, (_, n) => ({ ...offices[1], name: `camp-${n}` }));
     return JSON.stringify({ offices: [...offices, ...more] });
   });

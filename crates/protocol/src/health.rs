@@ -126,6 +126,7 @@ mod tests {
             disk_free_bytes,
             disk_full: false,
             disk_failing: false,
+            budget_spent: Some(false),
         }
     }
 

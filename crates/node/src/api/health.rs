@@ -36,6 +36,7 @@ pub async fn report(api: Arc<Api>) {
                     health.safe_plan,
                     health.disk_full,
                     health.disk_failing,
+                    health.budget_spent,
                 ));
                 if told != news {
                     (told, pause, due) = (news, FIRST_PAUSE, Instant::now());
@@ -68,6 +69,7 @@ fn health_of(status: &Status) -> Health {
         disk_free_bytes: store.disk_free_bytes,
         disk_full: store.disk_full,
         disk_failing: store.write_error.is_some(),
+        budget_spent: Some(status.traffic.budget_spent),
     }
 }
 

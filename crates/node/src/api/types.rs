@@ -242,6 +242,22 @@ pub struct FleetOffice {
     pub disk_free_bytes: Option<u64>,
     pub disk_full: Option<bool>,
     pub disk_failing: Option<bool>,
+    pub budget_spent: Option<bool>,
+    /// Since its last report, by the relays' clocks.
+    pub silent_s: Option<u64>,
+    pub trouble: Option<Trouble>,
+}
+
+/// The worst that is known of an office.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    NeverHeard,
+    Silent,
+    DiskFull,
+    DiskFailing,
+    NoSafePlan,
+    BudgetSpent,
 }
 
 /// What a token may do.

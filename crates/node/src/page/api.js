@@ -16,8 +16,8 @@ import { Outage, request } from "./connection.js";
  * @typedef {FileEntry & { whole: boolean, bytes_here: number, pieces: string[] }} Attachment
  * @typedef {Office & {
  *   last_contact: string | null, version: string | null, undelivered: number | null, uncollected: number | null,
- *   safe_plan: boolean | null, disk_free_bytes: number | null, disk_full: boolean | null,
- *   disk_failing: boolean | null
+ *   disk_free_bytes: number | null,
+ *   trouble: "never_heard" | "silent" | "disk_full" | "disk_failing" | "no_safe_plan" | "budget_spent" | null
  * }} Report
  * @typedef {{ editor: string, count: number }} Version
  * @typedef {"inbox" | "drafts" | "sent" | "removed"} Folder

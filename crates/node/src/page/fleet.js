@@ -4,16 +4,15 @@
 import { byId, el, redraw, say } from "./dom.js";
 import { count, fold, longDate, size, words } from "./language.js";
 
-/** Offices report every 15 minutes. */
-const SILENT_MS = 50 * 60_000;
 const MOST_ROWS = 100;
 /** Each condition's colour, the worst first. */
 const TONES = /** @type {const} */ ({
-  diskFull: "bad",
-  diskFailing: "bad",
-  noPlan: "bad",
+  disk_full: "bad",
+  disk_failing: "bad",
+  no_safe_plan: "bad",
+  budget_spent: "bad",
   silent: "slow",
-  never: "slow",
+  never_heard: "slow",
   well: "good",
   revoked: "",
 });
@@ -27,13 +26,8 @@ let reports = [];
  * @param {Report} report
  * @returns {keyof typeof TONES}
  */
-function condition({ revoked, last_contact, disk_full, disk_failing, safe_plan }) {
-  if (revoked) return "revoked";
-  if (!last_contact) return "never";
-  if (Date.now() - Date.parse(last_contact) > SILENT_MS) return "silent";
-  if (disk_full) return "diskFull";
-  if (disk_failing) return "diskFailing";
-  return safe_plan === false ? "noPlan" : "well";
+function condition({ revoked, trouble }) {
+  return revoked ? "revoked" : (trouble ?? "well");
 }
 
 /** @param {Report} report */
@@ -63,7 +57,7 @@ export function showFleet(latest = reports) {
   const shown = Object.keys(TONES)
     .flatMap((state) => found.filter((report) => condition(report) === state))
     .slice(0, MOST_ROWS);
-  redraw(byId("fleet-table", HTMLElement), [shown, shown.map(condition)], () => [
+  redraw(byId("fleet-table", HTMLElement), shown, () => [
     el("thead", "", el("tr", "", ...words.fleetColumns.map((column) => el("th", "", column)))),
     el("tbody", "", ...shown.map(row)),
   ]);

@@ -14,6 +14,11 @@ impl Office {
         }
     }
 
+    /// The time since 1970 by which reports are dated, once enough relays have told it.
+    pub fn report_clock(&self, now: Time) -> Option<Time> {
+        self.links.network_time(now)
+    }
+
     /// Each office's latest report, if this one is an observer.
     pub fn health_reports(&self) -> &BTreeMap<OfficeId, Health> {
         self.health.latest()

@@ -26,6 +26,9 @@ pub struct Health {
     /// Its writes are failing, for whatever cause.
     #[n(8)]
     pub disk_failing: bool,
+    /// Only urgent mail moves. Version 0.3 does not say.
+    #[n(9)]
+    pub budget_spent: Option<bool>,
 }
 
 impl Health {

@@ -62,6 +62,9 @@ fn show(finding: &Finding) -> Result<()> {
 }
 
 fn examine(folder: &Folder) -> Result<Vec<Finding>> {
+    if let Err(file) = folder.check_access() {
+        return Ok(vec![Finding::bad("folder", "wrong_owner", file.cause(), file.cure())]);
+    }
     let key = folder.identity().context("cannot read the node's key")?.public();
     if !folder.roster_path().exists() {
         let advice = format!("Once it is enrolled: splitmesh roster update --dir {} FILE", folder.path().display());

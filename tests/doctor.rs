@@ -228,6 +228,7 @@ fn doctor_tells_a_proxy_that_is_down_from_one_that_wants_a_login_or_forbids_the_
     let proxies = [
         (free_address(), "proxy_unreachable"),
         (server_that_says("HTTP/1.1 407 Proxy Authentication Required\r\n\r\n"), "proxy_login"),
+        (server_that_says("HTTP/1.1 401 Unauthorized\r\n\r\n"), "proxy_login"),
         (server_that_says("HTTP/1.1 403 Forbidden\r\n\r\n"), "proxy_refused"),
     ];
     for (proxy, problem) in proxies {
@@ -235,5 +236,37 @@ fn doctor_tells_a_proxy_that_is_down_from_one_that_wants_a_login_or_forbids_the_
         assert_eq!(diagnose(&agency.path("hq")), ["not_running", problem]);
         let said = agency.run("doctor --dir hq").stdout();
         assert!(said.contains(&format!("with the proxy http://{proxy}")) && !said.contains("me:secret"), "{said}");
+    }
+}
+
+#[test]
+fn a_slip_in_the_settings_is_named_without_the_proxys_password() {
+    let agency = Agency::enrolled(1, 0, 0);
+    agency.write("hq/settings.toml", "links = 5\nproxy = http://me:secret@gate");
+    let said = agency.run("office --dir hq").code(1).stderr();
+    assert!(said.contains("line 2 (`proxy`)") && !said.contains("secret"), "{said}");
+}
+
+#[test]
+fn files_that_root_left_are_named_with_their_owner_and_the_cure() {
+    use std::os::unix::process::CommandExt;
+    const SERVICE: u32 = 65534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can run as another user");
+    }
+    let network = Network::up(1, 0);
+    network.offices[0].kill();
+    // The service may be able to reach neither the build folder nor the network's.
+    let home = tempfile::tempdir().unwrap();
+    let script = r#"cp "$0" program && cp -a "$1" office && chown -R 65534 . && chown -R 0 office/data/*"#;
+    let mut set_up = std::process::Command::new("sh");
+    set_up.args(["-c", script, env!("CARGO_BIN_EXE_splitmesh")]).arg(&network.offices[0].dir).current_dir(&home);
+    assert!(set_up.status().unwrap().success());
+    for command in ["office", "doctor"] {
+        let mut as_service = std::process::Command::new(home.path().join("program"));
+        as_service.args([command, "--dir", "office"]).current_dir(&home).uid(SERVICE).gid(SERVICE);
+        let ran = common::run(&mut as_service, b"").code(1);
+        let said = ran.stdout() + &ran.stderr();
+        assert!(said.contains("belongs to root") && said.contains("chown -R 65534 office"), "{said}");
     }
 }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually, free_address};
+use common::{Network, Office, Process, Relay, eventually, free_address};
 use rustix::process::Signal;
 use std::net::TcpStream;
 use std::path::Path;
@@ -63,15 +63,19 @@ fn a_copy_of_a_running_office_stands_down_and_no_mail_suffers() {
     assert_eq!(inbox_len(friend), 3);
 }
 
+fn start_with_200_files(relay: &Relay) -> Process {
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 200 && exec "$0" relay --dir "$1""#, env!("CARGO_BIN_EXE_splitmesh")]);
+    Process::spawn(limited.arg(&relay.dir).stderr(Stdio::null()))
+}
+
 #[test]
 fn idle_connections_give_way_to_offices_at_a_relay_that_is_short_of_files() {
     let network = Network::up(1, 12);
     let (office, relay) = (&network.offices[0], &network.relays[0]);
     office.kill();
     relay.kill();
-    let mut limited = Command::new("sh");
-    limited.args(["-c", r#"ulimit -n 200 && exec "$0" relay --dir "$1""#, env!("CARGO_BIN_EXE_splitmesh")]);
-    let _relay = Process::spawn(limited.arg(&relay.dir).stderr(Stdio::null()));
+    let _relay = start_with_200_files(relay);
     let address = setting(&relay.dir, "listen");
     let strangers: Vec<TcpStream> =
         (0..700).map(|_| eventually("the relay listens", || TcpStream::connect(&address).ok())).collect();
@@ -120,4 +124,28 @@ fn bytes_both_ways_agree_with_the_sockets_and_the_month_outlasts_a_restart() {
     let _process = office.start();
     let since_start = metric(office, "splitmesh_sent_bytes_total") + metric(office, "splitmesh_received_bytes_total");
     assert!(metric(office, "splitmesh_month_bytes") >= before + since_start && before > 1_000_000);
+}
+
+#[test]
+fn idle_connections_to_a_relays_metrics_keep_out_neither_offices_nor_scrapes() {
+    let network = Network::up(1, 12);
+    let (office, relay, metrics) = (&network.offices[0], &network.relays[0], free_address(1));
+    office.kill();
+    relay.kill();
+    let settings = std::fs::read_to_string(relay.dir.join("settings.toml")).unwrap();
+    std::fs::write(relay.dir.join("settings.toml"), format!("{settings}\nmetrics = \"{metrics}\"\n")).unwrap();
+    let relay = start_with_200_files(relay);
+    let _idle: Vec<TcpStream> =
+        (0..300).map(|_| eventually("the relay listens", || TcpStream::connect(&metrics).ok())).collect();
+    common::signal(relay.0.id(), Signal::HUP);
+
+    let _office = office.start();
+    eventually("the office has every link", || (office.get("/v1/status")["links_up"] == 12).then_some(()));
+    let scrapes = [
+        common::http("GET", &format!("http://{metrics}/metrics"), &[], b"").unwrap(),
+        office.http("GET", "/metrics", &[], b""),
+    ];
+    for scrape in scrapes.map(|answer| String::from_utf8(answer.body).unwrap()) {
+        assert!(scrape.contains("warnings_total{kind=\"roster_refused\"} 0"), "a series does not start at 0: {scrape}");
+    }
 }

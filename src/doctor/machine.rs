@@ -6,7 +6,7 @@ use crate::admin::{UNLOCKED_ADVICE, UNLOCKED_RISK};
 use crate::client::local_address;
 use anyhow::Result;
 use indicatif::HumanBytes;
-use splitmesh_node::api::{Status, StoreStatus, tls_config};
+use splitmesh_node::api::{Certificate, Status, StoreStatus};
 use splitmesh_node::folder::{Folder, KeyPlace};
 use splitmesh_node::settings::{OfficeSettings, RelaySettings};
 use splitmesh_roster::{PublicKey, Roster};
@@ -48,8 +48,17 @@ pub fn encryption(folder: &Folder) -> Result<Finding> {
 }
 
 pub fn tls(folder: &Folder, settings: &OfficeSettings) -> Option<Finding> {
-    match tls_config(folder, settings) {
-        Ok(Some(_)) => Some(Finding::good("api", "its certificate and its key can be read, and match")),
+    let renew = "Renew it, and replace its files. The office takes them up at the next connection.";
+    match Certificate::load(folder, settings).map(|certificate| certificate.as_ref().map(Certificate::expiry)) {
+        Ok(Some(expiry)) if expiry.is_past() => {
+            Some(Finding::bad("api", "certificate_expired", format!("its certificate expired at {expiry}"), renew))
+        }
+        Ok(Some(expiry)) if expiry.is_near() => {
+            Some(Finding::warning("api", "certificate_expiring", format!("its certificate expires at {expiry}"), renew))
+        }
+        Ok(Some(expiry)) => {
+            Some(Finding::good("api", format!("its certificate matches its key, and lasts until {expiry}")))
+        }
         Ok(None) if settings.api.ip().is_loopback() => None,
         Ok(None) => {
             let detail = format!(

@@ -1,8 +1,10 @@
 //! A node's folder: `identity.key`, `settings.toml`, `roster`, and for an office `token` and `data/`, and for a member `member.toml`.
 
 mod key_file;
+mod ownership;
 
 pub use key_file::{KeyPlace, Secret, encode_recovery_key, read_recovery_key};
+pub use ownership::ForeignFile;
 
 use crate::settings::{OfficeSettings, RelaySettings, Settings};
 use crate::store::{self, DiskKey};
@@ -12,13 +14,12 @@ use splitmesh_group::Seat;
 use splitmesh_roster::{Identity, OwnFile, Roster};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, lchown};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Keys, tokens and settings are a few lines each.
 const MAX_TEXT: u64 = 64 << 10;
-const ROOT: u32 = 0;
 const SHORTEST_TOKEN: usize = 16;
 const LOCK_PAUSE: Duration = Duration::from_millis(50);
 const LOCK_TRIES: u32 = 40;
@@ -102,18 +103,6 @@ impl Folder {
     pub fn prepare_first_store(&self) -> Result<()> {
         create_private(&self.data_path().join(store::FIRST_STORE_MARK), "")?;
         self.give_data_to_owner()
-    }
-
-    /// Otherwise the office could not use what root has made for it.
-    pub fn give_data_to_owner(&self) -> Result<()> {
-        let (owner, data) = (self.path.metadata()?, self.data_path());
-        for path in fs::read_dir(&data)?.map(|file| Ok(file?.path())).chain([io::Result::Ok(data.clone())]) {
-            let path = path?;
-            if path.symlink_metadata()?.uid() == ROOT && owner.uid() != ROOT {
-                lchown(path, Some(owner.uid()), Some(owner.gid()))?;
-            }
-        }
-        Ok(())
     }
 
     fn create_node(&self, identity: &Identity, settings: &impl Settings) -> Result<()> {

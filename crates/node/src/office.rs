@@ -36,6 +36,7 @@ pub fn run(dir: &Path) -> Result<()> {
 /// Runs the office in `dir` until the transport's waker is told to stop.
 pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     let folder = Folder::at(dir);
+    folder.check_access()?;
     let _lock = folder.lock_patiently()?;
     let (identity, roster) = (folder.identity()?, folder.roster()?);
     let settings: OfficeSettings = folder.settings()?;

@@ -54,6 +54,7 @@ pub fn run_with<T: Transport, R: Relaying>(
     wrap_relay: impl FnOnce(Relay) -> Result<R>,
 ) -> Result<()> {
     let folder = Folder::at(dir);
+    folder.check_access()?;
     let _lock = folder.lock_patiently()?;
     let (identity, settings) = (folder.identity()?, folder.settings::<RelaySettings>()?);
     let seed = getrandom::u64().map_err(|error| anyhow!("the system's random source failed: {error}"))?;
@@ -66,7 +67,8 @@ pub fn run_with<T: Transport, R: Relaying>(
     settings.second_listen.into_iter().try_for_each(|address| tcp.listen(address))?;
     let transport = wrap_tcp(tcp)?;
     let (files, _) = rlimit::Resource::NOFILE.get()?;
-    node.relay().limit_links(files.saturating_sub(SPARE_FILES).max(files / 2).try_into().unwrap_or(usize::MAX));
+    let spare_files = SPARE_FILES + settings.metrics.map_or(0, |_| Exporter::MOST_FILES);
+    node.relay().limit_links(files.saturating_sub(spare_files).max(files / 2).try_into().unwrap_or(usize::MAX));
     let mut links = Links::new(&identity, transport, Clock::starting_at(Time::ZERO))?;
     let exporter = settings.metrics.map(|address| Exporter::start(address, links.waker())).transpose()?;
     let mut notices = Notices::new(folder.roster_file()?, node.relay().roster().clone())?;

@@ -23,7 +23,8 @@ impl fmt::Display for OfficeName {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub enum Warning {
     #[error("refused a roster update: {0}")]
     RosterRefused(String),
@@ -74,29 +75,9 @@ pub enum Warning {
 }
 
 impl Warning {
+    pub const KINDS: &[&str] = <Self as strum::VariantNames>::VARIANTS;
+
     pub fn kind(&self) -> &'static str {
-        match self {
-            Self::RosterRefused(_) => "roster_refused",
-            Self::Refused(_) => "refused",
-            Self::WrongRelay(_) => "wrong_relay",
-            Self::OldProtocol(_) => "old_protocol",
-            Self::StandingDown => "standing_down",
-            Self::TwinStarted => "twin_started",
-            Self::TakingOver => "taking_over",
-            Self::Muted(..) => "muted",
-            Self::RelayShunned(_) => "relay_shunned",
-            Self::StoreReplaced => "store_replaced",
-            Self::OutboxLost { .. } => "outbox_lost",
-            Self::SenderReplaced { .. } => "sender_replaced",
-            Self::OutboxRolledBack(_) => "outbox_rolled_back",
-            Self::InboxRolledBack(_) => "inbox_rolled_back",
-            Self::RecipientRolledBack(_) => "recipient_rolled_back",
-            Self::Undecodable(_) => "undecodable",
-            Self::Stalled(_) => "stalled",
-            Self::InboxFull(_) => "inbox_full",
-            Self::KeyingFailed(..) => "keying_failed",
-            Self::SealingFailed(..) => "sealing_failed",
-            Self::Damaged(_) => "damaged",
-        }
+        self.into()
     }
 }

@@ -6,6 +6,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
+/// What the limit is divided by, for those who have shown no token.
+const SILENT_PART: usize = 4;
+const STRANGERS_PART: usize = 16;
+
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Holder {
     /// It has sent nothing, and costs only its socket.
@@ -41,6 +45,10 @@ pub struct Connection {
 impl Connections {
     pub fn new(limit: usize) -> Self {
         Self(Arc::new(Mutex::new(Table { limit, opened: 0, holders: BTreeMap::new(), held: BTreeMap::new() })))
+    }
+
+    pub const fn most_without_token(limit: usize) -> usize {
+        limit / SILENT_PART + limit / STRANGERS_PART
     }
 
     /// The future ends when the connection must give way.
@@ -80,8 +88,8 @@ impl Table {
 
     fn in_the_way_of(&self, holder: &Holder) -> Option<u64> {
         let (rivals, limit) = match holder {
-            Holder::Silent => (self.held.range(holder..=holder), self.limit / 4),
-            Holder::Stranger => (self.held.range(holder..=holder), self.limit / 16),
+            Holder::Silent => (self.held.range(holder..=holder), self.limit / SILENT_PART),
+            Holder::Stranger => (self.held.range(holder..=holder), self.limit / STRANGERS_PART),
             Holder::Token(_) => (self.held.range(Holder::Token(None)..), self.limit),
         };
         let rivals = rivals.map(|(_, connections)| connections);

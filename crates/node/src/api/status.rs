@@ -5,6 +5,7 @@ use super::error::Result;
 use super::types::{Right, Status, StoreStatus, TokenInfo, WarningCount};
 use super::{Api, App};
 use crate::metrics::Metrics;
+use crate::net::Notices;
 use crate::traffic::TrafficStatus;
 use axum::Json;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
@@ -95,7 +96,7 @@ pub async fn metrics(api: &Api) -> Result<Metrics> {
     traffic_metrics(&mut metrics, &status.traffic);
     store_metrics(&mut metrics, &status.store);
     status.group.iter().for_each(|group| group.add_metrics(&mut metrics));
-    let warnings = status.warnings.iter().map(|warning| (&warning.kind, warning.count));
+    let warnings = Notices::series(|kind| Some(status.warnings.iter().find(|warning| warning.kind == kind)?.count));
     metrics.counters("splitmesh_warnings_total", "Warnings, rollbacks among them.", "kind", warnings);
     Ok(metrics)
 }

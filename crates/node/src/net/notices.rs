@@ -2,7 +2,7 @@
 
 use super::roster_writer::{Outcome, RosterWriter};
 use anyhow::Result;
-use splitmesh_protocol::{Machine, Notice};
+use splitmesh_protocol::{Machine, Notice, Warning};
 use splitmesh_roster::{OwnFile, Recorder, Roster};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 /// Of each kind. Peers cause warnings, so they must not be able to fill the log.
 const LOGGED_A_MINUTE: u32 = 20;
 const MINUTE: Duration = Duration::from_secs(60);
+const ROSTER_UNSAVED: &str = "roster_unsaved";
 
 pub struct Notices {
     roster_writer: RosterWriter,
@@ -43,7 +44,7 @@ impl Notices {
         while let Some(outcome) = self.roster_writer.poll_outcome() {
             self.roster_error = outcome.err();
             if let Some(error) = self.roster_error.clone() {
-                self.warn("roster_unsaved", error);
+                self.warn(ROSTER_UNSAVED, error);
             }
         }
     }
@@ -56,6 +57,11 @@ impl Notices {
     /// Why the roster file lags behind the roster, while it does.
     pub fn roster_error(&self) -> Option<&str> {
         self.roster_error.as_deref()
+    }
+
+    /// Every kind with its count, from 0: an alert on a rise would miss the first sample of a series.
+    pub fn series(count_of: impl Fn(&str) -> Option<u64>) -> impl Iterator<Item = (&'static str, u64)> {
+        Warning::KINDS.iter().copied().chain([ROSTER_UNSAVED]).map(move |kind| (kind, count_of(kind).unwrap_or(0)))
     }
 
     /// Warnings so far, by kind.

@@ -1,5 +1,7 @@
 //! A relay's `/metrics` and `/healthz`. The link thread answers each scrape, so a stuck relay fails both.
 
+use crate::api::Connections;
+use crate::api::listener::{accept, listen};
 use crate::metrics::{CONTENT_TYPE, Metrics};
 use crate::net::{LinkStats, Links, Notices, Transport, Waker};
 use anyhow::{Context, Result};
@@ -7,12 +9,13 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
 use splitmesh_protocol::{Relay, RelayStats};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 use tokio::sync::oneshot;
 
 const MAX_WAITING_SCRAPES: usize = 16;
+const CONNECTION_LIMIT: usize = 128;
 
 type Scrape = oneshot::Sender<String>;
 
@@ -27,22 +30,20 @@ pub struct Exporter {
 }
 
 impl Exporter {
+    pub const MOST_FILES: u64 = Connections::most_without_token(CONNECTION_LIMIT) as u64;
+
     pub fn start(address: SocketAddr, waker: Waker) -> Result<Self> {
-        let listener = TcpListener::bind(address)
-            .with_context(|| format!("cannot listen on {address}; check `metrics` in the settings"))?;
-        listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime
+            .block_on(async { listen(address) })
+            .with_context(|| format!("cannot listen on {address}; check `metrics` in the settings"))?;
         let (sender, scrapes) = sync_channel(MAX_WAITING_SCRAPES);
         let routes = axum::Router::new()
             .route("/metrics", get(async |thread| scrape(thread).await.map(with_content_type)))
             .route("/healthz", get(async |thread| scrape(thread).await.map(|_| "ok\n")))
             .with_state(LinkThread { scrapes: sender, waker });
-        let serve = async { axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).await };
-        thread::Builder::new().name("metrics".into()).spawn(move || {
-            if let Err(error) = runtime.block_on(serve) {
-                tracing::error!(%error, "the metrics server has stopped");
-            }
-        })?;
+        let serve = accept(listener, None, routes, Connections::new(CONNECTION_LIMIT));
+        thread::Builder::new().name("metrics".into()).spawn(move || runtime.block_on(serve))?;
         Ok(Self { scrapes })
     }
 
@@ -75,6 +76,7 @@ fn render(relay: &RelayStats, links: LinkStats, notices: &Notices) -> String {
         ("malformed", relay.dropped_malformed),
         ("queue_full", relay.dropped_queue_full),
     ];
+    let warnings = Notices::series(|kind| notices.counts().get(kind).copied());
     Metrics::default()
         .gauges("splitmesh_relay_links", "Links to members of the roster.", "peer", peers)
         .gauge("splitmesh_relay_sockets", "Open connections, handshakes included.", links.sockets)
@@ -85,6 +87,6 @@ fn render(relay: &RelayStats, links: LinkStats, notices: &Notices) -> String {
         .counters("splitmesh_relay_dropped_frames_total", "Frames dropped.", "reason", drops)
         .counter("splitmesh_relay_refused_links_total", "Connections refused.", relay.refused_links)
         .counter("splitmesh_relay_tls_errors_total", "Connections ended by a TLS error.", links.tls_errors)
-        .counters("splitmesh_relay_warnings_total", "Warnings, logged or not.", "kind", notices.counts().clone())
+        .counters("splitmesh_relay_warnings_total", "Warnings, logged or not.", "kind", warnings)
         .finish()
 }

@@ -26,11 +26,14 @@ pub enum Promise {
     Secrecy,
     Order,
     NeverWeaker,
+    /// Not one of the five, and judged only by the simulator: no wait, waste or use of memory passes its bound.
+    Progress,
     /// Not one of the five: a record with holes in it proves none of them.
     WholeRecord,
 }
 
 impl Promise {
+    /// Those that a record is held against.
     pub const ALL: [Self; 6] =
         [Self::ExactlyOnce, Self::SameBytes, Self::Secrecy, Self::Order, Self::NeverWeaker, Self::WholeRecord];
 }
@@ -43,6 +46,7 @@ impl fmt::Display for Promise {
             Self::Secrecy => "promise 3 (no coalition sees a threshold)",
             Self::Order => "promise 4 (in send order)",
             Self::NeverWeaker => "promise 5 (never with weaker protection)",
+            Self::Progress => "the bounds on waits, bytes and memory",
             Self::WholeRecord => "the record is whole",
         })
     }

@@ -24,7 +24,9 @@ mod users;
 mod world;
 
 pub use context::CrashPoint;
-pub use explore::{ExploreArgs, Findings, explore, explore_seed, has_mailboxes};
+pub use explore::{
+    ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, has_mailboxes, reaches_limit, shrunken_limits,
+};
 pub use members::Seat;
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};

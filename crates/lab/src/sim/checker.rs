@@ -2,6 +2,7 @@
 
 mod delivery;
 mod marks;
+mod mutes;
 mod outcome;
 mod sealed;
 mod secrecy;
@@ -106,6 +107,9 @@ pub struct Checker {
     /// Since when no fault has been at work, but for jammers within the policy.
     pub faults_ended_at: Option<Nanos>,
     pub rules_tightened: bool,
+    pub mutes: mutes::Mutes,
+    /// Of all shares that have left their senders, with every repeat.
+    pub share_bytes: u64,
     messages: FxHashMap<MessageId, MessageFacts>,
     /// What clients have been told is accepted.
     accepted: FxHashSet<MessageId>,

@@ -3,15 +3,21 @@
 
 mod fleet;
 mod isolation;
+mod limits;
 mod load;
 mod members;
+mod pauses;
+mod pressure;
 mod schedule;
 mod shifts;
 mod traffic;
+mod wide;
 
 pub use fleet::has_mailboxes;
+pub use limits::names as shrunken_limits;
+pub use wide::{explore_wide_seed, reaches_limit};
 
-use super::world::Sim;
+use super::world::{Options, Sim};
 use crate::check::{Breach, Promise};
 use anyhow::{Context as _, Result, ensure};
 use load::Load;
@@ -28,6 +34,8 @@ use std::time::Duration;
 
 /// The longest back-off is 10 minutes, and a message may wait for several in turn.
 const SETTLING_TIME: Duration = Duration::from_secs(40 * 60);
+/// So many wide seeds must reach every limit.
+const SEEDS_TO_REACH_LIMITS: usize = 10_000;
 const SPREADING_TIME: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Debug, clap::Args)]
@@ -44,6 +52,16 @@ pub struct ExploreArgs {
     /// Run only those of the seeds that have mailboxes
     #[arg(long)]
     pub only_mailboxes: bool,
+    /// Also shrink the limits, draw large mail and overload, and bound pauses, resent bytes and memory
+    #[arg(long, conflicts_with = "only_mailboxes")]
+    pub wide: bool,
+    /// Run only the wide seeds with these remainders by 16: 13,14,15 are the overloads
+    #[arg(long, requires = "wide", value_delimiter = ',', value_name = "REMAINDERS")]
+    pub only: Vec<u64>,
+    /// Leave these limits as they are in production, to see what else a seed finds
+    #[arg(long, requires = "wide", value_delimiter = ',', value_name = "LIMITS")]
+    #[arg(value_parser = clap::builder::PossibleValuesParser::new(shrunken_limits()))]
+    pub lift: Vec<String>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
@@ -64,14 +82,27 @@ pub struct Findings {
     pub events: u64,
     /// How often each outcome, warning and rare case came up.
     pub counts: BTreeMap<&'static str, u64>,
+    /// How many wide seeds were seen to reach each limit. Only some are tried, each for one limit.
+    pub limits: BTreeMap<&'static str, u64>,
 }
 
 impl Findings {
+    fn of(seed: u64, mut sim: Sim) -> Self {
+        Self {
+            breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),
+            messages: sim.workload().traffic.len(),
+            events: sim.events(),
+            counts: sim.counts().clone(),
+            limits: BTreeMap::new(),
+        }
+    }
+
     pub fn add(&mut self, other: Self) {
         self.breaches.extend(other.breaches);
         self.messages += other.messages;
         self.events += other.events;
         other.counts.into_iter().for_each(|(mark, count)| *self.counts.entry(mark).or_default() += count);
+        other.limits.into_iter().for_each(|(limit, count)| *self.limits.entry(limit).or_default() += count);
     }
 }
 
@@ -79,13 +110,14 @@ impl Findings {
 pub fn explore(args: &ExploreArgs) -> Result<bool> {
     let jobs = args.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
     let chosen = args.seeds.clone().filter(|seed| !args.only_mailboxes || has_mailboxes(*seed));
+    let chosen = chosen.filter(|seed| args.only.is_empty() || args.only.contains(&(seed % 16)));
     let (seeds, total) = (Mutex::new(chosen.clone()), Mutex::new(Findings::default()));
     let work = || -> Result<()> {
         while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
             // A thread's name puts the seed in the message of a panic.
-            let trace = args.trace;
-            let worker =
-                thread::Builder::new().name(format!("seed {seed}")).spawn(move || explore_seed(seed, trace))?;
+            let (trace, wide, lifted) = (args.trace, args.wide, args.lift.clone());
+            let run = move || if wide { explore_wide_seed(seed, trace, &lifted) } else { explore_seed(seed, trace) };
+            let worker = thread::Builder::new().name(format!("seed {seed}")).spawn(run)?;
             let mut findings =
                 worker.join().unwrap_or_else(|_| Ok(panicked(seed))).with_context(|| format!("seed {seed}"))?;
             findings.breaches.truncate(1);
@@ -105,7 +137,11 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
     total.counts.iter().for_each(|(mark, count)| println!("{count:>12}  {mark}"));
     let (seeds, failed) = (chosen.count(), total.breaches.len());
     println!("{seeds} seeds, {} messages, {} events: {failed} seeds with a breach", total.messages, total.events);
-    Ok(failed == 0)
+    let is_whole = args.wide && args.only.is_empty() && args.lift.is_empty() && seeds >= SEEDS_TO_REACH_LIMITS;
+    let missed: Vec<_> = shrunken_limits().filter(|name| is_whole && !total.limits.contains_key(name)).collect();
+    total.limits.iter().for_each(|(name, count)| println!("{count:>12}  seeds seen to reach {name}"));
+    missed.iter().for_each(|name| println!("never reached: {name}"));
+    Ok(failed == 0 && missed.is_empty())
 }
 
 fn panicked(seed: u64) -> Findings {
@@ -117,21 +153,29 @@ fn panicked(seed: u64) -> Findings {
 
 /// Runs one seed on this thread.
 pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
-    let mut random = fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..));
-    let tests_isolation = seed % 6 == 2;
-    let (fleet, mut sim) = fleet::draw(seed, trace, tests_isolation, &mut random)?;
+    play_faults(seed, Options { trace, ..Options::new(seed) }).map(|sim| Findings::of(seed, sim))
+}
+
+fn random_of(seed: u64) -> fastrand::Rng {
+    fastrand::Rng::with_seed(fastrand::Rng::with_seed(seed).u64(..))
+}
+
+/// The remainder of `kind` by 12 picks the faults.
+fn play_faults(kind: u64, options: Options) -> Result<Sim> {
+    let (mut random, tests_isolation) = (random_of(options.seed), tests_isolation(kind));
+    let (fleet, mut sim) = fleet::draw(options, has_mailboxes(kind), tests_isolation, &mut random)?;
     if tests_isolation {
         isolation::play(&mut sim, &fleet, &mut random)?;
         check_recovery(&mut sim);
-    } else if seed % 12 == 5 {
+    } else if kind % 12 == 5 {
         members::play(&mut sim, &fleet, &mut random)?;
         check_recovery(&mut sim);
         members::check_alarms(&mut sim);
     } else {
-        let mut schedule = Schedule::draw(fleet, random, seed);
+        let mut schedule = Schedule::draw(fleet, random, kind);
         schedule.play(&mut sim)?;
         let members = schedule.end_faults(&mut sim)?;
-        if has_mailboxes(seed) && members.len() == sim.offices() {
+        if has_mailboxes(kind) && members.len() == sim.offices() {
             shifts::settle_apart(&mut sim, &members)?;
         }
         if sim.checker.breaches.is_empty() && settles(&mut sim, &members) {
@@ -139,12 +183,11 @@ pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
             check_recovery(&mut sim);
         }
     }
-    Ok(Findings {
-        breaches: sim.breaches().iter().map(|breach| (seed, breach.clone())).collect(),
-        messages: sim.workload().traffic.len(),
-        events: sim.events(),
-        counts: sim.counts().clone(),
-    })
+    Ok(sim)
+}
+
+fn tests_isolation(kind: u64) -> bool {
+    kind % 6 == 2
 }
 
 fn check_recovery(sim: &mut Sim) {
@@ -160,6 +203,9 @@ fn settles(sim: &mut Sim, members: &[usize]) -> bool {
     // What clients handed over before the last fault is part of the load.
     sim.run_until(SETTLING_TIME / 40, |sim| members.iter().all(|&office| sim.office_node(office).requests.is_empty()));
     let load = Load::of(sim, members);
+    if sim.options.wide && !wide::drains(sim, members) {
+        return false;
+    }
     while sim.now() - start < SETTLING_TIME && first_unsettled(sim, members, |_| false).is_some() {
         discard_what_cannot_heal(sim, members);
         sim.run_until(SETTLING_TIME / 40, |sim| first_unsettled(sim, members, |_| false).is_none());

@@ -13,7 +13,7 @@ use crate::check::Promise;
 use crate::workload::Node;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::wire::{Body, Frame};
-use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time};
+use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time, Warning};
 use splitmesh_roster::{Identity, Roster};
 
 /// One turn of a real event loop.
@@ -398,6 +398,12 @@ impl Host {
             }
             Notice::Warning(warning) => {
                 self.context.count(warning.kind());
+                if let (Warning::Muted(name, ..), Some(roster)) = (&warning, self.role.roster())
+                    && let Some((id, _)) = roster.offices().find(|(_, office)| office.name == name.to_string())
+                {
+                    let jammers = roster.rules().policy.jammers;
+                    self.context.report(move |checker| checker.muted(id, jammers));
+                }
                 self.context.trace(|| format!("{node:?} warns: {warning}"));
             }
         }

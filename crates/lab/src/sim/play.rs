@@ -71,13 +71,12 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
     let mut sim = Sim::new(
         &workload,
         Options {
-            seed,
             observe,
             trace,
             deployment: args.deployment.clone(),
             thorough: false,
-            any_mailbox: false,
             parallel: true,
+            ..Options::new(seed)
         },
     )?;
     sim.kills_cut_power = args.power_cuts;

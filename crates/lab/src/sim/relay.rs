@@ -1,17 +1,20 @@
 //! A relay, inside the jammer and the tap that the lab puts around every one.
 
 use super::context::Context;
+use super::world::Options;
 use crate::jammer::{Jammer, Jamming};
 use crate::record::RelayRef;
 use crate::tap::Tap;
 use splitmesh_flow::Slot;
-use splitmesh_protocol::{Relay, StartError, Time};
+use splitmesh_protocol::{Relay, StartError, Time, Tuning};
 use splitmesh_roster::{Identity, Roster};
+use std::sync::Arc;
 
 pub struct RelayNode {
     pub slot: Slot,
     pub in_record: RelayRef,
     observe: u32,
+    tuning: Arc<Tuning>,
     pub present: bool,
     pub jamming: Jamming,
     jammed_in_earlier_runs: u64,
@@ -19,11 +22,12 @@ pub struct RelayNode {
 }
 
 impl RelayNode {
-    pub fn new(slot: Slot, in_record: RelayRef, observe: u32, present: bool) -> Self {
+    pub fn new(slot: Slot, in_record: RelayRef, options: &Options, present: bool) -> Self {
         Self {
             slot,
             in_record,
-            observe,
+            observe: options.observe,
+            tuning: options.tuning.clone(),
             present,
             jamming: Jamming::default(),
             jammed_in_earlier_runs: 0,
@@ -36,7 +40,7 @@ impl RelayNode {
     }
 
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
-        let relay = Relay::new(identity, roster, context.random.u64(..), Time::ZERO)?;
+        let relay = Relay::with_tuning(identity, roster, context.random.u64(..), Time::ZERO, self.tuning.clone())?;
         self.process = Some(Tap::new(Jammer::new(relay, context.random.u64(..)), self.observe.into()));
         self.jam(self.jamming);
         Ok(())

@@ -18,9 +18,10 @@ use crate::workload::{Node, Workload};
 use anyhow::Result;
 use rayon::prelude::*;
 use splitmesh_flow::{OperatorId, Slot};
-use splitmesh_protocol::OfficeConfig;
+use splitmesh_protocol::{OfficeConfig, Tuning};
 use splitmesh_roster::{Identity, OfficeId};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// With fewer busy hosts, waking other threads costs more than it saves.
@@ -32,6 +33,10 @@ pub struct Options {
     /// The taps keep one message in this many.
     pub observe: u32,
     pub deployment: deployment::Options,
+    /// Of every office and relay.
+    pub tuning: Arc<Tuning>,
+    /// Also hold the run to what a wide seed is held to.
+    pub wide: bool,
     /// The delegate lets every office be a mailbox, whatever the workload names.
     pub any_mailbox: bool,
     /// Also follow every share as it leaves its sender, which a full-size run has no memory for.
@@ -48,6 +53,8 @@ impl Options {
             seed,
             observe: 1,
             deployment: Default::default(),
+            tuning: Arc::default(),
+            wide: false,
             any_mailbox: false,
             thorough: true,
             parallel: false,
@@ -106,6 +113,7 @@ impl Sim {
             workload,
             options,
         };
+        sim.checker.mutes.are_judged = sim.options.wide;
         (0..sim.offices()).for_each(|office| sim.add_office(office));
         (0..sim.workload.relays.len()).try_for_each(|relay| sim.add_relay(relay))?;
         Ok(sim)
@@ -119,6 +127,7 @@ impl Sim {
             downlink_kbit_s: setup.downlink_kbit_s,
             memory_bytes: (setup.memory_mb as usize) << 20,
             mailbox: self.workload.mailbox_of(index),
+            tuning: self.options.tuning.clone(),
             ..OfficeConfig::default()
         };
         if config.mailbox.is_some() {
@@ -139,7 +148,7 @@ impl Sim {
         let relay = self.workload.relays[index].clone();
         let (slot, present) =
             (Slot { operator: OperatorId(relay.operator as u16), index: relay.slot }, !relay.joins_later);
-        let node = RelayNode::new(slot, self.checker.observed.relay(&relay.name)?, self.options.observe, present);
+        let node = RelayNode::new(slot, self.checker.observed.relay(&relay.name)?, &self.options, present);
         self.relay_hosts.push(self.hosts.len());
         // One that joins later gets its key then.
         let identity =

@@ -78,7 +78,9 @@ fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: Sh
     };
     let parts: Vec<_> = manifest.seqs.iter().zip(manifest.train.shapes()).map(part).collect();
     let rows = manifest.spends.filter(|spend| spend.columns >= 15).map_or(0, |spend| spend.rows.count());
+    let bytes = shares.data.len() as u64;
     Some(Box::new(move |checker| {
+        checker.share_bytes += bytes;
         let first = (parts[0].0, manifest.sharing);
         if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
             checker.breach(Promise::SameBytes, format_args!("{} does not begin with the stock that it names", first.0));

@@ -17,6 +17,7 @@ pub struct Fleet {
     pub jammers: Vec<usize>,
     /// Offices 2 and 3 are then there to be the mailboxes of the first two.
     pub has_mailboxes: bool,
+    pub is_wide: bool,
     /// How many relays of each operator every office links to, at the least.
     links_each: usize,
     blocked: Vec<Option<usize>>,
@@ -45,20 +46,24 @@ pub fn has_mailboxes(seed: u64) -> bool {
     seed % 12 == 11
 }
 
-pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> Result<(Fleet, Sim)> {
+pub fn draw(
+    mut options: Options,
+    has_mailboxes: bool,
+    tests_isolation: bool,
+    random: &mut Rng,
+) -> Result<(Fleet, Sim)> {
     let policy = if random.u8(..40) == 0 {
         Policy::default()
     } else {
         Policy { spies: random.u16(1..=3), jammers: random.u16(1..=2) }
     };
     let (operators, offices) = (random.usize(2..=6), random.usize(2..=4) + usize::from(tests_isolation));
-    let has_mailboxes = has_mailboxes(seed);
     let offices = if has_mailboxes { 4 } else { offices };
     let links_each = fewest_relays(policy).div_ceil(operators - 1) + [0, 0, 1, 2, 3][random.usize(..5)];
     let slots_each = links_each + [0, 0, 1, links_each.min(4)][random.usize(..4)];
     let jammers = random.choose_multiple(0..operators * slots_each, policy.jammers.into());
-    let mut fleet =
-        Fleet { policy, offices, operators, jammers, has_mailboxes, links_each, blocked: vec![None; offices] };
+    let (is_wide, blocked) = (options.wide, vec![None; offices]);
+    let mut fleet = Fleet { policy, offices, operators, jammers, has_mailboxes, is_wide, links_each, blocked };
     let apart: Vec<usize> = (0..operators).collect();
     for office in 0..offices {
         fleet.blocked[office] = (random.u8(..3) == 0).then(|| random.usize(..operators));
@@ -84,7 +89,7 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
         }
     }
 
-    let mut options = Options { trace, any_mailbox: has_mailboxes, ..Options::new(seed) };
+    options.any_mailbox = has_mailboxes;
     options.deployment.policy = policy;
     options.deployment.office_links = (links_each * operators) as u16;
     options.deployment.unknown_reach = random.bool();
@@ -100,7 +105,8 @@ pub fn draw(seed: u64, trace: bool, tests_isolation: bool, random: &mut Rng) -> 
             }
         });
         let (config, setup) = (&sim.office_node(office).config, &workload.offices[office]);
-        sim.checker.trace(format_args!("{setup:?}, {config:?}"));
+        let rates = (config.uplink_kbit_s, config.downlink_kbit_s);
+        sim.checker.trace(format_args!("{setup:?}, declared {rates:?}, {} bytes of memory", config.memory_bytes));
     }
     if has_mailboxes {
         sim.set_mailbox(0, [None, Some(2), Some(3), Some(3)][random.usize(..4)]);

@@ -13,11 +13,14 @@ pub struct Traffic {
     offices: usize,
     /// Whether mail has channels and priorities.
     has_channels: bool,
+    /// How many more channels it has, to fill the recipient's table.
+    more_channels: usize,
 }
 
 impl Traffic {
     pub fn draw(fleet: &Fleet, random: &mut Rng) -> Self {
-        Self { offices: fleet.offices, has_channels: random.bool() }
+        let more_channels = if fleet.is_wide { [0, 3, 12, 40][random.usize(..4)] } else { 0 };
+        Self { offices: fleet.offices, has_channels: random.bool() || more_channels > 0, more_channels }
     }
 
     fn message(&self, random: &mut Rng) -> (usize, usize, usize) {
@@ -38,6 +41,8 @@ impl Traffic {
             return Mail::default();
         }
         let channel = [None, None, Some(0), Some(1)][random.usize(..4)];
+        let is_another = self.more_channels > 0 && random.bool();
+        let channel = if is_another { Some(2 + random.usize(..self.more_channels)) } else { channel };
         let priority = [Priority::Urgent, Priority::Normal, Priority::Normal, Priority::Bulk][random.usize(..4)];
         Mail { channel, priority, ..Mail::default() }
     }
@@ -47,6 +52,11 @@ impl Traffic {
         let mail = self.mail(random);
         for _ in 0..[1, 1, 1, 1, 2, 6][random.usize(..6)] {
             sim.send_as(from, to, bytes, mail);
+        }
+        if self.more_channels > 0 && random.u8(..16) == 0 {
+            for channel in (2..).take(self.more_channels) {
+                sim.send_as(from, to, 100, Mail { channel: Some(channel), ..mail });
+            }
         }
     }
 

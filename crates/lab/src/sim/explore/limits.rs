@@ -1,0 +1,44 @@
+//! The limits and tuning that a wide seed shrinks, so that a short run gets to them.
+
+use fastrand::Rng;
+use splitmesh_protocol::Tuning;
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+
+type Shrink = fn(&mut Tuning, &mut Rng);
+
+/// Each stays large enough for mail to move, so every promise and bound holds with it.
+const LIMITS: &[(&str, Shrink)] = &[
+    ("cursors_kept", |it, random| it.office.cursors_kept = random.usize(4..12)),
+    ("tombstones", |it, random| it.office.tombstones = random.usize(1..3)),
+    ("unsynced_skips", |it, random| it.office.unsynced_skips = random.usize(1..3)),
+    ("quota_for_receipts", |it, random| it.office.quota_for_receipts = random.u64(16..64) << 10),
+    ("deposit_bytes", |it, random| it.office.deposit_bytes = random.usize(8..64) * KIB),
+    ("parcel_life", |it, random| it.office.parcel_life = Duration::from_secs(random.u64(600..1_800))),
+    ("stock_life", |it, random| it.office.stock_life = Duration::from_secs(random.u64(5..60))),
+    ("stock_columns", |it, random| it.office.stock_columns = random.usize(4..8) * KIB),
+    ("train_bytes", |it, random| it.office.train_bytes = random.usize(16..256) * KIB),
+    ("turn_bytes", |it, random| it.office.turn_bytes = random.usize(32..256) * KIB),
+    ("first_window", |it, random| it.office.first_window = random.usize(64..256) * KIB),
+    ("lane_reuses", |it, random| it.office.lane_reuses = random.u8(1..4)),
+    ("link_queue_bytes", |it, random| it.relay.table.link_queue_bytes = random.usize(512..2_048) * KIB),
+    ("most_lanes", |it, random| it.relay.floods.most_lanes = random.usize(2..8)),
+];
+
+pub fn names() -> impl Iterator<Item = &'static str> {
+    LIMITS.iter().map(|(name, _)| *name)
+}
+
+/// Shrinks about half of the limits, and returns their names. Leaving out `lifted` changes no other.
+pub fn draw(mut random: Rng, lifted: &[String]) -> (Tuning, Vec<&'static str>) {
+    let (mut tuning, mut shrunk) = (Tuning::default(), Vec::new());
+    for (name, shrink) in LIMITS {
+        let mut own = random.fork();
+        if own.bool() && !lifted.iter().any(|lifted| lifted == name) {
+            shrink(&mut tuning, &mut own);
+            shrunk.push(*name);
+        }
+    }
+    (tuning, shrunk)
+}

@@ -30,8 +30,8 @@ def residue(data: Path) -> list[str]:
 
 
 @contextmanager
-def small_disk(path: Path) -> Iterator[None]:
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "outside-check", path], check=True)
+def small_disk(path: Path, mib: int) -> Iterator[None]:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "outside-check", path], check=True)
     try:
         yield
     finally:

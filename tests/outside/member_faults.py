@@ -33,7 +33,8 @@ class MemberFaults(Faults):
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
         deck += [self.slow_and_wipe] * 2
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
-        return deck + [self.fill_disk] * 2 * self.group.small_disks + [self.cut_from_relays] * 2 * self.group.cuts
+        deck += [self.fill_disk] * 2 * bool(self.group.disk_mib)
+        return deck + [self.cut_from_relays] * 2 * self.group.cuts
 
     def of_several(self) -> list[Strike]:
         return [

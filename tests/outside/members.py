@@ -21,8 +21,8 @@ ADDRESS_PORT, LISTEN_PORT, API_PORT = 9490, 9491, 9492
 
 
 class Members:
-    def __init__(self, office: Office, stack: ExitStack, small_disks: bool, cuts: bool) -> None:
-        self.office, self.stack, self.small_disks, self.cuts = office, stack, small_disks, cuts
+    def __init__(self, office: Office, stack: ExitStack, disk_mib: int | None, cuts: bool) -> None:
+        self.office, self.stack, self.disk_mib, self.cuts = office, stack, disk_mib, cuts
         self.subnet, self.hosts = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}", 0
         self.addresses: dict[Node, str] = {}
         self.wiring = Wiring()
@@ -43,8 +43,8 @@ class Members:
         self.hosts += 1
         model, name = self.office.members[0], f"{self.office.name}#{self.hosts}"
         (disk := model.home / name).mkdir()
-        if self.small_disks:
-            self.stack.enter_context(small_disk(disk))
+        if self.disk_mib:
+            self.stack.enter_context(small_disk(disk, self.disk_mib))
         api = f"http://{self.subnet}.{self.hosts}:{API_PORT}"
         entry = {"name": name, "dir": disk / "office", "api": api, "token": self.office.token}
         node = Node(model.binary, "office", model.home, entry)

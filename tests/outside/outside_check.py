@@ -14,11 +14,10 @@ from pathlib import Path
 
 from facts import Facts
 from history import History
-from processes import read_nodes, running_network
+from processes import BUILT, read_nodes, running_network
 from promises import added_waits, is_breach, judge
 from scenario import Options, Scenario, visit
 
-BUILT = Path(__file__).resolve().parents[2] / "target/release/splitmesh"
 DRAIN_S = 660  # The longest documented back-off, and a minute.
 FAILOVER_S = 3
 UNRELEASED = ("cuts", "twins", "members", "failover", "mailboxes", "flood")

@@ -18,6 +18,7 @@ from typing import Any
 
 RELAYS, OPERATORS = 72, 12
 START_S = 180
+BUILT = Path(__file__).resolve().parents[2] / "target/release/splitmesh"
 
 
 def change_setting(folder: Path, name: str, value: int | str | None, file: str = "settings.toml") -> None:

@@ -252,7 +252,8 @@ class Scenario:
     def play(self, stack: ExitStack) -> None:
         options, history, offices = self.options, self.history, self.network.offices
         self.prepare()
-        groups = [Members(office, stack, options.full_disks, options.cuts) for office in self.groups]
+        disk_mib = 1024 if options.full_disks else None
+        groups = [Members(office, stack, disk_mib, options.cuts) for office in self.groups]
         self.hand.await_api(first_members(offices))
         clients = Clients(offices, history, options)
         clients.until_calm += [] if options.failover else self.plain_faults()

@@ -1,6 +1,7 @@
 """Numbered messages from one office to another, whose clients try every member: a pulse to time, or a flood."""
 
 import json
+from collections import Counter
 from collections.abc import Callable
 from io import BytesIO
 from queue import Empty, Queue
@@ -8,7 +9,7 @@ from threading import Event, Thread
 from time import monotonic, sleep
 
 from clients import BOUNDARY, STREAM, call
-from history import History, Stretch
+from history import NO_SERVICE, History, Stretch
 from processes import Node, Office
 
 PULSE, FLOOD = STREAM + "pulse", STREAM + "flood"
@@ -27,6 +28,7 @@ class Hedged:
 
     def __init__(self, office: Office, hedge_s: float) -> None:
         self.office, self.hedge_s, self.favourite = office, hedge_s, office.any_member
+        self.refusals: Counter[int] = Counter()  # By status.
 
     def insist(self, method: str, path: str, body: bytes, headers: dict[str, str]) -> bytes | None:
         answers: Queue[tuple[Node, int, bytes]] = Queue()
@@ -47,6 +49,9 @@ class Hedged:
                     self.favourite = member
                     return answer
                 asked.remove(member)
+                if status not in NO_SERVICE:
+                    self.refusals[status] += 1
+                    sleep(GAP_S)
             except Empty:
                 pass
             wanted = set(self.office.members)

@@ -47,6 +47,7 @@ struct MessageFacts {
     sealed: bool,
     /// The earliest start of its recipient that its sender had last met when it keyed it. Zero for none.
     keyed_for_start: Option<u32>,
+    left_for_unknown_store: bool,
     /// The shares of its latest first wave.
     wave_bytes: u64,
     sender_went_back: bool,
@@ -80,7 +81,8 @@ struct OfficeFacts {
     /// A sender may hear of a revocation after the succession.
     ever_revoked: bool,
     stolen: bool,
-    has_new_key: bool,
+    /// The last start under a former key.
+    rekeyed_after: Option<u32>,
     has_had_mailbox: bool,
     /// It has gone back to a disk that did not know itself to be old.
     copied_back: bool,
@@ -197,7 +199,8 @@ impl Checker {
     }
 
     pub fn succeeded(&mut self, office: usize) {
-        (self.offices[office].revoked, self.offices[office].has_new_key) = (false, true);
+        let facts = &mut self.offices[office];
+        (facts.revoked, facts.rekeyed_after) = (false, Some(facts.starts));
     }
 
     /// What a thief sends in this office's name is no longer its own doing.

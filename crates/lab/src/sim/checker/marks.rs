@@ -10,15 +10,17 @@ use std::collections::BTreeSet;
 pub struct Contacts {
     /// The last that the sender's present disk knows of, or zero.
     last: u32,
+    /// Whether that start had said which store it has. One that awaits its epoch has not.
+    knows_store: bool,
     ever: BTreeSet<u32>,
 }
 
 impl Checker {
     /// The sender's disk records that it offers mail to this incarnation of the recipient.
-    pub fn met(&mut self, sender: OfficeId, recipient: OfficeId, theirs: Incarnation) {
+    pub fn met(&mut self, sender: OfficeId, recipient: OfficeId, theirs: Incarnation, knows_store: bool) {
         let Some(start) = self.incarnations.get(&theirs).map(|facts| facts.number) else { return };
         let contacts = self.contacts.entry((sender, recipient)).or_default();
-        contacts.last = start;
+        (contacts.last, contacts.knows_store) = (start, knows_store);
         contacts.ever.insert(start);
     }
 
@@ -38,7 +40,9 @@ impl Checker {
         let furthest = self.furthest_keyed.entry((self.channel(id), id.incarnation)).or_insert(own);
         *furthest = own.max(*furthest);
         let met = own.1.min(furthest.1);
+        let knows_store = self.contacts.get(&(id.from, id.to)).is_some_and(|contacts| contacts.knows_store);
         self.messages.entry(id).and_modify(|facts| {
+            facts.left_for_unknown_store |= !knows_store;
             facts.keyed_for_start = Some(facts.keyed_for_start.map_or(met, |earlier| earlier.min(met)));
         });
     }

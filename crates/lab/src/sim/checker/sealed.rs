@@ -26,11 +26,12 @@ impl Checker {
         self.messages[&id].sealed && self.recipient(id).copied_back
     }
 
-    /// It has left for a recipient with a mailbox, and that one has had another store.
+    /// It left for a recipient with a mailbox before its sender had met that one's present store.
     pub(super) fn may_be_in_another_store(&self, id: MessageId) -> bool {
         let (facts, recipient) = (&self.messages[&id], self.recipient(id));
-        (facts.sealed || facts.keyed_at.is_some())
-            && recipient.has_had_mailbox
-            && (recipient.went_back_after.is_some() || recipient.has_new_key)
+        let last_of_another_store = recipient.went_back_after.max(recipient.rekeyed_after);
+        let left_too_early =
+            |last| facts.left_for_unknown_store || facts.keyed_for_start.is_some_and(|met| met <= last);
+        recipient.has_had_mailbox && last_of_another_store.is_some_and(left_too_early)
     }
 }

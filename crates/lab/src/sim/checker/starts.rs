@@ -20,15 +20,18 @@ pub struct IncarnationFacts {
 pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnation: Incarnation) -> Report {
     let sent = disk.tables.sent.iter().filter(|(_, sent)| !sent.message.stream.is_of_parcels());
     let sent = sent.map(|(id, sent)| (*id, sent.message.progress)).collect();
-    let met: Vec<_> =
-        stored.contacts.iter().filter_map(|(peer, contact)| Some((*peer, contact.incarnation?))).collect();
+    let met: Vec<_> = stored
+        .contacts
+        .iter()
+        .filter_map(|(peer, contact)| Some((*peer, contact.incarnation?, contact.store.is_some())))
+        .collect();
     let eras: Vec<_> =
         stored.starts.iter().chain(&stored.header.start).map(|start| (start.incarnation, start.era)).collect();
     Box::new(move |checker| {
         eras.into_iter().for_each(|(ended, era)| checker.took_era(ended, era));
         checker.started(office, &sent, incarnation);
         checker.forget_contacts(office);
-        met.into_iter().for_each(|(peer, theirs)| checker.met(office, peer, theirs));
+        met.into_iter().for_each(|(peer, theirs, knows_store)| checker.met(office, peer, theirs, knows_store));
     })
 }
 

@@ -86,6 +86,9 @@ fn draw_network(mut options: Options, random: &mut Rng) -> Result<Sim> {
         sim.configure(office, |config| config.memory_bytes = memory * MIB);
         sim.checker.trace(format_args!("{:?}, {memory} MiB", workload.offices[office]));
     }
+    // One sender may fill only a part of the disk, and that part must hold the largest message.
+    let disk_bytes = (random.u8(..4) == 0).then(|| (random.usize(32..64) * MIB) as u64);
+    sim.set_faults(HUB, |faults| faults.disk_bytes = disk_bytes);
     sim.checker.trace(format_args!("{policy:?}, {operators} operators of {each}, {:?}", sim.options.deployment));
     sim.bring_up();
     Ok(sim)

@@ -89,8 +89,8 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
         Command::Heal { .. } => context.count("damaged body fetched again"),
         Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),
         Command::SetContact(peer, ref contact) => {
-            if let Some(theirs) = contact.incarnation {
-                context.report(move |checker| checker.met(office, peer, theirs));
+            if let (Some(theirs), knows_store) = (contact.incarnation, contact.store.is_some()) {
+                context.report(move |checker| checker.met(office, peer, theirs, knows_store));
             }
         }
         _ => {}

@@ -102,7 +102,7 @@ class Ageing:
             self.samples += [each for relay in self.network.relays[CHURNED:] for each in sample(relay, False)]
             self.sent_by[monotonic()] = dict(self.tally.messages_sent)
             for office in offices:
-                if read.get(office.name) != self.tally.bytes_read[office.name]:
+                if read.get(office.name) != self.tally.bytes_read[office.name] or not self.tally.unread(office.name):
                     read[office.name], read_at[office.name] = self.tally.bytes_read[office.name], monotonic()
                 elif monotonic() > read_at[office.name] + LONGEST_PAUSE_S:
                     self.tally.breaches.append(f"mail stopped at {office.name}, after {read[office.name] >> 20} MiB")
@@ -128,9 +128,10 @@ class Ageing:
                 self.watch(tasks, lambda: monotonic() > self.start + arguments.minutes * 60)
                 self.end = monotonic()
                 calm.set()
-                self.watch(tasks, lambda: all(map(Future.done, loads)) and not self.tally.unread)
+                self.watch(tasks, lambda: all(map(Future.done, loads)) and not self.tally.unread())
                 for office in offices if self.tally.breaches else []:
-                    print(f"{office.name}: {call(office, 'GET', '/v1/status')[1].decode()}")
+                    status = json.loads(call(office, "GET", "/v1/status")[1] or "{}")
+                    print(office.name, [status.get(name) for name in ("why_not", "undelivered", "store", "warnings")])
             finally:
                 calm.set()
                 done.set()
@@ -145,7 +146,7 @@ class Ageing:
         alerts = (alert for alert in self.history.alerts if alert.kind in NEVER_WARRANTED)
         yield from ((f"{alert.office} warned: {alert.message}", False) for alert in alerts)
         longest = max((wait for _, wait, *_ in tally.waits), default=0)
-        yield f"{len(tally.waits)} messages read, {tally.unread} unread", not tally.unread
+        yield f"{len(tally.waits)} messages read, {tally.unread()} unread", not tally.unread()
         yield f"the longest wait was {longest:.0f} s", longest <= LONGEST_PAUSE_S
         for office in self.network.offices:
             passes = tally.bytes_read[office.name] / MIB / self.arguments.disk_mib

@@ -7,7 +7,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from io import BytesIO
 from random import Random
-from threading import Event
+from threading import Event, Lock
 from time import monotonic
 
 from clients import BOUNDARY, MAX_BODY
@@ -27,13 +27,17 @@ class Tally:
     sent: Counter[Key] = field(default_factory=Counter)
     read: Counter[Key] = field(default_factory=Counter)
     messages_sent: Counter[str] = field(default_factory=Counter)
+    messages_for: Counter[str] = field(default_factory=Counter)
+    messages_read: Counter[str] = field(default_factory=Counter)
     bytes_read: Counter[str] = field(default_factory=Counter)
     waits: list[tuple[float, float, str, str]] = field(default_factory=list)  # Sent at, wait, sender, recipient.
     breaches: list[str] = field(default_factory=list)
+    lock: Lock = field(default_factory=Lock)  # For the one count that several threads raise.
 
-    @property
-    def unread(self) -> int:
-        return sum(self.sent.copy().values()) - sum(self.read.copy().values())
+    def unread(self, recipient: str | None = None) -> int:
+        counts = (self.messages_for, self.messages_read)
+        sent, read = (each[recipient] if recipient else each.copy().total() for each in counts)
+        return sent - read
 
 
 def send_steadily(office: Office, peers: list[str], bytes_s: float, tally: Tally, seed: int, stop: Event) -> None:
@@ -52,6 +56,8 @@ def send_steadily(office: Office, peers: list[str], bytes_s: float, tally: Tally
             parts += [head.encode(), HEAD.pack(tally.sent[key], monotonic(), zlib.crc32(rest)), rest, b"\r\n"]
             tally.sent[key] += 1
             tally.messages_sent[office.name] += 1
+            with tally.lock:
+                tally.messages_for[key[1]] += 1
             offered += HEAD.size + len(rest)
         if parts:
             headers = {"Content-Type": f"multipart/form-data; boundary={BOUNDARY}", "Idempotency-Key": str(offered)}
@@ -72,6 +78,7 @@ def read_steadily(office: Office, tally: Tally, stop: Event) -> None:
             if (number, checksum) != (tally.read[key], zlib.crc32(body[HEAD.size :])):
                 tally.breaches.append(f"{row['id']} is number {number} of {key}, not {tally.read[key]}, or is altered")
             tally.read[key] = number + 1
+            tally.messages_read[office.name] += 1
             tally.bytes_read[office.name] += len(body)
             tally.waits.append((sent_at, monotonic() - sent_at, row["from"], office.name))
             ids.append(row["id"])

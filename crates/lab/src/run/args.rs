@@ -28,6 +28,9 @@ pub struct Args {
     /// Where the nodes' folders go while it runs [default: the --out folder]
     #[arg(long, value_name = "DIR")]
     pub(super) data: Option<PathBuf>,
+    /// Put the first office's folder in this empty one instead, as on a small disk of its own
+    #[arg(long, value_name = "DIR")]
+    pub(super) first_office_data: Option<PathBuf>,
     /// The secret from which keys and message bytes are made [default: random]
     #[arg(long)]
     pub(super) seed: Option<u64>,

@@ -15,7 +15,8 @@ use std::path::PathBuf;
 impl Run<'_> {
     /// Folders are named by place, so that a workload's names never become paths.
     pub(super) fn folder(&self, process: Process) -> Folder {
-        Folder::at(self.scratch.nodes.join(self.layout.place(process).to_string()))
+        let own = self.args.first_office_data.as_ref().filter(|_| process.node == Node::Office(0));
+        Folder::at(own.unwrap_or(&self.scratch.nodes).join(self.layout.place(process).to_string()))
     }
 
     pub(super) fn rig_dir(&self, process: Process) -> PathBuf {

@@ -96,6 +96,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     findings.extend(survey.iter().flat_map(|survey| members::examine(folder, survey)));
     findings.extend(machine::tls(folder, &settings));
     findings.extend(roster::names(&roster));
+    findings.extend(roster::spread(&roster, status.map(|status| &status.office)));
     if let Some(status) = status {
         findings.extend(office::twin(status));
         // Why the office cannot send matters only if nothing above explains it.
@@ -117,13 +118,14 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
 fn examine_relay(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     let (roster, settings) = (folder.roster()?, folder.settings::<RelaySettings>()?);
     let prober = Prober::new(Proxy::default())?;
-    Ok(vec![
+    let findings = [
         machine::secrets(folder)?,
         machine::disk(folder, None)?,
         roster::key(&roster, key, None),
         machine::relay_process(folder, &prober, &roster, key, &settings),
         prober.examine(&roster, false),
-    ])
+    ];
+    Ok(findings.into_iter().chain(roster::spread(&roster, None)).collect())
 }
 
 fn settled_status(client: &Client) -> Result<Status> {

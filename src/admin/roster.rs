@@ -2,13 +2,19 @@
 
 use super::{Report, files};
 use crate::client::Client;
-use crate::output::count;
+use crate::output::{count, spinner};
+use crate::status::has_tried_its_links;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use splitmesh_node::api::Status;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::names::spelt_out;
 use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Signer, file};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// The longest that a command waits for relays to show a change.
+const PUBLISHING: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -66,28 +72,47 @@ pub fn update(folder: &Folder, offered: &Roster) -> Result<Report> {
     let mut roster = if is_first { offered.clone() } else { folder.roster()? };
     let new = files::merge(&mut roster, offered)?;
     let is_old = new == 0 && roster.digest() != offered.digest();
-    let published = lock.is_err() && folder.token_path().exists();
-    if published {
-        publish(folder.path(), &roster)?;
+    let (is_running, mut published) = (lock.is_err() && folder.token_path().exists(), false);
+    if is_running {
+        published = publish(folder.path(), &roster)?;
     } else {
         let _lock = lock.context("the folder is in use, and only an office takes updates while it runs")?;
         folder.roster_file()?.save(&roster)?;
     }
     let (network, name, role) = (roster.network().to_string(), &roster.charter().name, role(&roster, key));
-    let outcome = match (is_first, published) {
+    let outcome = match (is_first, is_running) {
         (true, _) => format!("Joined network {name}, id {network}."),
         _ if is_old => "That roster is older than this folder's, which never goes backward: nothing changed.".into(),
-        (false, true) => format!("The running office took {}, and passes them on.", count(new, "new update")),
+        (false, true) => format!("The running office took {}. {}", count(new, "new update"), publication(published)),
         (false, false) => format!("Took {}.", count(new, "new update")),
     };
     let json = json!({ "network": network, "new": new, "older": is_old, "published": published, "role": role });
     Ok(Report { lines: vec![outcome, format!("This folder's key is {role}.")], json })
 }
 
-/// Hands a running office whatever it lacks.
-pub fn publish(office: &Path, roster: &Roster) -> Result<()> {
-    let lacking = roster.updates_since(&Folder::at(office).roster()?.versions());
-    Client::open(office)?.post("roster", &file::encode_updates(&lacking))
+/// Hands a running office whatever it lacks. Returns whether more relays than there are jammers then show it.
+pub fn publish(office: &Path, roster: &Roster) -> Result<bool> {
+    let (lacking, client) = (roster.updates_since(&Folder::at(office).roster()?.versions()), Client::open(office)?);
+    client.post("roster", &file::encode_updates(&lacking))?;
+    let (started, _progress) = (Instant::now(), spinner("waiting for the relays to show it"));
+    loop {
+        let status: Status = client.get("status", &[])?;
+        let is_hopeless =
+            has_tried_its_links(&status) && status.office.links_up <= usize::from(roster.rules().policy.jammers);
+        if status.office.roster_published || is_hopeless || started.elapsed() > PUBLISHING {
+            return Ok(status.office.roster_published);
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+pub fn publication(is_published: bool) -> &'static str {
+    match is_published {
+        true => "Published through the office.",
+        false => {
+            "Not published yet: too few relays show it. The office keeps trying, and its `doctor` says if they lack it."
+        }
+    }
 }
 
 fn role(roster: &Roster, key: PublicKey) -> String {

@@ -74,14 +74,11 @@ impl Signatory {
             file::save(out, &self.roster).with_context(kept)?;
             report.lines.push(format!("Wrote the roster to {}.", out.display()));
         }
-        if let Some(office) = &self.args.office {
-            roster::publish(office, &self.roster).with_context(kept)?;
-        }
-        report.json["published"] = json!(self.args.office.is_some());
-        report.lines.push(match self.args.office {
-            Some(_) => "Published through the office.".into(),
-            None => "Not published yet: it spreads once a node with this roster runs.".into(),
-        });
+        let office = self.args.office.as_ref();
+        let published = office.map(|office| roster::publish(office, &self.roster)).transpose().with_context(kept)?;
+        report.json["published"] = json!(published == Some(true));
+        let without_office = "Not published yet: it spreads once a node with this roster runs.";
+        report.lines.push(published.map_or(without_office, roster::publication).into());
         Ok(report)
     }
 

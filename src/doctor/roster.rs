@@ -1,11 +1,11 @@
-//! Checks of what the roster says: the node's key, the fleet and the offices' names.
+//! Checks of what the roster says: the node's key, the fleet, the offices' names, and whether it spreads.
 
 use super::Finding;
 use crate::output::count;
 use crate::plan::{costly_warning, small_message_cost};
 use splitmesh_protocol::OfficeStatus;
 use splitmesh_protocol::wire::Refusal;
-use splitmesh_roster::{Member, PublicKey, Roster};
+use splitmesh_roster::{Member, PublicKey, Roster, Signer};
 
 pub fn key(roster: &Roster, key: PublicKey, office: Option<&OfficeStatus>) -> Finding {
     // One relay's refusal may be a lie. It is believed only if no relay lets the office in.
@@ -44,6 +44,32 @@ pub fn fleet(roster: &Roster) -> Finding {
             Finding::bad("fleet", "thin_fleet", format!("the roster's {relays} give {no_plan}"), advice)
         }
     }
+}
+
+/// Whether this roster and the relays' have come together.
+pub fn spread(roster: &Roster, office: Option<&OfficeStatus>) -> Option<Finding> {
+    let name = |signer| match signer {
+        Signer::Operator(id) => format!("operator {}", roster.operator_name(id).unwrap_or_default()),
+        _ => "the delegate".to_owned(),
+    };
+    let partial: Vec<String> = roster.partial_lists().map(name).collect();
+    let jammers = usize::from(roster.rules().policy.jammers);
+    let office = office.filter(|office| office.links_up > jammers);
+    let (detail, advice) = if !partial.is_empty() {
+        let advice =
+            "If it lasts over a minute, take that signer's roster to a running office: splitmesh roster update";
+        (format!("the roster holds only part of what {} signed", partial.join(" and ")), advice)
+    } else if office.is_some_and(|office| !office.rules_confirmed && !office.links_settled) {
+        let advice =
+            "Mail waits meanwhile. If it lasts over a minute, have the operators run `doctor` on their relays.";
+        ("too few relays confirm that this office has the newest charter and revocations".to_owned(), advice)
+    } else if office.is_some_and(|office| !office.roster_published) {
+        let advice = "Keep the office running. If it lasts over a minute, look for `roster_refused` in a relay's log.";
+        ("the relays' roster differs from this office's, and its changes may not be published".to_owned(), advice)
+    } else {
+        return None;
+    };
+    Some(Finding::bad("roster", "roster_stuck", detail, advice))
 }
 
 pub fn names(roster: &Roster) -> Option<Finding> {

@@ -71,6 +71,8 @@ pub(crate) struct Changes {
     pub roster: bool,
     /// What [`LinkManager::confirm_roster`] asked for has come true.
     pub roster_confirmed: bool,
+    /// Shares may leave again.
+    pub rules_confirmed: bool,
     /// The live links or the report.
     pub links: bool,
     /// Enough that peers should be told.
@@ -90,7 +92,7 @@ pub(crate) struct LinkManager {
     rates: rates::Rates,
     /// What the queued shares were cleared under.
     rules: Rules,
-    confirming: Option<confirmation::Confirming>,
+    confirmation: confirmation::Confirmation,
     next_card_check: Time,
     card_published_at: Time,
     fleet: Fleet,
@@ -135,7 +137,7 @@ impl LinkManager {
             identity: identity.clone(),
             rates: rates::Rates::new(&config, &tuning.links, roster.rules().policy.jammers.into(), seed),
             rules: roster.rules().clone(),
-            confirming: None,
+            confirmation: Default::default(),
             next_card_check: now,
             card_published_at: now,
             fleet: Fleet::new(&roster),
@@ -276,7 +278,7 @@ impl LinkManager {
             // Whoever it is, it is in the roster and may have a newer one.
             None if self.seed_link == Some(link) => {
                 self.stand_by_on(link);
-                self.links.send_upkeep(link, &Frame::Ping);
+                self.links.ping(now, link);
             }
             wrong => {
                 wrong.into_iter().for_each(|slot| self.links.warn_sparingly(now, Warning::WrongRelay(slot)));
@@ -320,9 +322,6 @@ impl LinkManager {
 
     fn on_relay_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
         self.guard_frame(now, link, slot, frame);
-        if let (Frame::Pong { roster_digest, .. }, Some(entry)) = (frame, self.slots.get_mut(&slot)) {
-            entry.roster_digest = Some(*roster_digest);
-        }
         if let Frame::Refused(refusal) = frame {
             self.refusals.insert(slot, *refusal);
         } else {

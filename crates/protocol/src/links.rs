@@ -3,9 +3,12 @@
 mod rate_limit;
 mod ration;
 mod spacing;
+mod sync;
 mod updates;
+mod witnesses;
 
 pub(crate) use rate_limit::RateLimit;
+pub(crate) use witnesses::witnesses_asked;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{RelayTuning, Tuning};
@@ -19,6 +22,8 @@ use splitmesh_roster::{Member, OfficeId, PublicKey, Roster, Update};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
+use sync::{Answer, Fetch};
+use witnesses::{Testimony, Witnesses};
 
 pub(crate) enum LinkEvent {
     Up(LinkId, Member),
@@ -38,6 +43,9 @@ struct Link {
     /// A stranger's ping and hello count once it is admitted.
     owed_pong: bool,
     early_hello: Option<Vec<u8>>,
+    /// When the oldest ping that is unanswered left.
+    pinged_at: Option<Time>,
+    fetch: Option<Fetch>,
 }
 
 #[derive(Default)]
@@ -70,7 +78,11 @@ pub(crate) struct Links {
     meter: Meter,
     /// What this office has asked of its relays.
     spacing_ms: u8,
-    next_sync: Time,
+    witnesses: Witnesses,
+    /// The answers to syncs that have more pages.
+    answers: BTreeMap<LinkId, Answer>,
+    /// All the bytes of updates that were new when they came.
+    news_bytes: u64,
     rations: BTreeMap<Ration, RateLimit>,
     next_warning: BTreeMap<&'static str, Time>,
     /// The relays that have refused this node, and not answered a ping since.
@@ -84,6 +96,7 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
         Self {
+            witnesses: Witnesses::new(roster.member(&own_key), &tuning.relay.gossip),
             own_key,
             roster,
             most_links: usize::MAX,
@@ -98,7 +111,8 @@ impl Links {
             spacer: Spacer::new(&tuning.relay.spacing),
             meter: Meter::default(),
             spacing_ms: 0,
-            next_sync: Time::ZERO,
+            answers: BTreeMap::new(),
+            news_bytes: 0,
             rations: BTreeMap::new(),
             next_warning: BTreeMap::new(),
             refusers: BTreeSet::new(),
@@ -120,6 +134,10 @@ impl Links {
 
     pub fn jammers(&self) -> usize {
         self.roster.rules().policy.jammers.into()
+    }
+
+    pub fn witnesses(&self) -> &Witnesses {
+        &self.witnesses
     }
 
     /// How long its handshake took, which for an accepted link is about one round trip, and when it last spoke.
@@ -200,7 +218,7 @@ impl Links {
                 link,
                 Some(now + self.tuning.relay.table.stranger_time),
             );
-            self.send_upkeep(link, &Frame::Sync { versions: self.roster.versions(), mutual: false });
+            self.ask(link, self.roster.versions(), false);
         }
     }
 
@@ -221,6 +239,7 @@ impl Links {
         match (state.member, self.roster.member(&key)) {
             (None, Some(member)) => {
                 state.member = Some(member);
+                self.witnesses.hear(now, member);
                 if state.owed_pong {
                     self.send_pong(now, link);
                 }
@@ -259,6 +278,7 @@ impl Links {
         set_deadline(&mut self.blocked, &mut self.deadlines, link, None);
         self.queued_bytes -= self.queues.remove(&link).map_or(0, |queue| queue.bytes());
         self.spacer.forget(link);
+        self.answers.remove(&link);
         self.events.push_back(LinkEvent::Down(link, state.member));
     }
 
@@ -358,21 +378,47 @@ impl Links {
         }
     }
 
+    pub fn ping(&mut self, now: Time, link: LinkId) {
+        if let Some(state) = self.table.get_mut(&link) {
+            state.pinged_at.get_or_insert(now);
+            self.send_upkeep(link, &Frame::Ping);
+        }
+    }
+
     fn send_pong(&mut self, now: Time, link: LinkId) {
         let clock_ms = self.wall_clock.map(|(then, clock)| (clock + now.saturating_sub(then)).as_millis() as u64);
-        self.send_upkeep(link, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms });
+        let (roster_digest, edition) = (self.roster.digest(), Some(self.roster.edition()));
+        let is_unconfirmed = (!self.witnesses.confirm_rules(now)).then_some(true);
+        self.send_upkeep(link, &Frame::Pong { roster_digest, clock_ms, edition, is_unconfirmed });
+    }
+
+    fn on_pong(&mut self, now: Time, link: LinkId, member: Member, digest: u64, testimony: Option<Testimony>) {
+        // Its pong may have waited out a cut, so it tells only how things stood when the ping left.
+        let pinged_at = self.table.get_mut(&link).and_then(|state| state.pinged_at.take());
+        if let Member::Relay(slot) = member {
+            self.witnesses.note(now, &self.roster, slot, digest, testimony.zip(pinged_at));
+        }
+        if digest != self.roster.digest() {
+            let claims_newer_rules = testimony.is_some_and(|testimony| !self.roster.covers(testimony.edition));
+            self.sync(now, link, member, Some(digest), claims_newer_rules);
+        }
     }
 
     /// Deals with upkeep, and returns a member's frame if the owner has anything to do with it.
     pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, bytes: &'a [u8]) -> Option<(Member, Frame<'a>)> {
         let state = self.table.get_mut(&link)?;
         state.heard_at = now;
+        state.member.into_iter().for_each(|member| self.witnesses.hear(now, member));
         self.counters.received_frames += 1;
         let frame = Frame::parse(bytes);
         self.counters.malformed += u64::from(matches!(frame, Err(FrameError::Malformed)));
         let frame = frame.ok()?;
         match (state.member, frame) {
-            (_, Frame::Update(update)) => self.on_update(now, link, &update),
+            (_, Frame::Update(update)) => {
+                let is_news = self.on_update(now, link, &update);
+                self.note_fetched(now, link, bytes.len() as u64, is_news);
+            }
+            (_, Frame::MoreUpdates) => self.on_page_end(link),
             (None, Frame::Ping) => state.owed_pong = true,
             (None, hello @ Frame::Hello { .. }) => state.early_hello = Some(hello.encode()),
             (None, _) => {}
@@ -380,12 +426,16 @@ impl Links {
             (Some(Member::Office(_)), Frame::Space { millis }) => {
                 self.spacer.set(link, Time::from_millis(millis.into()), &mut self.actions);
             }
-            (Some(member), Frame::Sync { versions, mutual }) => self.answer_sync(now, link, member, &versions, mutual),
+            (Some(member), Frame::Sync { versions, mutual, held }) => {
+                self.answer_sync(now, (link, member), versions, mutual, held);
+            }
+            (Some(member), Frame::NextPage) => self.send_next_page(now, link, member),
             (Some(member), frame) => {
-                if let Frame::Pong { roster_digest, .. } = frame
-                    && roster_digest != self.roster.digest()
-                {
-                    self.sync(now, link, member, Some(roster_digest));
+                if let Frame::Pong { roster_digest, edition, is_unconfirmed, .. } = frame {
+                    let edition = edition.or(self.roster.has_same_lists(roster_digest).then(|| self.roster.edition()));
+                    let is_confirmed = is_unconfirmed != Some(true);
+                    let testimony = edition.map(|edition| Testimony { edition, is_confirmed });
+                    self.on_pong(now, link, member, roster_digest, testimony);
                 }
                 self.weigh_refusal(now, member, &frame);
                 return Some((member, frame));

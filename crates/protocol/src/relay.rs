@@ -4,7 +4,8 @@ mod offices;
 #[cfg(test)]
 mod tests;
 
-use crate::links::{LinkEvent, Links, backoff, jitter};
+use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
+use crate::tuning::MeshTuning;
 use crate::wire::{Frame, MuteTarget};
 use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, Warning};
 use offices::{NoRoute, Offices};
@@ -41,6 +42,7 @@ struct Neighbour {
     /// The last dial, or loss of a link.
     tried_at: Time,
     pinged: Option<(LinkId, Time)>,
+    answered_at: Time,
 }
 
 impl Neighbour {
@@ -62,6 +64,8 @@ pub struct Relay {
     neighbours: BTreeMap<Slot, Neighbour>,
     neighbour_on: FxHashMap<LinkId, Slot>,
     next_upkeep: Time,
+    /// Since when its witnesses have been too few, or about to be.
+    in_doubt_since: Option<Time>,
     rng: fastrand::Rng,
     stats: RelayStats,
 }
@@ -89,6 +93,7 @@ impl Relay {
             neighbours: BTreeMap::new(),
             neighbour_on: FxHashMap::default(),
             next_upkeep: now,
+            in_doubt_since: None,
             rng: fastrand::Rng::with_seed(seed),
             stats: RelayStats::default(),
         })
@@ -157,7 +162,7 @@ impl Relay {
             }
             (Member::Relay(slot), Frame::Pong { .. }) => {
                 let neighbour = self.neighbours.entry(slot).or_default();
-                (neighbour.pinged, neighbour.failures) = (None, 0);
+                (neighbour.pinged, neighbour.failures, neighbour.answered_at) = (None, 0, now);
             }
             (_, Frame::Refused(_)) => {}
             _ => self.links.counters.malformed += 1,
@@ -253,7 +258,7 @@ impl Relay {
             && let (Some(link), None) = (neighbour.link(), neighbour.pinged)
         {
             neighbour.pinged = Some((link, now));
-            self.links.send_upkeep(link, &Frame::Ping);
+            self.links.ping(now, link);
         }
     }
 
@@ -283,23 +288,49 @@ impl Relay {
             pinged.filter(|(_, at)| now >= *at + tuning.pong_time).map(|(link, _)| link).collect();
         silent.into_iter().for_each(|link| self.links.close(link));
 
-        let own_operator = self.rng.bool();
-        if let Some((slot, _)) = self.linked(own_operator).pop() {
+        // Its witnesses are asked in every round. A dead link within the operator is less pressing.
+        if self.rng.u8(..4) == 0
+            && let Some((slot, _)) = self.linked(true).pop()
+        {
             self.ping(now, slot);
         }
-
         // Most two-relay lanes stay within an operator, and should not wait for a handshake.
         let own = self.slot;
         let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
-        let mut wanted: Vec<Slot> = (own.index + 1..slots).map(|index| Slot { index, ..own }).collect();
-        let missing = tuning.foreign_links.saturating_sub(self.linked(false).len());
-        if missing > 0 {
-            let foreign =
-                self.links.roster().relays().map(|(slot, _)| slot).filter(|slot| slot.operator != own.operator);
-            wanted.extend(self.rng.choose_multiple(foreign, missing));
+        for index in own.index + 1..slots {
+            self.link_to(now, Slot { index, ..own }, tuning.longest_redial_pause);
         }
-        for slot in wanted {
-            self.link_to(now, slot, tuning.longest_redial_pause);
+        self.ask_witnesses(now, &tuning);
+    }
+
+    /// Keeps links to enough relays of other operators, and pings the one that testified longest ago, or all in doubt.
+    fn ask_witnesses(&mut self, now: Time, tuning: &MeshTuning) {
+        let is_in_doubt = self.links.witnesses().want_renewal(now);
+        self.in_doubt_since = is_in_doubt.then(|| self.in_doubt_since.unwrap_or(now));
+        let doubted_for = self.in_doubt_since.map(|since| now - since);
+        if let Some(lasted) = doubted_for {
+            self.next_upkeep = self.next_upkeep.min(now + lasted.max(tuning.redial_pause));
+        }
+        let mut linked = self.linked(false);
+        // Doubt that lasts means that too many of these are silent, or lie.
+        let sets = if doubted_for >= Some(tuning.upkeep_pause) { 3 } else { 1 };
+        let missing = (sets * witnesses_asked(self.roster())).saturating_sub(linked.len());
+
+        linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
+        linked.sort_by_key(|(slot, _)| self.neighbours[slot].answered_at);
+        linked.truncate(if is_in_doubt { usize::MAX } else { 1 });
+        linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
+
+        if missing > 0 {
+            let longest = if is_in_doubt { tuning.longest_redial_pause_in_use } else { tuning.longest_redial_pause };
+            let may_dial = |slot: &Slot| {
+                slot.operator != self.slot.operator
+                    && self.neighbours.get(slot).is_none_or(|known| known.may_dial(now, tuning.redial_pause, longest))
+            };
+            let unlinked = self.links.roster().relays().map(|(slot, _)| slot).filter(may_dial);
+            for slot in self.rng.choose_multiple(unlinked, missing) {
+                self.link_to(now, slot, longest);
+            }
         }
     }
 }

@@ -4,10 +4,10 @@ mod links;
 mod office;
 mod relay;
 
-pub use links::{DialTuning, LinkTuning, LivenessTuning, RateTuning};
+pub use links::{Backoff, DialTuning, LinkTuning, LivenessTuning, RateTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
-pub(crate) use relay::{Rate, SpacingTuning};
+pub(crate) use relay::{GossipTuning, MeshTuning, Rate, SpacingTuning};
 
 /// Nodes need not agree on any of it, and no promise rests on it.
 #[derive(Clone, Debug, Default)]

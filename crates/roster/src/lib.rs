@@ -10,11 +10,13 @@ mod applied;
 mod apply;
 mod charter;
 mod claims;
+mod edition;
 mod entry;
 mod error;
 pub mod file;
 pub mod founding;
 mod granting;
+mod holdings;
 mod identity;
 mod ids;
 mod index;
@@ -35,11 +37,13 @@ mod update;
 
 pub use applied::Applied;
 pub use charter::{Charter, MAX_SLOTS, OperatorEntry, Proposal, Roots, SigningKey};
+pub use edition::Edition;
 pub use entry::{
     Card, Enrolment, MAX_OFFICES, MAX_OPERATORS, Member, OfficeEntry, RelayEntry, check_address, check_name,
 };
 pub use error::{Error, Signer};
 pub use granting::MAX_OBSERVERS;
+pub use holdings::Holdings;
 pub use identity::{Identity, NetworkId};
 pub use ids::{OfficeId, PublicKey};
 pub use names::NameError;

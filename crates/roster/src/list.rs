@@ -96,7 +96,7 @@ impl<T: Item> Statement for Delta<T> {
 }
 
 impl<T: Item> Delta<T> {
-    fn mark(&self) -> Mark {
+    pub fn mark(&self) -> Mark {
         Mark { epoch: self.epoch, version: self.version }
     }
 
@@ -163,6 +163,10 @@ impl<T: Item> List<T> {
         self.whole
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.whole.version == self.head
+    }
+
     /// Equal for copies that hold the same deltas.
     pub fn summary(&self) -> (u32, u64) {
         (self.head, self.sum)
@@ -214,6 +218,11 @@ impl<T: Item> List<T> {
     /// The deltas that a copy at the mark may lack, oldest first.
     pub fn since(&self, mark: Mark) -> Vec<SignedDelta<T>> {
         self.kept.range((Bound::Excluded(mark), Bound::Unbounded)).map(|(_, (delta, _))| delta.clone()).collect()
+    }
+
+    /// The deltas that it holds beyond [`Self::mark`], oldest first.
+    pub fn past_whole(&self) -> Vec<Mark> {
+        self.kept.range((Bound::Excluded(self.whole), Bound::Unbounded)).map(|(mark, _)| *mark).collect()
     }
 
     fn is_written_by(&self, place: u32, delta: &Delta<T>) -> bool {
@@ -303,7 +312,7 @@ impl<T: Item> List<T> {
         network: NetworkId,
         items: BTreeMap<u32, T>,
     ) -> Result<Vec<SignedDelta<T>>, Error> {
-        if self.whole.version != self.head {
+        if !self.is_whole() {
             return Err(Error::Gap(signer));
         }
         if self.has_leftovers && self.iter().any(|(place, _)| !items.contains_key(&place)) {

@@ -42,9 +42,17 @@ impl Update {
             (Kind::Charter(_), _) | (_, None) => true,
             (Kind::Offices(_), Some(member)) => matches!(member, Member::Office(_)),
             (Kind::Relays(delta), Some(member)) => {
-                matches!(member, Member::Relay(slot) if slot.operator.0 == delta.body.list)
-                    || delta.body.items.iter().any(|(_, relay)| relay.key() == Some(key))
+                matches!(member, Member::Relay(slot) if slot.operator.0 == delta.body.list) || self.enrols(key)
             }
+        }
+    }
+
+    /// Whether it lists this key as a relay's or an office's.
+    pub fn enrols(&self, key: PublicKey) -> bool {
+        match &self.kind {
+            Kind::Relays(delta) => delta.body.items.iter().any(|(_, relay)| relay.key() == Some(key)),
+            Kind::Offices(delta) => delta.body.items.iter().any(|(_, office)| office.key == key),
+            Kind::Charter(_) | Kind::Card(_) | Kind::Profile(_) | Kind::Roles(_) => false,
         }
     }
 

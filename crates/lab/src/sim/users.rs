@@ -178,6 +178,11 @@ impl Sim {
         Some(self.office_node(office).office()?.status(self.host(Node::Office(office)).context.clock_at(self.now)))
     }
 
+    /// `None` while the node is down.
+    pub fn roster_of(&self, node: Node) -> Option<&splitmesh_roster::Roster> {
+        self.host(node).role.roster()
+    }
+
     pub fn relay_stats(&self, relay: usize) -> Option<RelayStats> {
         self.relay_node(relay).relay().map(Relay::stats)
     }

@@ -46,7 +46,7 @@ pub(crate) struct Room {
     pub inbox: u64,
     /// The month's bytes that are left are kept for urgent mail.
     pub is_budget_spent: bool,
-    /// Deadlines that passed while the office was off have been dealt with.
+    /// Deadlines that passed while the office was off have been dealt with, and relays confirm its rules.
     pub may_send: bool,
     /// To a peer that has not been heard from lately: an ask may go, and shares may go with it.
     pub may_probe: bool,

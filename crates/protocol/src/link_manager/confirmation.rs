@@ -1,39 +1,76 @@
-//! Finds out whether the relays hold the same roster as this office. Every pong shows its relay's digest.
+//! Asks relays whether this office's rules are the newest, and whether they hold its roster. Every pong tells both.
 
 use super::LinkManager;
 use crate::Time;
+use crate::links::witnesses_asked;
+use crate::tuning::Backoff;
 use crate::wire::Frame;
 use splitmesh_flow::Slot;
 use splitmesh_roster::Update;
 
-/// The office is pinging relays until enough of them show its roster.
+#[derive(Default)]
+pub(super) struct Confirmation {
+    /// Until enough relays show this office's own roster.
+    of_roster: Option<Rounds>,
+    /// While too few relays have lately vouched for its rules.
+    of_rules: Option<Rounds>,
+    rules_were_confirmed: bool,
+}
+
+/// Rounds of pings, ever further apart.
 #[derive(Clone, Copy)]
-pub(super) struct Confirming {
+struct Rounds {
     since: Time,
     next: Time,
 }
 
+impl Rounds {
+    fn from(now: Time) -> Self {
+        Self { since: now, next: now }
+    }
+
+    fn take_if_due(&mut self, now: Time, pauses: Backoff) -> bool {
+        let is_due = now >= self.next;
+        if is_due {
+            self.next = now + pauses.pause_after(now - self.since);
+        }
+        is_due
+    }
+}
+
 impl LinkManager {
-    /// Whether more live relays than there are jammers last showed this office's own roster.
+    /// Whether more relays than there are jammers hold no newer charter or revocation. Until then no share may leave.
+    pub fn rules_are_confirmed(&self, now: Time) -> bool {
+        self.links.witnesses().confirm_rules(now)
+    }
+
+    /// Whether more relays than there are jammers have shown all that this office was handed or started with.
+    pub fn roster_is_published(&self) -> bool {
+        self.links.witnesses().have_shown_lists()
+    }
+
+    /// Whether more live relays than there are jammers last showed this office's own roster, with every claim.
     pub fn roster_is_confirmed(&self) -> bool {
-        self.ends.iter().filter(|end| self.has_shown_own_roster(end.slot)).nth(self.jammers()).is_some()
+        self.ends().iter().filter(|end| self.has_shown_own_roster(end.slot)).nth(self.jammers()).is_some()
     }
 
     /// Pings relays until the roster is confirmed. A start and [`Self::submit_update`] do so unasked.
     pub fn confirm_roster(&mut self, now: Time) {
-        self.confirming.get_or_insert(Confirming { since: now, next: now });
+        self.confirmation.of_roster.get_or_insert(Rounds::from(now));
     }
 
     fn has_shown_own_roster(&self, slot: Slot) -> bool {
-        self.slots.get(&slot).is_some_and(|entry| entry.roster_digest == Some(self.roster().digest()))
+        self.links.witnesses().digest_of(slot) == Some(self.roster().digest())
+    }
+
+    fn pick_live(&mut self, count: usize, is_wanted: impl Fn(&Self, Slot) -> bool) -> Vec<Slot> {
+        let slots: Vec<Slot> = self.ends().iter().map(|end| end.slot).filter(|slot| is_wanted(self, *slot)).collect();
+        self.rng.choose_multiple(slots, count)
     }
 
     /// Enough random relays with another roster that two are honest.
     fn doubters(&mut self) -> Vec<Slot> {
-        let slots = self.ends.iter().map(|end| end.slot);
-        let doubters: Vec<Slot> = slots.filter(|slot| !self.has_shown_own_roster(*slot)).collect();
-        let count = self.jammers() + 2;
-        self.rng.choose_multiple(doubters, count)
+        self.pick_live(self.jammers() + 2, |manager, slot| !manager.has_shown_own_roster(slot))
     }
 
     pub(super) fn publish(&mut self, now: Time, update: Box<Update>) {
@@ -44,22 +81,49 @@ impl LinkManager {
                 self.ping(now, slot);
             }
         }
-        self.confirming = Some(Confirming { since: now, next: now + self.tuning.links.confirmation.shortest });
+        self.confirmation.of_roster = Some(Rounds { since: now, next: now + self.tuning.links.confirmation.shortest });
     }
 
     /// Returns when to be called again.
     pub(super) fn seek_confirmation(&mut self, now: Time) -> Time {
-        let Some(Confirming { since, next }) = self.confirming.filter(|_| self.is_usable()) else { return Time::MAX };
-        if self.roster_is_confirmed() {
-            (self.confirming, self.changes.roster_confirmed) = (None, true);
+        let is_confirmed = self.rules_are_confirmed(now);
+        if std::mem::replace(&mut self.confirmation.rules_were_confirmed, is_confirmed) != is_confirmed {
+            self.changes.rules_confirmed |= is_confirmed;
+            if !is_confirmed {
+                self.links.drop_queued();
+            }
+        }
+        // Until it is usable, the first ping on each new link does the asking.
+        if !self.is_usable() {
+            self.confirmation.of_rules = None;
             return Time::MAX;
         }
-        if now < next {
-            return next;
+        self.seek_for_rules(now).min(self.seek_for_roster(now))
+    }
+
+    fn seek_for_rules(&mut self, now: Time) -> Time {
+        let of_rules = self.confirmation.of_rules.take();
+        if !self.links.witnesses().want_renewal(now) {
+            return Time::MAX;
         }
-        self.doubters().into_iter().for_each(|slot| _ = self.ping(now, slot));
-        let next = now + self.tuning.links.confirmation.pause_after(now - since);
-        self.confirming = Some(Confirming { since, next });
-        next
+        let mut rounds = of_rules.unwrap_or(Rounds::from(now));
+        if rounds.take_if_due(now, self.tuning.links.confirmation.at_most(self.tuning.relay.mesh.upkeep_pause)) {
+            let asked = witnesses_asked(self.roster());
+            let slots = self.pick_live(asked, |manager, slot| !manager.links.witnesses().has_just_vouched(now, slot));
+            slots.into_iter().for_each(|slot| _ = self.ping(now, slot));
+        }
+        self.confirmation.of_rules.insert(rounds).next
+    }
+
+    fn seek_for_roster(&mut self, now: Time) -> Time {
+        let Some(mut rounds) = self.confirmation.of_roster.take() else { return Time::MAX };
+        if self.roster_is_confirmed() {
+            self.changes.roster_confirmed = true;
+            return Time::MAX;
+        }
+        if rounds.take_if_due(now, self.tuning.links.confirmation) {
+            self.doubters().into_iter().for_each(|slot| _ = self.ping(now, slot));
+        }
+        self.confirmation.of_roster.insert(rounds).next
     }
 }

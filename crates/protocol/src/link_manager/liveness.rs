@@ -10,7 +10,6 @@ use super::rates::Probe;
 use super::slot_link::{Doubt, Ping, SlotLink};
 use super::standing::Standing;
 use crate::links::jitter;
-use crate::wire::Frame;
 use crate::{LinkId, Time, Warning};
 use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
@@ -72,7 +71,7 @@ impl LinkManager {
         };
         entry.ping = Some(Ping { sent_at: now, rank, sent: self.rates.sent(), probe, doubt: Doubt::None });
         self.watch.batch.2 += 1;
-        self.links.send_upkeep(link, &Frame::Ping);
+        self.links.ping(now, link);
         true
     }
 

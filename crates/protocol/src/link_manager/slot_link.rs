@@ -61,8 +61,6 @@ pub(super) struct SlotLink {
     pub guess_limit: RateLimit,
     /// Its link is closed until then, for flooding. It counts as live, and as one of the jammers that plans allow for.
     pub shunned_until: Option<Time>,
-    /// From its last pong.
-    pub roster_digest: Option<u64>,
     /// When it first failed, unless it has been live since.
     pub lost_at: Option<Time>,
     pub was_live: bool,
@@ -88,7 +86,6 @@ impl SlotLink {
             guesses: false,
             guess_limit: RateLimit::default(),
             shunned_until: None,
-            roster_digest: None,
             lost_at: None,
             was_live: false,
             linked_at: None,

@@ -20,7 +20,9 @@ fn links(mesh: &Mesh) -> &LinkManager {
 /// The jammers send a pong every tick, so that one is always there for the next ping.
 fn run_with_early_pongs(mesh: &mut Mesh, time: Time, roster_digest: u64, check: impl Fn(&LinkManager)) {
     for _ in 0..time.as_millis() / TICK.as_millis() {
-        JAMMERS.for_each(|relay| mesh.invent(relay, 0, &Frame::Pong { roster_digest, clock_ms: None }));
+        JAMMERS.for_each(|relay| {
+            mesh.invent(relay, 0, &Frame::Pong { roster_digest, clock_ms: None, edition: None, is_unconfirmed: None })
+        });
         mesh.run_for(TICK);
         check(links(mesh));
     }

@@ -153,7 +153,9 @@ impl Office {
             Some("still linking to relays".to_owned())
         } else {
             let claiming = || "telling the relays that this office's store is new or restored".to_owned();
-            self.why_no_plan().or_else(|| self.awaits_epoch().then(claiming))
+            let asking = || "too few relays have confirmed that this office has the newest rules".to_owned();
+            let unconfirmed = || (!links.rules_are_confirmed(now)).then(asking);
+            self.why_no_plan().or_else(unconfirmed).or_else(|| self.awaits_epoch().then(claiming))
         };
         let mut counters = self.counters.clone();
         counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
@@ -163,8 +165,10 @@ impl Office {
         OfficeStatus {
             can_send: why_not.is_none(),
             why_not,
-            links_settled: links.is_settled(),
+            links_settled: links.is_settled() && (links.rules_are_confirmed(now) || !self.can_plan()),
             links_up: links.ends().len(),
+            rules_confirmed: links.rules_are_confirmed(now),
+            roster_published: links.roster_is_published(),
             refused: links.refused(),
             revoked: self.is_revoked(),
             standing_down: links.is_standing_down(),

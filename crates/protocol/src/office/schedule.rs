@@ -64,6 +64,9 @@ impl Office {
             self.waiting.woken.append(&mut self.waiting.for_links);
             self.can_plan.take();
         }
+        if changes.rules_confirmed {
+            self.waiting.woken.extend(self.conversations.keys());
+        }
         if changes.back_online {
             self.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
             self.greet_mailbox();
@@ -136,6 +139,9 @@ impl Office {
 
     /// Returns when there will be more to send.
     fn fill_uplink(&mut self) -> Time {
+        if !self.links.rules_are_confirmed(self.now) {
+            return Time::MAX;
+        }
         let mut left = self.tuning.office.turn_bytes;
         while let Some((priority, peer, is_contended)) = self.turns.next() {
             if self.links.uplink().is_full(self.now) {

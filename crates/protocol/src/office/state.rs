@@ -220,7 +220,7 @@ impl Office {
             disk_is_behind: self.credits.is_disk_behind(),
             inbox: self.inbox_room.bytes(),
             is_budget_spent: self.is_budget_spent,
-            may_send: !self.deadlines.is_catching_up(),
+            may_send: !self.deadlines.is_catching_up() && self.links.rules_are_confirmed(self.now),
             may_seal: self.mailroom.may_seal(peer),
             is_fetching: self.mailroom.is_fetching(self.now),
             may_probe: self.probes.may_probe(self.now, peer, allowance),

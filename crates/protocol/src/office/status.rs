@@ -9,9 +9,13 @@ pub struct OfficeStatus {
     /// Whether there is a safe plan to an office with the same links.
     pub can_send: bool,
     pub why_not: Option<String>,
-    /// The links that can be made have been made.
+    /// The links that can be made have been made, and if they allow a plan, the relays have confirmed the rules.
     pub links_settled: bool,
     pub links_up: usize,
+    /// Enough relays hold no newer charter or revocation. Until then mail is accepted, and waits.
+    pub rules_confirmed: bool,
+    /// Enough relays have shown every update that this office was handed or started with.
+    pub roster_published: bool,
     /// Why a relay last turned this office away, unless it has a live link.
     pub refused: Option<Refusal>,
     /// The office's own roster shows its key as revoked.

@@ -55,11 +55,9 @@ impl Default for TableTuning {
 /// A relay's links to other relays.
 #[derive(Clone, Debug)]
 pub struct MeshTuning {
-    /// Between rounds of one ping and any missing dials.
+    /// Between rounds of pings and any missing dials.
     pub upkeep_pause: Time,
     pub pong_time: Time,
-    /// Standing links to other operators, which carry the roster.
-    pub foreign_links: usize,
     /// How many relays, of its own operator and of the others, are told of an update at once. Pings catch the rest.
     pub fan_out: usize,
     /// After a failed dial. It doubles up to the second if a frame wants the link, and else up to the third.
@@ -73,7 +71,6 @@ impl Default for MeshTuning {
         Self {
             upkeep_pause: Time::from_secs(4),
             pong_time: Time::from_secs(20),
-            foreign_links: 4,
             fan_out: 4,
             redial_pause: Time::from_millis(250),
             longest_redial_pause_in_use: Time::from_secs(4),
@@ -126,6 +123,12 @@ pub struct GossipTuning {
     pub sync_pause_with_one: Time,
     /// A member that asks for updates waits as if they had gone at this rate, so that asking cannot fill an uplink.
     pub sync_bytes_a_second: u64,
+    /// The first page of an answer, and the largest. Each is twice the one before.
+    pub page_bytes: [u64; 2],
+    /// For how long a relay's word counts that it holds no newer charter or revocation.
+    pub testimony_life: Time,
+    /// A node that has heard from no witness for this long has been cut off, and all that they said before is void.
+    pub cut_off: Time,
     /// Cards that an office hands over, and cards of one office that come through relays.
     pub cards_borne: Rate,
     pub cards_signed: Rate,
@@ -146,6 +149,9 @@ impl Default for GossipTuning {
             sync_pause: Time::from_secs(1),
             sync_pause_with_one: Time::from_secs(20),
             sync_bytes_a_second: 512,
+            page_bytes: [8 << 10, 128 << 10],
+            testimony_life: Time::from_secs(60),
+            cut_off: Time::from_secs(12),
             cards_borne: Rate { burst: 1, interval: Time::from_secs(600) },
             cards_signed: Rate { burst: 1, interval: Time::from_secs(10) },
             epoch_claims: Rate { burst: 4, interval: Time::from_secs(10) },

@@ -7,7 +7,7 @@ use super::cbor::{number, optional_number, postcard_bytes};
 use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Slot;
-use splitmesh_roster::{OfficeId, SignedPresence, Update, Versions};
+use splitmesh_roster::{Edition, Holdings, OfficeId, SignedPresence, Update, Versions};
 
 /// The longest header of a forwarding frame, and the length prefix that the link puts before it.
 const HEADER_ROOM: usize = 16;
@@ -54,6 +54,12 @@ pub enum Frame<'a> {
         /// A relay's wall clock, in milliseconds since the Unix epoch.
         #[n(1)]
         clock_ms: Option<u64>,
+        /// Without it, a pong speaks only for the roster that has its digest.
+        #[n(2)]
+        edition: Option<Edition>,
+        /// The relay has started or been cut off, and may lack a charter or a revocation itself.
+        #[n(3)]
+        is_unconfirmed: Option<bool>,
     },
     /// Asks for the roster updates past `versions`, and with `mutual` for the other side's versions too.
     #[n(5)]
@@ -62,6 +68,9 @@ pub enum Frame<'a> {
         versions: Versions,
         #[n(1)]
         mutual: bool,
+        /// What the answer can leave out. With it the answer comes in pages, all but the last ended by `MoreUpdates`.
+        #[n(2)]
+        held: Option<Holdings>,
     },
     #[n(6)]
     Update(#[cbor(n(0), with = "postcard_bytes")] Box<Update>),
@@ -111,6 +120,12 @@ pub enum Frame<'a> {
         #[cbor(n(1), with = "postcard_bytes")]
         proof: Option<Box<SignedPresence>>,
     },
+    /// Ends a page of the answer to a `Sync`.
+    #[n(13)]
+    MoreUpdates,
+    /// Asks for the next page.
+    #[n(14)]
+    NextPage,
 }
 
 /// The part of an office that one of its members serves.

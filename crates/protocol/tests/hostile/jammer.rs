@@ -11,7 +11,7 @@ use splitmesh_roster::{Card, OfficeId, PublicKey, Versions};
 use splitmesh_sharing::Shape;
 
 fn ask_for_the_whole_roster() -> Vec<u8> {
-    Frame::Sync { versions: Versions::default(), mutual: true }.encode()
+    Frame::Sync { versions: Versions::default(), mutual: true, held: None }.encode()
 }
 
 #[test]
@@ -23,7 +23,9 @@ fn false_digests_do_not_keep_a_revocation_from_an_office() {
         world.roster = network.roster;
         keep_up(&mut world, 10, &mut |world| {
             if ticks.next().unwrap() % ticks_apart == 0 {
-                world.jam(&Frame::Pong { roster_digest: 0, clock_ms: None }.encode());
+                world.jam(
+                    &Frame::Pong { roster_digest: 0, clock_ms: None, edition: None, is_unconfirmed: None }.encode(),
+                );
             }
         });
         assert!(world.victim.office.roster().office(STOLEN).unwrap().revoked);

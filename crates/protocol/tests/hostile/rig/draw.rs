@@ -8,7 +8,7 @@ use splitmesh_protocol::wire::{
     MuteTarget, Post, QueueOffer, Refusal, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
 use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
-use splitmesh_roster::{OfficeId, Update, Versions};
+use splitmesh_roster::{Edition, Holdings, OfficeId, Update, Versions};
 use splitmesh_sharing::{Shape, Train};
 
 /// Gives zeros once its bytes run out.
@@ -204,13 +204,26 @@ impl<'a> Draw<'a> {
 
     /// Any kind of frame, whoever it is meant for, or plain bytes.
     pub fn frame(&mut self, body: &[u8], updates: &[Update]) -> Vec<u8> {
-        let frame = match self.below(17) {
+        let frame = match self.below(19) {
             0..3 => Frame::Forward { to: self.office(), via: self.maybe(Self::slot), body },
             3 | 4 => Frame::Pass { from: self.office(), to: self.office(), body },
             5 => Frame::Deliver { from: self.office(), via: self.maybe(Self::slot), body },
             6 => Frame::Ping,
-            7 => Frame::Pong { roster_digest: self.number(), clock_ms: self.maybe(Self::number) },
-            8 => Frame::Sync { versions: Versions::default(), mutual: self.any() },
+            7 => Frame::Pong {
+                roster_digest: self.number(),
+                clock_ms: self.maybe(Self::number),
+                edition: self.maybe(|draw| Edition {
+                    charter: draw.number() as u32,
+                    offices: draw.number() as u32,
+                    partial_sum: draw.maybe(Self::number),
+                }),
+                is_unconfirmed: self.maybe(Self::any),
+            },
+            8 => Frame::Sync {
+                versions: Versions::default(),
+                mutual: self.any(),
+                held: self.maybe(|_| Holdings::default()),
+            },
             9 => Frame::Update(Box::new(self.pick(updates))),
             10 => Frame::Refused(self.pick(&[Refusal::Unknown, Refusal::Revoked])),
             11 => Frame::Space { millis: self.number() as u8 },
@@ -227,6 +240,8 @@ impl<'a> Draw<'a> {
             13 => Frame::Vacancy { after_ms: self.any() },
             14 => Frame::Twin { nonce: self.maybe(Self::number), proof: None },
             15 => Frame::Mute { target: MuteTarget::Lane(self.office(), Some(self.slot())), seconds: self.any() },
+            16 => Frame::MoreUpdates,
+            17 => Frame::NextPage,
             _ => return self.bytes().to_vec(),
         };
         frame.encode()

@@ -133,9 +133,16 @@ impl World {
 
     fn relay(&mut self, from: OfficeId, slot: Slot, frame: Frame) {
         match frame {
-            Frame::Ping => {
-                self.enqueue(from, slot, &Frame::Pong { roster_digest: self.roster.digest(), clock_ms: None })
-            }
+            Frame::Ping => self.enqueue(
+                from,
+                slot,
+                &Frame::Pong {
+                    roster_digest: self.roster.digest(),
+                    clock_ms: None,
+                    edition: None,
+                    is_unconfirmed: None,
+                },
+            ),
             Frame::Hello { serves: false, nonce: Some(_), .. } => {
                 self.enqueue(from, slot, &Frame::Vacancy { after_ms: 0 })
             }

@@ -1,0 +1,166 @@
+//! Changes to the roster reach everyone, and nobody sends under rules that the relays know to be old.
+
+use crate::support::*;
+use splitmesh_lab::sim::Sim;
+use splitmesh_lab::workload::{Action, Node, Target};
+use splitmesh_protocol::wire::{Body, Frame};
+use splitmesh_roster::{Card, Identity, OfficeEntry, OfficeId, Update};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+const PUBLISHER: usize = 2;
+const RELAYS: usize = 72;
+
+/// For each message, its `z` and the shares that operators 0 and 1 have seen.
+type Seen = Arc<Mutex<BTreeMap<u64, (u16, BTreeSet<u16>)>>>;
+
+/// The jammers answer no `Sync` and take no update, so they go on vouching for the old rules.
+fn watch_merged_owner(sim: &mut Sim, jammers: Vec<usize>) -> Seen {
+    let seen = Seen::default();
+    let log = seen.clone();
+    sim.set_filter(Some(Box::new(move |node, frame| match (node, frame) {
+        (Node::Relay(relay), Frame::Sync { .. } | Frame::Update(_)) => !jammers.contains(&relay),
+        (Node::Relay(relay), Frame::Forward { body, .. }) if relay % 12 < 2 => {
+            if let Ok(Body::Shares(shares)) = Body::parse(body) {
+                let (manifest, mut log) = (shares.manifest().unwrap(), log.lock().unwrap());
+                for seq in &manifest.seqs {
+                    log.entry(*seq).or_insert((manifest.train.shape().z, BTreeSet::new())).1.insert(shares.index);
+                }
+            }
+            true
+        }
+        _ => true,
+    })));
+    seen
+}
+
+fn merge(sim: &mut Sim) {
+    let update = sim.merge_owners(0, 1).unwrap();
+    assert!(sim.hand_over(Node::Office(PUBLISHER), &update));
+    sim.run_for(seconds(30));
+}
+
+#[track_caller]
+fn assert_delivered_under_the_cap(sim: &mut Sim, seen: &Seen) {
+    assert_all_delivered(sim, minutes(1));
+    let seen = seen.lock().unwrap();
+    assert!(seen.len() >= 20);
+    let over: Vec<_> = seen.values().filter(|(z, shares)| shares.len() + 26 > usize::from(*z)).collect();
+    assert!(over.is_empty(), "{} messages are over the cap, such as {:?}", over.len(), over[0]);
+}
+
+#[test]
+fn an_office_that_was_off_or_cut_off_during_a_merger_keys_under_the_new_rules() {
+    let sender = office(SENDER);
+    let absences = [
+        (Action::Stop(sender), Action::Start(sender)),
+        (Action::Cut(sender), Action::Heal(sender)),
+        (Action::Pause(sender), Action::Resume(sender)),
+    ];
+    for (leave, come_back) in absences {
+        let mut sim = network(3);
+        introduce(&mut sim);
+        let seen = watch_merged_owner(&mut sim, (0..6).collect());
+        act(&mut sim, [leave]);
+        merge(&mut sim);
+        send_many(&mut sim, 20, 4_000);
+        act(&mut sim, [come_back]);
+        assert_delivered_under_the_cap(&mut sim, &seen);
+    }
+}
+
+#[test]
+fn jammers_who_ignore_syncs_hold_back_no_merger_from_an_office_that_starts() {
+    let mut sim = network(3);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    merge(&mut sim);
+    let seen = watch_merged_owner(&mut sim, (0..6).collect());
+    send_many(&mut sim, 20, 4_000);
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    assert_delivered_under_the_cap(&mut sim, &seen);
+}
+
+#[test]
+fn relays_that_missed_a_merger_vouch_for_nobody_until_they_have_caught_up() {
+    let mut sim = network(3);
+    introduce(&mut sim);
+    let absent = [Target::Operator(2), Target::Operator(3), office(SENDER)];
+    act(&mut sim, absent.map(Action::Stop));
+    merge(&mut sim);
+    // The twelve that come back get no update, and the sender gets none for a while.
+    sim.set_filter(Some(Box::new(|_, frame| !matches!(frame, Frame::Update(_)))));
+    let rows = send_many(&mut sim, 20, 4_000);
+    act(&mut sim, absent.map(Action::Start));
+    sim.run_for(seconds(20));
+    let status = sim.status(SENDER).unwrap();
+    assert_eq!((status.links_up, status.rules_confirmed, status.counters.messages_keyed), (RELAYS, false, 0));
+    assert!(rows.iter().all(|row| sim.id(*row).is_some()), "sends are accepted meanwhile");
+    let seen = watch_merged_owner(&mut sim, Vec::new());
+    assert_delivered_under_the_cap(&mut sim, &seen);
+}
+
+#[test]
+fn an_office_that_stays_online_but_is_handed_no_update_stops_sending() {
+    let mut sim = network(3);
+    introduce(&mut sim);
+    sim.set_filter(Some(Box::new(|node, frame| match (node, frame) {
+        (Node::Relay(relay), Frame::Update(_)) => relay >= 6,
+        (Node::Office(SENDER), Frame::Update(_)) => false,
+        _ => true,
+    })));
+    merge(&mut sim);
+    sim.run_for(seconds(40));
+    send_many(&mut sim, 20, 4_000);
+    sim.run_for(seconds(5));
+    assert_eq!(sim.status(SENDER).unwrap().counters.messages_keyed, 1);
+    let seen = watch_merged_owner(&mut sim, (0..6).collect());
+    assert_delivered_under_the_cap(&mut sim, &seen);
+}
+
+#[test]
+fn nothing_goes_to_a_key_that_was_revoked_while_its_sender_was_off() {
+    let mut sim = network(3);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    let update = sim.revoke(RECIPIENT).unwrap();
+    assert!(sim.hand_over(Node::Office(PUBLISHER), &update));
+    sim.run_for(seconds(30));
+    watch_merged_owner(&mut sim, (0..6).collect());
+    sim.send(SENDER, RECIPIENT, 4_000);
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    sim.run_for(seconds(30));
+    let status = sim.status(SENDER).unwrap();
+    assert_eq!((status.rules_confirmed, status.counters.sent_bytes.first_wave), (true, 0));
+}
+
+/// As `delegate import` signs them: only the last carries a seal.
+fn import(sim: &Sim, count: u32) -> Vec<Update> {
+    let network = sim.founded();
+    let entry = |id: u32| {
+        let seed = std::array::from_fn(|at| id.to_le_bytes()[at % 4]);
+        (OfficeId(id), OfficeEntry::new(format!("imported-{id}"), Identity::from_seed(seed).public(), Card::default()))
+    };
+    let first = network.roster.next_office_id().0;
+    network.roster.sign_offices(&network.delegate, (first..first + count).map(entry).collect()).unwrap()
+}
+
+#[test]
+fn an_import_of_30_000_offices_spreads_from_one_office_within_a_minute() {
+    let mut sim = small_network(3);
+    let updates = import(&sim, 30_000);
+    // It has no link yet, so it pushes nothing.
+    restart(&mut sim, PUBLISHER);
+    assert!(updates.iter().all(|update| sim.hand_over(Node::Office(PUBLISHER), update)));
+    assert!(!sim.status(PUBLISHER).unwrap().roster_published);
+
+    let digest = sim.roster_of(Node::Office(PUBLISHER)).unwrap().digest();
+    let nodes: Vec<Node> = sim.workload().nodes().collect();
+    let all_have_it = |sim: &Sim| nodes.iter().all(|node| sim.roster_of(*node).unwrap().has_same_lists(digest));
+    assert!(sim.run_until(minutes(1), all_have_it));
+    assert!(sim.run_until(seconds(20), |sim| sim.status(PUBLISHER).unwrap().roster_published));
+    let fetched = sim.pipes(Node::Office(SENDER)).1.bytes as usize;
+    let size: usize = updates.into_iter().map(|update| Frame::Update(Box::new(update)).encode().len()).sum();
+    assert!(fetched < size * 3 / 2, "an office fetched {fetched} bytes for {size}");
+    introduce(&mut sim);
+}

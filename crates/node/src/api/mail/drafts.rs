@@ -35,6 +35,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     to_the_end(async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
         let owner = access.name().map(str::to_owned);
+        let mut known_recipients = Default::default();
         if let Some(old) = Stored::load(office, &id)? {
             let is_same_editor = old.version.editor == version.editor;
             if old.owner != owner || !is_same_editor && Some(&old.version) != based_on.as_ref() {
@@ -43,11 +44,16 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
             if is_same_editor && old.version.count >= version.count {
                 return Ok(StatusCode::NO_CONTENT);
             }
+            // Another editor has loaded the draft under the present names.
+            if is_same_editor {
+                known_recipients = old.recipients;
+            }
         }
         if Dispatch::load(office, &id)?.is_some() {
             return Err(conflict());
         }
-        let stored = Stored { owner, letter, version, saved_at_ms: now_ms() };
+        let recipients = Stored::identify(&letter.to, &known_recipients, &office.roster());
+        let stored = Stored { owner, letter, version, saved_at_ms: now_ms(), recipients };
         mail.write_letter(&id, vec![stored.put(&id), Removed::delete(&id)]).await?;
         Ok(StatusCode::NO_CONTENT)
     })

@@ -5,7 +5,7 @@ use super::letter::{Dispatch, Document, now_ms};
 use super::marks::{Dismissed, Read, Removed};
 use super::sent::{self, Unfinished};
 use super::state::{Mail, MailApp, Named, to_the_end, unknown};
-use super::view::{Item, Kind, Listing};
+use super::view::{Item, Kind, Listing, Marked};
 use super::{received, sweep, words};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
@@ -20,6 +20,7 @@ use futures_util::future::try_join_all;
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Progress;
+use splitmesh_roster::{OfficeId, Roster};
 use std::sync::Arc;
 
 const PAGE: usize = 50;
@@ -35,6 +36,7 @@ pub struct ListQuery {
     folder: Folder,
     #[serde(default)]
     search: String,
+    from: Option<String>,
     only: Option<Only>,
     before: Option<String>,
 }
@@ -44,10 +46,20 @@ fn cursor(text: &str) -> Result<(i64, String)> {
     parsed.ok_or_else(|| Error::bad_request("`before` must be the `older` of a list"))
 }
 
+/// The office of that name, or else all whose names start so.
+fn senders(roster: &Roster, typed: &str) -> Vec<OfficeId> {
+    let typed = words::name(typed);
+    let names = roster.offices().map(|(id, office)| (id, words::name(&office.name)));
+    let (exact, longer): (Vec<_>, Vec<_>) =
+        names.filter(|(_, name)| name.starts_with(&typed)).partition(|(_, name)| *name == typed);
+    if exact.is_empty() { longer } else { exact }.into_iter().map(|(id, _)| id).collect()
+}
+
 pub async fn list(State(mail): MailApp, access: Access, Query(query): Query<ListQuery>) -> Result<Json<Listing>> {
     let (mut terms, before) = (words::terms(&query.search), query.before.as_deref().map(cursor).transpose()?);
     terms.truncate(MOST_TERMS);
-    let (search, token) = (Search { folder: query.folder, only: query.only, terms, before }, access.clone());
+    let senders = query.from.map(|typed| senders(&mail.api.office.roster(), &typed));
+    let (search, token) = (Search { folder: query.folder, only: query.only, terms, senders, before }, access.clone());
     let (found, older, counts, is_complete) = mail
         .consult(move |catalog, _, is_complete| {
             let mut entries = catalog.index.search(&token, &search, PAGE + 1)?;
@@ -141,27 +153,29 @@ fn may_remove(mail: &Mail, access: &Access, entry: &Entry) -> bool {
     entry.kind == Kind::Received || mail.own_letter(access, &entry.id).is_ok()
 }
 
-pub async fn mark(State(mail): MailApp, access: Access, body: Body) -> Result<StatusCode> {
+pub async fn mark(State(mail): MailApp, access: Access, body: Body) -> Result<Json<Marked>> {
     let marks: Marks = mail.read_json(body).await?;
     if marks.ids.len() > MOST_MARKED {
         return Err(Error::new(Code::TooLarge, format!("mark at most {MOST_MARKED} items at a time")));
     }
     to_the_end(async move {
-        let found = find(&mail, &access, &marks.ids, marks.removed.is_some()).await?;
+        let mut found = find(&mail, &access, &marks.ids, marks.removed.is_some()).await?;
         let _writing = mail.writing.lock().await;
         // Undo must not report success for what has been erased meanwhile.
         let is_gone =
             |(entry, _): &Found| entry.removed && matches!(Removed::load(&mail.api.office, &entry.id), Ok(None));
-        if found.is_empty() || marks.removed == Some(false) && found.iter().any(is_gone) {
+        found.retain(|each| !is_gone(each));
+        if found.is_empty() {
             return Err(unknown());
         }
+        let marked = Marked { gone: marks.ids.len() - found.len() };
         let edits = found.iter().flat_map(|each| marks.edits(each, may_remove(&mail, &access, &each.0))).collect();
         let written = mail.write(edits).await;
         mail.tell_catalog(move |catalog, office| {
             found.iter().try_for_each(|(entry, _)| catalog.file_marks(office, &entry.id, entry.kind))
         })
         .await?;
-        written.map(|()| StatusCode::NO_CONTENT)
+        written.map(|()| Json(marked))
     })
     .await
 }

@@ -1,11 +1,13 @@
 //! Finds items by folder, filter and word. It lives in memory only, so that no word reaches the disk unencrypted.
 
 use super::view::{Counts, Kind};
+use super::words::Term;
 use crate::api::access::Access;
 use crate::api::types::{DEFAULT_CHANNEL, Right};
 use rusqlite::{Connection, OptionalExtension, Result, Row, named_params, params};
 use serde::Deserialize;
 use splitmesh_protocol::MessageId;
+use splitmesh_roster::OfficeId;
 
 /// An item's words are filed by part, under the row number `item * PARTS + part`.
 const PARTS: i64 = 256;
@@ -16,7 +18,7 @@ const SCHEMA: &str = "
     PRAGMA temp_store = MEMORY;
     CREATE TABLE items (
         number INTEGER PRIMARY KEY, id TEXT UNIQUE, kind, owner, channel, place, urgent, files, level, seen, removed,
-        failed DEFAULT 0);
+        sender, failed DEFAULT 0);
     CREATE INDEX by_place ON items (place, id);
     CREATE TABLE received (ord INTEGER PRIMARY KEY, item INTEGER, id);
     CREATE INDEX received_by_item ON received (item);
@@ -82,7 +84,8 @@ impl Entry {
 pub struct Search {
     pub folder: Folder,
     pub only: Option<Only>,
-    pub terms: Vec<String>,
+    pub terms: Vec<Term>,
+    pub senders: Option<Vec<OfficeId>>,
     /// The place and id of the last entry of the page before.
     pub before: Option<(i64, String)>,
 }
@@ -146,6 +149,7 @@ impl Index {
     }
 
     pub fn add_received(&self, item: i64, order: u64, id: MessageId) -> Result<()> {
+        self.run("UPDATE items SET sender = ? WHERE number = ?", (id.from.0, item))?;
         self.run("INSERT INTO received VALUES (?, ?, ?)", (order, item, id.to_string()))
     }
 
@@ -239,23 +243,30 @@ impl Index {
             Only::Failed => "failed",
         });
         // Terms hold only letters and digits. Each is looked up alone, since they may lie in different parts.
-        let has = |term| format!(" AND number IN (SELECT rowid / {PARTS} FROM words WHERE words MATCH '\"{term}\"*')");
+        let has = |Term { start, stem }: &Term| {
+            let or_stem = stem.as_ref().map(|stem| format!(" OR \"{stem}\"")).unwrap_or_default();
+            format!(" AND number IN (SELECT rowid / {PARTS} FROM words WHERE words MATCH '\"{start}\"*{or_stem}')")
+        };
         let words: String = search.terms.iter().map(has).collect();
         let readable = if words.is_empty() { "true" } else { "(kind != 2 OR owner IS :owner)" };
         let sql = format!(
             "SELECT {COLUMNS} FROM items WHERE (place, id) < (:place, :id) AND {folder} AND {only} AND {OPEN_TO_TOKEN}
+             AND (:senders IS NULL OR sender IN (SELECT value FROM json_each(:senders)))
              AND {readable} {words} ORDER BY place DESC, id DESC LIMIT {limit}"
         );
         let (place, id) = search.before.clone().unwrap_or((i64::MAX, String::new()));
-        self.open_to(access, (&sql, named_params! { ":place": place, ":id": id }), Entry::from_row)
+        let senders = search.senders.as_ref().map(|ids| serde_json::json!(ids).to_string());
+        self.open_to(access, (&sql, named_params! { ":place": place, ":id": id, ":senders": senders }), Entry::from_row)
     }
 
     pub fn counts(&self, access: &Access) -> Result<Counts> {
         let sql = format!(
-            "SELECT count(*) FILTER (WHERE kind = 0), count(*) FILTER (WHERE kind = 1), count(*) FILTER (WHERE kind > 1)
-             FROM items WHERE (seen < level OR kind = 1) AND removed < level AND {OPEN_TO_TOKEN}"
+            "SELECT count(*) FILTER (WHERE kind = 0), count(*) FILTER (WHERE kind = 1), count(*) FILTER (WHERE kind > 1),
+             count(*) FILTER (WHERE kind = 0 AND urgent) FROM items WHERE (seen < level OR kind = 1) AND removed < level AND {OPEN_TO_TOKEN}"
         );
-        let read = |row: &Row| Ok(Counts { unread: row.get(0)?, drafts: row.get(1)?, failed: row.get(2)? });
+        let read = |row: &Row| {
+            Ok(Counts { unread: row.get(0)?, drafts: row.get(1)?, failed: row.get(2)?, unread_urgent: row.get(3)? })
+        };
         Ok(self.open_to(access, (&sql, &[]), read)?.remove(0))
     }
 }

@@ -7,6 +7,8 @@ use crate::store::DocumentEdit;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
+use splitmesh_roster::{OfficeId, Roster};
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 pub const KEEP_SENT_MS: u64 = 30 * 24 * 3600 * 1000;
@@ -93,6 +95,9 @@ pub struct Stored {
     pub letter: Letter,
     pub version: Version,
     pub saved_at_ms: u64,
+    /// The office that each name in `letter.to` meant when it was chosen. A name can change, or pass to another office.
+    #[serde(default)]
+    pub recipients: BTreeMap<String, OfficeId>,
 }
 
 impl Document for Stored {
@@ -100,6 +105,32 @@ impl Document for Stored {
 }
 
 impl Stored {
+    /// With its recipients under their present names.
+    pub fn load_renamed(office: &Handle, id: &str) -> Result<Option<Self>> {
+        let Some(mut stored) = Self::load(office, id)? else { return Ok(None) };
+        stored.letter.to.iter_mut().for_each(|name| {
+            if let Some(id) = stored.recipients.get(name) {
+                *name = office.office_name(*id);
+            }
+        });
+        Ok(Some(stored))
+    }
+
+    /// Names that are new since `earlier` mean what they do in the roster now.
+    pub fn identify(
+        names: &[String],
+        earlier: &BTreeMap<String, OfficeId>,
+        roster: &Roster,
+    ) -> BTreeMap<String, OfficeId> {
+        let id_of = |name: &String| {
+            earlier
+                .get(name)
+                .copied()
+                .or_else(|| roster.offices_spelt_like(name).find(|(_, office)| office.name == *name).map(|(id, _)| id))
+        };
+        names.iter().filter_map(|name| Some((name.clone(), id_of(name)?))).collect()
+    }
+
     /// One owner's letters may share a file, so that sending one again copies nothing.
     pub fn file_prefix(&self, file: &File) -> String {
         format!("{FILE_PREFIX}{}/{}/", self.owner.as_deref().unwrap_or_default(), file.id)

@@ -3,6 +3,8 @@
 use super::letter::Document;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeSet;
 
 pub const UNDO_MS: u64 = 3600 * 1000;
 
@@ -20,6 +22,14 @@ pub struct Dismissed(pub u64, pub u64);
 
 impl Document for Dismissed {
     const PREFIX: &str = "dismissed/";
+}
+
+/// The offices to which a letter has since gone anew, as another letter.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SentAgain(pub BTreeSet<OfficeId>);
+
+impl Document for SentAgain {
+    const PREFIX: &str = "sent-again/";
 }
 
 #[derive(Serialize, Deserialize)]

@@ -86,8 +86,9 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
     let text = first.text(office)?;
     let only_text = usize::from(text.is_some() && first.envelope.filename.is_none());
     let (first, files) = (&messages[0], attachments(&messages[only_text..]));
-    let parts: BTreeSet<_> = messages.iter().map(Received::part_index).collect();
-    let lacks_parts = first.envelope.part.is_some_and(|part| parts.len() < part.count.into());
+    let parts = first.envelope.part.map_or(1, |part| part.count.into());
+    let begun = BTreeSet::from_iter(messages.iter().map(Received::part_index)).len();
+    let parts_here = begun.saturating_sub(files.iter().filter(|file| !file.whole).count());
     let from = first.row.message.id.from;
     Ok(Some(Item {
         offices: vec![office.office_name(from)],
@@ -99,7 +100,9 @@ pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
         at_ms: messages.iter().filter_map(|each| each.row.message.received_at_ms).max(),
         // A stolen office could name a time that no date can show.
         sent_at_ms: first.row.sent_at_ms.filter(|ms| *ms < 1 << 47),
-        incomplete: lacks_parts || files.iter().any(|file| !file.whole),
+        incomplete: parts_here < parts.max(begun),
+        parts,
+        parts_here,
         damaged: messages.iter().any(|each| each.is_damaged),
         maybe_repeated: first.row.message.in_doubt,
         sender_revoked: office.roster().office(from).is_some_and(|sender| sender.revoked),

@@ -1,7 +1,7 @@
 //! Turns a draft into messages, once however often it is asked.
 
 use super::letter::{CHUNK, Dispatch, Document, File, Stored, Version, check_id, now_ms};
-use super::marks::Removed;
+use super::marks::{Removed, SentAgain};
 use super::state::{Mail, MailApp, Named, conflict, to_the_end};
 use crate::api::Piece;
 use crate::api::access::Access;
@@ -175,6 +175,11 @@ impl<'a> Plan<'a> {
     }
 }
 
+/// The part of the letter that each of a recipient's messages belongs to, in the order of sending.
+pub fn parts(id: &str, stored: &Stored) -> Result<Vec<u16>> {
+    Ok(Plan::new(id, stored)?.slices.iter().map(|slice| slice.part).collect())
+}
+
 fn not_whole() -> Error {
     Error::bad_request("one of the letter's files has not been uploaded whole")
 }
@@ -225,5 +230,17 @@ async fn dispatch(
         let recorded = mail.write(vec![dispatch.put(id)]).await;
         recorded.map_err(|error| Error::new(Code::Busy, format!("the letter's progress was not recorded: {error}")))?;
     }
-    Ok(())
+    mark_original(mail, access, plan).await
+}
+
+async fn mark_original(mail: &Mail, access: &Access, plan: &Plan<'_>) -> Result<()> {
+    let _writing = mail.writing.lock().await;
+    let original = plan.stored.letter.replaces.as_ref().filter(|original| mail.own_letter(access, original).is_ok());
+    let Some(original) = original else { return Ok(()) };
+    let mut mark = SentAgain::load(&mail.api.office, original)?.unwrap_or_default();
+    mark.0.extend(plan.recipients(mail)?);
+    let marked = mail.write(vec![mark.put(original)]).await;
+    marked.map_err(|error| {
+        Error::new(Code::Busy, format!("the letter is accepted, but its original is not marked: {error}"))
+    })
 }

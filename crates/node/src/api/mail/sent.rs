@@ -1,6 +1,8 @@
 //! Shows drafts and sent mail, with what has become of it.
 
 use super::letter::{Dispatch, Document, KEEP_SENT_MS, Stored};
+use super::marks::SentAgain;
+use super::sending;
 use super::state::Mail;
 use super::view::{Attachment, Delivery, Item, Kind};
 use crate::api::access::Access;
@@ -27,8 +29,13 @@ pub struct Unfinished {
 struct Recipient {
     /// Its messages, less some that have been collected.
     rows: Vec<SentRow>,
+    /// The part of the letter that each of `rows` belongs to.
+    parts: Vec<u16>,
+    /// The parts of which no message is known to be missing.
+    whole_parts: BTreeSet<u16>,
     /// The state and reason to show if not all its messages are accepted.
     shortfall: Option<(&'static str, Option<&'static str>)>,
+    is_sent_again: bool,
 }
 
 impl From<Item> for Unfinished {
@@ -51,13 +58,13 @@ pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
         sent_at_ms: Some(row.accepted_at * 1000),
         ..Item::default()
     };
-    Ok(Some(Unfinished { item, recipients: vec![Recipient { rows: vec![row], shortfall: None }] }))
+    Ok(Some(Unfinished { item, recipients: vec![Recipient { rows: vec![row], ..Recipient::default() }] }))
 }
 
 pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -> Result<Option<Unfinished>> {
     // Asked first, since a letter that is not being accepted has its last record already.
     let (office, is_accepting) = (&mail.api.office, mail.accepting.lock().contains(id));
-    let Some(stored) = Stored::load(office, id)? else { return Ok(None) };
+    let Some(stored) = Stored::load_renamed(office, id)? else { return Ok(None) };
     let (letter, dispatch) = (&stored.letter, Dispatch::load(office, id)?);
     let sent_at_ms = dispatch.as_ref().map(|dispatch| dispatch.at_ms);
     let mut item = Item {
@@ -88,22 +95,46 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         }
     }
     let Some(dispatch) = dispatch else { return Ok(Some(item.into())) };
+    let mut recipients = recipients(office, &dispatch, &sending::parts(id, &stored)?, is_accepting, collected)?;
+    let sent_again = SentAgain::load(office, id)?.unwrap_or_default().0;
+    let sent_again = BTreeSet::from_iter(sent_again.into_iter().map(|id| office.office_name(id)));
+    recipients
+        .iter_mut()
+        .zip(&letter.to)
+        .for_each(|(recipient, name)| recipient.is_sent_again = sent_again.contains(name));
+    Ok(Some(Unfinished { item, recipients }))
+}
+
+fn recipients(
+    office: &Handle,
+    dispatch: &Dispatch,
+    parts: &[u16],
+    is_accepting: bool,
+    collected: &[MessageId],
+) -> Result<Vec<Recipient>> {
     let shortfall = (!dispatch.is_complete()).then_some((if is_accepting { "accepting" } else { "interrupted" }, None));
-    let mut recipients = vec![Recipient { rows: Vec::new(), shortfall }; letter.to.len()];
-    let collected = BTreeSet::from_iter(collected);
-    for (number, id) in dispatch.messages.iter().enumerate() {
-        let recipient = &mut recipients[number % letter.to.len()];
-        match id {
-            None => recipient.shortfall = Some(("failed", Some("passed_over"))),
+    let (count, collected) = (dispatch.total / parts.len(), BTreeSet::from_iter(collected));
+    let mut recipients =
+        vec![Recipient { shortfall, whole_parts: parts.iter().copied().collect(), ..Recipient::default() }; count];
+    for number in 0..dispatch.total {
+        let (recipient, part) = (&mut recipients[number % count], parts[number / count]);
+        match dispatch.messages.get(number) {
+            None => {}
+            Some(None) => recipient.shortfall = Some(("failed", Some("passed_over"))),
             // The first is read in any case, for its exposure.
-            Some(id) if number > 0 && collected.contains(id) => {}
-            Some(id) => match office.reader().sent(*id)? {
-                Some(row) => recipient.rows.push(row),
+            Some(Some(id)) if number > 0 && collected.contains(id) => continue,
+            Some(Some(id)) => match office.reader().sent(*id)? {
+                Some(row) => {
+                    recipient.rows.push(row);
+                    recipient.parts.push(part);
+                    continue;
+                }
                 None => recipient.shortfall = Some(("unknown", None)),
             },
         }
+        recipient.whole_parts.remove(&part);
     }
-    Ok(Some(Unfinished { item, recipients }))
+    Ok(recipients)
 }
 
 fn is_lost(message: &Message) -> bool {
@@ -138,11 +169,12 @@ impl Unfinished {
         let mut all = all.as_slice();
         for (to, recipient) in item.offices.iter().zip(&recipients) {
             let own = all.split_off(..recipient.rows.len()).unwrap_or_default();
-            let new = delivery(own, recipient.shortfall, item.bytes);
-            let is_alike = |old: &Delivery| {
-                (&old.state, &old.reason, old.maybe_delivered) == (&new.state, &new.reason, new.maybe_delivered)
-            };
-            let place = item.deliveries.iter().position(is_alike).filter(|_| recipients.len() > LISTED_SINGLY);
+            let new = delivery(own, recipient, item.bytes);
+            let place = item
+                .deliveries
+                .iter()
+                .position(|old| old.has_fate_of(&new))
+                .filter(|_| recipients.len() > LISTED_SINGLY);
             match place {
                 Some(place) => item.deliveries[place].to.push(to.clone()),
                 None => item.deliveries.push(Delivery { to: vec![to.clone()], ..new }),
@@ -152,7 +184,10 @@ impl Unfinished {
     }
 }
 
-fn delivery(messages: &[Message], shortfall: Option<(&str, Option<&str>)>, bytes: u64) -> Delivery {
+fn delivery(messages: &[Message], recipient: &Recipient, bytes: u64) -> Delivery {
+    let (shortfall, mut parts_arrived) = (recipient.shortfall, recipient.whole_parts.clone());
+    let missing = messages.iter().zip(&recipient.parts).filter(|(each, _)| !each.has_arrived() || is_lost(each));
+    missing.for_each(|(_, part)| _ = parts_arrived.remove(part));
     let to_come: u64 = messages.iter().filter(|each| !each.has_arrived()).map(|each| u64::from(each.bytes)).sum();
     let (state, reason, maybe_delivered) = match (shortfall, messages.iter().min_by_key(|each| rank(each))) {
         (Some((state, reason)), _) => (state.to_owned(), reason.map(str::to_owned), false),
@@ -160,5 +195,13 @@ fn delivery(messages: &[Message], shortfall: Option<(&str, Option<&str>)>, bytes
         (None, None) => (State::Collected.to_string(), None, false),
     };
     let bytes_arrived = if shortfall.is_some() { 0 } else { bytes.saturating_sub(to_come) };
-    Delivery { to: Vec::new(), state, reason, maybe_delivered, bytes_arrived }
+    Delivery {
+        to: Vec::new(),
+        state,
+        reason,
+        maybe_delivered,
+        bytes_arrived,
+        parts_arrived,
+        sent_again: recipient.is_sent_again,
+    }
 }

@@ -1,6 +1,6 @@
 //! What the page's requests share.
 
-use super::letter::{Document, Stored};
+use super::letter::Stored;
 use super::sync::Catalog;
 use crate::api::Api;
 use crate::api::access::Access;
@@ -96,7 +96,7 @@ impl Mail {
     /// Only the token that wrote a letter may read or change it.
     pub fn own_letter(&self, access: &Access, id: &str) -> Result<Stored> {
         access.require(Right::Send)?;
-        let stored = Stored::load(&self.api.office, id)?;
+        let stored = Stored::load_renamed(&self.api.office, id)?;
         stored.filter(|stored| stored.owner.as_deref() == access.name()).ok_or_else(unknown)
     }
 

@@ -1,7 +1,7 @@
 //! Erases what is due: removed items, old sent copies, and the files and marks that nothing needs.
 
 use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, now_ms};
-use super::marks::{Dismissed, Read, Removed, UNDO_MS};
+use super::marks::{Dismissed, Read, Removed, SentAgain, UNDO_MS};
 use super::received::Received;
 use super::state::Mail;
 use crate::api::error::{Error, Result};
@@ -117,7 +117,7 @@ pub async fn erase(mail: &Arc<Mail>, items: Vec<String>, messages: Vec<MessageId
     if !messages.is_empty() {
         office.collect(messages).await?.map_err(|refusal| Error::refused(refusal, office))?;
     }
-    let deletions = [Stored::delete, Read::delete, Dismissed::delete, Removed::delete];
+    let deletions = [Stored::delete, Read::delete, Dismissed::delete, Removed::delete, SentAgain::delete];
     mail.write(items.iter().flat_map(|id| deletions.map(|delete| delete(id))).collect()).await?;
     mail.tell_catalog(move |catalog, _| Ok(items.iter().try_for_each(|id| catalog.index.forget(id))?)).await
 }

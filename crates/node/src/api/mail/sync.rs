@@ -186,7 +186,8 @@ impl Catalog {
     fn file_letter(&self, office: &Handle, id: &str, is_accepting: bool) -> Result<()> {
         self.index.forget(id)?;
         let dispatch = Dispatch::load(office, id)?;
-        let item = Stored::load(office, id)?.map(|stored| self.file_copy(office, id, &stored, dispatch.as_ref()));
+        let item =
+            Stored::load_renamed(office, id)?.map(|stored| self.file_copy(office, id, &stored, dispatch.as_ref()));
         let (item, Some(dispatch)) = (item.transpose()?, dispatch) else { return Ok(()) };
         for message in dispatch.messages.iter().flatten() {
             self.index.forget(&message.to_string())?;

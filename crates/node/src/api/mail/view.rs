@@ -3,6 +3,7 @@
 use super::letter::{File, Version};
 use crate::api::types::ExposureView;
 use serde::Serialize;
+use std::collections::BTreeSet;
 
 /// In characters.
 const PREVIEW: usize = 160;
@@ -44,6 +45,9 @@ pub struct Item {
     pub failed: bool,
     pub removed: bool,
     pub incomplete: bool,
+    /// Of a received item: how many parts it was sent in, and how many are here whole.
+    pub parts: usize,
+    pub parts_here: usize,
     pub damaged: bool,
     pub maybe_repeated: bool,
     pub sender_revoked: bool,
@@ -72,8 +76,18 @@ pub struct Delivery {
     pub state: String,
     pub reason: Option<String>,
     pub maybe_delivered: bool,
-
     pub bytes_arrived: u64,
+    /// The parts of a letter that are there whole. Its text is the first, if it has one, and then come its files.
+    pub parts_arrived: BTreeSet<u16>,
+    pub sent_again: bool,
+}
+
+impl Delivery {
+    pub fn has_fate_of(&self, other: &Self) -> bool {
+        let [own, other] =
+            [self, other].map(|it| (&it.state, &it.reason, it.maybe_delivered, &it.parts_arrived, it.sent_again));
+        own == other
+    }
 }
 
 #[derive(Serialize)]
@@ -90,8 +104,15 @@ pub struct Listing {
 }
 
 #[derive(Serialize)]
+pub struct Marked {
+    /// How many of the items were erased or collected before they could be marked.
+    pub gone: usize,
+}
+
+#[derive(Serialize)]
 pub struct Counts {
     pub unread: u64,
+    pub unread_urgent: u64,
     pub drafts: u64,
     pub failed: u64,
 }

@@ -1,8 +1,12 @@
 //! Cuts text into the words that a search compares, whatever their case, accents or vowel marks.
 
+use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
+/// What Arabic joins to the front of a word, in this order: a conjunction, a preposition, and the article, which loses
+/// its first letter after "ل". The stemmer leaves most of these on, since any of them may also begin a word.
+const ARABIC_PROCLITICS: [&[&str]; 3] = [&["و", "ف"], &["ب", "ل", "ك"], &["ال", "ل"]];
 const ARABIC_ARTICLE: &str = "ال";
 const ARABIC_STRETCH: char = 'ـ';
 /// In characters. A longer word is known by its start.
@@ -19,24 +23,58 @@ fn joined(word: &str) -> impl Iterator<Item = char> {
     word.chars().filter(|c| c.is_alphanumeric()).take(LONGEST_WORD)
 }
 
-/// What a search asks for: each must be the start of one of a message's words.
-pub fn terms(search: &str) -> Vec<String> {
-    fold(search)
-        .split_whitespace()
-        .map(|word| String::from_iter(joined(word)))
-        .filter(|term| !term.is_empty())
-        .collect()
+/// An office's name as it is compared.
+pub fn name(text: &str) -> String {
+    fold(text).replace(|c: char| !c.is_alphanumeric(), "")
+}
+
+/// With the article before it, the stemmer takes a word for a noun, and gives its singular and plural one stem.
+fn arabic_stem(word: &str) -> Option<String> {
+    let is_arabic = word.starts_with(|c| ('\u{620}'..='\u{64a}').contains(&c));
+    is_arabic
+        .then(|| Stemmer::create(Algorithm::Arabic).stem(&format!("{ARABIC_ARTICLE}{word}")).into_owned())
+        .filter(|stem| !stem.is_empty())
+}
+
+/// The word, and what is left of it without each run of proclitics that it may have.
+fn readings(word: &str) -> Vec<&str> {
+    ARABIC_PROCLITICS.iter().fold(vec![word], |mut readings, proclitics| {
+        let shorter = readings.iter().flat_map(|word| proclitics.iter().filter_map(|each| word.strip_prefix(each)));
+        let shorter: Vec<_> = shorter.filter(|rest| rest.chars().count() > 1).collect();
+        readings.extend(shorter);
+        readings
+    })
+}
+
+/// One word of a search. A message must have a word that starts so, or one that has the stem.
+pub struct Term {
+    pub start: String,
+    pub stem: Option<String>,
+}
+
+pub fn terms(search: &str) -> Vec<Term> {
+    let term = |start: String| Term { stem: arabic_stem(start.strip_prefix(ARABIC_ARTICLE).unwrap_or(&start)), start };
+    let search = fold(search);
+    let starts = search.split_whitespace().map(|word| String::from_iter(joined(word)));
+    starts.filter(|start| !start.is_empty()).map(term).collect()
 }
 
 /// `office-12` gives `office12`, `office` and `12`, so that both the whole and its parts are found.
 pub fn words<'a>(texts: impl IntoIterator<Item = &'a str>) -> String {
     let mut found = String::new();
+    let mut add = |word: &str| found.extend(joined(word).chain([' ']));
     for text in texts {
         for word in fold(text).split_whitespace() {
-            let parts = word.split(|c: char| !c.is_alphanumeric());
-            let stems = parts.clone().filter_map(|part| part.strip_prefix(ARABIC_ARTICLE));
-            for each in parts.filter(|part| part.len() < word.len()).chain(stems).chain([word]) {
-                found.extend(joined(each).chain([' ']));
+            add(word);
+            for part in word.split(|c: char| !c.is_alphanumeric()) {
+                if part.len() < word.len() {
+                    add(part);
+                }
+                if !part.is_ascii() {
+                    let readings = readings(part);
+                    readings[1..].iter().for_each(|reading| add(reading));
+                    readings.into_iter().filter_map(arabic_stem).for_each(|stem| add(&stem));
+                }
             }
         }
     }
@@ -48,7 +86,17 @@ mod tests {
     use super::*;
 
     fn finds(text: &str, search: &str) -> bool {
-        terms(search).iter().all(|term| words([text]).split(' ').any(|word| word.starts_with(term)))
+        let matches = |term: &Term, word: &str| word.starts_with(&term.start) || term.stem.as_deref() == Some(word);
+        terms(search).iter().all(|term| words([text]).split(' ').any(|word| matches(term, word)))
+    }
+
+    #[test]
+    fn an_arabic_word_is_found_whatever_is_joined_to_it() {
+        for text in ["ودواء", "بدواء", "لدواء", "والدواء", "بالدواء", "للدواء", "وللدواء"]
+        {
+            assert!(finds(text, "دواء") && finds(text, "الدواء") && !finds(text, "ماء"), "{text}");
+        }
+        assert!(finds("بشاحنات", "شاحنة") && finds("وقود", "الوقود"));
     }
 
     #[test]

@@ -128,7 +128,7 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
   await until(async () => (await list(recipient, "inbox")).length === 9);
   const [partial] = (await folder(recipient)).items;
   assert.equal(partial?.incomplete, true);
-  assert.equal(await status(recipient, "PATCH", "mail", { ids: [partial?.id], removed: true }), 204);
+  assert.equal(await status(recipient, "PATCH", "mail", { ids: [partial?.id], removed: true }), 200);
   assert.deepEqual(await subjects(recipient, "inbox"), []);
 
   await network.restart(office, () => writeFileSync(settings, original));

@@ -4,7 +4,7 @@ import * as api from "./api.js";
 import { persist, Refusal } from "./connection.js";
 import { byId } from "./dom.js";
 import { isFetching } from "./files.js";
-import { words } from "./language.js";
+import { count, words } from "./language.js";
 import { announce, dismiss, DONE, explain, notify } from "./notices.js";
 import { current, go, refresh } from "./route.js";
 
@@ -80,6 +80,11 @@ export function askToErase(ids) {
 }
 
 /** @param {string[]} ids */
-export async function restore(ids) {
-  if (await change(() => api.mark(ids, { removed: false }))) announce(words.wasRestored);
+export function restore(ids) {
+  dismiss(DONE);
+  return change(async () => {
+    const { gone } = await api.mark(ids, { removed: false });
+    if (gone === 0) announce(words.wasRestored);
+    else notify("restore", "problem", words.partlyRestored(count(ids.length - gone), count(gone)));
+  });
 }

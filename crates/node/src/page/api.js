@@ -10,7 +10,8 @@ import { Outage, request } from "./connection.js";
  * @typedef {{ operator: string, shares: number }} OperatorShares
  * @typedef {{ z: number, k: number, worst_coalition: number, by_operator: OperatorShares[] }} Exposure
  * @typedef {{
- *   to: string[], state: string, reason: string | null, maybe_delivered: boolean, bytes_arrived: number
+ *   to: string[], state: string, reason: string | null, maybe_delivered: boolean, bytes_arrived: number,
+ *   parts_arrived: number[], sent_again: boolean
  * }} Delivery
  * @typedef {{ id: string, name: string | null, type: string | null, bytes: number }} FileEntry
  * @typedef {FileEntry & { whole: boolean, bytes_here: number, pieces: string[] }} Attachment
@@ -27,11 +28,11 @@ import { Outage, request } from "./connection.js";
  *   sent_at_ms: number | null, erased_at_ms: number | null, unread: boolean, failed: boolean, removed: boolean,
  *   incomplete: boolean, damaged: boolean, maybe_repeated: boolean, sender_revoked: boolean, deliveries: Delivery[],
  *   version: Version | null, replaces: string | null, bulletin: boolean, office_count: number,
- *   exposure: Exposure | null
+ *   exposure: Exposure | null, parts: number, parts_here: number
  * }} Item In a list, `text` and `offices` are cut short.
  * @typedef {{
  *   items: Item[], older: string | null, unread: number, drafts: number, failed: number, indexing: boolean,
- *   disk_full: boolean, revoked: boolean
+ *   disk_full: boolean, revoked: boolean, unread_urgent: number
  * }} Listing
  * @typedef {{
  *   to: string[], subject: string, text: string, channel: string | null, urgent: boolean, files: FileEntry[],
@@ -39,15 +40,19 @@ import { Outage, request } from "./connection.js";
  * }} Letter
  */
 
+export const MAX_FILES = 100;
 export const MAX_FILE_BYTES = 2 ** 31;
 export const MAX_TEXT_BYTES = 256 * 1024;
 /** Of a subject, a file's name or its type. */
 export const MAX_FIELD_BYTES = 255;
 export const CHUNK_BYTES = 2 ** 20;
 
-/** @param {string} path */
-async function get(path) {
-  return new Response(await request(path)).json().catch((cause) => {
+/**
+ * @param {string} path
+ * @param {Parameters<typeof request>[1]} [options]
+ */
+async function ask(path, options) {
+  return new Response(await request(path, options)).json().catch((cause) => {
     throw new Outage("not JSON", { cause });
   });
 }
@@ -59,25 +64,25 @@ function json(value) {
 
 /** @returns {Promise<Access>} */
 export function access() {
-  return get("token");
+  return ask("token");
 }
 
 /** @returns {Promise<Report[]>} */
 export async function fleet() {
-  return (await get("fleet")).offices;
+  return (await ask("fleet")).offices;
 }
 
 /** @returns {Promise<Office[]>} */
 export async function offices() {
-  return (await get("offices")).offices;
+  return (await ask("offices")).offices;
 }
 
 /**
- * @param {{ folder: Folder, search: string, only: string, before: string }} query
+ * @param {{ folder: Folder, search: string, from: string, only: string, before: string }} query
  * @returns {Promise<Listing>}
  */
 export function list(query) {
-  return get(`mail?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`);
+  return ask(`mail?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`);
 }
 
 /**
@@ -85,15 +90,16 @@ export function list(query) {
  * @returns {Promise<Item>}
  */
 export function item(id) {
-  return get(`mail/${id}`);
+  return ask(`mail/${id}`);
 }
 
 /**
  * @param {string[]} ids
  * @param {{ read?: boolean, removed?: boolean }} marks
+ * @returns {Promise<{ gone: number }>}
  */
 export function mark(ids, marks) {
-  return request("mail", { method: "PATCH", body: json({ ids, ...marks }) });
+  return ask("mail", { method: "PATCH", body: json({ ids, ...marks }) });
 }
 
 /** @param {string} id */

@@ -8,10 +8,10 @@ import { persist, randomId, Refusal } from "./connection.js";
 import { button, byId, el, progressBar, redraw, say } from "./dom.js";
 import { Conflict, Draft, unfinished } from "./draft.js";
 import { fetchFile, fileName, isFetching } from "./files.js";
-import { listOf, longDate, plainName, size, someOf, words } from "./language.js";
+import { count, listOf, longDate, plainName, size, someOf, words } from "./language.js";
 import { openFolder } from "./list.js";
-import { announce, dismiss, explain, notify } from "./notices.js";
-import { drawRecipients, hasUnchosenText, setOffices, setRecipients } from "./recipients.js";
+import { announce, dismiss, DONE, explain, notify } from "./notices.js";
+import { chooseExactName, drawRecipients, hasUnchosenText, setOffices, setRecipients } from "./recipients.js";
 import { current, go, refresh } from "./route.js";
 
 /** @type {Letter} */
@@ -189,6 +189,8 @@ function saveUnseen(unseen) {
 function attach(files) {
   for (const file of files) {
     const name = plainName(file.name);
+    if (draft.letter.files.length >= api.MAX_FILES)
+      return notify("attach", "problem", words.tooManyFiles(count(api.MAX_FILES), name));
     if (file.size > api.MAX_FILE_BYTES) notify("attach", "problem", words.fileTooLarge(name, size(api.MAX_FILE_BYTES)));
     else if (byteLength(file.name) > api.MAX_FIELD_BYTES) notify("attach", "problem", words.nameTooLong);
     else draft.attach(file);
@@ -258,17 +260,21 @@ async function send(outgoing) {
     dismiss(topic);
     if (outgoing.letter.replaces) markRead([outgoing.letter.replaces], true);
     if (current().view === "sent") openFolder("sent");
-    announce(words.accepted, { label: words.open, run: () => go("sent", outgoing.id) });
+    announce(words.accepted(names), { label: words.open, run: () => go("sent", outgoing.id) });
   } catch (error) {
     const open = { label: words.open, run: () => go("write", outgoing.id) };
     const stored = await api.item(outgoing.id).catch(() => null);
     const what = stored?.kind === "sent" ? words.states.interrupted[1] : words.notSent(names);
+    dismiss(DONE);
     notify(topic, "problem", `${what} ${reason(error)}`, open);
   }
   refresh();
 }
 
 function submit() {
+  // What was said of the last letter would be taken for news of this one.
+  dismiss(DONE);
+  chooseExactName();
   complaint = () => mistake()?.[1] ?? "";
   drawForm();
   const field = mistake()?.[0];

@@ -22,6 +22,16 @@ export class Refusal extends Error {
 
 /** The token that the listener has proved that it knows, since the last failed request. */
 let proven = "";
+let lastTried = "";
+
+/** @param {string} token From `splitmesh token create`, or else it has no name. */
+function nameOf(token) {
+  return /^([^.]+)\./.exec(token)?.[1];
+}
+
+export function wasLinkScoped() {
+  return nameOf(lastTried) !== undefined;
+}
 
 /**
  * Fetches a whole answer, and gives up when nothing comes for a while.
@@ -65,7 +75,7 @@ export function randomId() {
  */
 async function demandProof(token) {
   const challenge = randomId();
-  const name = /^([^.]+)\./.exec(token)?.[1];
+  const name = nameOf(token);
   const query = new URLSearchParams(name ? { challenge, token: name } : { challenge });
   const { response } = await exchange(`healthz?${query}`, { method: "HEAD" });
   if (!response.ok) throw new Outage(`status ${response.status}`);
@@ -84,6 +94,7 @@ async function demandProof(token) {
  */
 export async function request(path, options = {}, token = sessionStorage.getItem("token")) {
   if (!token || /[^!-~]/.test(token)) throw new Locked();
+  lastTried = token;
   // Browsers offer no cryptography over plain HTTP to another machine, where the token is open to the network anyway.
   if (proven !== token && isSecureContext) await demandProof(token);
   const { response, body } = await exchange(`v1/${path}`, {

@@ -85,6 +85,24 @@ addEventListener("pointerdown", ({ target }) => (pressed = target instanceof Nod
 addEventListener("click", () => (pressed = null), true);
 for (const end of ["pointerup", "pointercancel", "contextmenu"]) addEventListener(end, () => setTimeout(release), true);
 
+/** What the first click of a series fell on. @type {string | Element | null | undefined} */
+let firstClicked;
+
+// A double click's first half can replace its button. The second half must not press the one that came in its place.
+addEventListener(
+  "click",
+  (event) => {
+    const control = event.target instanceof Element ? event.target.closest("button, a") : null;
+    const identity = control?.getAttribute("data-key") ?? control;
+    if (event.detail <= 1) firstClicked = identity;
+    else if (control && identity !== firstClicked) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  },
+  true,
+);
+
 /**
  * Fills `container` anew if `state` or the language has changed. The focus and open panels are kept.
  * @param {HTMLElement} container

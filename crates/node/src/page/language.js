@@ -94,6 +94,14 @@ export function plainName(name) {
 }
 
 /**
+ * A subject keeps the marks that mixed scripts need. It loses only those that would show its letters backward.
+ * @param {string} subject
+ */
+export function plainSubject(subject) {
+  return subject.replace(/[\p{Cc}\u202d\u202e]/gu, "_");
+}
+
+/**
  * Ignores letter case, accents, spaces and punctuation.
  * @param {string} text
  */

@@ -4,7 +4,7 @@
 import { askToErase, markRead, remove, restore } from "./actions.js";
 import { button, byId, el, redraw, say } from "./dom.js";
 import { fileName } from "./files.js";
-import { count, listOf, longDate, plainName, shortDate, size, someOf, words } from "./language.js";
+import { count, listOf, longDate, plainName, plainSubject, shortDate, size, someOf, words } from "./language.js";
 import { current, go, refresh } from "./route.js";
 import { isUnderWay, stateBadge } from "./states.js";
 
@@ -14,6 +14,7 @@ const FILTERS = { inbox: ["unread", "urgent", "files"], sent: ["failed", "urgent
 
 const rows = byId("rows", HTMLElement);
 const search = byId("search", HTMLInputElement);
+const sender = byId("sender", HTMLInputElement);
 const selectAll = byId("select-all", HTMLInputElement);
 
 /** @type {Folder} */
@@ -29,7 +30,7 @@ const selected = new Set();
 let cursor = "";
 
 export function query() {
-  return { folder, search: search.value.trim(), only, before: trail.at(-1) ?? "" };
+  return { folder, search: search.value.trim(), from: sender.value.trim(), only, before: trail.at(-1) ?? "" };
 }
 
 /**
@@ -37,7 +38,8 @@ export function query() {
  * @param {Folder} next
  */
 export function openFolder(next) {
-  [folder, only, search.value, listing] = [next, "", "", null];
+  [folder, only, search.value, sender.value, listing] = [next, "", "", "", null];
+  sender.hidden = folder !== "inbox";
   turnTo([]);
 }
 
@@ -60,7 +62,7 @@ export function showListing(latest) {
 
 /** @param {Item} item */
 export function title({ subject, kind, files, bytes }) {
-  if (subject) return plainName(subject);
+  if (subject) return plainSubject(subject);
   if (files[0]?.name) return fileName(files[0]);
   return kind === "sent_by_program" ? words.byProgram(size(bytes)) : words.noSubject;
 }
@@ -174,14 +176,16 @@ function emptyNote() {
   if (!listing) return "";
   if (listing.indexing) return words.indexing;
   if (listing.items.length > 0) return "";
-  return query().search || only ? words.noMatch : words.empty[folder];
+  return query().search || query().from || only ? words.noMatch : words.empty[folder];
 }
 
 export function draw() {
   const items = listing?.items ?? [];
   const hadFocus = rows.contains(document.activeElement);
   if (listing && !items.some(({ id }) => id === cursor)) cursor = neighbour(items);
-  redraw(rows, [items, [...selected], cursor, current().id], () => items.map(row));
+  // A row gives only the time if its date is today.
+  const today = new Date().toDateString();
+  redraw(rows, [items, [...selected], cursor, current().id, today], () => items.map(row));
   if (hadFocus && !rows.contains(document.activeElement)) focusList();
   const tools = selected.size > 0 ? selectionTools : filters;
   redraw(byId("tools", HTMLElement), [folder, only, selected.size > 0], tools);
@@ -231,7 +235,9 @@ selectAll.addEventListener("change", () => {
 
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let typing;
-search.addEventListener("input", () => {
-  clearTimeout(typing);
-  typing = setTimeout(() => turnTo([]), TYPING_PAUSE_MS);
-});
+for (const field of [search, sender]) {
+  field.addEventListener("input", () => {
+    clearTimeout(typing);
+    typing = setTimeout(() => turnTo([]), TYPING_PAUSE_MS);
+  });
+}

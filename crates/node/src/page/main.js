@@ -4,7 +4,7 @@
 import { markRead } from "./actions.js";
 import * as api from "./api.js";
 import { closeForm, drawForm, openDraft, recoverUnfinished, setAccess, write } from "./compose.js";
-import { Locked, Refusal, takeTokenFromLink, tryOfferedToken } from "./connection.js";
+import { Locked, Refusal, takeTokenFromLink, tryOfferedToken, wasLinkScoped } from "./connection.js";
 import { byId, say } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { applyLanguage, count, words } from "./language.js";
@@ -82,10 +82,11 @@ function showReadiness(label, tone, detail) {
  * @param {Access} access
  * @param {Omit<Listing, "items" | "older" | "indexing">} listing
  */
-function showOffice({ office, can_send, why_not }, { unread, drafts, failed, revoked, disk_full }) {
+function showOffice({ office, can_send, why_not }, { unread, unread_urgent, drafts, failed, revoked, disk_full }) {
   document.title = `${unread ? `(${count(unread)}) ` : ""}${office} · splitmesh`;
   say(byId("office", HTMLElement), office);
   say(byId("unread-count", HTMLElement), unread ? count(unread) : "");
+  say(byId("urgent-count", HTMLElement), unread_urgent ? words.urgentCount(count(unread_urgent)) : "");
   say(byId("draft-count", HTMLElement), drafts ? count(drafts) : "");
   say(byId("failed-count", HTMLElement), failed ? words.failedCount(count(failed)) : "");
   if (revoked) showReadiness(words.cutOff, "bad", words.refusals.revoked);
@@ -94,13 +95,18 @@ function showOffice({ office, can_send, why_not }, { unread, drafts, failed, rev
   else showReadiness(words.willWait, "slow", `${words.cannotSend}\n${words.forTechnician(why_not ?? "")}`);
 }
 
+/** Whoever had a link to some of the mail must not be sent to ask for the one to all of it. */
+function showLocked() {
+  document.body.dataset.screen = wasLinkScoped() ? "withdrawn" : "locked";
+}
+
 /** Takes all of the office's mail out of the document. */
 function clear() {
   access = null;
-  document.body.dataset.screen = "locked";
+  showLocked();
   document.title = "splitmesh";
   say(byId("office", HTMLElement), "splitmesh");
-  for (const id of ["unread-count", "draft-count", "failed-count"]) say(byId(id, HTMLElement), "");
+  for (const id of ["unread-count", "urgent-count", "draft-count", "failed-count"]) say(byId(id, HTMLElement), "");
   showReadiness("", "", "");
   showItem("");
   closeForm();
@@ -147,7 +153,14 @@ async function update() {
   const { view, id } = current();
   if (view === "fleet" && !(seesFleet = await fetchFleet())) showRoute();
   if (!mayOpen("removed")) {
-    showOffice(await api.access(), { unread: 0, drafts: 0, failed: 0, revoked: false, disk_full: false });
+    showOffice(await api.access(), {
+      unread: 0,
+      unread_urgent: 0,
+      drafts: 0,
+      failed: 0,
+      revoked: false,
+      disk_full: false,
+    });
     return false;
   }
   const query = mayOpen(list.query().folder)
@@ -177,7 +190,7 @@ async function keepFresh(pause = FIRST_REFRESH_MS) {
     if (!(error instanceof Locked)) showReadiness(words.notAnswering, "bad", explain(error));
     else if (access) clear();
     else {
-      document.body.dataset.screen = "locked";
+      showLocked();
       showReadiness("", "", "");
     }
   });

@@ -33,7 +33,7 @@ function actions(item, maySend) {
   }
   const hasCopy = kind !== "sent_by_program";
   const isInterrupted = deliveries.some(({ state }) => state === "interrupted");
-  const failedFor = deliveries.filter(hasFailed).flatMap(({ to }) => to);
+  const failedFor = deliveries.filter((each) => hasFailed(each) && !each.sent_again).flatMap(({ to }) => to);
   const mayCancel = deliveries.some((delivery) => isUnderWay(delivery) && delivery.state !== "accepting");
   const maySendAgain = hasCopy && !isInterrupted && failedFor.length > 0;
   const resume = () => version && change(() => api.send(id, version));
@@ -65,11 +65,11 @@ function facts({ kind, offices, at_ms, sent_at_ms }) {
 }
 
 /** @param {Item} item */
-function warnings({ sender_revoked, maybe_repeated, incomplete, damaged, removed, erased_at_ms }) {
+function warnings({ sender_revoked, maybe_repeated, incomplete, parts, parts_here, damaged, removed, erased_at_ms }) {
   const sentences = [
     sender_revoked && words.senderRevoked,
     maybe_repeated && words.maybeRepeated,
-    incomplete && words.stillArriving,
+    incomplete && words.stillArriving(count(parts_here), count(parts)),
     damaged && words.refusals.corrupt,
     removed && erased_at_ms !== null && words.erasedAt(longDate(erased_at_ms)),
   ];
@@ -90,10 +90,12 @@ function attachment(file) {
 
 /**
  * @param {Delivery} delivery
- * @param {number} bytes
+ * @param {Item} item
  */
-function deliveryRow(delivery, bytes) {
-  const { to, state, bytes_arrived } = delivery;
+function deliveryRow(delivery, { bytes, text, files }) {
+  const { to, state, bytes_arrived, parts_arrived, sent_again } = delivery;
+  const parts = [...(text ? [words.theText] : []), ...files.map(fileName)];
+  const arrived = hasArrived(delivery) ? [] : parts.filter((_, part) => parts_arrived.includes(part));
   const isPartWay = ["sending", "waiting"].includes(state) && bytes_arrived > 0 && to.length === 1;
   return el(
     "li",
@@ -101,19 +103,20 @@ function deliveryRow(delivery, bytes) {
     el("bdi", "who", someOf(to)),
     stateBadge([delivery]),
     el("p", "hint", explanation(delivery)),
-    someOf(to) !== listOf(to) && panel(`${state} ${delivery.reason}`, words.whichOffices, el("p", "", listOf(to))),
+    arrived.length > 0 && el("p", "", words.partsArrived(listOf(arrived))),
+    sent_again && el("p", "", words.wasSentAgain),
+    someOf(to) !== listOf(to) && panel(`${state} ${to[0]}`, words.whichOffices, el("p", "", listOf(to))),
     isPartWay && progressBar(listOf(to), bytes_arrived, bytes),
   );
 }
 
 /** @param {Item} item */
-function deliveryList({ deliveries, offices, bulletin, bytes }) {
+function deliveryList(item) {
+  const { deliveries, offices, bulletin } = item;
   const arrived = deliveries.filter(hasArrived).flatMap(({ to }) => to).length;
   const tally = words.arrivedAt(count(arrived), count(offices.length));
   const summary = bulletin && el("li", "", el("span", "who", tally), progressBar(tally, arrived, offices.length));
-  return (
-    deliveries.length > 0 && el("ul", "deliveries", summary, ...deliveries.map((each) => deliveryRow(each, bytes)))
-  );
+  return deliveries.length > 0 && el("ul", "deliveries", summary, ...deliveries.map((each) => deliveryRow(each, item)));
 }
 
 /** @param {Item} item */

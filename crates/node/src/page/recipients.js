@@ -93,7 +93,6 @@ function shownOptions() {
 function choose(choice) {
   setRecipients(choice, onChange);
   onChange(chosen);
-  input.focus();
 }
 
 /** @param {Option} option */
@@ -101,12 +100,29 @@ function add({ to, bulletin }) {
   choose({ to: [...new Set([...chosen.to, ...to])], bulletin: bulletin || chosen.bulletin });
 }
 
+/** The one office whose whole name has been typed. */
+function exactMatch() {
+  const named = offices.filter(({ label }) => fold(label) === fold(input.value));
+  return named.length === 1 && fold(input.value) ? named[0] : undefined;
+}
+
+export function chooseExactName() {
+  const office = exactMatch();
+  if (office) add(office);
+}
+
+/** What Enter takes if the arrow keys have not been used. A bulletin is never chosen so lightly. */
+function soleMatch() {
+  const [only, ...others] = [...matching(offices), ...groups()];
+  return fold(input.value) && others.length === 0 && !only?.bulletin ? only : undefined;
+}
+
 /**
  * @param {string} label
  * @param {string[]} others Those that stay if it is left out.
  */
 function chip(label, others) {
-  const drop = button(label, "×", () => choose({ to: others, bulletin: false }), "quiet");
+  const drop = button(label, "×", () => (choose({ to: others, bulletin: false }), input.focus()), "quiet");
   drop.ariaLabel = words.leaveOut(label);
   return el("li", "chip", el("bdi", "", label), drop);
 }
@@ -156,10 +172,10 @@ input.addEventListener("input", () => reveal(true));
 input.addEventListener("click", () => reveal(true));
 input.addEventListener("blur", () => reveal(false));
 input.addEventListener("keydown", (event) => {
-  const found = matching(offices);
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-  const isOneLeft = found.length === 1 && fold(input.value) !== "";
-  const pick = shownOptions()[active] ?? (isOneLeft ? found[0] : undefined);
+  const named = shownOptions()[active] ?? exactMatch();
+  if (event.key === "Tab" && named) return add(named);
+  const pick = named ?? soleMatch();
   if (step) {
     isOpen = true;
     active = Math.max(0, Math.min(active + step, shownOptions().length - 1));

@@ -7,6 +7,7 @@ import { lookUp, words } from "./language.js";
 /** Each outcome's colour, the one that most needs attention first. */
 const TONES = /** @type {const} */ ({
   failed: "bad",
+  partly: "bad",
   lost: "bad",
   interrupted: "bad",
   unknown: "bad",
@@ -24,9 +25,10 @@ const TONES = /** @type {const} */ ({
  * @param {Delivery} delivery
  * @returns {Outcome}
  */
-function outcome({ state, reason, maybe_delivered }) {
+function outcome({ state, reason, maybe_delivered, parts_arrived }) {
   if (reason === "lost_by_recipient") return "lost";
   if (maybe_delivered || !lookUp(TONES, state)) return "unknown";
+  if (state === "failed" && parts_arrived.length > 0) return "partly";
   return /** @type {Outcome} */ (state);
 }
 

@@ -17,6 +17,7 @@ export default {
   back: "Back",
   loading: "Opening…",
   /** @type {One} */ failedCount: (n) => `${n} failed`,
+  /** @type {One} */ urgentCount: (n) => `${n} urgent`,
 
   ready: "Ready to send",
   willWait: "Messages will wait",
@@ -30,10 +31,12 @@ export default {
   lockedTitle: "This page needs its link",
   lockedText:
     "The link holds the key to this office's mail. Ask whoever looks after this computer to run the command below, then open the link that it prints.",
+  withdrawnText: "This link has been withdrawn, or is for another office. Ask whoever gave it to you for a new one.",
   wrongLink: "That link is old, or is for another office. It was not used.",
   noRights: "This link does not allow reading or sending mail.",
 
   search: "Search",
+  fromOffice: "From this office",
   keys: "Arrow keys move between messages. Enter opens one, and Space selects it.",
   selectAll: "Select all on this page",
   /** @type {One} */ select: (title) => `Select ${title}`,
@@ -77,6 +80,7 @@ export default {
   dismissFailure: "Dismiss warning",
   wasRemoved: "Removed. You can put it back for an hour.",
   wasRestored: "Put back.",
+  /** @type {Two} */ partlyRestored: (back, gone) => `Put back: ${back}. Already erased for good: ${gone}.`,
   eraseNow: "Erase now",
   eraseQuestion: "Erase for good? This cannot be undone.",
   keep: "Keep it",
@@ -86,7 +90,11 @@ export default {
   noCopy: "It was sent by a program or with another link, so there is no copy to show here.",
   senderRevoked: "The sender's key has since been withdrawn. Check this message by other means before you act on it.",
   maybeRepeated: "This office was interrupted while this message arrived, so you may have seen it before.",
-  stillArriving: "Part of this message has not arrived yet.",
+  /** @type {Two} */ stillArriving: (here, all) =>
+    `Only part of this message is here: ${here} of its ${all} parts, shown below. The rest is still on its way, or its sender has stopped it.`,
+  theText: "the text",
+  /** @type {One} */ partsArrived: (parts) => `The other office has: ${parts}.`,
+  wasSentAgain: "It has been sent again, as a new message.",
   save: "Save",
   saveText: "Save the text as a file",
   noRoomToSave: "The browser or the disk has no room for it.",
@@ -129,7 +137,9 @@ export default {
   cutShort: "Not fully attached",
   forked: "This draft was changed or sent in another tab. Your version is kept as a new draft.",
   /** @type {One} */ sendingTo: (names) => `Sending to ${names}…`,
-  accepted: "Your message is stored and in line to go.",
+  /** @type {One} */ accepted: (names) => `Your message is stored and in line to go to ${names}.`,
+  /** @type {Two} */ tooManyFiles: (most, name) =>
+    `A message can have ${most} files, so ${name} and those after it were not attached.`,
   /** @type {One} */ notSent: (names) => `Your message to ${names} has not been sent.`,
 
   /** @type {One} */ refused: (why) => `The office could not do that. For your technician: ${why}`,
@@ -159,6 +169,7 @@ export default {
     collected: ["Picked up", "The other office has taken it from its inbox."],
     lost: ["Lost by the recipient", "It arrived, but the other office has lost it since, perhaps unread."],
     unknown: ["Not known", "It may have arrived. Ask the other office before you send it again."],
+    partly: ["Partly delivered", "Some of it arrived. The rest never will."],
     failed: ["Not delivered", "It did not arrive in full, and never will."],
   },
   whyWaiting: {

@@ -15,6 +15,7 @@ export default {
   back: "Volver",
   loading: "Abriendo…",
   failedCount: (n) => `${n} con fallo`,
+  urgentCount: (n) => `Urgentes: ${n}`,
 
   ready: "Lista para enviar",
   willWait: "Envíos en espera",
@@ -28,10 +29,12 @@ export default {
   lockedTitle: "Esta página necesita su enlace",
   lockedText:
     "El enlace contiene la clave del correo de esta oficina. Pida a quien administra este equipo que ejecute el comando de abajo, y abra el enlace que muestre.",
+  withdrawnText: "Este enlace fue retirado, o es de otra oficina. Pida uno nuevo a quien se lo dio.",
   wrongLink: "Ese enlace es antiguo o es de otra oficina. No se ha usado.",
   noRights: "Este enlace no permite leer ni enviar correo.",
 
   search: "Buscar",
+  fromOffice: "De esta oficina",
   keys: "Las flechas pasan de un mensaje a otro. Intro lo abre y Espacio lo selecciona.",
   selectAll: "Seleccionar todo en esta página",
   select: (title) => `Seleccionar ${title}`,
@@ -75,6 +78,7 @@ export default {
   dismissFailure: "Descartar el aviso",
   wasRemoved: "Eliminado. Puede restaurarlo durante una hora.",
   wasRestored: "Restaurado.",
+  partlyRestored: (back, gone) => `Restaurados: ${back}. Ya borrados para siempre: ${gone}.`,
   eraseNow: "Borrar ahora",
   eraseQuestion: "¿Borrar para siempre? No se puede deshacer.",
   keep: "Conservarlo",
@@ -84,7 +88,11 @@ export default {
   noCopy: "Lo envió un programa o se envió con otro enlace, así que aquí no hay copia que mostrar.",
   senderRevoked: "La clave del remitente se retiró después. Compruebe este mensaje por otro medio antes de actuar.",
   maybeRepeated: "Esta oficina se interrumpió mientras llegaba este mensaje; puede que ya lo haya visto.",
-  stillArriving: "Parte de este mensaje aún no ha llegado.",
+  stillArriving: (here, all) =>
+    `Este mensaje está incompleto: aquí abajo hay ${here} de sus ${all} partes. El resto está en camino, o su remitente lo detuvo.`,
+  theText: "el texto",
+  partsArrived: (parts) => `La otra oficina tiene: ${parts}.`,
+  wasSentAgain: "Se envió de nuevo, como otro mensaje.",
   save: "Guardar",
   saveText: "Guardar el texto en un archivo",
   noRoomToSave: "No hay espacio en el navegador o en el disco.",
@@ -127,7 +135,8 @@ export default {
   cutShort: "Adjuntado solo en parte",
   forked: "Este borrador se cambió o se envió en otra pestaña. Su versión se guarda como un borrador nuevo.",
   sendingTo: (names) => `Enviando a ${names}…`,
-  accepted: "Su mensaje está guardado y en cola para salir.",
+  accepted: (names) => `Su mensaje está guardado y en cola para salir hacia ${names}.`,
+  tooManyFiles: (most, name) => `Un mensaje puede tener ${most} archivos: no se adjuntaron ${name} ni los siguientes.`,
   notSent: (names) => `Su mensaje para ${names} no se ha enviado.`,
 
   refused: (why) => `La oficina no pudo hacerlo. Para su técnico: ${why}`,
@@ -156,6 +165,7 @@ export default {
     collected: ["Recogido", "La otra oficina lo ha sacado de su bandeja de entrada."],
     lost: ["Perdido por el destinatario", "Llegó, pero la otra oficina lo perdió después, quizá sin leerlo."],
     unknown: ["No se sabe", "Puede que haya llegado. Pregunte a la otra oficina antes de enviarlo de nuevo."],
+    partly: ["Entregado en parte", "Llegó una parte. El resto no llegará nunca."],
     failed: ["No entregado", "No llegó completo y nunca llegará."],
   },
   whyWaiting: {

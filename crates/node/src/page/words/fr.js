@@ -15,6 +15,7 @@ export default {
   back: "Retour",
   loading: "Ouverture…",
   failedCount: (n) => `${n} en échec`,
+  urgentCount: (n) => `Urgent : ${n}`,
 
   ready: "Prêt à envoyer",
   willWait: "Envois en attente",
@@ -28,10 +29,13 @@ export default {
   lockedTitle: "Cette page a besoin de son lien",
   lockedText:
     "Le lien contient la clé du courrier de ce bureau. Demandez à la personne qui gère cet ordinateur de lancer la commande ci-dessous, puis ouvrez le lien affiché.",
+  withdrawnText:
+    "Ce lien a été retiré, ou appartient à un autre bureau. Demandez-en un nouveau à la personne qui vous l’a donné.",
   wrongLink: "Ce lien est ancien ou destiné à un autre bureau. Il n’a pas été utilisé.",
   noRights: "Ce lien ne permet ni de lire ni d’envoyer du courrier.",
 
   search: "Rechercher",
+  fromOffice: "De ce bureau",
   keys: "Les flèches passent d’un message à l’autre. Entrée l’ouvre, Espace le sélectionne.",
   selectAll: "Tout sélectionner sur cette page",
   select: (title) => `Sélectionner ${title}`,
@@ -75,6 +79,7 @@ export default {
   dismissFailure: "Ignorer l’alerte",
   wasRemoved: "Supprimé. Vous pouvez le restaurer pendant une heure.",
   wasRestored: "Restauré.",
+  partlyRestored: (back, gone) => `Restaurés : ${back}. Déjà effacés définitivement : ${gone}.`,
   eraseNow: "Effacer maintenant",
   eraseQuestion: "Effacer pour toujours ? Cette action est irréversible.",
   keep: "Le garder",
@@ -84,7 +89,11 @@ export default {
   noCopy: "Il a été envoyé par un programme ou avec un autre lien : il n’y a pas de copie à afficher ici.",
   senderRevoked: "La clé de l’expéditeur a été retirée depuis. Vérifiez ce message par un autre moyen avant d’agir.",
   maybeRepeated: "Ce bureau a été interrompu à l’arrivée de ce message : vous l’avez peut-être déjà vu.",
-  stillArriving: "Une partie de ce message n’est pas encore arrivée.",
+  stillArriving: (here, all) =>
+    `Ce message est incomplet : ${here} de ses ${all} parties sont ici, ci-dessous. Le reste est en route, ou son expéditeur l’a arrêté.`,
+  theText: "le texte",
+  partsArrived: (parts) => `L’autre bureau a reçu : ${parts}.`,
+  wasSentAgain: "Il a été renvoyé, comme nouveau message.",
   save: "Enregistrer",
   saveText: "Enregistrer le texte dans un fichier",
   noRoomToSave: "Le navigateur ou le disque manque de place.",
@@ -127,7 +136,9 @@ export default {
   cutShort: "Joint en partie seulement",
   forked: "Ce brouillon a été modifié ou envoyé dans un autre onglet. Votre version devient un nouveau brouillon.",
   sendingTo: (names) => `Envoi à ${names}…`,
-  accepted: "Votre message est enregistré et va partir.",
+  accepted: (names) => `Votre message est enregistré et va partir pour ${names}.`,
+  tooManyFiles: (most, name) =>
+    `Un message peut avoir ${most} fichiers : ${name} et les suivants n’ont pas été joints.`,
   notSent: (names) => `Votre message à ${names} n’a pas été envoyé.`,
 
   refused: (why) => `Le bureau n’a pas pu le faire. Pour votre technicien : ${why}`,
@@ -157,6 +168,7 @@ export default {
     collected: ["Relevé", "L’autre bureau l’a retiré de sa boîte de réception."],
     lost: ["Perdu par le destinataire", "Il est arrivé, mais l’autre bureau l’a perdu depuis, peut-être sans le lire."],
     unknown: ["Incertain", "Il est peut-être arrivé. Demandez à l’autre bureau avant de le renvoyer."],
+    partly: ["Remis en partie", "Une partie est arrivée. Le reste n’arrivera jamais."],
     failed: ["Non remis", "Il n’est pas arrivé en entier et n’arrivera jamais."],
   },
   whyWaiting: {

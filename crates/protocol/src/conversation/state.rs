@@ -222,7 +222,7 @@ impl Conversation {
         }
     }
 
-    pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Content) {
+    pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Option<Content>) {
         self.sender.on_accepted(cx, row, content);
     }
 

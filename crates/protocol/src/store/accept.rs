@@ -130,5 +130,5 @@ pub fn admit<T: Tables>(
     let envelope = &mut draft.content.envelope;
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
     tables.insert_outgoing(&message, &draft)?;
-    Ok(Admission::New(message, draft.content))
+    Ok(Admission::New(message, Some(draft.content)))
 }

@@ -247,7 +247,8 @@ pub struct RetryKey {
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "most admissions are new")]
 pub enum Admission {
-    New(Outgoing, Content),
+    /// A member that did not take the message has no content for it, and loads that when it needs it.
+    New(Outgoing, Option<Content>),
     /// Its idempotency key belongs to this earlier message.
     Repeat(MessageId),
 }

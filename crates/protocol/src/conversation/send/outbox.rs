@@ -91,7 +91,7 @@ impl Outbox {
         self.contact.incarnation
     }
 
-    pub fn add(&mut self, row: &Outgoing, content: Content) {
+    pub fn add(&mut self, row: &Outgoing, content: Option<Content>) {
         let at = self.index(row.queue()).unwrap_or_else(|| {
             if self.queues.iter().filter(|queue| queue.is_empty()).count() >= IDLE_QUEUES_KEPT {
                 self.queues.retain(|queue| !queue.is_empty());
@@ -100,7 +100,7 @@ impl Outbox {
             self.queues.insert(at, Queue::new(row.queue(), StoredQueue::default()));
             at
         });
-        let message = Message { seq: row.id.seq, position: row.position, content, keying: None };
+        let message = content.map(|content| Message { seq: row.id.seq, position: row.position, content, keying: None });
         self.is_outdated |= !self.queues[at].add(row, message);
     }
 

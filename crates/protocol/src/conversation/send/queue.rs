@@ -210,15 +210,18 @@ impl Queue {
     }
 
     /// Returns whether it follows on from the last, so that a standing offer covers it.
-    pub fn add(&mut self, row: &Outgoing, message: Message) -> bool {
+    pub fn add(&mut self, row: &Outgoing, message: Option<Message>) -> bool {
         let (position, follows_on) = (row.position..row.position + 1, row.position == self.end && self.end > 0);
         self.rows.add(row);
         self.end = position.end;
         self.unresolved.insert(position.clone());
-        if self.has_unloaded() {
-            self.unloaded.insert(position);
-        } else {
-            self.push_ready(message);
+        match message {
+            _ if self.has_unloaded() => self.unloaded.insert(position),
+            Some(message) => self.push_ready(message),
+            None => {
+                self.next_len = size_of::<Message>() + row.body_len as usize;
+                self.unloaded.insert(position);
+            }
         }
         follows_on
     }

@@ -212,7 +212,7 @@ impl Sender {
         }
     }
 
-    pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Content) {
+    pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Option<Content>) {
         if !self.has_work() || self.budgets_allow(cx, row.stream.priority()) && !self.has_work_within_budgets(cx) {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;

@@ -109,7 +109,7 @@ impl Driver {
         let context = Context { office, incarnation, now, wall_clock: now, limits: UNLIMITED };
         for change in store::apply(&mut self.tables, &context, command).unwrap() {
             if let Change::Accepted(admissions) = &change
-                && let [Admission::New(message, content)] = &admissions[..]
+                && let [Admission::New(message, Some(content))] = &admissions[..]
             {
                 self.accepted.push((message.id, content.clone()));
             }

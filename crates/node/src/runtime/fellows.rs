@@ -40,6 +40,7 @@ pub struct Fellows {
     pub own_id: MemberId,
     pub group: Group,
     pub standing: watch::Receiver<Standing>,
+    pub is_overloaded: std::sync::atomic::AtomicBool,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
 }
 
@@ -50,7 +51,7 @@ impl Fellows {
         standing: watch::Receiver<Standing>,
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
-        Self { own_id, group, standing, questions: Mutex::new(Some(questions)) }
+        Self { own_id, group, standing, is_overloaded: Default::default(), questions: Mutex::new(Some(questions)) }
     }
 
     /// Only the first call gets them.

@@ -1,5 +1,7 @@
 //! A running office, as its API sees it.
 
+mod contents;
+
 use super::fellows::Fellows;
 use super::mailbox::Mailbox;
 use super::news::News;

@@ -17,6 +17,9 @@ pub enum Error {
     Foreign,
     #[error("the store was encrypted for another key: it is another office's, or this office's key has been replaced")]
     WrongKey,
+    /// The members that hold the bytes are away.
+    #[error("{0} is held by members that do not answer: try again")]
+    Unavailable(String),
     #[error("{0}")]
     Backup(String),
     /// The commit may have taken effect all the same.

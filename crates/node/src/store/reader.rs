@@ -10,7 +10,7 @@ use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Totals, as_col
 use super::{Error, Filter, Result, outbox_reading};
 use rusqlite::{OptionalExtension, params};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Load, Loaded};
+use splitmesh_protocol::store::{Content, Load, Loaded};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Envelope;
 use std::cell::RefCell;
@@ -227,7 +227,12 @@ impl Reader {
 
     /// `None` if the message has been collected since `row` was read.
     pub fn body(&self, row: &InboxRow) -> Result<Option<Vec<u8>>> {
-        self.read_inbox(row, |content| Ok(self.bodies.read_content(row.message.id, content)?.body.into()))
+        Ok(self.content(row)?.map(|content| content.body.into()))
+    }
+
+    /// `None` if the message has been collected since `row` was read.
+    pub fn content(&self, row: &InboxRow) -> Result<Option<Content>> {
+        self.read_inbox(row, |content| self.bodies.read_content(row.message.id, content))
     }
 
     /// Freed space is reused at once, which looks like damage to a read that raced with collecting or healing.

@@ -8,7 +8,7 @@ use indicatif::HumanBytes;
 use splitmesh_node::folder::{self, Folder};
 use splitmesh_node::{office, store};
 use std::fs::File;
-use std::io::Seek;
+use std::io::{Read, Seek};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -30,6 +30,9 @@ pub struct RestoreArgs {
     /// For a successor: a file with the recovery key of the key that the backup was made under
     #[arg(long, value_name = "FILE")]
     recovery_key: Option<PathBuf>,
+    /// Restore a backup of version 0.1 or 0.2 without asking, though it cannot be verified
+    #[arg(long)]
+    yes: bool,
 }
 
 pub fn backup(args: BackupArgs) -> Result<ExitCode> {
@@ -54,7 +57,18 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     let folder = Folder::at(&args.office.dir);
     folder.token().context("a backup holds only data, so put the office's own folder in place first")?;
     let recovery_key = args.recovery_key.as_deref().map(folder::read_recovery_key).transpose()?;
-    let backup = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
+    let mut backup = File::open(&args.file).with_context(|| format!("cannot open {}", args.file.display()))?;
+    // The file may be a pipe, so its start is kept and not read twice.
+    let mut start = Vec::new();
+    backup.by_ref().take(64).read_to_end(&mut start)?;
+    if !store::Backups::is_authentic(&start[..])? && !args.yes {
+        eprintln!(
+            "{} is from version 0.1 or 0.2, and cannot be verified: anyone could have made or changed it. The office \
+             would send the mail in its outbox, and show the mail in its inbox, as genuine.",
+            args.file.display()
+        );
+        output::confirm("Has it been in your own keeping ever since it was made?", "nothing was restored")?;
+    }
     let credentials = Credentials::of(&folder)?;
     let survey = credentials.as_ref().and_then(|credentials| Survey::take(credentials).ok());
     if let Some(other) = survey.and_then(|survey| survey.others().next()) {
@@ -64,7 +78,7 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
         );
     }
     let progress = output::spinner("restoring");
-    office::restore(&folder, backup, recovery_key.as_ref())?;
+    office::restore(&folder, start.chain(backup), recovery_key.as_ref())?;
     drop(progress);
     if credentials.is_some() {
         folder.remove_seat()?;

@@ -1,10 +1,11 @@
 //! What commands print. Results go to standard output, and progress to standard error.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use splitmesh_durable::Access;
 use std::fs::File;
+use std::io::IsTerminal;
 use std::path::Path;
 use std::time::Duration;
 
@@ -20,6 +21,16 @@ pub(crate) use say;
 /// Prints one line of JSON.
 pub fn json(value: &impl Serialize) -> anyhow::Result<()> {
     say!("{}", serde_json::to_string(value)?);
+    Ok(())
+}
+
+/// Fails with `refusal` unless the user answers yes. A command that asks has `--yes` for scripts.
+pub fn confirm(question: &str, refusal: &str) -> anyhow::Result<()> {
+    ensure!(std::io::stdin().is_terminal(), "{refusal}: there is no terminal to ask on, so add --yes");
+    eprint!("{question} [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "{refusal}");
     Ok(())
 }
 

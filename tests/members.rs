@@ -352,6 +352,17 @@ fn erased_mail_is_on_no_members_disk_once_it_is_back() {
 }
 
 #[test]
+fn a_removed_member_keeps_nothing_in_its_data_folder() {
+    let group = Group::up();
+    let (members, field) = (&group.members, &group.field);
+    field.send(&members[0], &seeded_bytes(1, 100_000), &["--wait"]);
+    members[0].run(&["member", "remove", "3"]).ok();
+    let data = members[2].dir.join("data");
+    eventually("it has erased its store", || (!data.join("store.db").exists()).then_some(()));
+    eventually("and its log", || (stored_bytes(&data.join("group")) == 0).then_some(()));
+}
+
+#[test]
 fn any_members_backup_restores_as_a_plain_office_that_can_grow_again() {
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());

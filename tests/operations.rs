@@ -80,6 +80,19 @@ fn a_running_office_is_backed_up_and_restored_with_its_inbox_and_outbox() {
     assert!(other.run(&["recv"]).ok().0.stdout == body);
 }
 
+#[test]
+fn a_backup_that_anyone_could_have_made_is_restored_only_on_the_users_word() {
+    let network = Network::up(1, 0);
+    let (office, backup) = (&network.offices[0], network.path("backup"));
+    office.kill();
+    fs::remove_dir_all(office.dir.join("data")).unwrap();
+    for format in [1_u32, 2] {
+        fs::write(&backup, [&b"splitmesh backup"[..], &format.to_be_bytes()].concat()).unwrap();
+        office.run(&["restore", &backup]).fails_with("cannot be verified");
+        office.run(&["restore", "--yes", &backup]).fails_with("cut short");
+    }
+}
+
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()

@@ -2,13 +2,13 @@
 
 use super::draft::Draft;
 use super::{Report, review};
-use crate::output::count;
+use crate::output::{confirm, count};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use splitmesh_node::folder::Folder;
 use splitmesh_roster::Charter;
 use std::fs::File;
-use std::io::{ErrorKind, IsTerminal, Write};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -41,7 +41,7 @@ pub fn sign(args: &Args) -> Result<Report> {
     let mut report = review::review(&draft);
     if !args.yes {
         eprintln!("{}", report.text());
-        confirm()?;
+        confirm("Sign it?", "nothing was signed")?;
         report.lines.clear();
     }
     note(&journal, &draft.proposal.charter).with_context(|| format!("cannot write {}", journal.display()))?;
@@ -55,15 +55,6 @@ pub fn sign(args: &Args) -> Result<Report> {
         _ => format!("Signed. It needs {} more.", count(missing, "root signature")),
     });
     Ok(report)
-}
-
-fn confirm() -> Result<()> {
-    ensure!(std::io::stdin().is_terminal(), "nothing was signed: there is no terminal to ask on, so add --yes");
-    eprint!("Sign it? [y/N] ");
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was signed");
-    Ok(())
 }
 
 /// Two charters with one version would split the network for good, so a root notes each that it signs.

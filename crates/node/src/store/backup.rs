@@ -57,6 +57,11 @@ impl Backups {
         Self { dir, cipher, pins }
     }
 
+    /// Whether only a holder of the office's key can have made it. Formats 1 and 2 were not encrypted.
+    pub fn is_authentic(mut backup: impl Read) -> Result<bool> {
+        Ok(read_format(&mut backup)? >= 3)
+    }
+
     pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
         super::Reader::open(&self.dir, self.cipher.clone(), history_limit)
     }

@@ -339,7 +339,8 @@ impl Bodies {
 
     /// Gives back the end of the file once it has been zeroed.
     fn shrink(&mut self) -> io::Result<()> {
-        let needed = self.end_of_use().max(self.to_erase.last().map_or(0, |range| range.end));
+        let unerased = [&self.just_freed, &self.to_erase].into_iter().filter_map(|set| Some(set.last()?.end));
+        let needed = unerased.fold(self.end_of_use(), u64::max);
         // Under load the end is soon wanted again.
         let spare = self.file.disk(self.len)?.spare_to_keep() * if self.to_erase.is_empty() { 1 } else { 8 };
         if self.len > needed + spare {

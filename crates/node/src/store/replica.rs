@@ -4,7 +4,7 @@
 use super::database::{blob, for_each};
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Replication};
 
-use super::{Commit, DiskKey, Limits, Result, Store, backup, bodies, commit_count, database, rebuild};
+use super::{Commit, DiskKey, Limits, Result, Store, backup, rebuild};
 use splitmesh_protocol::store::{self, Change, Command, Context, Stored};
 use splitmesh_protocol::{Incarnation, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -37,11 +37,17 @@ impl Store {
         Ok(store)
     }
 
-    /// Overwrites all that a closed store holds.
+    /// Overwrites and removes every file under the folder of a closed store, the log's too.
     pub fn destroy(dir: &Path) -> Result<()> {
-        rebuild::resume(dir)?;
-        let files = [bodies::FILE, database::LOG_FILE, database::FILE, commit_count::FILE];
-        Ok(files.into_iter().try_for_each(|file| rebuild::shred(&dir.join(file)))?)
+        for entry in std::fs::read_dir(dir)? {
+            let entry = entry?;
+            match entry.file_type()? {
+                kind if kind.is_dir() => Self::destroy(&entry.path())?,
+                kind if kind.is_file() => rebuild::shred(&entry.path())?,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// What a start would give the office, without a start's checks.

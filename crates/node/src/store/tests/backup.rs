@@ -63,3 +63,19 @@ fn a_cut_or_altered_backup_restores_nothing() {
         }
     }
 }
+
+#[test]
+fn space_that_was_freed_during_a_backup_is_not_cut_off_before_it_is_zeroed() {
+    const HALF: u64 = 512 << 20;
+    let (dir, cipher) = (tempfile::tempdir().unwrap(), Arc::new(cipher::Cipher::generate().unwrap()));
+    let file = database::open_private(&dir.path().join(bodies::FILE)).unwrap();
+    file.set_len(2 * HALF).unwrap();
+    let mut bodies = Bodies::open(dir.path(), cipher, &std::iter::once(0..2 * HALF).collect()).unwrap();
+    let pins = bodies.pins();
+    let backup = pins.read();
+    bodies.release(0..4096);
+    bodies.release(4096..2 * HALF);
+    drop(backup);
+    bodies.erase().unwrap();
+    assert_eq!(file.metadata().unwrap().len(), 2 * HALF);
+}

@@ -3,10 +3,12 @@
 mod agency;
 mod common;
 
-use agency::{Agency, free_address};
+use agency::{Agency, OPERATORS, free_address};
 use common::{Office, eventually, seeded_bytes};
 use rustix::process::Signal;
 use serde_json::Value;
+use splitmesh_node::folder::Folder;
+use splitmesh_roster::Identity;
 
 #[track_caller]
 fn assert_delivers(from: &Office, to: &Office, seed: u64) {
@@ -166,4 +168,32 @@ fn a_running_network_follows_the_roots_decisions() {
     let id = goma.send(&hq, b"must wait", &[]);
     let look = || Some(goma.get(&format!("/v1/messages/{id}"))).filter(|sent| sent["reason"] == "no_safe_plan");
     assert!(eventually("it waits for a safe plan", look)["exposure"].is_null());
+}
+
+#[test]
+fn a_large_import_before_the_first_start_reaches_every_relay_and_published_is_true() {
+    let agency = Agency::enrolled(1, 0, 1);
+    let key = |number: u32| Identity::from_seed(std::array::from_fn(|at| number.to_le_bytes()[at % 4])).public();
+    let rows: String = (0..3_000).map(|number| format!("camp-{number},{}\n", key(number))).collect();
+    agency.write("offices.csv", format!("name,key\n{rows}"));
+    agency.ok("delegate import --dir delegate offices.csv --out net");
+    agency.ok("roster update --dir hq net");
+    let (hq, _hq) = agency.start_office("hq", "hq");
+    assert_eq!(agency.json("delegate revoke --dir delegate camp-1 --office hq")["published"], false);
+
+    // All that goma has of the import is its last update.
+    let goma = Folder::at(agency.path("goma"));
+    let (mut partial, whole) = (goma.roster().unwrap(), Folder::at(agency.path("delegate")).roster().unwrap());
+    partial.apply(whole.updates_since(&partial.versions()).last().unwrap()).unwrap();
+    goma.roster_file().unwrap().save(&partial).unwrap();
+    assert!(agency.run("doctor --dir goma").code(1).stdout().contains("only part of what the delegate signed"));
+
+    let (_relays, _goma) = (agency.start_relays(1), agency.start_office("goma", "goma"));
+    hq.wait_for_can_send(true);
+    assert_eq!(agency.json("delegate revoke --dir delegate camp-2 --office hq")["published"], true);
+    let whole = Folder::at(agency.path("delegate")).roster().unwrap();
+    for dir in OPERATORS.map(|name| format!("{name}-0")).iter().chain([&"goma".to_owned()]) {
+        let has_it = || Folder::at(agency.path(dir)).roster().ok()?.has_same_lists(whole.digest()).then_some(());
+        eventually(&format!("{dir} has the whole roster"), has_it);
+    }
 }

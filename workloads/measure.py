@@ -38,15 +38,17 @@ class Run:
         self.faults = floor.table(workload, "faults")
         self.waits = [read - due for read, due in zip(self.read, self.due, strict=True)]
         self.floor = floor.floor_waits(workload)
+        self.ideal = floor.floor_waits(workload, is_shared=True)
         self.nodes = {row["name"]: row for row in floor.table(record, "nodes")}
         self.rows = range(len(self.traffic))
 
     def over_floor(self, rows: Iterable[int], label: str = "") -> Figures:
-        waits, floors = zip(*((self.waits[row], self.floor[row]) for row in rows), strict=True)
+        waits, floors, ideals = zip(*((self.waits[row], self.floor[row], self.ideal[row]) for row in rows), strict=True)
         figures: Figures = {}
         for name, fraction in (("p50", 0.5), ("p99", 0.99)):
             wait = floor.percentile(list(waits), fraction)
             figures[f"{label}{name}_ms"] = wait
+            figures[f"{label}{name}_over_ideal"] = wait / floor.percentile(list(ideals), fraction)
             figures[f"{label}{name}_over_floor"] = wait / floor.percentile(list(floors), fraction)
         return figures
 
@@ -240,6 +242,8 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
     "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
+    "hub-part": (waits, "hub-part --load 10 --links 10 --seconds 40", "--observe 100"),
+    "one-pair": (waits, "one-pair --relays 120 --offices 3 --seconds 10", "--observe 50 --no-shaping"),
     "hub-load": (hub_load, f"plain {TENFOLD} --seconds 300", "--observe 100"),
     "hub-rate": (hub_rate, "hub-ramp --load 25 --links 25 --members 3 --seconds 80", "--observe 100 --drain-s 0"),
     "member-dies": (member_dies, f"hub-part {TENFOLD} --seconds 60 --kill-member 1", "--observe 100"),

@@ -44,6 +44,8 @@ pub enum Bug {
     TrainHasOneKey,
     /// A member's commands still count after their conversation has gone to another.
     DeposedOwnerCarriesOn,
+    /// An office takes its rules for the newest, whatever the relays say.
+    RulesNeedNoWitness,
 }
 
 #[cfg(feature = "armed")]

@@ -4,7 +4,7 @@ use crate::claims::SignedClaim;
 use crate::list::{Item, SignedDelta};
 use crate::profile::EncodedProfile;
 use crate::roles::Roles;
-use crate::{Card, Enrolment, Member, OfficeEntry, Proposal, PublicKey, Signer};
+use crate::{Card, Enrolment, Member, OfficeEntry, OfficeId, Proposal, PublicKey, Signer};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -51,9 +51,14 @@ impl Update {
     pub fn enrols(&self, key: PublicKey) -> bool {
         match &self.kind {
             Kind::Relays(delta) => delta.body.items.iter().any(|(_, relay)| relay.key() == Some(key)),
-            Kind::Offices(delta) => delta.body.items.iter().any(|(_, office)| office.key == key),
-            Kind::Charter(_) | Kind::Card(_) | Kind::Profile(_) | Kind::Roles(_) => false,
+            _ => self.offices().any(|(_, office)| office.key == key),
         }
+    }
+
+    /// The entries that it writes, if it is of the delegate's list of offices.
+    pub fn offices(&self) -> impl Iterator<Item = (OfficeId, &OfficeEntry)> {
+        let items = if let Kind::Offices(delta) = &self.kind { &delta.body.items[..] } else { &[] };
+        items.iter().map(|(id, office)| (OfficeId(*id), office))
     }
 
     pub fn as_proposal(&self) -> Option<&Proposal> {

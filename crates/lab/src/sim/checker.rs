@@ -6,10 +6,12 @@ mod mutes;
 mod outcome;
 mod sealed;
 mod secrecy;
+mod spread;
 mod starts;
 mod stock;
 
 pub use secrecy::{Keyed, report_of_frame};
+pub use spread::report_of_update;
 pub use starts::report_of_start;
 
 use super::events::{MILLISECOND, Nanos, nanos};
@@ -73,6 +75,7 @@ struct MessageFacts {
 struct OfficeFacts {
     /// Starts are numbered from 1.
     starts: u32,
+    started_at: Nanos,
     crashed: BTreeSet<u32>,
     /// The last start before its disk last went back.
     went_back_after: Option<u32>,
@@ -131,6 +134,7 @@ pub struct Checker {
     stock: BTreeMap<OfficeId, stock::Stock>,
     pub relays_in_slots: BTreeMap<Slot, RelayRef>,
     rules: Vec<Rules>,
+    spread: spread::Spread,
     pub observed: Observed,
     pub readings: Vec<Reading>,
     /// The offices that started again by themselves after a crash point, and when.

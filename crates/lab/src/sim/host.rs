@@ -393,7 +393,11 @@ impl Host {
     fn take_notice(&mut self, notice: Notice) {
         let node = self.node;
         match notice {
-            Notice::RosterUpdated(_) => {
+            Notice::RosterUpdated(update) => {
+                if let (Role::Relay(relay), Some(roster)) = (&self.role, self.role.roster()) {
+                    let report = super::checker::report_of_update(relay.slot, &update, roster);
+                    report.into_iter().for_each(|report| self.context.report(report));
+                }
                 self.role.roster().into_iter().for_each(|roster| self.roster_file = roster.clone())
             }
             Notice::Warning(warning) => {

@@ -3,6 +3,7 @@
 use crate::support::*;
 use splitmesh_lab::sim::Sim;
 use splitmesh_lab::workload::{Action, Node, Target};
+use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_roster::{Card, Identity, OfficeEntry, OfficeId, Update};
 use std::collections::{BTreeMap, BTreeSet};
@@ -132,6 +133,26 @@ fn nothing_goes_to_a_key_that_was_revoked_while_its_sender_was_off() {
     sim.run_for(seconds(30));
     let status = sim.status(SENDER).unwrap();
     assert_eq!((status.rules_confirmed, status.counters.sent_bytes.first_wave), (true, 0));
+}
+
+#[test]
+fn the_checker_counts_what_an_office_exposes_under_rules_that_it_should_have_heard_of() {
+    for (is_revocation, expected) in [(false, "a coalition saw 38 shares"), (true, "that is long revoked")] {
+        let mut sim = network(3);
+        introduce(&mut sim);
+        act(&mut sim, [Action::Stop(office(SENDER))]);
+        let update = if is_revocation { sim.revoke(RECIPIENT) } else { sim.merge_owners(0, 1) };
+        assert!(sim.hand_over(Node::Office(PUBLISHER), &update.unwrap()));
+        sim.run_for(seconds(30));
+        sim.set_filter(Some(Box::new(|_, frame| !matches!(frame, Frame::Update(_)))));
+        plant(Some(Bug::RulesNeedNoWitness));
+        sim.send(SENDER, RECIPIENT, 4_000);
+        act(&mut sim, [Action::Start(office(SENDER))]);
+        sim.run_for(seconds(10));
+        plant(None);
+        let breaches = sim.breaches();
+        assert!(breaches.iter().any(|breach| breach.detail.contains(expected)), "{breaches:?}");
+    }
 }
 
 /// As `delegate import` signs them: only the last carries a seal.

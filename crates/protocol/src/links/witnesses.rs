@@ -8,6 +8,7 @@ use crate::Time;
 use crate::tuning::GossipTuning;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::{Edition, Member, Roster};
 
 /// So many that the honest ones among them outnumber the jammers.
@@ -57,7 +58,7 @@ impl Witnesses {
     }
 
     pub fn confirm_rules(&self, now: Time) -> bool {
-        now < self.vouched_until.min(self.heard_at + self.cut_off)
+        now < self.vouched_until.min(self.heard_at + self.cut_off) || is_planted(Bug::RulesNeedNoWitness)
     }
 
     /// The rules are not confirmed, or soon will not be unless more relays are asked.

@@ -19,7 +19,7 @@ pub struct Sharing {
     ledger: Arc<Ledger>,
     /// The worst coalition, as its sender told its client.
     claimed: u16,
-    /// The rules that its sender knew when it last sent a share. Nothing can take back what went before.
+    /// The rules that its sender knew, or had to, when it last sent a share. Nothing can take back what went before.
     rules: usize,
     /// How many of its shares begin with stock, unless its content was too damaged to tell.
     stocked: Option<usize>,
@@ -58,7 +58,13 @@ pub fn report_of_frame(office: &Office, first: Slot, frame: &[u8], is_twin: bool
         Body::Stock(stock) => {
             let (lane, bytes): (Vec<Slot>, _) = ([first].into_iter().chain(via).collect(), stock.data.to_vec());
             let owner = (to, stock.header.incarnation);
-            Box::new(move |checker| checker.stock_sent(from, owner, &lane, bytes))
+            let roster = office.roster().clone();
+            Box::new(move |checker| {
+                if checker.rules_in_force((from, to), &roster) != *roster.rules() {
+                    checker.breach(Promise::Secrecy, format_args!("office {} sent stock under old rules", from.0));
+                }
+                checker.stock_sent(from, owner, &lane, bytes);
+            })
         }
         _ => return None,
     })
@@ -85,7 +91,8 @@ fn report_of_shares((from, to): (OfficeId, OfficeId), roster: Roster, shares: Sh
         if checker.sharings.get(&first).is_some_and(|sharing| sharing.stocked.is_some_and(|stocked| stocked < rows)) {
             checker.breach(Promise::SameBytes, format_args!("{} does not begin with the stock that it names", first.0));
         }
-        parts.into_iter().for_each(|(id, part, hash)| checker.sent((id, manifest.sharing), part, hash, roster.rules()));
+        let rules = checker.rules_in_force((from, to), &roster);
+        parts.into_iter().for_each(|(id, part, hash)| checker.sent((id, manifest.sharing), part, hash, &rules));
     }))
 }
 

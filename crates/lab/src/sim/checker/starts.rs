@@ -61,6 +61,7 @@ impl Checker {
     }
 
     fn started(&mut self, office: OfficeId, sent: &BTreeMap<MessageId, Progress>, incarnation: Incarnation) {
+        self.offices[office.0 as usize].started_at = self.now;
         let starts = &mut self.offices[office.0 as usize].starts;
         *starts += 1;
         let ancestors = sent.keys().map(|id| id.incarnation).collect();

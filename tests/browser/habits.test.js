@@ -47,6 +47,7 @@ test("urgent mail on another page is counted, and a subject keeps its direction 
   await until(async () => (await list(recipient(), "inbox")).length === 51);
   const tab = await open(recipient(), { width: 360 });
   await tab.sees("1 urgent", tab.page.locator("nav"));
+  assert.equal(await tab.page.locator("#unread-count").innerText(), "51");
   await tab.inspect("urgent-count");
   await tab.press("Urgent");
   await tab.lists([subject]);

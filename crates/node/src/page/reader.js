@@ -8,6 +8,7 @@ import { button, byId, el, panel, progressBar, redraw } from "./dom.js";
 import { fileName, saveAs, saveFile } from "./files.js";
 import { count, listOf, longDate, size, someOf, words } from "./language.js";
 import { tags, title } from "./list.js";
+import { dismiss, DONE } from "./notices.js";
 import { picture } from "./picture.js";
 import { current, go } from "./route.js";
 import { explanation, hasArrived, hasFailed, isUnderWay, stateBadge } from "./states.js";
@@ -42,7 +43,7 @@ function actions(item, maySend) {
     isInterrupted && button("resume", words.sendRest, resume, "primary"),
     maySendAgain && button("again", words.sendAgain, () => sendAgain(item, failedFor), "primary"),
     hasCopy && button("forward", words.forward, () => forward(item)),
-    mayCancel && button("cancel", words.cancel, () => change(() => api.cancel(id))),
+    mayCancel && button("cancel", words.cancel, () => (dismiss(DONE), change(() => api.cancel(id)))),
   ];
   return [
     ...(maySend ? whenSending : []),

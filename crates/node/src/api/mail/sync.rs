@@ -82,6 +82,8 @@ impl Catalog {
     /// Returns whether all mail is now in the index.
     pub fn catch_up(&mut self, office: &Handle, accepting: &BTreeSet<String>) -> Result<bool> {
         let start = Instant::now();
+        // Arrivals first, or they would hide as many that have been collected.
+        self.file_new_arrivals(office)?;
         let totals = office.reader().totals()?;
         self.round = totals.commits + 1;
         if self.inbox.below.is_none() && self.index.count_received()? > totals.header.inbox_messages {

@@ -17,6 +17,8 @@ enum Command {
     Sim(sim::SimArgs),
     /// Simulate small networks under faults drawn from seeds, checking the promises at every step
     Explore(sim::ExploreArgs),
+    /// Simulate months of a small network, checking that what its offices keep, spend and wait levels off
+    Age(sim::AgeArgs),
     /// Hold a record against the five promises, merging the hosts' records if there are several
     Check {
         /// The workload's folder
@@ -51,6 +53,7 @@ fn execute(command: Command) -> Result<bool> {
     match command {
         Command::Sim(args) => sim::simulate(&args),
         Command::Explore(args) => sim::explore(&args),
+        Command::Age(args) => sim::age(&args),
         Command::Run(args) => run::run(&args),
         Command::Node { node, parent } => {
             parent.map(die_with).transpose()?;

@@ -1,6 +1,7 @@
 //! A deterministic simulator: the production offices and relays under virtual time, with model disks, links and
 //! clients. The same seed replays exactly.
 
+mod ageing;
 mod checker;
 mod context;
 mod disk;
@@ -23,6 +24,7 @@ mod thief;
 mod users;
 mod world;
 
+pub use ageing::{AgeArgs, age};
 pub use context::CrashPoint;
 pub use explore::{
     ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, has_mailboxes, reaches_limit, shrunken_limits,

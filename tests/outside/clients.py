@@ -45,6 +45,7 @@ CANARY = "plain-text-canary"  # In subjects and bodies, to be looked for on disk
 JOBS, FILES = "jobs", "files"  # The channels that workers and `recv` collect.
 STREAM = "stream."  # Begins the channels of streams, which have readers of their own.
 CLASHING = "other"  # Only for requests that reuse a key.
+LAST = "-last-"  # In the keys of the messages that follow the last fault.
 BULLETIN = "bulletin."
 
 Outcome = tuple[float, float, str, int]
@@ -96,8 +97,8 @@ def call(
         status = TIMED_OUT
     except (OSError, HTTPException) as error:
         status = NOT_SENT if isinstance(error, ConnectionRefusedError) else NO_ANSWER
-    if status in NO_SERVICE and hang_up_at is None:
-        sleep(0.05)  # The office is down: do not spin.
+    if status in (*NO_SERVICE, 507) and hang_up_at is None:
+        sleep(0.05)  # The office is down or full: do not spin.
     if status == 503 and json.loads(answer)["error"] == "outcome_unknown":
         status = NO_ANSWER
     return (start, monotonic(), office.name, status), answer
@@ -202,7 +203,7 @@ class Writer:
 
     def greet_everyone(self) -> None:
         for peer in self.peers:
-            self.insist([self.draft(peer, 100)], f"{self.name}-last-{peer}", tries=1000)
+            self.insist([self.draft(peer, 100)], f"{self.name}{LAST}{peer}", tries=1000)
 
     def draft(self, to: str, size: int, deadline_s: int | None = None) -> Draft:
         self.count += 1
@@ -272,8 +273,14 @@ class Writer:
         others = [peer for peer in self.peers if peer != self.office.name]
         parts = [replace(part, name=f"{name}@{to}", to=to) for to in others]
         path = "/v1/bulletins?" + urlencode({"filename": name, "priority": part.priority} | labels_of(part))
+        self.post_bulletin(path, name, parts, body)
+        if self.random.random() < 0.3:
+            self.send_new()
+            self.post_bulletin(path, name, parts, body)
+
+    def post_bulletin(self, path: str, name: str, parts: list[Part], body: bytes) -> None:
         while True:
-            headers = {"Content-Type": part.content_type, "Idempotency-Key": name}
+            headers = {"Content-Type": parts[0].content_type, "Idempotency-Key": name}
             outcome, answer = call(self.office, "POST", path, body, headers)
             send = Send(*outcome, parts, name, [], bulletin=True)
             self.history.sends.append(send)
@@ -281,7 +288,7 @@ class Writer:
                 break
         if send.status == 202:
             ids = self.recipients_of(json.loads(answer)["id"])
-            send.ids = [ids[to] for to in others if to in ids]
+            send.ids = [ids[part.to] for part in parts if part.to in ids]
             self.ids += send.ids
 
     def recipients_of(self, bulletin: str) -> dict[str, str]:

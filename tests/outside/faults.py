@@ -20,6 +20,7 @@ class Faults:
     def __init__(self, nodes: list[Node], history: History, seed: int) -> None:
         self.nodes, self.history = nodes, history
         self.random = Random(f"{seed} faults {nodes[0].name}")
+        self.down_since: dict[Node, float] = {}
 
     def play(self, deck: list[Callable[[], None]], most_gap_s: float, stop: Event) -> None:
         """Deals from a shuffled deck, so that even a short run meets most kinds."""
@@ -43,6 +44,7 @@ class Faults:
     def take_down(self, nodes: list[Node], number: signal.Signals = signal.SIGKILL) -> None:
         self.note_crashes(nodes)
         for node in nodes:
+            self.down_since.setdefault(node, monotonic())
             node.send(number)
         for node in nodes:
             node.stop(number)
@@ -50,6 +52,7 @@ class Faults:
     def bring_up(self, nodes: list[Node], most_wait_s: float) -> None:
         sleep(self.random.uniform(0, most_wait_s))
         for node in nodes:
+            self.note("down", node.name, self.down_since.pop(node, monotonic()))
             self.note("restart", node.name, monotonic())
             node.start()
 

@@ -154,6 +154,8 @@ class Fault:
     An office runs the released binary from `start` to `end` of a `release`.
     `residue` is content that was still on a disk after all mail had gone.
     A `copy_back` is a rollback by hand, and an office names a mailbox from the `end` of its first `mailbox`.
+    An office is `down` from `start` to `end`, and has `tight` limits on its outbox between them.
+    One that `holds_mail` is a mailbox.
     An `outage` may have restarted its office at any time from `start` to `end`. Offices on `shifts` take turns.
     A member is named as `office-5#2`, so its faults excuse nothing that its office does.
     """
@@ -187,6 +189,7 @@ class History:
     streamed: list[Stretch] = field(default_factory=list)
     taken: list[Stretch] = field(default_factory=list)
     most_added_wait_s: float | None = None
+    most_wait_s: float = 60
     unix_at_zero: float = UNIX_AT_ZERO
 
     def add_faults(self, path: Path) -> None:
@@ -222,5 +225,6 @@ class History:
             [Stretch(**row) for row in raw["streamed"]],
             [Stretch(**row) for row in raw["taken"]],
             raw["most_added_wait_s"],
+            raw["most_wait_s"],
             raw["unix_at_zero"],
         )

@@ -4,7 +4,7 @@ import hashlib
 from pathlib import Path
 from random import Random
 from threading import Event
-from time import monotonic
+from time import monotonic, sleep
 
 from clients import FILES, MAX_BODY
 from history import File, History
@@ -14,13 +14,15 @@ NO_ANSWER_EXIT = 3
 
 
 def send(office: Office, to: str, path: Path) -> int:
-    """Tries again after no answer, and while a disk is full."""
+    """Tries again after no answer, and while a disk or the outbox is full."""
     while True:
         node = office.any_member
         result = node.attempt("send", "--dir", node.folder, "--to", to, "--channel", FILES, "--key", path.name, path)
-        if office.gone or (result.returncode != NO_ANSWER_EXIT and "disk" not in result.stderr):
+        is_full = "disk" in result.stderr or "outbox" in result.stderr
+        if office.gone or (result.returncode != NO_ANSWER_EXIT and not is_full):
             print(result.stderr if result.returncode else "", end="")
             return result.returncode
+        sleep(0.1)
 
 
 def send_files(office: Office, peers: list[str], history: History, shelf: Path, seed: int, stop: Event) -> None:
@@ -35,9 +37,8 @@ def send_files(office: Office, peers: list[str], history: History, shelf: Path, 
         history.files_sent.append(File(start, monotonic(), office.name, status, path.name, to, digest))
 
 
-def save_files(office: Office, history: History, shelf: Path, stop: Event) -> None:
+def save_files(office: Office, history: History, folder: Path, stop: Event) -> None:
     """Goes by the folder, since `recv` prints no file that it saved and then could not collect."""
-    folder = shelf / f"{office.name}.saved"
     while not stop.wait(0.5):
         start, node = monotonic(), office.any_member
         status = node.attempt("recv", "--dir", node.folder, "--channel", FILES, "--out", folder).returncode

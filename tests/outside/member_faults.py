@@ -15,14 +15,13 @@ from history import History
 from members import Members
 from processes import Node
 
-MEMBERS = 3
 Strike = Callable[[Node], None]
 
 
 class MemberFaults(Faults):
-    def __init__(self, group: Members, history: History, seed: int, shelf: Path) -> None:
+    def __init__(self, group: Members, history: History, seed: int, shelf: Path, count: int = 3) -> None:
         super().__init__(group.office.members, history, seed)
-        self.group, self.name, self.shelf = group, group.office.name, shelf
+        self.group, self.name, self.shelf, self.count = group, group.office.name, shelf, count
         self.copies: dict[Node, list[Path]] = {}
 
     def deaths(self) -> list[Strike]:
@@ -31,7 +30,8 @@ class MemberFaults(Faults):
     def of_one(self) -> list[Strike]:
         """None of these is a restart of the office, so none excuses anything."""
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
-        deck += [self.slow_and_wipe] * 2
+        deck += [self.slow_and_wipe, self.depose, self.wipe_in_turn] * 2
+        deck += [self.wipe_two] * 3 * (self.count >= 5)
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
         deck += [self.fill_disk] * 2 * bool(self.group.disk_mib)
         return deck + [self.cut_from_relays] * 2 * self.group.cuts
@@ -59,7 +59,7 @@ class MemberFaults(Faults):
         second = self.group.seat(first, "add", *own)
         self.note("outage", self.name, start)
         self.admit(second)
-        while len(self.nodes) < MEMBERS:
+        while len(self.nodes) < self.count:
             self.admit(self.group.seat(self.random.choice(self.nodes), "add"))
 
     def admit(self, node: Node) -> None:
@@ -184,6 +184,36 @@ class MemberFaults(Faults):
         self.change_disk(victim, None)
         self.bring_up([victim], 1.5)
 
+    def wipe_in_turn(self, victim: Node) -> None:
+        """Each disk is lost as soon as the office says that it can bear that."""
+        for node in [victim, *self.others(victim)[:2]]:
+            self.group.await_health()
+            self.wipe(node)
+
+    def wipe_two(self, victim: Node) -> None:
+        self.take_down(pair := [victim, self.others(victim)[0]])
+        self.linger()
+        for node in pair:
+            self.change_disk(node, None)
+        self.bring_up(pair, 0)
+
+    def zero_bodies(self, victim: Node) -> None:
+        """The rest of its disk is sound, so only a check of its copies can tell."""
+        self.take_down([victim])
+        bodies = victim.folder / "data/bodies"
+        bodies.write_bytes(bytes(bodies.stat().st_size))
+        self.bring_up([victim], 1.5)
+
+    def depose(self, victim: Node) -> None:
+        """Conversations move to a member that returns, while their last owners' writes are still on their way."""
+        self.take_down([victim])
+        sleep(3)
+        others = self.others(victim)
+        with self.group.slowed([(source, sink) for source in others for sink in others if source is not sink]):
+            sleep(1)
+            self.bring_up([victim], 0)
+            sleep(self.random.uniform(3, 6))
+
     def run_clone(self, victim: Node) -> None:
         """A copy of the folder runs beside the member, and has clients. It may refuse to run."""
         with self.paused([victim]):
@@ -238,11 +268,13 @@ class MemberFaults(Faults):
 
     @contextmanager
     def all_down(self) -> Iterator[None]:
+        start = monotonic()
         self.take_down(self.nodes)
         yield
         self.note("restart", self.name, monotonic())
         for node in self.random.sample(self.nodes, len(self.nodes)):
             self.bring_up([node], 0.7)
+        self.note("down", self.name, start)
 
     def kill_all(self, _: Node) -> None:
         with self.all_down():
@@ -293,4 +325,6 @@ class MemberFaults(Faults):
                 sleep(4)
 
     def split_all(self, _: Node) -> None:
+        start = monotonic()
         self.cut([(source, sink) for source in self.nodes for sink in self.others(source)])
+        self.note("down", self.name, start)

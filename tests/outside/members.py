@@ -25,7 +25,7 @@ class Members:
         self.office, self.stack, self.disk_mib, self.cuts = office, stack, disk_mib, cuts
         self.subnet, self.hosts = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}", 0
         self.addresses: dict[Node, str] = {}
-        self.wiring = Wiring()
+        self.wiring, self.failures_to_spare = Wiring(), 0
         script = Path(__file__).with_name("member_proxy.py")
         proxy = subprocess.Popen([sys.executable, script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.proxy = stack.enter_context(proxy)
@@ -117,17 +117,23 @@ class Members:
     def survey(self, by: Node) -> dict[Node, dict[str, Any]]:
         """Each member's row in `member list`."""
         result = by.attempt("member", "list", "--dir", by.folder, "--json")
-        rows = {row["address"]: row for row in json.loads(result.stdout)["members"]} if result.stdout else {}
+        listing = json.loads(result.stdout or '{"members": [], "failures_to_spare": 0}')
+        rows, self.failures_to_spare = {row["address"]: row for row in listing["members"]}, listing["failures_to_spare"]
         return {node: rows.get(self.addresses[node], {}) for node in self.office.members}
 
+    @property
+    def tolerates(self) -> int:
+        return min((len(self.office.members) - 1) // 2, 2)
+
     def await_health(self) -> Node:
-        """Waits until every member serves and votes, and returns the leader."""
+        """Waits until every member serves and the office says that it can bear its losses. Returns the leader."""
         give_up = monotonic() + START_S
         while True:
             rows = self.survey(self.office.members[0])
             leaders = [node for node, row in rows.items() if row.get("role") == "leader"]
-            if leaders and all(row.get("phase") == "serving" and row["role"] != "learner" for row in rows.values()):
+            is_ready = leaders and self.failures_to_spare >= self.tolerates
+            if is_ready and all(row.get("phase") == "serving" for row in rows.values()):
                 return leaders[0]
             if monotonic() > give_up or any(node.has_exited() for node in rows):
-                raise RuntimeError(f"{self.office.name} did not recover: {list(rows.values())}")
+                raise RuntimeError(f"{self.office.name} did not recover: {self.failures_to_spare}, {[*rows.values()]}")
             sleep(0.1)

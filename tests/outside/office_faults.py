@@ -104,6 +104,10 @@ class OfficeFaults(Faults):
         """Version 0.2.0 neither notes a clean stop nor encrypts its disk."""
         return True
 
+    def consent(self, node: Node) -> list[str]:
+        """What `restore` needs to take this office's backups."""
+        return []
+
     def kill_during_recovery(self, node: Node, most_life_s: float) -> None:
         for _ in range(4):
             self.take_down([node])
@@ -154,7 +158,7 @@ class OfficeFaults(Faults):
             shutil.copytree(copy.path, node.folder / "data")
             self.note("copy_back", node.name, copy.begun)
         elif copy:
-            node.command("restore", copy.path)
+            node.command("restore", copy.path, *self.consent(node))
         self.note("rollback", node.name, copy.begun if copy else 0)
         past = self.past[node.name]
         if copy in past:

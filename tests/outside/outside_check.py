@@ -17,10 +17,11 @@ from history import History
 from processes import BUILT, read_nodes, running_network
 from promises import added_waits, is_breach, judge
 from scenario import Options, Scenario, visit
+from waits import clear_waits
 
 DRAIN_S = 660  # The longest documented back-off, and a minute.
 FAILOVER_S = 3
-UNRELEASED = ("cuts", "twins", "members", "failover", "mailboxes", "flood")
+UNRELEASED = ("cuts", "twins", "members", "failover", "mailboxes", "flood", "tight")
 
 
 def describe(history: History) -> None:
@@ -41,6 +42,8 @@ def describe(history: History) -> None:
     print(f"seen held: {held}, in streams: {sum(each.count for each in history.streamed)}")
     kinds = (f"{'member' if '#' in fault.node else fault.node.split('-')[0]} {fault.kind}" for fault in history.faults)
     print("faults:", dict(sorted(Counter(kinds).items())))
+    clear = sorted(wait for wait, _ in clear_waits(facts)) or [0]
+    print(f"waits with nothing in their way: p99 {clear[len(clear) * 99 // 100]:.1f} s, longest {clear[-1]:.1f} s")
     longest = {fault.kind: round(wait, 1) for wait, fault in sorted(added_waits(facts), key=lambda each: each[0])}
     if longest:
         print("the longest added wait in seconds, whatever else failed meanwhile:", dict(sorted(longest.items())))
@@ -74,7 +77,11 @@ def main() -> int:
     parser.add_argument("--forks", action="store_true", help="also restore copies that a wipe or restore left behind")
     parser.add_argument("--cuts", action="store_true", help="put two offices behind proxies, and cut them off")
     parser.add_argument("--twins", action="store_true", help="also run a copy of an office beside it")
-    parser.add_argument("--members", action="store_true", help="add two offices of three members, and fail those")
+    parser.add_argument("--members", action="store_true", help="add two offices of several members, and fail those")
+    parser.add_argument("--member-count", type=int, choices=range(3, 9), default=3, help="how many members each has")
+    parser.add_argument("--strike", action="append", default=[], help="strike members only with this fault; repeatable")
+    parser.add_argument("--tight", action="store_true", help="shrink the offices' memory, outboxes and quotas")
+    parser.add_argument("--most-wait-s", type=float, default=60, help="the longest wait with nothing in its way")
     parser.add_argument("--full-disks", action="store_true", help="also fill members' disks: needs `unshare -Urm`")
     parser.add_argument("--failover", action="store_true", help="only let members die, and time the added wait")
     parser.add_argument(
@@ -105,6 +112,7 @@ def main() -> int:
     out, history, finished = Path(tempfile.mkdtemp(prefix="outside-check-")), History(), True
     print(f"seed {arguments.seed}, in {out}", flush=True)
     history.most_added_wait_s = FAILOVER_S if options.failover else None
+    history.most_wait_s = arguments.most_wait_s
     try:
         if arguments.nodes:
             visit(read_nodes(options.binary, arguments.nodes), history, options)

@@ -7,7 +7,7 @@ from itertools import combinations, pairwise, permutations
 from math import inf
 from statistics import median
 
-from clients import JOBS
+from clients import JOBS, LAST
 from facts import Facts, Message
 from history import (
     CUT_SHORT,
@@ -21,9 +21,11 @@ from history import (
     File,
     History,
     Report,
+    Send,
     Stretch,
 )
 from streams import PULSE
+from waits import clear_waits
 
 Breaches = Iterator[str]
 ARRIVED = ("delivered", "collected")
@@ -388,22 +390,30 @@ def scopes(facts: Facts) -> Breaches:
             yield f"{call.office} gave {call.status} to a token for another channel at {call.end:.2f}"
 
 
+def was_struck(facts: Facts, recv: File) -> bool:
+    """It failed, during a fault of its office. It may then have saved a file and not collected it."""
+    faults = (fault for fault in facts.faults_of[recv.office] if fault.kind not in ("tight", "release"))
+    return bool(recv.status) and any(f.start <= recv.end and recv.start <= f.end + NOTICE_S for f in faults)
+
+
 def large_files(facts: Facts) -> Breaches:
     sent = {file.name: file for file in facts.history.files_sent}
     last_saved: dict[str, File] = {}
-    newest: dict[tuple[str, str], float] = {}
+    firsts: dict[tuple[str, str], list[File]] = defaultdict(list)
     for saved in facts.history.files_saved:
         file = sent.get(saved.name)
         if file is None or (file.to, file.sha256) != (saved.to, saved.sha256):
             yield f"{saved.office} saved {saved.name}, which nobody sent it with those bytes"
         elif earlier := last_saved.get(file.name):
-            # A `recv` that fails may have saved the file and not collected it.
-            if not earlier.status and not facts.forgot(file.to, earlier.start, earlier.end, saved.end):
+            is_excused = any(was_struck(facts, each) for each in (earlier, saved) if each.start <= earlier.end)
+            if not is_excused and not facts.forgot(file.to, earlier.start, earlier.end, saved.end):
                 yield f"{file.name} was saved twice"
         else:
-            if file.start < newest.get((file.office, file.to), 0):
+            # Two `recv` that overlap leave no order between their files.
+            pair = firsts[file.office, file.to]
+            if any(file.start < sent[x.name].start and (x.end < saved.start or x.start == saved.start) for x in pair):
                 yield f"{file.name} was saved after a later file"
-            newest[file.office, file.to] = file.start
+            pair.append(saved)
         last_saved[saved.name] = saved
     for file in sent.values():
         if file.status or file.name not in last_saved:
@@ -524,7 +534,9 @@ def idempotency(facts: Facts) -> Breaches:
 
 
 def met_a_full_disk(facts: Facts, call: Call) -> bool:
-    return call.status == 507 and bool(facts.during("full", call.office, call.start - NOTICE_S, call.end))
+    """Or an outbox that was made small, which only a send can meet."""
+    kinds = ("full", "tight") if isinstance(call, Send) else ("full",)
+    return call.status == 507 and any(facts.during(k, call.office, call.start - NOTICE_S, call.end) for k in kinds)
 
 
 def refusals(facts: Facts) -> Breaches:
@@ -572,6 +584,15 @@ def liveness(facts: Facts) -> Breaches:
     for report in facts.history.reports:
         if report.final and not is_settled(report):
             yield f"{report.id} is still {report.state} ({report.reason})"
+    for key, send in {send.key: send for send in facts.sends if LAST in (send.key or "")}.items():
+        if send.status != 202:
+            yield f"{key} was sent after the last fault, and still got {send.status}"
+
+
+def waits(facts: Facts) -> Breaches:
+    for wait, message in clear_waits(facts):
+        if wait > facts.history.most_wait_s:
+            yield f"{message}, accepted at {message.accepted_by:.2f}, waited {wait:.1f} s with nothing in its way"
 
 
 def service(facts: Facts) -> Breaches:
@@ -626,6 +647,7 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     batches,
     cancels,
     liveness,
+    waits,
     service,
 ]
 

@@ -27,7 +27,7 @@ from clients import (
 )
 from disks import has_plain_text, residue
 from faults import Faults, RelayFaults
-from history import History, Report
+from history import Fault, History, Report
 from large_files import save_files, send_files
 from mailbox_faults import MailboxFaults, Shifts
 from member_faults import MemberFaults
@@ -43,6 +43,10 @@ from workers import workers_of
 PLAIN_OFFICES = 4
 WRITERS_PER_OFFICE = WORKERS_PER_OFFICE = 2
 ERASURE_S = 15
+YEAR_S = 365 * 86400
+# The largest batch still fits the outbox, and the largest message a mailbox. No recipient is left out of a bulletin.
+TIGHT = {"memory_mb": 16, "history_mb": 1, "mailbox_mb_per_office": 12, "outbox_mb": 96, "outbox_messages": 400}
+TIGHT |= {"outbox_mb_per_recipient": 96, "outbox_messages_per_recipient": 400}
 Task = Callable[[Event], None]
 
 
@@ -63,6 +67,9 @@ class Options:
     full_disks: bool
     mailboxes: bool
     flood: bool
+    tight: bool
+    member_count: int
+    strike: list[str]
 
     @property
     def groups(self) -> int:
@@ -209,6 +216,13 @@ class Scenario:
             change_setting(node.folder, "mailbox", self.mailboxes[number % len(self.mailboxes)])
             self.hand.note("mailbox", node.name, monotonic())
             changed.add(node)
+        for name in self.mailboxes if options.mailboxes else []:
+            self.hand.note("holds_mail", name, monotonic())
+        for office in self.network.offices if options.tight else []:
+            for name, value in TIGHT.items():
+                change_setting(office.members[0].folder, name, value)
+            self.history.faults.append(Fault("tight", office.name, monotonic(), monotonic() + YEAR_S))
+            changed.add(office.members[0])
         for node in changed:
             node.stop(signal.SIGTERM)
             node.start()
@@ -226,10 +240,11 @@ class Scenario:
     def add_members(self, clients: Clients, groups: list[Members]) -> None:
         options = self.options
         for number, group in enumerate(groups):
-            faults = MemberFaults(group, self.history, options.seed, self.shelf)
+            faults = MemberFaults(group, self.history, options.seed, self.shelf, options.member_count)
             deck = faults.of_several() * 2 * number + faults.of_one()
             forgets = bool(number) and options.forks
             deck += [faults.roll_back_all] * 4 * forgets
+            deck = [getattr(faults, name) for name in options.strike] or deck
             clients.until_calm.append(partial(faults.run, faults.deaths() if options.failover else deck))
             if forgets:
                 continue
@@ -266,7 +281,8 @@ class Scenario:
             names, senders = [office.name for office in offices], self.plain[:2] + self.groups[:1]
             clients.until_calm += [partial(send_files, o, names, history, self.shelf, options.seed) for o in senders]
             clients.until_calm.append(partial(churn_tokens, self.plain[1], history, options.seed))
-            clients.until_done += [partial(save_files, office, history, self.shelf) for office in offices]
+            for number, office in enumerate(offices):
+                clients.until_done.append(partial(save_files, office, history, self.shelf / f"{number}.saved"))
         try:
             clients.play(self.upgrade_relays)
             for office in offices:

@@ -228,6 +228,15 @@ def fail_recv(number: int) -> Doctor:
     return lambda h: setattr(h.files_saved[number], "status", 3)
 
 
+def delay_x(history: History) -> None:
+    """It was accepted at 1.1 s, and arrived at 4 s."""
+    history.most_wait_s = 2.5
+
+
+def refuse_the_last(history: History) -> None:
+    history.sends.append(Send(12, 12.1, "a", 507, [part("v")], "a.0-last-b", []))
+
+
 def lose_a_bulletin(history: History) -> None:
     history.sends.append(Send(12, 12.1, "a", 202, [part("v")], None, [], bulletin=True))
 
@@ -280,6 +289,8 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", lambda h: h.reads.pop()),
     ("nothing_lost", lambda h: h.reports.append(report(4, "y", "unknown"))),
     ("nothing_lost", lambda h: setattr(h.reports[1], "reason", "lost_by_recipient")),
+    ("waits", delay_x),
+    ("liveness", both(refuse_the_last, fault("tight", "a", 0, 99))),
     ("once", show_x_again),
     ("once", lambda h: h.listings[0].entries.append(entry("z"))),
     ("same_bytes", lambda h: setattr(h.reads[0], "sha256", "other")),
@@ -396,7 +407,12 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("claims", both(claim(7, "x"), claim(7.5, "x")), fault("restart", "b", 7.3, 7.3), fault("restart", "b", 6, 6)),
     ("redelivered", mark_x, claim(5, "x"), claim(7, "x")),
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
-    ("large_files", send_files("f", "g", "g"), fail_recv(1), fail_recv(2)),
+    ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
+    ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
+    ("waits", delay_x, fault("down", "b", 1, 2), fault("down", "b", 3.9, 9)),
+    ("waits", delay_x, fault("pause", "a", 1, 2), fault("pause", "a#1", 1, 2)),
+    ("waits", delay_x, fault("starved", "relays", 1, 2), fault("down", "relay-1", 1, 2)),
+    ("service", refuse_for_room, fault("tight", "a", 0, 99), fault("tight", "b", 0, 99)),
     ("batches", lose_a_bulletin, fault("rollback", "a", 11, 13), fault("rollback", "a", 12.5, 13)),
     ("never_weaker", fault("starved", "relays", 0.5, 7), fault("cut", "a", 0, 1.5), fault("cut", "b", 0, 1.5)),
     ("once", show_x_again, fault("rollback", "b", 8, 10), fault("rollback", "b", 9.5, 10)),

@@ -46,6 +46,10 @@ class Upgrades(OfficeFaults):
     def is_current(self, node: Node) -> bool:
         return node.binary != self.rollout.released
 
+    def consent(self, node: Node) -> list[str]:
+        """The release's backups cannot be verified."""
+        return ["--yes"] * self.is_current(node)
+
     def strike(self, fault: Callable[[], None]) -> None:
         while self.due and self.due[0][0] < monotonic():
             self.due.pop(0)[1]()

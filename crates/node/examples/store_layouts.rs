@@ -61,7 +61,13 @@ impl Layout for Reused {
     fn accept(&mut self, bodies: &[Bytes]) -> Result<()> {
         let drafts = (self.store.totals().header.accepted..).zip(bodies).map(|(n, body)| {
             let retry = Some(retry_key(&n.to_be_bytes(), body));
-            Draft { to: OfficeId(1), content: content(body), deadline: Duration::from_secs(60), retry }
+            Draft {
+                to: OfficeId(1),
+                content: content(body),
+                deadline: Duration::from_secs(60),
+                retry,
+                payer: Default::default(),
+            }
         });
         let accept = Command::Accept(drafts.collect());
         let Some(Change::Accepted(admissions)) = self.commit([accept])? else { bail!("the store refused a message") };

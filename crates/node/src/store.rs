@@ -21,6 +21,7 @@ mod error;
 mod filter;
 mod history;
 mod keys;
+mod leases;
 mod outbox_reading;
 mod prune;
 mod reader;
@@ -31,6 +32,7 @@ mod repeated_bodies;
 mod replica;
 mod rows;
 mod shared_bodies;
+mod spares;
 mod tables;
 mod upgrade;
 mod write_behind;
@@ -58,7 +60,7 @@ use bodies::Bodies;
 use commit_count::CommitCount;
 use database::Database;
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::store::{self, Backlog, Load, Loaded};
+use splitmesh_protocol::store::{self, Backlog, Load, Loaded, OutboxUsage};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -87,6 +89,7 @@ pub struct Store {
     commit_count: CommitCount,
     totals: Totals,
     backlogs: BTreeMap<OfficeId, Backlog>,
+    usage: OutboxUsage,
     /// For each body that messages share, by its offset, how many they are.
     sharers: BTreeMap<u64, u64>,
     packing: prune::Packing,

@@ -59,7 +59,7 @@ impl Shape {
         self.share_len as usize
     }
 
-    pub(crate) fn key_len(&self) -> usize {
+    pub fn key_len(&self) -> usize {
         usize::from(self.z) * self.piece_len()
     }
 

@@ -161,7 +161,9 @@ impl Sim {
             Some(Progress::Pending) if self.activity(row) == Some(Activity::Sending) => State::Sending,
             Some(Progress::Pending) => State::Waiting,
             Some(Progress::Overdue(_)) => State::Overdue,
-            Some(Progress::Delivered | Progress::DeliveredButLost) => State::Delivered,
+            Some(Progress::Delivered | Progress::DeliveredButLost | Progress::DeliveredAndForgotten) => {
+                State::Delivered
+            }
             Some(Progress::Collected) => State::Collected,
             Some(Progress::Failed { .. }) => State::Failed,
         };

@@ -34,7 +34,7 @@ impl Request {
     pub fn draft(&self, row: usize) -> Draft {
         let content = Content { envelope: self.envelope(), body: self.body().into() };
         let retry = RetryKey { key: (row as u128).to_le_bytes(), fingerprint: u128::from(self.seed).to_le_bytes() };
-        Draft { to: self.to, content, deadline: self.deadline, retry: Some(retry) }
+        Draft { to: self.to, content, deadline: self.deadline, retry: Some(retry), payer: Default::default() }
     }
 
     /// Leaves out the fields that the sender's store fills in.

@@ -55,7 +55,7 @@ impl Error {
     }
 
     pub fn refused(failure: Failure, office: &Handle) -> Self {
-        let advice = "wait for some to be collected, cancel some, or raise the limit in the settings";
+        let advice = "wait for some to be delivered, cancel some, or raise the limit in the settings";
         match failure {
             Failure::Refused(Refusal::KeyConflict(index)) => Self::new(
                 Code::IdempotencyConflict,
@@ -67,6 +67,10 @@ impl Error {
             Failure::Refused(Refusal::OutboxFull) => {
                 Self::new(Code::OutboxFull, format!("the outbox is full: {advice}"))
             }
+            Failure::Refused(Refusal::AccountFull { .. }) => Self::new(
+                Code::OutboxFull,
+                "this token's part of the outbox is full: wait for some to be delivered, cancel some, or make a token with a larger `--outbox-mb`",
+            ),
             Failure::Refused(Refusal::RecipientFull(to)) => Self::new(
                 Code::OutboxFull,
                 format!("the outbox holds all that it may for {}: {advice}", office.office_name(to)),

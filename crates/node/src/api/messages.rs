@@ -56,7 +56,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
             None => (State::Waiting, barred),
         },
         Progress::Overdue(reason) => (State::Overdue, Some(reason.code())),
-        Progress::Delivered => (State::Delivered, None),
+        Progress::Delivered | Progress::DeliveredAndForgotten => (State::Delivered, None),
         Progress::DeliveredButLost => (State::Delivered, Some("lost_by_recipient")),
         Progress::Collected => (State::Collected, None),
         Progress::Failed { reason, .. } => (State::Failed, Some(reason.code())),

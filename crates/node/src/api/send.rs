@@ -162,7 +162,13 @@ pub fn blank_draft_for(to: OfficeId, access: &Access, options: Options) -> Resul
         ..Envelope::default()
     };
     envelope.validate().map_err(|error| Error::bad_request(error.to_string()))?;
-    Ok(Draft { to, content: Content { envelope, body: Default::default() }, deadline, retry: None })
+    Ok(Draft {
+        to,
+        content: Content { envelope, body: Default::default() },
+        deadline,
+        retry: None,
+        payer: Default::default(),
+    })
 }
 
 /// `key` comes from [`Access::own_key`].

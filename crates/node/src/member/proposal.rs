@@ -134,7 +134,13 @@ mod tests {
         let envelope =
             Envelope { filename: secret(), subject: secret(), channel: Some("ops".into()), ..Envelope::default() };
         let content = Content { envelope, body: "confidential".repeat(1000).into() };
-        let draft = |to| Draft { to: OfficeId(to), content: content.clone(), deadline: Time::MAX, retry: None };
+        let draft = |to| Draft {
+            to: OfficeId(to),
+            content: content.clone(),
+            deadline: Time::MAX,
+            retry: None,
+            payer: Default::default(),
+        };
         let wish = Wish::Apply(Command::Accept((0..10).map(draft).collect()).into());
         let limits = Limits { messages: 1, bytes: 1, messages_per_recipient: 1, bytes_per_recipient: 1 };
         let mut proposal = Proposal::new(limits, Action::Client { wish, no_room: None });

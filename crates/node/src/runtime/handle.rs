@@ -101,6 +101,11 @@ impl Handle {
         Ok(self.request(Wish::Apply(Command::Cancel(id).into()), ()).await?.map(drop))
     }
 
+    /// For a command whose answer says only that it is durable.
+    pub async fn apply(&self, command: Command) -> Answer<()> {
+        Ok(self.request(Wish::Apply(command.into()), ()).await?.map(drop))
+    }
+
     pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
         Ok(self.request(Wish::EditDocuments(edits), ()).await?.map(drop))
     }

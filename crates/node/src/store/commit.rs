@@ -5,7 +5,7 @@ use super::repeated_bodies::RepeatedBodies;
 use super::rows::{Record, RecordKey, Totals};
 use super::{Error, Result, Store};
 use rusqlite::Params;
-use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor};
+use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor, OutboxUsage};
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,8 @@ pub struct Commit<'a> {
     pub(super) written: Vec<Range<u64>>,
     pub(super) freed: Vec<Range<u64>>,
     pub(super) backlogs: BTreeMap<OfficeId, Backlog>,
+    /// `None` until it is first used.
+    pub(super) usage: Option<OutboxUsage>,
     /// Written at the end, since each delivery moves one.
     pub(super) cursors: BTreeMap<QueueId, Option<Cursor>>,
     /// Those in which a message has settled.
@@ -83,6 +85,7 @@ impl Store {
             written: Vec::new(),
             freed: Vec::new(),
             backlogs: BTreeMap::new(),
+            usage: None,
             cursors: BTreeMap::new(),
             spans: BTreeSet::new(),
             progressed: Vec::new(),
@@ -150,6 +153,9 @@ impl Commit<'_> {
         self.store.commit_count.note(self.totals.commits);
         self.store.totals = self.totals;
         self.store.backlogs.extend(mem::take(&mut self.backlogs));
+        if let Some(usage) = self.usage.take() {
+            self.store.usage = usage;
+        }
         for (offset, sharers) in mem::take(&mut self.sharers) {
             if sharers == 0 {
                 self.store.sharers.remove(&offset)
@@ -189,7 +195,7 @@ impl Commit<'_> {
     /// `None` deletes.
     pub(super) fn put_record(&mut self, key: RecordKey, record: Option<Record>) -> Result<()> {
         let db = &self.store.db;
-        let column = db.cipher.record_column(key);
+        let column = db.cipher.record_column(&key);
         let Some(record) = record else {
             self.totals.records -= db.change("DELETE FROM records WHERE key = ?", [column])? as u64;
             return Ok(());

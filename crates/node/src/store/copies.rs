@@ -58,6 +58,9 @@ impl Reader {
         let mut items = Vec::new();
         for_each(&self.db, ("SELECT row FROM sent WHERE queue IS NOT NULL", []), |columns| {
             let row: OutboxRow = self.db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?;
+            if !row.message.has_content() {
+                return Ok(());
+            }
             items.extend(row.content.is_absent().then_some(Item::Outgoing(row.message.id)));
             items.extend(row.keying.filter(|keying| keying.key.is_absent()).map(|_| Item::Key(row.message.id)));
             Ok(())
@@ -78,7 +81,7 @@ impl Reader {
 
     fn copy(&self, item: &Item) -> Result<Option<Copy>> {
         let plain = |bytes| Copy { envelope: Vec::new(), bytes };
-        let queued = |id| self.db.sent(id).map(|row| row.filter(|row| !row.message.progress.is_settled()));
+        let queued = |id| self.db.sent(id).map(|row| row.filter(|row| row.message.has_content()));
         match item {
             Item::Outgoing(id) => queued(*id)?.map(|row| Copy::of(row.read_content(&self.bodies)?)).transpose(),
             Item::Key(id) => {
@@ -104,14 +107,14 @@ impl Commit<'_> {
     pub fn fill(&mut self, item: Item, copy: Copy) -> Result<()> {
         match item {
             Item::Outgoing(id) => {
-                let Some(mut row) = self.outgoing(id)? else { return Ok(()) };
+                let Some(mut row) = self.outgoing(id)?.filter(|row| row.message.has_content()) else { return Ok(()) };
                 self.freed.push(row.content.bytes());
                 row.shared_body.take().into_iter().for_each(|body| self.unshare_body(body));
                 row.content = self.write_content(&copy.content()?)?;
                 self.rewrite(&row)
             }
             Item::Key(id) => {
-                let Some(mut row) = self.outgoing(id)? else { return Ok(()) };
+                let Some(mut row) = self.outgoing(id)?.filter(|row| row.message.has_content()) else { return Ok(()) };
                 let Some(keying) = &mut row.keying else { return Ok(()) };
                 self.freed.push(keying.key.bytes());
                 keying.key = self.write_bytes(copy.bytes.into())?;

@@ -66,6 +66,7 @@ impl Store {
             commit_count,
             totals,
             backlogs: std::mem::take(&mut stored.backlogs),
+            usage: std::mem::take(&mut stored.usage),
             sharers,
             packing: Default::default(),
             checkpointed: totals.commits,

@@ -62,7 +62,7 @@ fn for_each_sound<T: serde::de::DeserializeOwned>(
 fn copy_sent(old: &Database, bodies: &BodyFile, new: &mut NewStore) -> Result<()> {
     let mut shared_bodies = BTreeMap::new();
     for_each_sound(old, &format!("SELECT row FROM {}", OutboxRow::TABLE), |mut row: OutboxRow, _| {
-        if row.message.progress.is_settled() {
+        if !row.message.has_content() {
             return new.db.insert(&row);
         }
         row.content = new.copy_content(bodies.read_content(row.message.id, row.content))?;

@@ -9,8 +9,6 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct RepeatedBodies {
     pub written: BTreeMap<(usize, usize), Option<Extent>>,
-    /// The disk that sharing them saves.
-    pub saved_bytes: u64,
 }
 
 pub fn address(body: &Bytes) -> (usize, usize) {
@@ -24,9 +22,6 @@ impl RepeatedBodies {
             drafts.iter().map(|draft| address(&draft.content.body)).filter(|(_, len)| *len > 0).collect();
         addresses.sort_unstable();
         let repeats = addresses.windows(2).filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]);
-        Self {
-            saved_bytes: repeats.clone().map(|(_, len)| len as u64).sum(),
-            written: repeats.map(|at| (at, None)).collect(),
-        }
+        Self { written: repeats.map(|at| (at, None)).collect() }
     }
 }

@@ -8,7 +8,8 @@ use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_protocol::store::{
-    Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Numbering, Outgoing, Progress, Start, Stored,
+    Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Lease, LeaseKey, Numbering, Outgoing, Progress,
+    Start, Stored,
 };
 use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -80,9 +81,15 @@ pub struct StoredKeying {
 }
 
 impl OutboxRow {
-    /// Its own, without a shared body. They are another's once it has settled.
+    /// Its own, without a shared body.
     pub(super) fn stored_bytes(&self) -> impl Iterator<Item = Range<u64>> {
-        std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()))
+        let all = std::iter::once(self.content.bytes()).chain(self.keying.as_ref().map(|keying| keying.key.bytes()));
+        all.filter(|_| self.content != StoredContent::default())
+    }
+
+    /// Once its bytes have been freed.
+    pub(super) fn drop_content(&mut self) {
+        (self.content, self.shared_body) = Default::default();
     }
 
     pub(super) fn read_content(&self, bodies: &BodyFile) -> Result<Content> {
@@ -162,7 +169,7 @@ impl From<OutboxRow> for SentRow {
             priority: message.stream.priority(),
             bytes: message.body_len,
             changed,
-            content: (!message.progress.is_settled()).then_some(content),
+            content: message.has_content().then_some(content),
             is_held: (message.progress, message.carriage) == (Progress::Pending, Carriage::Held),
         }
     }
@@ -183,7 +190,7 @@ impl From<Progress> for Stage {
         match progress {
             Progress::Pending => Self::Pending,
             Progress::Overdue(_) => Self::Overdue,
-            Progress::Delivered | Progress::DeliveredButLost => Self::Delivered,
+            Progress::Delivered | Progress::DeliveredButLost | Progress::DeliveredAndForgotten => Self::Delivered,
             Progress::Collected => Self::Collected,
             Progress::Failed { .. } => Self::Failed,
         }
@@ -258,6 +265,7 @@ pub enum Record {
     Start(Start),
     Numbering(OfficeId, Numbering),
     Replication(Replication),
+    Lease(LeaseKey, Lease),
 }
 
 /// Where a member's store stands in its office's log.
@@ -272,13 +280,14 @@ pub struct Replication {
     pub deal: Deal,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize)]
+#[derive(PartialEq, Serialize)]
 pub enum RecordKey {
     Cursor(QueueId),
     Contact(OfficeId),
     Start(u64),
     Numbering(OfficeId),
     Replication,
+    Lease(LeaseKey),
 }
 
 impl Record {
@@ -289,6 +298,7 @@ impl Record {
             Self::Start(start) => RecordKey::Start(start.number),
             Self::Numbering(to, _) => RecordKey::Numbering(*to),
             Self::Replication(_) => RecordKey::Replication,
+            Self::Lease(key, _) => RecordKey::Lease(key.clone()),
         }
     }
 
@@ -298,7 +308,7 @@ impl Record {
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
-            Self::Replication(_) => {}
+            Self::Replication(_) | Self::Lease(..) => {}
         }
     }
 }
@@ -309,7 +319,7 @@ impl Filed for Record {
     const WHAT: &str = "a record of a conversation";
 
     fn columns(&self, cipher: &Cipher) -> Vec<Value> {
-        vec![cipher.record_column(self.key()).into()]
+        vec![cipher.record_column(&self.key()).into()]
     }
 }
 
@@ -335,8 +345,8 @@ impl Cipher {
         self.blind("queue", &queue)
     }
 
-    pub fn record_column(&self, key: RecordKey) -> i64 {
-        self.blind("record", &key)
+    pub fn record_column(&self, key: &RecordKey) -> i64 {
+        self.blind("record", key)
     }
 }
 
@@ -386,7 +396,7 @@ impl Database {
     }
 
     pub fn record(&self, key: RecordKey) -> Result<Option<Record>> {
-        let query = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(key)]);
+        let query = ("SELECT row FROM records WHERE key = ?", [self.cipher.record_column(&key)]);
         self.find(query, Record::WHAT, |record: &Record| record.key() == key)
     }
 

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Outgoing, Progress, Start, Tables,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
+    Outgoing, Progress, Start, Tables,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -55,13 +56,17 @@ impl Tables for Commit<'_> {
         self.backlogs.entry(to).or_insert_with(|| self.store.backlogs.get(&to).cloned().unwrap_or_default())
     }
 
+    fn usage(&mut self) -> &mut OutboxUsage {
+        self.usage.get_or_insert_with(|| self.store.usage.clone())
+    }
+
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>> {
         // A member's own disk must not decide, or the members would differ.
         if self.stall.is_some() || self.store.is_replica() {
             return Ok(self.stall.clone());
         }
         let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
-        Ok((!disk.can_accept(bytes.saturating_sub(self.repeated_bodies.saved_bytes))).then(|| disk.describe_lack()))
+        Ok((!disk.can_accept(bytes)).then(|| disk.describe_lack()))
     }
 
     fn first_use(&mut self, key: [u8; 16]) -> Result<Option<(MessageId, [u8; 16])>> {
@@ -103,10 +108,13 @@ impl Tables for Commit<'_> {
 
     fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
         let Outgoing { id, order, progress, .. } = row.message;
-        // Setting a column rewrites its index entry, so `queue` is set only when it changes.
-        let sql = if progress.is_settled() {
+        if !row.message.has_content() {
             self.freed.extend(row.stored_bytes());
             row.shared_body.into_iter().for_each(|body| self.unshare_body(body));
+            row.drop_content();
+        }
+        // Setting a column rewrites its index entry, so `queue` is set only when it changes.
+        let sql = if progress.is_settled() {
             self.spans.insert(order / SPAN);
             "UPDATE sent SET stage = ?, deadline = ?, row = ?, queue = NULL WHERE ord = ?"
         } else {
@@ -123,7 +131,8 @@ impl Tables for Commit<'_> {
         let ledger = first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
-            let key = self.write_bytes(Bytes::from_owner(key.clone()))?;
+            let kept = row.message.has_content().then(|| self.write_bytes(Bytes::from_owner(key.clone())));
+            let key = kept.transpose()?.unwrap_or_default();
             row.keying =
                 Some(StoredKeying { sharing: *sharing, shape: *shape, exposure: exposure.clone(), key, ledger });
             self.rewrite(&row)?;
@@ -166,6 +175,14 @@ impl Tables for Commit<'_> {
     fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<()> {
         self.cursors.insert(queue, cursor);
         Ok(())
+    }
+
+    fn lease(&mut self, key: &LeaseKey) -> Result<Option<Lease>> {
+        self.store.db.lease(key)
+    }
+
+    fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
+        self.put_record(RecordKey::Lease(key.clone()), lease.map(|lease| Record::Lease(key.clone(), lease.clone())))
     }
 
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {

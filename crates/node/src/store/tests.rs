@@ -62,7 +62,7 @@ fn content(n: u64) -> Content {
 
 fn draft(n: u64) -> Draft {
     let retry = Some(retry_key(&n.to_be_bytes(), &content(n).body));
-    Draft { to: PEER, content: content(n), deadline: DAY, retry }
+    Draft { to: PEER, content: content(n), deadline: DAY, retry, payer: Default::default() }
 }
 
 fn accept(store: &mut Store, drafts: &[Draft]) -> std::result::Result<Vec<Admission>, Refusal> {

@@ -17,7 +17,7 @@ use conversations::{Conversations, RecordKey};
 use released::{BodyFile, RetryRow};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension};
-use splitmesh_protocol::store::{Deadline, Header, Incoming, Outgoing, RetryKey, Standing};
+use splitmesh_protocol::store::{Charge, Deadline, Header, Incoming, Outgoing, RetryKey, Standing};
 use splitmesh_protocol::{Incarnation, Stream};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::Shape;
@@ -133,6 +133,7 @@ impl Copy<'_> {
             deadline: Deadline::Running(old.deadline),
             keyed: keying.is_some(),
             progress: old.progress,
+            charge: Charge { key_len: keying.as_ref().map_or(0, |keying| keying.key.len), ..Charge::default() },
         };
         self.new.db.insert(&OutboxRow {
             message,

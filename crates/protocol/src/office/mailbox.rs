@@ -102,6 +102,15 @@ impl Office {
             _ if serves(from) => self.mailroom.quota_bytes.min(self.tuning.office.quota_for_receipts),
             _ => return Handling::Refuse,
         };
-        Handling::Forward(Box::new(Draft { to, content, deadline: self.tuning.office.parcel_life, retry: None }), quota)
+        Handling::Forward(
+            Box::new(Draft {
+                to,
+                content,
+                deadline: self.tuning.office.parcel_life,
+                retry: None,
+                payer: Default::default(),
+            }),
+            quota,
+        )
     }
 }

@@ -1,8 +1,8 @@
 //! Takes new messages into the outbox: idempotency keys, limits and numbering.
 
 use super::{
-    Admission, Backlog, Carriage, Change, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing, Progress,
-    Refusal, Tables,
+    Account, Admission, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing,
+    Payer, Progress, Refusal, Tables, outbox,
 };
 use crate::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
@@ -28,35 +28,57 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
         }
         originals.push(stored.map(|(id, _)| id).ok_or(first));
     }
-    let new: Vec<&Draft> =
-        (0..drafts.len()).filter(|index| originals[*index] == Err(*index)).map(|index| &drafts[index]).collect();
+    // Drafts in a row with one body have the index of the first of them.
+    let mut bodies = Vec::with_capacity(drafts.len());
+    for (index, draft) in drafts.iter().enumerate() {
+        bodies.push(bodies.last().copied().filter(|_| draft.payer.repeats_body).unwrap_or(index));
+    }
+    let new: Vec<(&Draft, usize)> = (0..drafts.len())
+        .filter(|index| originals[*index] == Err(*index))
+        .map(|index| (&drafts[index], bodies[index]))
+        .collect();
     if !new.is_empty()
         && let Some(refusal) = refusal(tables, context, &new)?
     {
         return Ok(Change::Refused(refusal));
     }
     let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
+    let mut first_orders = BTreeMap::new();
     for (index, original) in originals.into_iter().enumerate() {
         admissions.push(match original {
             Ok(id) => Admission::Repeat(id),
             Err(first) if first < index => Admission::Repeat(admissions[first].id()),
-            Err(_) => admit(tables, context, drafts[index].clone(), Carriage::Direct)?,
+            Err(_) => {
+                let is_shared = bodies[index] != index || bodies.get(index + 1) == Some(&index);
+                let order = tables.header().accepted + 1;
+                let shared_body = is_shared.then(|| *first_orders.entry(bodies[index]).or_insert(order));
+                admit(tables, context, drafts[index].clone(), Carriage::Direct, shared_body)?
+            }
         });
     }
     Ok(Change::Accepted(admissions))
 }
 
-fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[&Draft]) -> Result<Option<Refusal>, T::Error> {
-    let is_urgent = new.iter().all(|draft| draft.content.envelope.priority == Priority::Urgent);
+/// `new` is not empty, and has each draft with the number of its body.
+fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]) -> Result<Option<Refusal>, T::Error> {
+    let is_urgent = new.iter().all(|(draft, _)| draft.content.envelope.priority == Priority::Urgent);
     let exceeds = |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
     let mut by_recipient = BTreeMap::<OfficeId, (u64, u64, BTreeSet<Stream>)>::new();
-    for draft in new {
+    for (draft, _) in new {
         let (messages, bytes, streams) = by_recipient.entry(draft.to).or_default();
         (*messages, *bytes) = (*messages + 1, *bytes + draft.content.body.len() as u64);
         streams.insert(Stream::of(&draft.content.envelope));
     }
     let (header, limits) = (*tables.header(), context.limits);
-    let all_bytes: u64 = by_recipient.values().map(|(_, bytes, _)| bytes).sum();
+    let all_bytes: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| sharers[0].0.content.body.len() as u64).sum();
+    let Payer { account, limit_bytes, .. } = new[0].0.payer;
+    if account != Account::OFFICE {
+        let used = tables.usage().of(account);
+        let by_bytes = exceeds(used.bytes + all_bytes, limit_bytes.unwrap_or(limits.bytes / 2));
+        if by_bytes || exceeds(used.messages + new.len() as u64, limits.messages.div_ceil(2)) {
+            return Ok(Some(Refusal::AccountFull { by_bytes }));
+        }
+    }
     if exceeds(header.outbox_messages + new.len() as u64, limits.messages)
         || exceeds(header.outbox_bytes + all_bytes, limits.bytes)
     {
@@ -100,12 +122,11 @@ pub fn admit<T: Tables>(
     context: &Context,
     mut draft: Draft,
     carriage: Carriage,
+    shared_body: Option<u64>,
 ) -> Result<Admission, T::Error> {
     let body_len = draft.content.body.len() as u32;
     let header = tables.header();
     header.accepted += 1;
-    header.outbox_messages += 1;
-    header.outbox_bytes += u64::from(body_len);
     header.start.iter_mut().for_each(|start| start.had_mail = true);
     let (order, network_time) = (header.accepted, header.network_time(context.now));
 
@@ -125,8 +146,9 @@ pub fn admit<T: Tables>(
         keyed: false,
         progress: Progress::Pending,
         carriage,
+        charge: Charge { account: draft.payer.account, shared_body, ..Charge::default() },
     };
-    backlog.add(&message);
+    outbox::recount(tables, None, &message);
     let envelope = &mut draft.content.envelope;
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
     tables.insert_outgoing(&message, &draft)?;

@@ -1,6 +1,6 @@
 //! Carries out one command.
 
-use super::{Change, Command, Context, Era, Standing, Start, Tables, accept, inbox, outbox, parcels};
+use super::{Change, Command, Context, Era, Standing, Start, Tables, accept, inbox, leases, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
 const IDLE_STARTS_KEPT: u64 = 256;
@@ -21,6 +21,8 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             return parcels::take(tables, context, parcel, (*rank, *era), handling);
         }
         Command::Collect(ids) => return inbox::collect(tables, ids),
+        Command::Lease(edits) => leases::edit(tables, edits)?,
+        Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
 
         Command::Start { key } => start(tables, context, *key)?,
@@ -41,6 +43,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
 }
 
 fn start<T: Tables>(tables: &mut T, context: &Context, key: u64) -> Result<(), T::Error> {
+    tables.header().outbox_bytes = tables.usage().bytes();
     let header = tables.header();
     let last = header.start;
     let start = Start::after(last, context.incarnation, key);

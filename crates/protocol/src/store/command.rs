@@ -1,6 +1,6 @@
 //! What can be asked of a store, and what it answers.
 
-use super::{Contact, Content, Deadline, Era, Incoming, Keying, Outgoing, Reason, Standing, outline};
+use super::{Contact, Content, Deadline, Era, Incoming, Keying, LeaseEdit, Outgoing, Payer, Reason, Standing, outline};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
@@ -90,6 +90,14 @@ pub enum Command {
         era: Era,
         handling: Handling,
     },
+
+    /// From a client. Each edit takes effect or not by itself.
+    Lease(Vec<LeaseEdit>),
+    /// From a client that needs room: erases the content of those that are spares. With `forgets`, it settles them too.
+    Release {
+        ids: Vec<MessageId>,
+        forgets: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,7 +131,7 @@ impl Command {
                 visit(Secret::Content(&mut draft.content))
             }
             Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
-            Self::TakeParcel { .. } | Self::Recall(..) => {}
+            Self::TakeParcel { .. } | Self::Recall(..) | Self::Lease(_) | Self::Release { .. } => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
@@ -158,6 +166,7 @@ impl Command {
             Self::TakeParcel { parcel, .. } => Some(parcel.id.from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
+            Self::Lease(_) | Self::Release { .. } => None,
             Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }
@@ -185,7 +194,7 @@ pub enum Change {
     /// One for each draft. The store has filled in a new message's envelope.
     Accepted(Vec<Admission>),
     Refused(Refusal),
-    /// It is now overdue, or has failed.
+    /// It is now overdue, has failed, or has been forgotten.
     Withdrawn(Outgoing),
     Collected(Incoming),
     Damaged(Incoming),
@@ -235,6 +244,8 @@ pub struct Draft {
     /// From now.
     pub deadline: Time,
     pub retry: Option<RetryKey>,
+    /// One command's drafts have one account.
+    pub payer: Payer,
 }
 
 /// An idempotency key's hash, and a hash of the message under that key.
@@ -267,6 +278,10 @@ pub enum Refusal {
     /// The draft at this index reuses a key with other bytes or another recipient.
     KeyConflict(usize),
     OutboxFull,
+    /// The drafts' account has its part of the outbox: in bytes, or else in the number of messages.
+    AccountFull {
+        by_bytes: bool,
+    },
     RecipientFull(OfficeId),
     TooManyChannels(OfficeId),
     /// With the tables' own words.

@@ -33,6 +33,8 @@ pub struct Loaded {
     pub messages: Vec<Message>,
     /// The positions and numbers of those whose checksums are wrong.
     pub damaged: Vec<(u64, u64)>,
+    /// The positions of those whose content has given way.
+    pub released: Vec<u64>,
     /// The position and size of the first that did not fit.
     pub next: Option<(u64, usize)>,
 }
@@ -59,6 +61,10 @@ pub fn load<T: Outbox>(tables: &mut T, request: &Load) -> Result<Loaded, T::Erro
             range.start = rows.get(BATCH - 1).map_or(range.end, |last| last.borrow().position + 1);
             for row in rows {
                 let (seq, position) = (row.borrow().id.seq, row.borrow().position);
+                if !row.borrow().has_content() {
+                    loaded.released.push(position);
+                    continue;
+                }
                 // An empty message takes memory too, and is padded when it is sent.
                 let len = (size_of::<Message>() + tables.stored_len(&row)).max(payload_len(&Envelope::default(), 0));
                 let Some(left) = room.checked_sub(len) else {

@@ -1,8 +1,8 @@
 //! Tables in memory, for simulations and tests. A clone is a snapshot of the disk.
 
 use super::{
-    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Outbox, Outgoing,
-    Progress, Start, Stored, Tables,
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Lease, LeaseKey,
+    Outbox, OutboxUsage, Outgoing, Progress, Start, Stored, Tables,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -41,6 +41,8 @@ pub struct MemoryTables {
     by_retry_key: BTreeMap<[u8; 16], (MessageId, [u8; 16])>,
     inbox_orders: BTreeMap<MessageId, u64>,
     backlogs: BTreeMap<OfficeId, Backlog>,
+    usage: OutboxUsage,
+    leases: BTreeMap<LeaseKey, Lease>,
     cursors: BTreeMap<QueueId, Cursor>,
     contacts: BTreeMap<OfficeId, Contact>,
     starts: BTreeMap<u64, Start>,
@@ -51,6 +53,7 @@ impl MemoryTables {
     pub fn open(&mut self) -> Stored {
         let mut stored = self.stored();
         self.backlogs = std::mem::take(&mut stored.backlogs);
+        self.usage = std::mem::take(&mut stored.usage);
         stored
     }
 
@@ -100,6 +103,10 @@ impl Tables for MemoryTables {
         self.backlogs.entry(to).or_default()
     }
 
+    fn usage(&mut self) -> &mut OutboxUsage {
+        &mut self.usage
+    }
+
     fn lacks_room(&mut self, _: u64) -> Result<Option<String>> {
         Ok(self.is_full.then(|| "the disk is full".to_owned()))
     }
@@ -132,7 +139,7 @@ impl Tables for MemoryTables {
     fn update_outgoing(&mut self, row: Outgoing) -> Result<()> {
         let sent = self.sent.get_mut(&row.id).ok_or_else(|| Inconsistent(format!("message {} is missing", row.id)))?;
         self.by_deadline.remove(&(std::mem::replace(&mut sent.message, row).deadline, row.order));
-        if row.progress.is_settled() {
+        if !row.has_content() {
             (sent.content, sent.keying) = (None, None);
         }
         self.index(&row);
@@ -175,6 +182,15 @@ impl Tables for MemoryTables {
 
     fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<()> {
         put(&mut self.cursors, queue, cursor);
+        Ok(())
+    }
+
+    fn lease(&mut self, key: &LeaseKey) -> Result<Option<Lease>> {
+        Ok(self.leases.get(key).cloned())
+    }
+
+    fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
+        put(&mut self.leases, key.clone(), lease.cloned());
         Ok(())
     }
 

@@ -7,6 +7,7 @@ mod accept;
 mod apply;
 mod command;
 mod inbox;
+mod leases;
 mod load;
 mod memory;
 mod outbox;
@@ -17,11 +18,13 @@ mod stored;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 pub use apply::apply;
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,
 };
+pub use leases::{InboxQueue, Lease, LeaseEdit, LeaseKey};
 pub use load::{Load, Loaded, Message, Outbox, load};
 pub use memory::{MemoryTables, Received, Sent};
 
@@ -32,3 +35,4 @@ pub use rows::{
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
+pub use usage::{Account, Amount, Charge, OutboxUsage, Payer};

@@ -1,6 +1,8 @@
 //! What becomes of an accepted message: it is keyed, given up on, or settled by the recipient's word.
 
-use super::{Carriage, Change, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Tables, Verdict};
+use super::{
+    Carriage, Change, Charge, Context, Deadline, Inconsistent, Keying, Outgoing, Progress, Reason, Tables, Verdict,
+};
 use crate::{MessageId, QueueId, Ranges, Time};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
@@ -13,12 +15,50 @@ pub fn key<T: Tables>(tables: &mut T, keyings: &[(MessageId, Keying)], exposure:
     let mut keyed = Vec::with_capacity(keyings.len());
     for (id, keying) in keyings {
         let Some(mut row) = tables.outgoing(*id)? else { continue };
-        if std::mem::replace(&mut row.borrow_mut().keyed, true) {
+        let before: Outgoing = *row.borrow();
+        if before.keyed {
             return Err(Inconsistent(format!("message {id} already has a ledger")).into());
         }
+        let charge = Charge { key_len: keying.shape.key_len() as u32, ..before.charge };
+        *row.borrow_mut() = Outgoing { keyed: true, charge, ..before };
+        recount(tables, Some(&before), row.borrow());
         keyed.push((row, keying));
     }
     if keyed.is_empty() { Ok(()) } else { tables.insert_keyings(keyed, exposure) }
+}
+
+/// Brings all that is derived from the rows up to date with a new or changed one.
+pub fn recount<T: Tables>(tables: &mut T, before: Option<&Outgoing>, after: &Outgoing) {
+    // In this order, so that a stream or a shared body that stays is never counted down to nothing.
+    if !after.progress.is_settled() {
+        tables.backlog(after.id.to).add(after);
+        tables.usage().add(after);
+        tables.header().outbox_messages += 1;
+    }
+    if let Some(before) = before {
+        tables.backlog(before.id.to).remove(before);
+        tables.usage().remove(before);
+        tables.header().outbox_messages -= 1;
+    }
+    tables.header().outbox_bytes = tables.usage().bytes();
+}
+
+/// Has those of the messages that are spares give way.
+pub fn release<T: Tables>(tables: &mut T, ids: &[MessageId], forgets: bool) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for id in ids {
+        let Some(mut row) = tables.outgoing(*id)?.filter(|row| row.borrow().is_spare()) else { continue };
+        let before: Outgoing = *row.borrow();
+        let after: &mut Outgoing = row.borrow_mut();
+        after.charge.is_released = true;
+        if forgets {
+            after.progress = Progress::DeliveredAndForgotten;
+            changes.push(Change::Withdrawn(*after));
+        }
+        recount(tables, Some(&before), after);
+        tables.update_outgoing(row)?;
+    }
+    Ok(changes)
 }
 
 pub fn cancel<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Result<Vec<Change>, T::Error> {
@@ -119,17 +159,13 @@ fn set_progress<T: Tables>(
     mut row: T::OutboxRow,
     progress: Progress,
 ) -> Result<Option<Change>, T::Error> {
-    let message: &mut Outgoing = row.borrow_mut();
-    if std::mem::replace(&mut message.progress, progress) == progress {
+    let before: Outgoing = *row.borrow();
+    if before.progress == progress {
         return Ok(None);
     }
-    if progress.is_settled() {
-        tables.backlog(message.id.to).remove(message);
-        let header = tables.header();
-        header.outbox_messages -= 1;
-        header.outbox_bytes -= u64::from(message.body_len);
-    }
-    let Outgoing { id, carriage, .. } = *message;
+    row.borrow_mut().progress = progress;
+    recount(tables, Some(&before), row.borrow());
+    let Outgoing { id, carriage, .. } = before;
     tables.update_outgoing(row)?;
     match carriage {
         Carriage::CopyOf(queue, position) if progress.is_settled() => {

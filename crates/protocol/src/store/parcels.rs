@@ -2,7 +2,7 @@
 
 use super::accept::admit;
 use super::{
-    Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, Tables,
+    Account, Carriage, Change, Context, Draft, Era, Handling, Incoming, Inconsistent, Outgoing, Progress, Tables,
     inbox_disk_for, outbox,
 };
 use crate::{QueueId, Ranges};
@@ -30,7 +30,7 @@ pub fn deposit<T: Tables>(
     let (mut originals, mut admissions) = (originals.into_iter(), Vec::new());
     for (draft, place) in parcels {
         let carriage = place.map_or(Carriage::Direct, |(queue, position)| Carriage::CopyOf(queue, position));
-        let admission = admit(tables, context, draft.clone(), carriage)?;
+        let admission = admit(tables, context, draft.clone(), carriage, None)?;
         if let Some(mut row) = place.and_then(|_| originals.next()) {
             row.borrow_mut().carriage = Carriage::Deposited(admission.id());
             tables.update_outgoing(row)?;
@@ -79,7 +79,7 @@ pub fn take<T: Tables>(
         && has_room(tables, context, (parcel.id.from, draft), *quota)?
     {
         let carriage = Carriage::HeldFor(parcel.id.from);
-        changes.push(Change::Accepted(vec![admit(tables, context, Draft::clone(draft), carriage)?]));
+        changes.push(Change::Accepted(vec![admit(tables, context, Draft::clone(draft), carriage, None)?]));
     }
     if let Handling::HandOver(from, content) = handling {
         changes.push(Change::Parcel { from: *from, carrier: parcel.id.from, content: content.clone() });
@@ -94,7 +94,7 @@ pub fn take<T: Tables>(
 }
 
 /// No sender may hold more of a quota than is still free, so that none can shut out the others, and its urgent mail is
-/// counted by itself. The second half of the outbox is kept for the mailbox's own mail.
+/// counted by itself. Half of the outbox is kept for the mailbox's own mail.
 fn has_room<T: Tables>(
     tables: &mut T,
     context: &Context,
@@ -102,11 +102,14 @@ fn has_room<T: Tables>(
     quota: u64,
 ) -> Result<bool, T::Error> {
     let (disk, header, limits) = (inbox_disk_for(draft.content.body.len()), *tables.header(), context.limits);
+    let all_held = tables.usage().of(Account::MAILBOX);
     let held = &tables.backlog(draft.to).parcels;
     let counts_only_urgent = draft.content.envelope.priority == Priority::Urgent;
     let own: u64 = held.range((sender, counts_only_urgent)..=(sender, true)).map(|(_, bytes)| bytes).sum();
     Ok(own + disk + held.values().sum::<u64>() <= quota
-        && header.outbox_messages < limits.messages / 2
-        && header.outbox_bytes + disk <= limits.bytes / 2
+        && all_held.messages < limits.messages / 2
+        && all_held.bytes + disk <= limits.bytes / 2
+        && header.outbox_messages < limits.messages
+        && header.outbox_bytes + disk <= limits.bytes
         && tables.lacks_room(disk)?.is_none())
 }

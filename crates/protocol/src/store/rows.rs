@@ -1,5 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
+use super::Charge;
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, Time};
 use bytes::Bytes;
@@ -19,6 +20,7 @@ pub struct Header {
     pub accepted: u64,
     pub received: u64,
     pub outbox_messages: u64,
+    /// What `OutboxUsage` adds up to, for readers of the store.
     pub outbox_bytes: u64,
     pub inbox_messages: u64,
     pub inbox_bytes: u64,
@@ -94,6 +96,7 @@ pub struct Outgoing {
     pub keyed: bool,
     pub progress: Progress,
     pub carriage: Carriage,
+    pub charge: Charge,
 }
 
 /// What a message has to do with mailboxes.
@@ -125,6 +128,16 @@ impl Outgoing {
         self.keyed || self.carriage.was_sealed()
     }
 
+    /// Its final recipient has it, and it is kept only in case that one loses it.
+    pub fn is_spare(&self) -> bool {
+        self.progress == Progress::Delivered && !self.stream.is_of_parcels()
+    }
+
+    /// Its body, envelope and key are stored.
+    pub fn has_content(&self) -> bool {
+        !self.progress.is_settled() && !self.charge.is_released
+    }
+
     pub fn queue(&self) -> QueueId {
         QueueId { peer: self.id.to, stream: self.stream, incarnation: self.id.incarnation }
     }
@@ -151,12 +164,14 @@ pub enum Progress {
         reason: Reason,
         maybe_delivered: bool,
     },
+    /// It was a spare, and gave way in an outbox with too many rows. Nothing more will be heard of it.
+    DeliveredAndForgotten,
 }
 
 impl Progress {
     /// A settled message's body and key can be erased.
     pub fn is_settled(self) -> bool {
-        matches!(self, Self::Collected | Self::DeliveredButLost | Self::Failed { .. })
+        matches!(self, Self::Collected | Self::DeliveredButLost | Self::DeliveredAndForgotten | Self::Failed { .. })
     }
 }
 
@@ -237,6 +252,7 @@ pub struct Keying {
 /// What one recipient has in the outbox. A start works it out from the rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
+    /// These two leave out spares.
     pub messages: u64,
     pub bytes: u64,
     pub numbering: Numbering,
@@ -256,13 +272,17 @@ pub struct Numbering {
 
 impl Backlog {
     pub(super) fn add(&mut self, message: &Outgoing) {
-        (self.messages, self.bytes) = (self.messages + 1, self.bytes + u64::from(message.body_len));
+        if !message.is_spare() {
+            (self.messages, self.bytes) = (self.messages + 1, self.bytes + u64::from(message.body_len));
+        }
         *self.streams.entry(message.stream).or_default() += 1;
         self.book_parcel(message, u64::saturating_add);
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
-        (self.messages, self.bytes) = (self.messages - 1, self.bytes - u64::from(message.body_len));
+        if !message.is_spare() {
+            (self.messages, self.bytes) = (self.messages - 1, self.bytes - u64::from(message.body_len));
+        }
         if *self.streams.entry(message.stream).and_modify(|messages| *messages -= 1).or_default() == 0 {
             self.streams.remove(&message.stream);
         }

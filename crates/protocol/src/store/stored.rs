@@ -1,6 +1,6 @@
 //! What an office needs of its store at a start. Rows are added one at a time, and leave only ranges behind.
 
-use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, Outgoing, Progress, Start};
+use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, OutboxUsage, Outgoing, Progress, Start};
 use crate::{QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ pub struct Stored {
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.
     pub backlogs: BTreeMap<OfficeId, Backlog>,
+    pub usage: OutboxUsage,
 }
 
 /// The positions of a queue's unsettled messages.
@@ -58,6 +59,7 @@ impl Stored {
     /// For each unsettled message, in any order.
     pub fn add_outgoing(&mut self, message: &Outgoing) {
         self.backlogs.entry(message.id.to).or_default().add(message);
+        self.usage.add(message);
         self.outbox.entry(message.queue()).or_default().add(message);
     }
 

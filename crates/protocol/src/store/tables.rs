@@ -1,6 +1,9 @@
 //! The rows beneath the commands. Tables only store and find: they decide nothing.
 
-use super::{Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Outgoing, Start};
+use super::{
+    Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
+    Outgoing, Start,
+};
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
 use splitmesh_roster::OfficeId;
@@ -12,7 +15,7 @@ use std::ops::{Range, RangeInclusive};
 #[error("{0}")]
 pub struct Inconsistent(pub String);
 
-/// After an error, all changes since the last commit must be undone, those to the header and backlogs too.
+/// After an error, all changes since the last commit must be undone, those to the header, backlogs and usage too.
 pub trait Tables {
     type Error: From<Inconsistent>;
     /// An [`Outgoing`], and whatever the tables need to find its content and write it back.
@@ -21,6 +24,7 @@ pub trait Tables {
 
     fn header(&mut self) -> &mut Header;
     fn backlog(&mut self, to: OfficeId) -> &mut Backlog;
+    fn usage(&mut self) -> &mut OutboxUsage;
     /// Why new messages of so many bytes cannot be stored, if they cannot.
     fn lacks_room(&mut self, bytes: u64) -> Result<Option<String>, Self::Error>;
     /// The message that was accepted under an idempotency key, and its fingerprint.
@@ -39,7 +43,7 @@ pub trait Tables {
     ) -> Result<Vec<Self::OutboxRow>, Self::Error>;
     /// The first `limit` of those that are pending, by deadline and then by order.
     fn due(&mut self, deadlines: RangeInclusive<Deadline>, limit: usize) -> Result<Vec<Self::OutboxRow>, Self::Error>;
-    /// A row that is now settled becomes history, and its content and key are erased.
+    /// A row that is now settled becomes history. One that no longer `has_content` has its content and key erased.
     fn update_outgoing(&mut self, row: Self::OutboxRow) -> Result<(), Self::Error>;
     /// Updates the rows too. They have one ledger between them.
     fn insert_keyings(
@@ -58,6 +62,9 @@ pub trait Tables {
     fn cursor(&mut self, queue: QueueId) -> Result<Option<Cursor>, Self::Error>;
     /// `None` deletes.
     fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<(), Self::Error>;
+    fn lease(&mut self, key: &LeaseKey) -> Result<Option<Lease>, Self::Error>;
+    /// `None` deletes.
+    fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.
     fn start(&mut self, number: u64) -> Result<Option<Start>, Self::Error>;

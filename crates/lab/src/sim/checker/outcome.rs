@@ -31,7 +31,7 @@ impl Checker {
             }
             Progress::Failed { reason: Reason::Superseded, .. } if facts.resurrected => "superseded",
             Progress::Failed { reason: Reason::Superseded, .. } => "superseded for want of proof",
-            Progress::Pending | Progress::Delivered => return,
+            Progress::Pending | Progress::Delivered | Progress::DeliveredAndForgotten => return,
             Progress::Overdue(_) => "overdue",
             Progress::Collected => "collected",
             Progress::DeliveredButLost => "delivered but lost",

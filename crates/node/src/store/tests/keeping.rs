@@ -79,6 +79,30 @@ fn one_recipient_cannot_fill_the_outbox_and_a_batch_is_all_or_none() {
 }
 
 #[test]
+fn only_a_spare_gives_way_and_its_later_loss_is_reported() {
+    let (dir, mut store, sent) = filled(3);
+    let doomed = ciphertexts(&store, sent[0]);
+    apply(&mut store, [verdict(sent[0], Verdict::Delivered), verdict(sent[1], Verdict::Delivered)]);
+    apply(&mut store, [Command::Release { ids: vec![sent[0], sent[2]], forgets: false }]);
+    apply(&mut store, [Command::Release { ids: vec![sent[1]], forgets: true }]);
+    erase_all(&mut store);
+    assert!(!doomed.iter().any(|secret| is_on_disk(dir.path(), secret)));
+    drop(store);
+    rekey(dir.path(), (OWNER, &KEY), &KEY).unwrap();
+    let mut store = open(dir.path(), 2).unwrap().0;
+    assert!(is_intact(&mut store, sent[2]) && store.totals().header.outbox_messages == 2);
+
+    let request = Load { ticket: 0, queue: queue(sent[0]), positions: Ranges::from(0..2), bytes: usize::MAX };
+    let loaded = store.load(&request).unwrap();
+    assert_eq!((loaded.released, loaded.damaged, loaded.messages.len()), (vec![0], vec![], 0));
+    apply(&mut store, [verdict(sent[0], Verdict::Skipped { in_doubt: false }), settle(sent[2])]);
+    let progress = |id| store.reader().unwrap().sent(id).unwrap().unwrap().progress;
+    assert_eq!(progress(sent[0]), store::Progress::DeliveredButLost);
+    assert_eq!(progress(sent[1]), store::Progress::DeliveredAndForgotten);
+    assert_eq!(store.totals().header.outbox_bytes, 0);
+}
+
+#[test]
 fn a_second_ledger_is_never_stored() {
     let (_dir, mut store, sent) = filled(1);
     assert!(store.begin().unwrap().apply(&key(sent[0])).is_err());
@@ -214,8 +238,12 @@ fn documents_outlive_a_restart_and_are_erased_when_replaced_or_deleted() {
 #[test]
 fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
     let ((dir, mut store), body) = (fresh(), bytes::Bytes::from(noise("bulletin", 200_000)));
-    let to_each =
-        |n| Draft { to: OfficeId(2 + n as u32), content: Content { body: body.clone(), ..content(n) }, ..draft(n) };
+    let to_each = |n| Draft {
+        to: OfficeId(2 + n as u32),
+        content: Content { body: body.clone(), ..content(n) },
+        payer: store::Payer { repeats_body: n > 0, ..Default::default() },
+        ..draft(n)
+    };
     let sent: Vec<_> =
         accept_all(&mut store, (0..20).map(to_each).collect()).iter().map(|message| message.id).collect();
     assert!(store.totals().space < 300_000);
@@ -228,6 +256,7 @@ fn a_body_for_many_offices_is_stored_once_until_the_last_has_it() {
     let mut store = open(dir.path(), 2).unwrap().0;
     assert!(store.totals().space < 300_000);
     apply(&mut store, sent[15..19].iter().copied().map(settle));
+    assert_eq!(store.totals().header.outbox_bytes, 200_000);
     erase_all(&mut store);
     assert!(load(&mut store, sent[19]).unwrap().content.body == body);
     apply(&mut store, [settle(sent[19])]);

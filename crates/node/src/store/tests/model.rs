@@ -46,6 +46,7 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
         (4 | 5, Some(message), _) => Command::Settle { queue: message.queue(), positions: positions(message), verdict },
         (6, _, Some(id)) => Command::Collect(vec![id]),
         (7, _, Some(id)) => Command::MarkDamaged(id),
+        (13, Some(message), _) => Command::Release { ids: vec![message.id], forgets: draw[3] % 2 == 0 },
         (8, ..) => Command::Skip(from, next + draw[3] % 3),
         (9 | 10, ..) => {
             let envelope = Envelope { position: Some(next), ..content.envelope };
@@ -70,7 +71,9 @@ fn the_same_commands_give_the_same_changes_and_the_same_start() {
         model.header.standing = Standing::New;
         for start in 0..6 {
             let (mut store, stored) = open(dir.path(), start).unwrap();
+            let counted = model.usage().clone();
             assert_eq!(format!("{stored:#?}"), format!("{:#?}", model.open()));
+            assert_eq!(*model.usage(), counted, "the usage is what the rows add up to");
             for steps in (0..20).map(|commit| start * 100 + commit * 5..start * 100 + commit * 5 + 5) {
                 let mut commit = store.begin().unwrap();
                 for step in steps {

@@ -36,7 +36,7 @@ fn route(cx: &Context) -> Option<(OfficeId, Route)> {
 
 pub(in crate::conversation) fn parcel_for(cx: &Context, to: OfficeId, priority: Priority, body: Bytes) -> Draft {
     let content = Content { envelope: Envelope::of_parcel(priority), body };
-    Draft { to, content, deadline: cx.tuning.parcel_life, retry: None }
+    Draft { to, content, deadline: cx.tuning.parcel_life, retry: None, payer: Default::default() }
 }
 
 impl Sender {
@@ -158,6 +158,9 @@ impl Sender {
                 deposits.paces[id.stream.priority() as usize].on_loaded(id.stream, &loaded);
                 for (position, seq) in loaded.damaged {
                     cx.emit(Event::Warn(Warning::Damaged(self.outbox.queues()[at].message_id(cx, seq))));
+                    self.outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Corrupt);
+                }
+                for position in loaded.released {
                     self.outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Corrupt);
                 }
                 let queue = &self.outbox.queues()[at];

@@ -67,7 +67,16 @@ impl Driver {
 
     pub fn accept(&mut self, now: Time, to: OfficeId, len: usize) -> MessageId {
         let content = content(self.accepted.len() as u64, len);
-        self.apply(now, &Command::Accept(vec![Draft { to, content, deadline: Time::from_secs(604_800), retry: None }]));
+        self.apply(
+            now,
+            &Command::Accept(vec![Draft {
+                to,
+                content,
+                deadline: Time::from_secs(604_800),
+                retry: None,
+                payer: Default::default(),
+            }]),
+        );
         self.accepted.last().unwrap().0
     }
 

@@ -1,0 +1,97 @@
+//! What the outbox's messages take of the disk, and whose they are. A start works it out from the rows.
+
+use super::{Carriage, Outgoing};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Whose part of the outbox a message takes. Each scoped token has a number of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Account(pub u64);
+
+impl Account {
+    /// The office's own token and its own parcels, which only the outbox's limits bind.
+    pub const OFFICE: Self = Self(0);
+    /// The parcels that this office holds as a mailbox.
+    pub const MAILBOX: Self = Self(1);
+}
+
+/// Who pays for a draft.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Payer {
+    pub account: Account,
+    /// The most that the account may take. `None` is half of the outbox.
+    pub limit_bytes: Option<u64>,
+    /// The draft has the same body as the one before it, and the two are stored as one.
+    pub repeats_body: bool,
+}
+
+/// What a message is counted for, besides its length.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charge {
+    pub account: Account,
+    /// If it shares its body: the order of the first message that had that body.
+    pub shared_body: Option<u64>,
+    pub key_len: u32,
+    /// It was a spare and gave way: its content and key are erased, and only its row is kept.
+    pub is_released: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Amount {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OutboxUsage {
+    accounts: BTreeMap<Account, Amount>,
+    /// How many messages have each shared body. Each commit clones the usage, and few change this.
+    sharers: Arc<BTreeMap<u64, u32>>,
+}
+
+impl OutboxUsage {
+    pub fn of(&self, account: Account) -> Amount {
+        self.accounts.get(&account).copied().unwrap_or_default()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.accounts.values().map(|amount| amount.bytes).sum()
+    }
+
+    pub(super) fn add(&mut self, message: &Outgoing) {
+        let bytes = self.bytes_of(message, |sharers| *sharers += 1);
+        let amount = self.accounts.entry(account_of(message)).or_default();
+        *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };
+    }
+
+    /// `message` is as it was when it was added.
+    pub(super) fn remove(&mut self, message: &Outgoing) {
+        let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
+        let before = self.accounts.remove(&account).unwrap_or_default();
+        if before.messages > 1 {
+            self.accounts.insert(account, Amount { messages: before.messages - 1, bytes: before.bytes - bytes });
+        }
+    }
+
+    /// The disk that comes or goes with `message`. A shared body comes with its first sharer and goes with its last.
+    fn bytes_of(&mut self, message: &Outgoing, count: impl FnOnce(&mut u32)) -> u64 {
+        let Charge { shared_body, key_len, is_released, .. } = message.charge;
+        if is_released {
+            return 0;
+        }
+        let brings_body = shared_body.is_none_or(|body| {
+            let all = Arc::make_mut(&mut self.sharers);
+            let before = all.remove(&body).unwrap_or(0);
+            let mut after = before;
+            count(&mut after);
+            all.extend((after > 0).then_some((body, after)));
+            before.min(after) == 0
+        });
+        u64::from(key_len) + if brings_body { message.body_len.into() } else { 0 }
+    }
+}
+
+fn account_of(message: &Outgoing) -> Account {
+    if matches!(message.carriage, Carriage::HeldFor(_)) { Account::MAILBOX } else { message.charge.account }
+}

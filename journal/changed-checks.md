@@ -207,10 +207,25 @@ the work that changed them.
 | The checker counts a message as under way once a later one of its channel is keyed | A little wider. A slow split can be overtaken, and the sender marks by position. Mail that was never keyed is judged as before. |
 | Mailboxes: a replay is excused | Only for sealed mail whose recipient's folder was copied back by hand, which the promises state. That includes mail that its sender has lost, of which no disk holds a record. |
 | Mailboxes: the lab's check of its taps | A message that no tap saw needs a decodable parcel of its own on each leg. With `--observe` above 1 that cannot be asked, and is not. |
-| Mailboxes: marks, once the recipient has had another store | **Wider than it need be.** It excuses any later mail too. Limited to mail that left before its sender met a start after the rollback, the simulator's tests pass, and so do seeds 0 to 2,399 but one. Seed 1943 fails a cancelled message as `maybe_delivered`. Whether that mark is needless was not settled, so the check is unchanged. |
+| Mailboxes: marks, once the recipient has had another store | **Wider than it need be.** It excuses any later mail too. Limited to mail that left before its sender met a start after the rollback, the simulator's tests pass, and so do seeds 0 to 2,399 but one. Seed 1943 fails a cancelled message as `maybe_delivered`. It has since been [narrowed](wide-explorer.md#the-excuse-for-mailbox-marks). |
 
 ## The sweep's aim
 
 `each_call_fails_in_one_way` named a call by its number among all of a life's calls. Since content is written and loaded on threads of their own, that number
 drifts, and on a busy machine no case hit the sync of `bodies`. The test's own check of its coverage said so. A case now names the call's kind, its file and its
 number among those. The faults, the cases' count and every assertion are as they were.
+
+## The outside check's own changes in 0.3, read afterwards
+
+The author of the outside check changed it after it failed, and nobody else read those changes at the time. The closing record speaks of three. The history has
+four that fit, so all four were read.
+
+| change | verdict |
+| --- | --- |
+| 44a3e3a: only an empty answer of `/v1/inbox/bodies` is the end | **As strict.** That route shares the reader's cursor, so a message that it skips is still missing from the next whole list. |
+| af5ec04: a file may be saved twice after a `recv` that failed | **Stricter about restarts, and looser elsewhere.** Any exit code excused the repeat, with no fault at all, and nothing else judged that code. Now the `recv` must have failed during a fault of its office. |
+| 276000c: a list from the start resets `cursors` even if it notes nothing | **As strict.** If that list was truly empty, a later repeat is a breach of `once` or `inbox_keeps`. |
+| ba19ddc: the clients probe their connections | **As strict.** A server that lives and does not answer still acknowledges probes, so it still times out. |
+
+One check was replaced since: a member's fault waited until all members *voted*. Some are now learners for good, so it waits until all serve and `failures_to_spare`
+is what the office's size allows. That is sooner for a learner, and later while bodies lack copies.

@@ -13,17 +13,18 @@ const LIMITS: &[(&str, Shrink)] = &[
     ("cursors_kept", |it, random| it.office.cursors_kept = random.usize(4..12)),
     ("tombstones", |it, random| it.office.tombstones = random.usize(1..3)),
     ("unsynced_skips", |it, random| it.office.unsynced_skips = random.usize(1..3)),
-    ("quota_for_receipts", |it, random| it.office.quota_for_receipts = random.u64(16..64) << 10),
+    ("quota_for_receipts", |it, random| it.office.quota_for_receipts = random.u64(6..16) << 10),
     ("deposit_bytes", |it, random| it.office.deposit_bytes = random.usize(8..64) * KIB),
-    ("parcel_life", |it, random| it.office.parcel_life = Duration::from_secs(random.u64(600..1_800))),
+    ("parcel_life", |it, random| it.office.parcel_life = Duration::from_secs(random.u64(200..900))),
     ("stock_life", |it, random| it.office.stock_life = Duration::from_secs(random.u64(5..60))),
     ("stock_columns", |it, random| it.office.stock_columns = random.usize(4..8) * KIB),
     ("train_bytes", |it, random| it.office.train_bytes = random.usize(16..256) * KIB),
-    ("turn_bytes", |it, random| it.office.turn_bytes = random.usize(32..256) * KIB),
+    ("turn_bytes", |it, random| it.office.turn_bytes = random.usize(8..128) * KIB),
     ("first_window", |it, random| it.office.first_window = random.usize(64..256) * KIB),
     ("lane_reuses", |it, random| it.office.lane_reuses = random.u8(1..4)),
-    ("link_queue_bytes", |it, random| it.relay.table.link_queue_bytes = random.usize(512..2_048) * KIB),
-    ("most_lanes", |it, random| it.relay.floods.most_lanes = random.usize(2..8)),
+    ("link_queue_bytes", |it, random| it.relay.table.link_queue_bytes = random.usize(64..512) * KIB),
+    ("page_bytes", |it, random| it.relay.gossip.page_bytes = [1, random.u64(1..2_000)]),
+    ("most_lanes", |it, random| it.relay.floods.most_lanes = random.usize(1..3)),
 ];
 
 pub fn names() -> impl Iterator<Item = &'static str> {

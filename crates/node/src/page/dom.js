@@ -85,23 +85,35 @@ addEventListener("pointerdown", ({ target }) => (pressed = target instanceof Nod
 addEventListener("click", () => (pressed = null), true);
 for (const end of ["pointerup", "pointercancel", "contextmenu"]) addEventListener(end, () => setTimeout(release), true);
 
-/** What the first click of a series fell on. @type {string | Element | null | undefined} */
-let firstClicked;
+/** A double tap, unlike a double click, is not always counted as one. */
+const DOUBLE_TAP = { ms: 500, pixels: 4 };
+/** @type {{ event: MouseEvent, control: string | Element | null } | null} */
+let firstClick = null;
 
-// A double click's first half can replace its button. The second half must not press the one that came in its place.
-addEventListener(
-  "click",
-  (event) => {
-    const control = event.target instanceof Element ? event.target.closest("button, a") : null;
-    const identity = control?.getAttribute("data-key") ?? control;
-    if (event.detail <= 1) firstClicked = identity;
-    else if (control && identity !== firstClicked) {
-      event.preventDefault();
-      event.stopPropagation();
-    }
-  },
-  true,
-);
+/**
+ * @param {MouseEvent} first
+ * @param {MouseEvent} next
+ */
+function isDouble(first, next) {
+  const isNear = Math.hypot(next.clientX - first.clientX, next.clientY - first.clientY) <= DOUBLE_TAP.pixels;
+  return next.detail > 1 || (next.detail === 1 && isNear && next.timeStamp - first.timeStamp < DOUBLE_TAP.ms);
+}
+
+/**
+ * A double click's first half can replace its button. The second half must not press the one that came in its place.
+ * @param {MouseEvent} event
+ */
+function swallowStrayClick(event) {
+  const element = event.target instanceof Element ? event.target.closest("button, a") : null;
+  const control = element?.getAttribute("data-key") ?? element;
+  if (!firstClick || !isDouble(firstClick.event, event)) firstClick = { event, control };
+  else if (control && control !== firstClick.control) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
+addEventListener("click", swallowStrayClick, true);
 
 /**
  * Fills `container` anew if `state` or the language has changed. The focus and open panels are kept.

@@ -42,6 +42,24 @@ fn probes_for_1000_absent_offices_take_a_twentieth_of_a_thin_uplink() {
 }
 
 #[test]
+fn probes_for_2993_absent_offices_take_300_kbit_s_of_a_fast_uplink() {
+    let mut workload = uniform_workload(12, 72, 2_995);
+    workload.offices[SENDER].up_mbit_s = 100.0;
+    let mut sim = Sim::new(&workload, Options::new(1)).unwrap();
+    act(&mut sim, (0..12).map(Target::Operator).chain([office(SENDER), office(RECIPIENT)]).map(Action::Start));
+    sim.run_for(seconds(10));
+    let before = sim.pipes(Node::Office(SENDER)).0.bytes;
+    let rows: Vec<usize> = (1..2_995).map(|to| sim.send(SENDER, to, 1_000)).collect();
+    assert_read_within(&mut sim, rows[0], seconds(5));
+    sim.run_for(minutes(5));
+    let kbit_s = (sim.pipes(Node::Office(SENDER)).0.bytes - before) * 8 / 300_000;
+    assert!(kbit_s <= 300, "{kbit_s} kbit/s");
+    // It has never met the sender, so only a probe can find it.
+    act(&mut sim, [Action::Start(office(1_000))]);
+    assert!(sim.run_until(minutes(1), |sim| sim.wait_of(rows[999]).is_some()));
+}
+
+#[test]
 fn a_stolen_office_that_floods_a_link_with_junk_is_muted() {
     let mut workload = uniform_workload(12, 72, 3);
     workload.offices[RECIPIENT].down_mbit_s = 8.0;

@@ -30,6 +30,26 @@ fn next_message_spends_stock(sim: &mut Sim) -> bool {
 }
 
 #[test]
+fn no_message_waits_behind_stock_on_a_thin_downlink() {
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices[RECIPIENT].down_mbit_s = 0.512;
+    let mut sim = up(&workload);
+    for _ in 0..5 {
+        sim.send(SENDER, RECIPIENT, 500_000);
+        assert!(sim.settle(minutes(2)));
+    }
+    sim.run_for(seconds(5));
+    // The sixth transfer earns the recipient its stock.
+    let alone = sim.send(SENDER, RECIPIENT, 4_000);
+    assert!(sim.run_until(minutes(1), |sim| count_of(sim, "row of stock sent") > 0));
+    sim.run_for(ms(100));
+    let row = sim.send(SENDER, RECIPIENT, 4_000);
+    // A row of stock takes about 70 ms.
+    let limit = sim.wait_of(alone).unwrap() + ms(150);
+    assert_read_within(&mut sim, row, limit);
+}
+
+#[test]
 fn stock_dies_with_either_offices_incarnation_and_no_restore_brings_it_back() {
     let endings = [SENDER, RECIPIENT].map(|which| {
         [vec![Action::Stop(office(which)), Action::Start(office(which))], vec![Action::Restore { office: which }]]

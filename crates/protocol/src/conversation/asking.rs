@@ -71,13 +71,17 @@ impl Asking {
         }
     }
 
-    /// Call before an ask that is due. Returns whether the peer has just become unreachable.
-    pub fn give_up_if_spent(&mut self, tuning: &OfficeTuning) -> bool {
+    /// Call before an ask that is due. Returns whether the peer has just become unreachable. While it must queue for
+    /// its asks among other absent peers, one wide ask is all that it gets.
+    pub fn give_up_if_spent(&mut self, tuning: &OfficeTuning, is_queued: bool, rng: &mut fastrand::Rng) -> bool {
         let State::Asking { since, tries, retry_at, .. } = self.state else { return false };
-        if tries >= tuning.tries {
-            self.state = State::Unreachable { since, probes: 1, probe_at: retry_at };
+        let is_spent = tries >= tuning.tries || is_queued && tries >= 2;
+        if is_spent {
+            // Otherwise all in the queue would have their wide probes in the same round.
+            let probes = if is_queued { rng.u32(1..=Control::MAX_LANES.into()) } else { 1 };
+            self.state = State::Unreachable { since, probes, probe_at: retry_at };
         }
-        tries >= tuning.tries
+        is_spent
     }
 
     /// The frame numbered `count` has asked. Its lanes explain `round_trip`, and a probe pauses at most `longest`.

@@ -116,7 +116,9 @@ impl Conversation {
         if self.withheld.is_some() {
             return challenge_at;
         }
-        if now >= self.ask_at(cx) && self.asking.give_up_if_spent(tuning) {
+        if now >= self.ask_at(cx)
+            && self.asking.give_up_if_spent(tuning, self.is_stranger(now, tuning) && !cx.room.may_probe, &mut self.rng)
+        {
             self.sender.suspend(self.session.count());
             if self.sender.is_empty() {
                 // Only a greeting, and nobody is there.
@@ -249,23 +251,14 @@ impl Conversation {
 
     fn pick_lanes(&mut self, cx: &Context, owed: Option<Owed>, count: u8, is_searching: bool) -> Vec<Lane> {
         let is_routine = !is_searching && count == cx.tuning.few_lanes;
-        let versions = self.their_links.versions(cx.links);
-        let usual = self.usual_lanes.take().filter(|usual| is_routine && usual.0 == versions);
-        let usual = usual.map(|usual| usual.1).unwrap_or_default();
         let mut lanes: Vec<Lane> =
             owed.map(|owed| owed.lane).filter(|lane| cx.links.is_live(lane.first)).into_iter().collect();
-        let is_apart = |lane: &&Lane| lanes.iter().all(|taken| taken.last().operator != lane.last().operator);
-        let reused: Vec<Lane> = usual.iter().filter(is_apart).take(usize::from(count) - lanes.len()).copied().collect();
-        lanes.extend(reused);
         Routes::new(cx, &self.their_links.report).fill_control_lanes(
             &mut lanes,
             count.into(),
             !is_routine,
             &mut self.rng,
         );
-        if is_routine && self.rng.u8(..cx.tuning.lane_reuses) > 0 {
-            self.usual_lanes = Some(Box::new((versions, if usual.is_empty() { lanes.clone() } else { usual })));
-        }
         lanes
     }
 }

@@ -56,9 +56,45 @@ impl<'a> Routes<'a> {
     /// The first few are the fastest. A `searching` pick is random, and also tries slots that the peer is not known
     /// to have, since what is known may be wrong.
     pub fn fill_control_lanes(&self, lanes: &mut Vec<Lane>, count: usize, searching: bool, rng: &mut fastrand::Rng) {
-        if lanes.len() >= count {
-            return;
+        if lanes.len() < count {
+            if searching { self.draw_any(lanes, count, rng) } else { self.draw_fastest(lanes, count, rng) }
         }
+        if lanes.len() < count {
+            self.fill_by_walking(lanes, count, searching, rng);
+        }
+    }
+
+    /// Draws links that both offices have, at the sites between them that are nearly the fastest.
+    fn draw_fastest(&self, lanes: &mut Vec<Lane>, count: usize, rng: &mut fastrand::Rng) {
+        let slowest = self.least_delay().as_millis() as u32 + rng.u32(..self.tuning.nearly_as_fast_ms) / 2;
+        let is_fast = |end: &End| u32::from(end.delay_ms) + u32::from(self.their_delay(end.site)) <= slowest;
+        for end in draws(self.own.ends(), rng) {
+            if is_fast(end) && self.theirs.has(end.slot) && !has_operator(lanes, end.slot) {
+                lanes.push(Lane { first: end.slot, second: None });
+                if lanes.len() == count {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Draws the peer's relays, and now and then one that only this office is known to have.
+    fn draw_any(&self, lanes: &mut Vec<Lane>, count: usize, rng: &mut fastrand::Rng) {
+        for end in draws(self.own.fleet().ends(), &mut rng.fork()) {
+            if !has_operator(lanes, end.slot)
+                && (self.theirs.has(end.slot) || rng.u8(..4) == 0 && self.own.is_live(end.slot))
+            {
+                let used: Vec<Slot> = lanes.iter().flat_map(|lane| lane.slots()).collect();
+                lanes.extend(self.control_lane(*end, &used, rng));
+                if lanes.len() == count {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// For when drawing finds too few: the offices share few links, or there are few operators.
+    fn fill_by_walking(&self, lanes: &mut Vec<Lane>, count: usize, searching: bool, rng: &mut fastrand::Rng) {
         let mut targets = self.control_targets(searching, rng);
         let mut used: Vec<Slot> = lanes.iter().flat_map(|lane| lane.slots()).collect();
         while lanes.len() < count
@@ -146,6 +182,15 @@ impl<'a> Routes<'a> {
         let pick = holders.first().copied();
         (pick.filter(|_| !own), pick.filter(|_| !theirs))
     }
+}
+
+/// As many random ends as there are.
+fn draws<'a>(ends: &'a [End], rng: &mut fastrand::Rng) -> impl Iterator<Item = &'a End> {
+    ends.iter().map(|_| &ends[rng.usize(..ends.len())])
+}
+
+fn has_operator(lanes: &[Lane], slot: Slot) -> bool {
+    lanes.iter().flat_map(|lane| lane.slots()).any(|taken| taken.operator == slot.operator)
 }
 
 /// The cheapest target that is not `used`, and if possible whose operator is not either.

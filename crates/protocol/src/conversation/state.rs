@@ -95,8 +95,6 @@ pub(crate) struct Conversation {
     pub(super) wide_until: Time,
     pub(super) unproven: Vec<Unproven>,
     pub(super) withheld: Option<Box<Withheld>>,
-    /// The last routine frame's lanes, and what was known when they were picked. Picking walks the whole fleet.
-    pub(super) usual_lanes: Option<Box<([u64; 3], Vec<Lane>)>>,
     /// Control frames go ahead of shares, so each kind is held to a part of the uplink.
     pub(super) control_pacer: Pacer,
     pub(super) challenge_pacer: Pacer,
@@ -133,7 +131,6 @@ impl Conversation {
             wide_until: Time::ZERO,
             unproven: Vec::new(),
             withheld: None,
-            usual_lanes: None,
             control_pacer: Pacer::new(None, tuning.office.burst),
             challenge_pacer: Pacer::new(None, tuning.office.burst),
 
@@ -352,7 +349,9 @@ impl Conversation {
             // Shares that left on the peer's card stop while it does not answer.
             if self.their_links.basis != Basis::Guess {
                 self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
-                needs.idle_uplink = self.sender.has_stock_to_send(cx);
+                let stock_at = self.sender.stock_at(cx);
+                needs.idle_uplink = stock_at <= cx.now;
+                wake_at = if needs.idle_uplink { wake_at } else { wake_at.min(stock_at) };
             }
         } else {
             self.sender.suspend(self.session.count());
@@ -368,7 +367,7 @@ impl Conversation {
     /// Frees what can be made again. An office may have a conversation with every other, and most are quiet.
     pub fn trim(&mut self, now: Time, tuning: &OfficeTuning) {
         if self.is_stranger(now, tuning) && !self.sender.has_transfers() {
-            (self.their_links, self.usual_lanes) = Default::default();
+            self.their_links = PeerLinks::default();
             self.receiver.forget_finished();
         }
         self.keys.iter_mut().for_each(Keys::trim);

@@ -184,6 +184,7 @@ impl Office {
                         if self.links.send(self.now, first, peer, frame) > 0 { len } else { 0 };
                 }
                 None => {
+                    self.step(peer);
                     self.waiting.for_idle_uplink.remove(&peer);
                 }
             }

@@ -9,8 +9,6 @@ pub struct OfficeTuning {
     // Control frames.
     /// Two operators, so that one jammer or one outage costs no time.
     pub few_lanes: u8,
-    /// How often those lanes are used, on average, before new ones are picked.
-    pub lane_reuses: u8,
     /// Lanes this close to the fastest are as good, and taking turns among them gets past a jammer.
     pub nearly_as_fast_ms: u32,
     /// Assumed for a site whose delay a peer has not reported.
@@ -46,6 +44,8 @@ pub struct OfficeTuning {
     /// All that goes to peers who have yet to answer gets one part in so many, after this much of the whole uplink.
     pub uplink_parts_for_probes: u32,
     pub probe_burst: Time,
+    /// However fast the uplink. At this rate each of 3,000 absent offices is probed about once a minute.
+    pub most_probe_kbit_s: u32,
     /// An absent peer is probed after one part in so many of the time that it has been away.
     pub absence_parts_for_probe: u32,
     /// A peer that knows this office greets it on its return, so it can be probed more rarely than one that does not.
@@ -209,7 +209,6 @@ impl Default for OfficeTuning {
         let (ms, seconds) = (Time::from_millis, Time::from_secs);
         Self {
             few_lanes: 2,
-            lane_reuses: 16,
             nearly_as_fast_ms: 12,
             far_ms: 200,
             stay_wide: seconds(30),
@@ -229,6 +228,7 @@ impl Default for OfficeTuning {
             uplink_parts_for_challenges: 16,
             uplink_parts_for_probes: 32,
             probe_burst: ms(250),
+            most_probe_kbit_s: 128,
             burst: seconds(2),
             absence_parts_for_probe: 20,
             longest_probe_of_acquaintance: seconds(600),

@@ -21,7 +21,6 @@ const LIMITS: &[(&str, Shrink)] = &[
     ("train_bytes", |it, random| it.office.train_bytes = random.usize(16..256) * KIB),
     ("turn_bytes", |it, random| it.office.turn_bytes = random.usize(8..128) * KIB),
     ("first_window", |it, random| it.office.first_window = random.usize(64..256) * KIB),
-    ("lane_reuses", |it, random| it.office.lane_reuses = random.u8(1..4)),
     ("link_queue_bytes", |it, random| it.relay.table.link_queue_bytes = random.usize(64..512) * KIB),
     ("page_bytes", |it, random| it.relay.gossip.page_bytes = [1, random.u64(1..2_000)]),
     ("most_lanes", |it, random| it.relay.floods.most_lanes = random.usize(1..3)),

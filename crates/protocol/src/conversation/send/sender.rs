@@ -436,8 +436,13 @@ impl Sender {
         self.stock.on_drawn(ticket, bytes);
     }
 
-    pub fn has_stock_to_send(&self, cx: &Context) -> bool {
-        self.stock.has_unsent() && self.may_stock(cx)
+    /// When a frame of stock may go. Like a share, it waits for the recipient's downlink.
+    pub fn stock_at(&self, cx: &Context) -> Time {
+        match self.stock.has_unsent() && self.may_stock(cx) {
+            true if self.downlink.is_full(cx.now) => self.downlink.refill_at(),
+            true => cx.now,
+            false => Time::MAX,
+        }
     }
 
     /// Stock waits for every message, and for both offices' budgets.
@@ -446,6 +451,9 @@ impl Sender {
     }
 
     pub fn send_stock(&mut self, cx: &Context, key: &TagKey) -> Option<(Slot, Vec<u8>)> {
+        if self.stock_at(cx) > cx.now {
+            return None;
+        }
         let (first, frame) = self.stock.next_frame(cx, key)?;
         self.downlink.charge(cx.now, crate::wire::cost_on_link(frame.len()));
         Some((first, frame))

@@ -106,7 +106,9 @@ function isDouble(first, next) {
 function swallowStrayClick(event) {
   const element = event.target instanceof Element ? event.target.closest("button, a") : null;
   const control = element?.getAttribute("data-key") ?? element;
-  if (!firstClick || !isDouble(firstClick.event, event)) firstClick = { event, control };
+  const first = firstClick?.event;
+  const isReplaced = first?.target instanceof Node && !first.target.isConnected;
+  if (!firstClick || !isReplaced || !isDouble(first, event)) firstClick = { event, control };
   else if (control && control !== firstClick.control) {
     event.preventDefault();
     event.stopPropagation();

@@ -5,16 +5,19 @@ import { appendFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { network, open, setUp } from "./browser.js";
-import { call, deliver, list, splitmesh, until } from "./network.js";
+import { call, list, splitmesh, until } from "./network.js";
 
 setUp(10);
 
-test("a bulletin goes to all offices only when that is picked, passes over a full one, and shows who has it", async () => {
+test("a bulletin goes to all offices only when that is picked, passes over a full one, and shows who has it", async (context) => {
   const [hq, full] = [network.office(1), network.office(10)];
   await network.restart(hq, () =>
     appendFileSync(join(hq.dir, "settings.toml"), "\noutbox_messages_per_recipient = 2\n"),
   );
-  await deliver(hq, full, {});
+  // A message that had arrived would give way.
+  process.kill(full.pid, "SIGSTOP");
+  context.after(() => process.kill(full.pid, "SIGCONT"));
+  await call(hq, `messages?to=${full.name}`, { method: "POST", body: "waiting" });
   const tab = await open(hq);
   await tab.write({ subject: "New radio hours", text: "From Monday, 07:00." });
   await tab.attach({ name: "hours.pdf", mimeType: "application/pdf", buffer: Buffer.from("hours") });

@@ -82,7 +82,7 @@ function release() {
 }
 
 addEventListener("pointerdown", ({ target }) => (pressed = target instanceof Node ? target : null), true);
-addEventListener("click", () => (pressed = null), true);
+addEventListener("click", (event) => (pressed && swallowStrayClick(event), (pressed = null)), true);
 for (const end of ["pointerup", "pointercancel", "contextmenu"]) addEventListener(end, () => setTimeout(release), true);
 
 /** A double tap, unlike a double click, is not always counted as one. */
@@ -96,7 +96,7 @@ let firstClick = null;
  */
 function isDouble(first, next) {
   const isNear = Math.hypot(next.clientX - first.clientX, next.clientY - first.clientY) <= DOUBLE_TAP.pixels;
-  return next.detail > 1 || (next.detail === 1 && isNear && next.timeStamp - first.timeStamp < DOUBLE_TAP.ms);
+  return next.detail > 1 || (isNear && next.timeStamp - first.timeStamp < DOUBLE_TAP.ms);
 }
 
 /**
@@ -114,8 +114,6 @@ function swallowStrayClick(event) {
     event.stopPropagation();
   }
 }
-
-addEventListener("click", swallowStrayClick, true);
 
 /**
  * Fills `container` anew if `state` or the language has changed. The focus and open panels are kept.

@@ -18,6 +18,7 @@ from math import inf
 from pathlib import Path
 
 import floor
+import threads
 
 HERE = Path(__file__).resolve().parent
 Figures = dict[str, float]
@@ -26,7 +27,8 @@ Figures = dict[str, float]
 class Run:
     """One workload and its record. A message that was never read is infinitely late."""
 
-    def __init__(self, workload: Path, record: Path) -> None:
+    def __init__(self, workload: Path, record: Path, machine_s: float = 0) -> None:
+        self.machine_s = machine_s
         self.offices = [row["name"] for row in floor.table(workload, "offices")]
         self.outages = floor.outages(workload)
         self.traffic = floor.table(workload, "traffic")
@@ -80,21 +82,31 @@ class Bench:
 
     def play(self, *more: str) -> Run:
         if self.played:
-            return Run(*self.played)
+            return Run(self.played[0], self.played[1])
         with tempfile.TemporaryDirectory(dir=self.scratch, prefix="measure-") as folder:
             workload, record = Path(folder, "workload"), Path(folder, "record")
             kind, *options = self.variant
             generate = [sys.executable, str(HERE / "variants.py"), kind, str(workload), f"--seed={self.seed}"]
             play = [str(self.lab), *self.verb, str(workload), f"--out={record}", *self.options]
-            for command in ([*generate, *options, *more], play):
-                if status := subprocess.run(command, stdout=sys.stderr).returncode:
-                    sys.exit(status)
-            return Run(workload, record)
+            if status := subprocess.run([*generate, *options, *more], stdout=sys.stderr).returncode:
+                sys.exit(status)
+            with subprocess.Popen(play, stdout=sys.stderr) as lab:
+                machine_s = threads.machine_seconds(lab, record) if self.verb == ["run"] else 0
+            if lab.returncode:
+                sys.exit(lab.returncode)
+            return Run(workload, record, machine_s)
 
 
 def waits(bench: Bench) -> Figures:
     run = bench.play()
     return run.costs() | run.over_floor(run.rows)
+
+
+def hub_part(bench: Bench) -> Figures:
+    run = bench.play()
+    hub = {"machine_ms_a_message": 1e3 * run.machine_s / len(run.rows)}
+    hub["peak_rss_mb"] = float(run.nodes[run.offices[0]]["peak_rss_mb"])
+    return run.costs() | hub | run.over_floor(run.rows)
 
 
 def second_half(bench: Bench) -> Figures:
@@ -242,7 +254,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "urgent-thin": (urgent, "urgent --mbit-s 0.256", "--drain-s 30"),
     "urgent-thin-restart": (urgent, "urgent --mbit-s 0.256 --restart", "--drain-s 30"),
     "cunning-jammers": (jammed, "cunning-jammers --seconds 180 --relays 120 --bytes 204800", ""),
-    "hub-part": (waits, "hub-part --load 10 --links 10 --seconds 40", "--observe 100"),
+    "hub-part": (hub_part, "hub-part --load 10 --links 10 --seconds 40", "--observe 100"),
     "one-pair": (waits, "one-pair --relays 120 --offices 3 --seconds 10", "--observe 50 --no-shaping"),
     "hub-load": (hub_load, f"plain {TENFOLD} --seconds 300", "--observe 100"),
     "hub-rate": (hub_rate, "hub-ramp --load 25 --links 25 --members 3 --seconds 80", "--observe 100 --drain-s 0"),

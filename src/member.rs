@@ -9,9 +9,9 @@ pub use survey::{Concern, Survey};
 use crate::client::OfficeDir;
 use crate::output::{self, say};
 use anyhow::{Context, Result};
-use splitmesh_group::{MemberId, Seat, Tls, admin};
+use splitmesh_group::{Connector, MemberId, Seat, admin};
 use splitmesh_node::folder::Folder;
-use splitmesh_node::net::member_tls;
+use splitmesh_node::net::member_connector;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -53,6 +53,14 @@ pub enum Command {
         /// Its number, as `member list` shows it
         member: MemberId,
     },
+    /// Choose how many members may be lost at once. Each body is kept on one more than that
+    Tolerate {
+        #[command(flatten)]
+        office: OfficeDir,
+        /// 1, or 2 with five members or more. Until it is set, it is the most that the office's size allows
+        #[arg(value_parser = clap::value_parser!(u8).range(1..=2))]
+        losses: u8,
+    },
     /// Show each member, and how many more can fail
     List {
         #[command(flatten)]
@@ -85,13 +93,13 @@ impl NewFolder {
 /// What it takes to speak to the members, whether or not they serve.
 pub struct Credentials {
     seat: Seat,
-    tls: Tls,
+    connector: Connector,
 }
 
 impl Credentials {
     /// `None` for a plain office.
     pub fn of(folder: &Folder) -> Result<Option<Self>> {
-        folder.seat()?.map(|seat| Ok(Self { seat, tls: member_tls(&folder.identity()?)? })).transpose()
+        folder.seat()?.map(|seat| Ok(Self { seat, connector: member_connector(&folder.identity()?)? })).transpose()
     }
 
     fn required(folder: &Folder) -> Result<Self> {
@@ -120,10 +128,18 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Remove { office, member } => {
             let credentials = Credentials::required(&Folder::at(office.dir))?;
             Survey::take(&credentials)?.find(member)?;
-            admin::remove(&credentials.seat, &credentials.tls, member)?;
+            let progress = output::spinner("copying away what it holds");
+            admin::remove(&credentials.seat, &credentials.connector, member)?;
+            drop(progress);
             say!(
                 "Member {member} is removed. It erases its mail and exits. Its folder keeps the office's key, so erase that too."
             );
+        }
+        Command::Tolerate { office, losses } => {
+            let credentials = Credentials::required(&Folder::at(office.dir))?;
+            admin::tolerate(&credentials.seat, &credentials.connector, losses)?;
+            say!("The office is to bear the loss of {} at once.", output::count(losses, "member"));
+            say!("`splitmesh member list` shows that once the members have made the copies.");
         }
         Command::List { office, json } => {
             let survey = Survey::take(&Credentials::required(&Folder::at(&office.dir))?)?;

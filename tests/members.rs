@@ -1,6 +1,8 @@
 //! An office of several members, as its administrator and its applications see it.
 
 mod common;
+#[path = "members/differing.rs"]
+mod differing;
 
 use common::{Network, Office, Process, eventually, free_address, http, seeded_bytes, signal};
 use rustix::process::Signal;

@@ -6,7 +6,7 @@ use crate::output;
 use anyhow::{Context, Result, bail, ensure};
 use splitmesh_group::{MemberId, Phase, Seat, admin};
 use splitmesh_node::folder::Folder;
-use splitmesh_node::net::member_tls;
+use splitmesh_node::net::member_connector;
 use splitmesh_node::settings::OfficeSettings;
 use std::fs::{self, DirBuilder, File};
 use std::net::SocketAddr;
@@ -52,22 +52,22 @@ pub fn add(folder: &Folder, own: Option<(&str, Option<SocketAddr>)>, new: &Newco
             }
             (Some(_), _) => {}
         }
-        let Credentials { seat, tls } = Credentials::required(folder)?;
-        Ok(admin::add(&seat, &tls, &new.address)?)
+        let Credentials { seat, connector } = Credentials::required(folder)?;
+        Ok(admin::add(&seat, &connector, &new.address)?)
     })
 }
 
 pub fn replace(folder: &Folder, credentials: &Credentials, member: MemberId, new: &Newcomer) -> Result<Seat> {
-    with_folder(folder, new, || Ok(admin::replace(&credentials.seat, &credentials.tls, member, &new.address)?))
+    with_folder(folder, new, || Ok(admin::replace(&credentials.seat, &credentials.connector, member, &new.address)?))
 }
 
 fn found(folder: &Folder, address: &str, listen: Option<SocketAddr>) -> Result<()> {
     let _progress = output::spinner("restarting this office as member 1");
     let body = serde_json::json!({ "address": address, "listen": listen });
     let seat: Seat = serde_json::from_slice(&Client::open(folder.path())?.post_json("members", &body)?)?;
-    let tls = member_tls(&folder.identity()?)?;
+    let connector = member_connector(&folder.identity()?)?;
     let started = Instant::now();
-    while !admin::list(&seat, &tls).is_ok_and(|statuses| statuses.iter().any(|it| it.phase == Phase::Serving)) {
+    while !admin::list(&seat, &connector).is_ok_and(|statuses| statuses.iter().any(|it| it.phase == Phase::Serving)) {
         ensure!(started.elapsed() < FOUNDING, "the office has not come back as member 1 at {address}: see its log");
         std::thread::sleep(POLL);
     }

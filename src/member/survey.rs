@@ -14,6 +14,8 @@ pub struct Survey {
     /// Whether any member serves.
     serving: bool,
     failures_to_spare: u16,
+    /// How many members may be lost at once, when all serve.
+    tolerates: u8,
     members: Vec<Row>,
     #[serde(skip)]
     answers: Vec<GroupStatus>,
@@ -41,8 +43,8 @@ pub struct Concern {
 }
 
 impl Survey {
-    pub fn take(Credentials { seat, tls }: &Credentials) -> Result<Self> {
-        Ok(Self::of(seat.member, admin::list(seat, tls)?.into_iter().map(GroupStatus::from).collect()))
+    pub fn take(Credentials { seat, connector }: &Credentials) -> Result<Self> {
+        Ok(Self::of(seat.member, admin::list(seat, connector)?.into_iter().map(GroupStatus::from).collect()))
     }
 
     fn of(own: MemberId, answers: Vec<GroupStatus>) -> Self {
@@ -61,9 +63,10 @@ impl Survey {
             }
         };
         let members = best_informed.iter().flat_map(|it| &it.members).map(row).collect();
+        let tolerates = best_informed.map_or(0, |it| it.tolerates);
         let serving = best_informed.filter(|it| it.phase == Phase::Serving);
         let (serving, failures_to_spare) = (serving.is_some(), serving.map_or(0, |it| it.failures_to_spare));
-        Self { serving, failures_to_spare, members, answers, own }
+        Self { serving, failures_to_spare, tolerates, members, answers, own }
     }
 
     pub fn find(&self, id: MemberId) -> Result<&MemberStatus> {
@@ -94,10 +97,11 @@ impl Survey {
     pub fn show(&self, dir: &Path) -> Result<()> {
         let width = self.members.iter().map(|row| row.status.address.len()).fold(7, usize::max);
         say!("member  {:width$}  role     version  state", "address");
-        for Row { status: MemberStatus { id, address, role, lag, .. }, phase, version, .. } in &self.members {
+        for Row { status: MemberStatus { id, address, role, lag, leaving, .. }, phase, version, .. } in &self.members {
             let state = match (phase, lag) {
                 (None, _) => "no answer".to_owned(),
                 (Some(phase @ Phase::CatchingUp), Some(lag)) => format!("{phase}, {lag} behind"),
+                (Some(phase), _) if *leaving => format!("{phase}, and being removed"),
                 (Some(phase), _) => phase.to_string(),
             };
             say!(
@@ -109,6 +113,7 @@ impl Survey {
             );
         }
         say!("{}.", self.summary());
+        say!("When all serve, it tolerates the loss of {} at once.", count(self.tolerates, "member"));
         for Concern { is_problem, detail, advice, .. } in self.concerns(dir) {
             say!("{}: {}. {advice}", if is_problem { "PROBLEM" } else { "warning" }, plain(&detail));
         }
@@ -134,17 +139,31 @@ impl Survey {
                 (Phase::CutOff, _) => {
                     ("no_majority", "Start the other members, or mend the network between them.".into())
                 }
+                (Phase::Disputed, _) => {
+                    let advice = "Erase nothing. Start every member that is down, and the majority decides. If none \
+                        is down, keep a copy of each member's `data`, and start the one that you trust least without it.";
+                    ("members_differ", advice.into())
+                }
                 (Phase::Removed | Phase::Refused, _) => ("member_ending", "It is about to exit: read its log.".into()),
                 _ => ("catching_up", "It serves by itself once it has.".into()),
             };
-            concerns.push(Concern { name, is_problem: answer.phase != Phase::CatchingUp, detail, advice });
+            let is_problem = !matches!(answer.phase, Phase::CatchingUp | Phase::Outvoted);
+            concerns.push(Concern { name, is_problem, detail, advice });
+        }
+        for GroupStatus { member, .. } in self.answers.iter().filter(|it| it.times_outvoted > 0) {
+            let detail =
+                format!("the database of member {member} has differed from the others', and was copied afresh");
+            let advice = "No mail was affected. Check that machine's disk and memory, and restart it.".to_owned();
+            concerns.push(Concern { name: "member_differed", is_problem: false, detail, advice });
         }
         for Row { status: MemberStatus { id, address, role, .. }, .. } in
             self.members.iter().filter(|row| row.phase.is_none())
         {
             let detail = match role {
                 _ if awaited.contains(id) => continue,
-                Role::Learner => format!("member {id} does not answer at {address}, and has not joined yet"),
+                Role::Learner => {
+                    format!("member {id} does not answer at {address}, so the others wait for it if most restart")
+                }
                 _ => format!("member {id} does not answer at {address}, so any other that restarts will wait for it"),
             };
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });

@@ -1,6 +1,6 @@
 //! Lists and changes the members of a running group. These calls block, and must not be made on an async runtime.
 
-use crate::config::{MemberId, Seat, Tls};
+use crate::config::{Connector, MemberId, Seat};
 use crate::error::Result;
 use crate::net::link::Dialler;
 use crate::net::operator::Operator;
@@ -11,31 +11,35 @@ use crate::tuning::Tuning;
 use std::sync::Arc;
 
 /// The status of every member that answers, in the order of their ids.
-pub fn list(seat: &Seat, tls: &Tls) -> Result<Vec<Status>> {
-    operate(seat, tls, async |operator| operator.list().await)
+pub fn list(seat: &Seat, connector: &Connector) -> Result<Vec<Status>> {
+    operate(seat, connector, async |operator| operator.list().await)
 }
 
 /// Adds a learner, and returns the seat to start it with. It is safe to repeat until the learner has joined.
-pub fn add(seat: &Seat, tls: &Tls, address: &str) -> Result<Seat> {
-    operate(seat, tls, async |operator| operator.add(address).await)
+pub fn add(seat: &Seat, connector: &Connector, address: &str) -> Result<Seat> {
+    operate(seat, connector, async |operator| operator.add(address).await)
 }
 
+/// Waits while what the member holds is copied away.
+///
 /// If the member does not answer, this also declares it dead to those that are waiting for it. It is safe to repeat.
-pub fn remove(seat: &Seat, tls: &Tls, member: MemberId) -> Result<()> {
-    operate(seat, tls, async |operator| operator.remove(member).await)
+pub fn remove(seat: &Seat, connector: &Connector, member: MemberId) -> Result<()> {
+    operate(seat, connector, async |operator| operator.remove(member).await)
 }
 
-pub fn replace(seat: &Seat, tls: &Tls, member: MemberId, address: &str) -> Result<Seat> {
-    operate(seat, tls, async |operator| operator.replace(member, address).await)
+/// Returns once it is logged. [`Status::tolerates`] follows when the voters and the copies are there.
+pub fn tolerate(seat: &Seat, connector: &Connector, losses: u8) -> Result<()> {
+    operate(seat, connector, async |operator| operator.tolerate(losses).await)
 }
 
-fn operate<T>(seat: &Seat, tls: &Tls, work: impl AsyncFnOnce(Operator) -> Result<T>) -> Result<T> {
+pub fn replace(seat: &Seat, connector: &Connector, member: MemberId, address: &str) -> Result<Seat> {
+    operate(seat, connector, async |operator| operator.replace(member, address).await)
+}
+
+fn operate<T>(seat: &Seat, connector: &Connector, work: impl AsyncFnOnce(Operator) -> Result<T>) -> Result<T> {
     let tuning = Arc::new(Tuning::default());
-    let network = Arc::new(Sockets { tls: tls.clone(), wrap: None, tuning: tuning.clone() });
+    let network = Arc::new(Sockets { connector: connector.clone(), wrap: None, tuning: tuning.clone() });
     let dialler = Dialler { network, hello: Hello { group: seat.group, speaker: None }, tuning };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(work(Operator { dialler, seat: seat.clone() }));
-    // A name that is still being resolved must not hold up the command.
-    runtime.shutdown_background();
-    result
+    runtime.block_on(work(Operator { dialler, seat: seat.clone() }))
 }

@@ -1,8 +1,9 @@
 //! The group's own state machine: who serves, and which of their proposals count. The replica stores it.
 
 use crate::config::MemberId;
-use crate::entry::{Command, Entry, Era, Item, LogId, Membership, Payload, ProposalId, Session};
-use crate::replica::View;
+use crate::entry::{Command, Entry, Era, Item, LogId, Membership, Payload, ProposalId, Session, Stamped};
+use crate::replica::{Digest, View};
+use crate::roll::Roll;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use splitmesh_planted::{Bug, is_planted};
@@ -26,6 +27,11 @@ pub struct Checkpoint {
     pub view: u32,
     #[n(6)]
     places: BTreeMap<MemberId, Place>,
+    #[cbor(n(7), default)]
+    pub roll: Roll,
+    /// Of the outcomes of all deliveries so far.
+    #[cbor(n(8), default)]
+    pub digest: Digest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -79,7 +85,20 @@ impl Checkpoint {
 
     pub fn view(&self, is_own: bool) -> View {
         let serving = self.sessions().map(|(session, _)| (session.member, session.view)).collect();
-        View { number: self.view, incarnation: self.era().incarnation, serving, is_own }
+        View {
+            number: self.view,
+            incarnation: self.era().incarnation,
+            serving,
+            is_own,
+            members: self.membership.addresses.keys().copied().collect(),
+            leaving: self.roll.leaving().collect(),
+            copies: self.roll.copies(),
+        }
+    }
+
+    /// Each step is one to one, so digests that have come to differ stay apart.
+    pub fn chain(&mut self, outcome: Digest) {
+        self.digest = (self.digest.rotate_left(23) ^ outcome).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
 
     pub fn has_removed(&self, member: MemberId) -> bool {
@@ -101,54 +120,56 @@ impl Checkpoint {
 
     pub fn apply(&mut self, entry: Entry) -> Vec<Effect> {
         let (old_era, mut effects) = (self.era(), Vec::new());
+        let is_proposal = matches!(&entry.payload, Payload::Command(Stamped { command: Command::Propose { .. }, .. }));
+        // An era begins with a leader's blank entry, so no proposal changes the view.
+        let old_view = (!is_proposal).then(|| self.view(false));
         self.applied = Some(entry.id);
-        let is_new_era = self.era() != old_era;
-        if is_new_era {
+        if self.era() != old_era {
             self.places.clear();
+            self.roll.follow(&self.membership);
         }
-        let has_changed = match entry.payload {
-            Payload::Blank => false,
+        match entry.payload {
+            Payload::Blank => {}
             Payload::Membership(membership) => self.change_members(membership),
             Payload::Command(stamped) => {
                 self.now = self.now.max(stamped.now);
-                self.obey(stamped.command, &mut effects)
+                self.obey(stamped.command, &mut effects);
             }
-        };
-        if is_new_era || has_changed {
+        }
+        if old_view.is_some_and(|old| old != self.view(false)) {
             self.view += 1;
             effects.push(Effect::View);
         }
         effects
     }
 
-    /// Returns whether the view changes.
-    fn change_members(&mut self, membership: Membership) -> bool {
-        let serving = self.sessions().count();
-        self.places.retain(|&member, _| membership.is_voter(member));
+    fn change_members(&mut self, membership: Membership) {
+        self.places.retain(|member, _| membership.addresses.contains_key(member));
         self.next_member = membership.addresses.keys().map(|id| id + 1).fold(self.next_member, MemberId::max);
+        self.roll.follow(&membership);
         self.membership = membership;
-        self.sessions().count() != serving
     }
 
-    /// Returns whether the view changes.
-    fn obey(&mut self, command: Command, effects: &mut Vec<Effect>) -> bool {
-        let (member, process) = match command {
-            Command::Propose { first, items } => {
-                self.deliver(first, items, effects);
-                return false;
-            }
+    fn obey(&mut self, command: Command, effects: &mut Vec<Effect>) {
+        let is_member = |member| self.membership.addresses.contains_key(&member);
+        match command {
+            Command::Propose { first, items } => self.deliver(first, items, effects),
             Command::Enter { member, process, era, seen } => {
                 let is_current = era == self.era() && self.places.get(&member).is_none_or(|place| place.since <= seen);
-                if !is_current || !self.membership.is_voter(member) {
-                    return false;
+                if is_current && is_member(member) {
+                    self.place(member, Some(process));
+                    self.roll.join(member);
                 }
-                (member, Some(process))
             }
-            Command::Leave(session) if self.next_sequence(session).is_some() => (session.member, None),
-            Command::Leave(_) => return false,
-        };
+            Command::Leave(session) if self.next_sequence(session).is_some() => self.place(session.member, None),
+            Command::Retire { member, is_dead } if is_member(member) => self.roll.retire(member, is_dead),
+            Command::Tolerate(losses) => self.roll.ask(losses),
+            Command::Leave(_) | Command::Retire { .. } => {}
+        }
+    }
+
+    fn place(&mut self, member: MemberId, process: Option<u64>) {
         self.places.insert(member, Place { since: self.view + 1, process, next_sequence: 0 });
-        true
     }
 
     /// Passes over repeats, items after a gap, and all from a session that has ended.

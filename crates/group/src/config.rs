@@ -1,6 +1,8 @@
 //! What a member is started with.
 
+use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -32,7 +34,7 @@ pub struct Config {
     pub seat: Seat,
     /// Holds the log and the spool, and nothing else.
     pub dir: PathBuf,
-    pub tls: Tls,
+    pub connector: Connector,
     /// Encrypts the log and the spool.
     pub disk_key: [u8; 32],
     /// Lets a lab stand between the member and each of its sockets.
@@ -48,8 +50,13 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 /// Whether the other end of a finished handshake has proved the office's own key.
 pub type PeerCheck = Arc<dyn Fn(&rustls::CommonState) -> bool + Send + Sync>;
 
+/// Turns `host:port` into a connected socket that does not block.
+pub type Dial = Arc<dyn Fn(&str) -> BoxFuture<'static, io::Result<std::net::TcpStream>> + Send + Sync>;
+
+/// How members reach each other, and prove that they are members.
 #[derive(Clone)]
-pub struct Tls {
+pub struct Connector {
+    pub dial: Dial,
     pub client: Arc<rustls::ClientConfig>,
     pub server: Arc<rustls::ServerConfig>,
     pub is_member: PeerCheck,

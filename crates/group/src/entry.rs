@@ -73,6 +73,15 @@ impl Membership {
         self.voters.iter().any(|set| set.contains(&member))
     }
 
+    pub fn all_voters(&self) -> BTreeSet<MemberId> {
+        self.voters.iter().flatten().copied().collect()
+    }
+
+    /// Whether a majority is left when any one is lost.
+    pub fn has_enough_voters(&self) -> bool {
+        self.voters.iter().all(|set| set.len() >= 3)
+    }
+
     /// Whether those that pass `test` are a majority of every set of voters.
     pub fn is_quorum(&self, test: impl Fn(MemberId) -> bool) -> bool {
         !self.voters.is_empty() && self.voters.iter().all(|set| is_majority(set, &test))
@@ -154,6 +163,17 @@ pub enum Command {
     },
     #[n(2)]
     Leave(#[n(0)] Session),
+    /// The member is to be removed.
+    #[n(3)]
+    Retire {
+        #[n(0)]
+        member: MemberId,
+        #[n(1)]
+        is_dead: bool,
+    },
+    /// An operator wants the group to bear so many losses.
+    #[n(4)]
+    Tolerate(#[n(0)] u8),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

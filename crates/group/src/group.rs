@@ -5,9 +5,9 @@ use crate::error::{Error, NotServing, ProposeError, Result};
 use crate::member::{self, Parts, Process};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
-use crate::replica::{Boxing, Replica};
+use crate::replica::{Boxing, Replica, Transfer};
 use crate::status::Status;
-use crate::system::{Folder, Sockets, ThisMachine};
+use crate::system::{Folder, Server, Sockets, ThisMachine};
 use crate::tuning::Tuning;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -33,7 +33,8 @@ pub struct Group(Arc<Running>);
 
 struct Running {
     process: Arc<Process>,
-    runtime: Handle,
+    log_runtime: Handle,
+    content_runtime: Handle,
     /// Sending asks the thread for a planned stop.
     thread: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
 }
@@ -41,26 +42,33 @@ struct Running {
 impl Group {
     /// Returns once the member has read its disk and is listening. The replica is called on the group's own threads.
     pub fn start(config: Config, replica: Arc<impl Replica>) -> Result<Self> {
-        let Config { seat, dir, tls, disk_key, wrap } = config;
+        let Config { seat, dir, connector, disk_key, wrap } = config;
         let disk = Arc::new(Folder::open(&dir)?);
         let address = seat.listen.map_or(seat.address.clone(), |listen| listen.to_string());
         let listener =
             TcpListener::bind(&address).and_then(|listener| listener.set_nonblocking(true).map(|()| listener));
         let listener = listener.map_err(|error| Error::Listen(address, error))?;
         let tuning = Arc::new(Tuning::default());
-        let sockets = Sockets { tls, wrap, tuning: tuning.clone() };
+        let sockets = Sockets { connector, wrap, tuning: tuning.clone() };
         let (replica, machine, network) = (Arc::new(Boxing(replica)), Arc::new(ThisMachine), Arc::new(sockets.clone()));
         let parts = Parts { seat, disk_key, tuning, replica, machine, network, disk };
 
         // One thread: a proposal passes through a dozen tasks, and waking another thread for each cost more than the work.
         let runtime = Builder::new_current_thread().thread_name("group-disk").enable_all().build()?;
-        let handle = runtime.handle().clone();
+        let content =
+            Builder::new_multi_thread().worker_threads(2).thread_name("group-content").enable_all().build()?;
+        let (log_runtime, content_runtime) = (runtime.handle().clone(), content.handle().clone());
+        let server = |runtime: &Handle| {
+            let (accepted, connections) = mpsc::unbounded_channel();
+            (Server { runtime: runtime.clone(), accepted }, connections)
+        };
+        let ((for_log, log_connections), (for_content, content_connections)) =
+            (server(&log_runtime), server(&content_runtime));
         let ((launched, launch), (stop, stopping)) = (std::sync::mpsc::channel(), oneshot::channel());
         let life = async move {
-            let (accepted, connections) = mpsc::unbounded_channel();
             let process = async {
-                tokio::spawn(sockets.accept(listener.try_into()?, accepted));
-                member::launch(parts, connections).await
+                tokio::spawn(sockets.accept(listener.try_into()?, for_log, for_content));
+                member::launch(parts, log_connections).await
             };
             let process = process.await;
             let own = process.as_ref().ok().cloned();
@@ -69,14 +77,19 @@ impl Group {
                 member::leave(&process).await;
             }
         };
-        let thread = thread::Builder::new().name("group".into()).spawn(move || runtime.block_on(life))?;
+        let thread = thread::Builder::new().name("group".into()).spawn(move || {
+            runtime.block_on(life);
+            drop((runtime, content));
+        })?;
         let process = launch.recv().expect("launching does not panic")?;
-        Ok(Self(Arc::new(Running { process, runtime: handle, thread: Mutex::new(Some((stop, thread))) })))
+        content_runtime.spawn(member::serve(process.clone(), content_connections));
+        Ok(Self(Arc::new(Running { process, log_runtime, content_runtime, thread: Mutex::new(Some((stop, thread))) })))
     }
 
     /// Takes its place in this process's order at the call, whether or not the future is ever polled.
     ///
-    /// The future gives `Ok` once the local replica has applied it. A chained proposal waits for room, and fails only
+    /// The future gives `Ok` once the local replica has applied it, and a majority has matched that.
+    /// A chained proposal waits for room, and fails only
     /// if this process leaves the view, which fails all its later ones too. While it waits, unchained ones pass it.
     pub fn propose(
         &self,
@@ -95,6 +108,11 @@ impl Group {
         self.0.process.barrier().await
     }
 
+    /// `Ok` once a majority has matched all that the local replica can have shown before the call.
+    pub async fn vouch_for_reads(&self) -> Result<(), NotServing> {
+        self.0.process.vouch_for_reads().await
+    }
+
     /// Waits for the other replica's answer for as long as its member answers pulses.
     pub async fn ask(&self, member: MemberId, question: Bytes) -> Result<Bytes> {
         let process = &self.0.process;
@@ -102,10 +120,26 @@ impl Group {
             return Ok(process.replica.answer(member, question).await);
         }
         let call = {
-            let _context = self.0.runtime.enter();
+            let _context = self.0.content_runtime.enter();
             process.peers.call(member, Lane::Ask, &Request::Ask, question)
         };
         if let Some((Reply::Done, answer)) = call.await { Ok(answer) } else { Err(Error::Unreachable(member)) }
+    }
+
+    /// Sends at once to another member, on the lane's own connection. It fails when that breaks or the member is silent.
+    pub fn transfer(
+        &self,
+        member: MemberId,
+        lane: u8,
+        request: Transfer,
+    ) -> impl Future<Output = Result<Transfer>> + Send + use<> {
+        let _context = self.0.content_runtime.enter();
+        let call =
+            self.0.process.peers.call(member, Lane::Transfer(lane), &Request::Transfer(request.head), request.content);
+        async move {
+            let Some((Reply::Transfer(head), content)) = call.await else { return Err(Error::Unreachable(member)) };
+            Ok(Transfer { head, content })
+        }
     }
 
     /// This member's estimate of the group's running time. It never goes back.
@@ -128,7 +162,8 @@ impl Running {
         let Some((stop, thread)) = self.thread.lock().take() else { return };
         _ = Some(stop).filter(|_| is_planned).map(|stop| stop.send(()));
         // The group's own threads cannot wait for themselves.
-        if Handle::try_current().ok().is_none_or(|current| current.id() != self.runtime.id()) {
+        let own = [self.log_runtime.id(), self.content_runtime.id()];
+        if Handle::try_current().ok().is_none_or(|current| !own.contains(&current.id())) {
             _ = thread.join();
         }
         self.process.outbox.end(ProposeError::Unknown);

@@ -21,13 +21,23 @@ pub struct Connection {
     pub incoming: mpsc::Receiver<Frame>,
 }
 
+/// Each kind has its own threads at both ends, so that the log never waits behind content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    Log,
+    Content,
+}
+
 pub trait Network: Send + Sync {
-    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;
+    fn connect(&self, address: &str, traffic: Traffic) -> BoxFuture<'static, io::Result<Connection>>;
 }
 
 /// A flat folder.
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Zero if it cannot tell.
+    fn free_bytes(&self) -> u64;
 
     /// As much of `range` as the file has.
     fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>>;

@@ -12,6 +12,7 @@ mod member;
 mod net;
 mod raft;
 mod replica;
+mod roll;
 #[cfg(test)]
 mod sim;
 mod status;
@@ -20,8 +21,8 @@ mod system;
 mod task;
 mod tuning;
 
-pub use config::{Config, MemberId, PeerCheck, Seat, Socket, Tls, Wrap};
+pub use config::{Config, Connector, Dial, MemberId, PeerCheck, Seat, Socket, Wrap};
 pub use error::{Error, NotServing, ProposeError, Result};
 pub use group::{Group, found};
-pub use replica::{Delivery, Replica, View};
+pub use replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer, View};
 pub use status::{Member, Phase, Role, Status};

@@ -2,17 +2,21 @@
 
 mod applier;
 mod barrier;
-mod changes;
 mod election;
+mod failover;
 mod fetch;
 mod following;
 mod health;
 mod leading;
+mod matching;
 mod outbox;
 mod presence;
 mod process;
 mod proposer;
+mod reconfigure;
 mod report;
+mod requests;
+mod retention;
 mod sequencer;
 mod server;
 mod snapshot;
@@ -22,6 +26,7 @@ mod ticker;
 
 pub use presence::leave;
 pub use process::{Parts, Process, found};
+pub use server::run as serve;
 
 use crate::host::Connection;
 use crate::task::spawn;
@@ -35,6 +40,9 @@ pub async fn launch(parts: Parts, accepted: mpsc::UnboundedReceiver<Connection>)
     report::publish(&process);
     spawn(server::run(process.clone(), accepted));
     spawn(applier::run(process.clone()));
+    spawn(matching::run(process.clone()));
+    spawn(failover::run(process.clone(), inboxes.breaks));
+    spawn(retention::archive_for_ever(process.clone()));
     spawn(barrier::run(process.clone(), inboxes.barriers));
     spawn(sequencer::run(process.clone(), inboxes.submissions));
     spawn(proposer::run(process.clone()));

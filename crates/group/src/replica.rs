@@ -1,6 +1,9 @@
 //! The state that the log drives, and what it is given.
 
+use crate::checkpoint::Checkpoint;
+use crate::codec::encode;
 use crate::config::MemberId;
+use crate::entry::LogId;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -37,39 +40,127 @@ pub struct View {
     pub serving: Vec<(MemberId, u32)>,
     /// Whether this very process is among `serving`, and not an earlier one of this member.
     pub is_own: bool,
+    /// All that have not been removed. One that drops out of this list is gone for good.
+    pub members: Vec<MemberId>,
+    /// They are removed once what they hold has been copied away.
+    pub leaving: Vec<MemberId>,
+    /// How many members are to hold each body.
+    pub copies: u8,
+}
+
+/// Of all that a delivery changed or answered. It is keyed, and equal on replicas that are alike.
+pub type Digest = u64;
+
+/// Where the log stands after a batch.
+#[derive(Clone)]
+pub struct Progress {
+    /// Counts this process's batches, for [`Replica::confirm`].
+    pub batch: u64,
+    pub(crate) checkpoint: Checkpoint,
+    pub(crate) entries: Vec<LogId>,
+    /// The entry behind each delivery. A view that only tells this process that it has stopped serving has none.
+    pub(crate) sources: Vec<Option<LogId>>,
+}
+
+impl Progress {
+    /// What the replica stores with the batch. `digests` has one for each delivery.
+    pub fn checkpoint(&self, digests: &[Digest]) -> Vec<u8> {
+        encode(&self.chain(digests).0)
+    }
+
+    /// The checkpoint, and its digest after each entry.
+    pub(crate) fn chain(&self, digests: &[Digest]) -> (Checkpoint, Vec<(LogId, Digest)>) {
+        assert_eq!(digests.len(), self.sources.len(), "each delivery has a digest");
+        let logged = self.sources.iter().zip(digests).filter_map(|(source, &digest)| Some(((*source)?, digest)));
+        let (mut logged, mut checkpoint) = (logged.peekable(), self.checkpoint.clone());
+        let after = |&entry: &LogId| {
+            while let Some((_, digest)) = logged.next_if(|&(source, _)| source == entry) {
+                checkpoint.chain(digest);
+            }
+            (entry, checkpoint.digest)
+        };
+        let chained = self.entries.iter().map(after).collect();
+        (checkpoint, chained)
+    }
+}
+
+/// What a replica knows of the copies of its bodies.
+#[derive(Clone, Debug)]
+pub struct Holdings {
+    /// Of any body, on members that serve.
+    pub fewest_copies: u8,
+    /// Of any body, on members that serve or not.
+    pub fewest_made: u8,
+    /// Those who are leaving, and hold something that has yet to be copied away.
+    pub needed: Vec<MemberId>,
+    /// Those that are short of disk.
+    pub full: Vec<MemberId>,
+}
+
+/// Of a replica that holds no bodies.
+impl Default for Holdings {
+    fn default() -> Self {
+        Self { fewest_copies: u8::MAX, fewest_made: u8::MAX, needed: Vec::new(), full: Vec::new() }
+    }
+}
+
+/// A request or an answer between replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Transfer {
+    pub head: Bytes,
+    /// It is sent as it is, with no copy.
+    pub content: Bytes,
 }
 
 pub trait Replica: Send + Sync + 'static {
-    /// As last stored by `apply`, or brought by `install`. `None` for an empty or a founding replica.
+    /// The last that is durable, from `apply` or `install`. `None` for an empty or a founding replica.
+    /// The log keeps all that follows it.
     fn checkpoint(&self) -> Option<Vec<u8>>;
 
-    /// Returns once all of `batch` and `checkpoint` are durable together. It retries by itself.
-    fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) -> impl Future<Output = ()> + Send;
+    /// Applies all of `batch` together with [`Progress::checkpoint`], and returns a digest for each delivery.
+    /// It retries by itself.
+    ///
+    /// Nobody may hear of the batch, and nothing that it frees may be erased, before [`Self::confirm`]. Only a view in
+    /// which this process does not serve takes effect at once.
+    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> impl Future<Output = Vec<Digest>> + Send;
+
+    /// A majority has matched the batches up to this one, but for those from before an `install`. It must not block.
+    fn confirm(&self, batch: u64);
 
     /// False after a hollow entry or an install, until the replica has fetched what it lacks, and while its disk fails.
     fn is_whole(&self) -> bool;
 
     fn has_room(&self, bytes: usize) -> bool;
 
+    /// It must not block.
+    fn holdings(&self) -> Holdings;
+
     /// Writes the replica as it is at some checkpoint no older than the last `apply` that returned. It may block.
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
 
-    /// Replaces the replica atomically. It may block. A snapshot that was cut short gives an error, never an early end.
+    /// Replaces the replica, durably, or fails and changes nothing. It may block. A snapshot that was cut short gives
+    /// an error, never an early end.
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
 
     /// Answers [`Group::ask`](crate::Group::ask), even before this member serves.
     fn answer(&self, from: MemberId, question: Bytes) -> impl Future<Output = Bytes> + Send;
+
+    /// Answers [`Group::transfer`](crate::Group::transfer), even outside the view. One lane's calls begin in order.
+    fn answer_transfer(&self, from: MemberId, request: Transfer) -> impl Future<Output = Transfer> + Send;
 }
 
 /// A [`Replica`] behind a pointer.
 pub(crate) trait AnyReplica: Send + Sync {
     fn checkpoint(&self) -> Option<Vec<u8>>;
-    fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) -> BoxFuture<'_, ()>;
+    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Vec<Digest>>;
+    fn confirm(&self, batch: u64);
+    fn holdings(&self) -> Holdings;
     fn is_whole(&self) -> bool;
     fn has_room(&self, bytes: usize) -> bool;
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
     fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes>;
+    fn answer_transfer(&self, from: MemberId, request: Transfer) -> BoxFuture<'_, Transfer>;
 }
 
 pub(crate) struct Boxing<R>(pub Arc<R>);
@@ -79,8 +170,16 @@ impl<R: Replica> AnyReplica for Boxing<R> {
         self.0.checkpoint()
     }
 
-    fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) -> BoxFuture<'_, ()> {
-        Box::pin(self.0.apply(batch, checkpoint))
+    fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Vec<Digest>> {
+        Box::pin(self.0.apply(batch, progress))
+    }
+
+    fn confirm(&self, batch: u64) {
+        self.0.confirm(batch);
+    }
+
+    fn holdings(&self) -> Holdings {
+        self.0.holdings()
     }
 
     fn is_whole(&self) -> bool {
@@ -101,5 +200,9 @@ impl<R: Replica> AnyReplica for Boxing<R> {
 
     fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes> {
         Box::pin(self.0.answer(from, question))
+    }
+
+    fn answer_transfer(&self, from: MemberId, request: Transfer) -> BoxFuture<'_, Transfer> {
+        Box::pin(self.0.answer_transfer(from, request))
     }
 }

@@ -15,13 +15,19 @@ pub struct Status {
     pub leader: Option<MemberId>,
     pub view: View,
     pub members: Vec<Member>,
-    /// How many more voters can fail before the group stops.
+    /// How many more members can fail before the group stops, or some body has no copy left.
     pub failures_to_spare: u16,
+    /// How many members may be lost at once, when all serve.
+    pub tolerates: u8,
+    /// How often this process has found that its replica differed from the majority's.
+    pub times_outvoted: u32,
+    /// It serves, but has been behind the log for longer than a member may be silent.
+    pub is_lagging: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    /// It has started, and must hear from every other voter. With none listed, it has not found the group yet.
+    /// It has started, and must hear from these. With none listed, it has not found the group or its voters yet.
     Polling {
         waiting_for: Vec<MemberId>,
     },
@@ -30,6 +36,10 @@ pub enum Phase {
     Serving,
     /// It hears from no leader that has a majority.
     CutOff,
+    /// Its replica differs from the majority's, and is being copied afresh.
+    Outvoted,
+    /// Replicas differ, and no majority agrees.
+    Disputed,
     Removed,
     /// It has stopped for good, for this reason.
     Refused(String),
@@ -41,6 +51,8 @@ pub struct Member {
     pub address: String,
     pub role: Role,
     pub is_serving: bool,
+    pub is_leaving: bool,
+    pub is_disk_full: bool,
     /// Log entries that it has yet to apply, as of the last contact.
     pub lag: Option<u64>,
     /// Time since the last contact, in whole seconds. `None` if there has been none.

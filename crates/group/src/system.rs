@@ -6,4 +6,4 @@ mod sockets;
 
 pub use folder::Folder;
 pub use machine::ThisMachine;
-pub use sockets::Sockets;
+pub use sockets::{Server, Sockets};

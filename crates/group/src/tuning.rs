@@ -16,7 +16,7 @@ pub struct Tuning {
     pub lease: Duration,
     /// The most ticks between campaigns. The gap doubles up to this, for slow disks.
     pub longest_campaign: u32,
-    /// Ticks for which a serving member may have no leader, lag, or not be whole.
+    /// Ticks for which a serving member may have no leader, make no progress, or not be whole.
     pub grace: u32,
     /// The least time between two writes to the log. One after a longer pause goes at once.
     pub round: Duration,
@@ -45,10 +45,10 @@ pub struct Tuning {
     pub parcel_linger: Duration,
     /// Ticks between purges of the log.
     pub purge_every: u32,
-    /// The most that the log keeps for a member that is away, and the most that it holds unapplied.
+    /// The most that the log holds in memory of what is applied, and the most of what is not.
     pub log_bytes: usize,
-    /// The most that it keeps for one that answers, which may be taking a long snapshot.
-    pub catch_up_bytes: usize,
+    /// The most that it keeps for a member that is away.
+    pub absence_bytes: usize,
     /// Unapplied parcels that a member holds before it refuses more.
     pub spool_bytes: usize,
     /// Parcels under way to one member. One that has twice this to apply slows the proposers.
@@ -59,6 +59,8 @@ pub struct Tuning {
     pub longest_body: usize,
     pub longest_parcel: usize,
     pub most_members: usize,
+    /// Entries after which a replica remembers its digest, for members that are behind it.
+    pub digests_kept: usize,
 }
 
 impl Default for Tuning {
@@ -83,15 +85,16 @@ impl Default for Tuning {
             segment_time: Duration::from_millis(600),
             parcel_linger: Duration::from_millis(800),
             purge_every: 25,
-            log_bytes: 128 * MIB,
-            catch_up_bytes: 512 * MIB,
+            log_bytes: 32 * MIB,
+            absence_bytes: 512 * MIB,
             spool_bytes: 256 * MIB,
             window_bytes: 32 * MIB,
-            batch_bytes: 16 * MIB,
+            batch_bytes: 2 * MIB,
             submits_in_flight: 4,
             longest_body: 256 * MIB,
             longest_parcel: 2047 * MIB,
-            most_members: 12,
+            most_members: 16,
+            digests_kept: 1 << 16,
         }
     }
 }

@@ -5,10 +5,12 @@
 //!                                                fetcher ──copies──▶ │
 //! ```
 
+mod announcement;
 mod applier;
 mod entries;
 mod fetcher;
 mod fitness;
+mod gate;
 mod proposal;
 mod proposer;
 mod replica;

@@ -15,7 +15,7 @@ mod gathering;
 mod handover;
 mod link;
 mod links;
-mod member_tls;
+mod member_connector;
 mod meter;
 mod notices;
 mod probe;
@@ -31,7 +31,7 @@ mod tunnel;
 
 pub use clock::Clock;
 pub use links::{Carrier, LinkStats, Links};
-pub use member_tls::member_tls;
+pub use member_connector::member_connector;
 pub use meter::{ByteCounts, Meter, Metered};
 pub use notices::Notices;
 pub use probe::{ProbeError, probe};

@@ -32,6 +32,10 @@ pub enum Bug {
     VoteFromOldDisk,
     /// A proposal is logged when only its proposer holds the parcel.
     ConfirmOnOneCopy,
+    /// A member confirms what it has applied without comparing it with the others.
+    ConfirmUnmatched,
+    /// A member hands out a copy of a database that no majority has matched.
+    CopyUnmatched,
     /// Proposals of a member that has left the view are delivered.
     DeposedMemberCarriesOn,
     /// Every start draws the same stock, as if a restore had brought it back.

@@ -1,14 +1,13 @@
 //! Feeds the replica: committed entries with their parcels, views, and snapshots.
 
-use super::outbox::Outcome;
+use super::matching::{self, Dispute};
 use super::process::{Process, stored_checkpoint};
 use super::{fetch, report, snapshot};
 use crate::checkpoint::{Checkpoint, Effect};
-use crate::codec::encode;
 use crate::config::MemberId;
 use crate::entry::{LogId, ProposalId, Session, next_index};
 use crate::error::ProposeError;
-use crate::replica::{Delivery, View};
+use crate::replica::{Delivery, Progress, View};
 use crate::status::Phase;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -17,7 +16,8 @@ use tokio::time::sleep;
 
 /// What a stretch of the log comes to.
 struct Plan {
-    steps: Vec<(Duration, Step)>,
+    entries: Vec<LogId>,
+    steps: Vec<(LogId, Duration, Step)>,
     parcels: Vec<ProposalId>,
     checkpoint: Checkpoint,
 }
@@ -50,7 +50,8 @@ pub async fn run(process: Arc<Process>) {
 
 impl Plan {
     fn after(process: &Process) -> Self {
-        Self { steps: Vec::new(), parcels: Vec::new(), checkpoint: (*process.applied()).clone() }
+        let (entries, steps, parcels) = Default::default();
+        Self { entries, steps, parcels, checkpoint: (*process.applied()).clone() }
     }
 }
 
@@ -75,6 +76,8 @@ async fn prepare(process: &Process) -> Plan {
     };
     let mut parcel_bytes = 0;
     for entry in entries {
+        let source = entry.id;
+        plan.entries.push(source);
         for effect in plan.checkpoint.apply(entry) {
             let step = match effect {
                 Effect::Proposal { id, body, parcel_len } => {
@@ -88,7 +91,7 @@ async fn prepare(process: &Process) -> Plan {
                     Step::View(plan.checkpoint.view(false), own.map(|(session, _)| session))
                 }
             };
-            plan.steps.push((plan.checkpoint.now, step));
+            plan.steps.push((source, plan.checkpoint.now, step));
         }
         if parcel_bytes >= process.tuning.window_bytes {
             break;
@@ -110,19 +113,20 @@ async fn deliver(process: &Process, plan: Plan) {
         outbox.give_up("a new incarnation is beginning");
     }
     let mut batch = Batch { view: before.view(*process.is_own.borrow()), now: before.now, deliveries: Vec::new() };
-    let mut outcomes: Vec<Outcome> = Vec::new();
-    for (now, step) in plan.steps {
+    let number = process.matching.begin_batch(plan.checkpoint.applied);
+    for (source, now, step) in plan.steps {
         match step {
             Step::Proposal { id, body, has_parcel } => {
-                let (ticket, outcome) = outbox.take(id).unzip();
+                let ticket = outbox.take(id, number);
                 if ticket.is_none() {
                     batch.note_leaving(process);
                 }
-                outcomes.extend(outcome);
                 let parcel = if has_parcel { process.spool.waiting(id) } else { Some(Bytes::new()) };
-                batch.deliveries.push(Delivery::Entry { from: id.session.member, ticket, now, body, parcel });
+                batch
+                    .deliveries
+                    .push((Some(source), Delivery::Entry { from: id.session.member, ticket, now, body, parcel }));
             }
-            Step::Withdrawn(id) => drop(outbox.take(id)),
+            Step::Withdrawn(id) => drop(outbox.take(id, number)),
             Step::View(view, own) => {
                 if outbox.session() != own {
                     outbox.end(ProposeError::NotServing);
@@ -132,24 +136,28 @@ async fn deliver(process: &Process, plan: Plan) {
                     outbox.begin(new);
                 }
                 batch.view = View { is_own: outbox.session().is_some(), ..view };
-                batch.deliveries.push(Delivery::View { view: batch.view.clone(), now });
+                batch.deliveries.push((Some(source), Delivery::View { view: batch.view.clone(), now }));
             }
         }
         batch.now = now;
     }
     batch.note_leaving(process);
-    process.replica.apply(batch.deliveries, encode(&plan.checkpoint)).await;
+    let (sources, deliveries) = batch.deliveries.into_iter().unzip();
+    let progress = Progress { batch: number, checkpoint: plan.checkpoint, entries: plan.entries, sources };
+    let (checkpoint, digests) = progress.chain(&process.replica.apply(deliveries, progress.clone()).await);
+    process.matching.end_batch(number, digests, process.tuning.digests_kept);
     let is_news =
         process.is_own.send_replace(batch.view.is_own) != batch.view.is_own || batch.view.number != before.view;
-    publish(process, plan.checkpoint);
+    publish(process, checkpoint);
     if is_news {
         report::publish(process);
     }
-    outcomes.into_iter().for_each(|outcome| _ = outcome.send(Ok(())));
+    matching::confirm(process);
 }
 
 struct Batch {
-    deliveries: Vec<Delivery>,
+    /// Each with the entry behind it.
+    deliveries: Vec<(Option<LogId>, Delivery)>,
     /// The last that the replica has been told.
     view: View,
     now: Duration,
@@ -160,31 +168,42 @@ impl Batch {
     fn note_leaving(&mut self, process: &Process) {
         if self.view.is_own && process.outbox.session().is_none() {
             self.view.is_own = false;
-            self.deliveries.push(Delivery::View { view: self.view.clone(), now: self.now });
+            self.deliveries.push((None, Delivery::View { view: self.view.clone(), now: self.now }));
         }
     }
 }
 
 async fn install(process: &Process, source: MemberId, last: LogId) {
-    if process.applied().applied < Some(last) {
+    let applied = process.applied().applied;
+    if applied < Some(last) || process.matching.dispute() == Some(Dispute::Outvoted) {
         process.outbox.give_up("it needs a snapshot");
         if *process.is_own.borrow() {
             return;
         }
         tracing::info!(source, "taking a snapshot");
-        let pulled = snapshot::pull(process, source, last).await;
-        match stored_checkpoint(&*process.replica, process.seat.group) {
-            Ok(Some(checkpoint)) => publish(process, checkpoint),
-            Ok(None) => {}
-            Err(error) => process.end_as(Phase::Refused(error.to_string())),
-        }
-        process.standing.lock().vouched = None;
-        if let Err(error) = pulled {
-            tracing::warn!(%error, source, "a snapshot was not installed");
-            sleep(process.tuning.longest_retry).await;
+        report::publish(process);
+        // The log may have been purged up to the replica, which must therefore not go back.
+        match snapshot::pull(process, source, applied.map_or(last, |applied| applied.max(last))).await {
+            Ok(()) => adopt_snapshot(process),
+            Err(error) => {
+                tracing::warn!(%error, source, "a snapshot was not installed");
+                sleep(process.tuning.longest_retry).await;
+            }
         }
     }
     process.wanted_snapshot.send_replace(None);
+}
+
+fn adopt_snapshot(process: &Process) {
+    match stored_checkpoint(&*process.replica, process.seat.group) {
+        Ok(Some(checkpoint)) => {
+            process.matching.start_from(checkpoint.applied, checkpoint.digest);
+            publish(process, checkpoint);
+        }
+        Ok(None) => {}
+        Err(error) => process.end_as(Phase::Refused(error.to_string())),
+    }
+    process.standing.lock().vouched = None;
 }
 
 fn publish(process: &Process, checkpoint: Checkpoint) {
@@ -194,5 +213,6 @@ fn publish(process: &Process, checkpoint: Checkpoint) {
         process.end_as(Phase::Removed);
     }
     process.applied.send_replace(Arc::new(checkpoint));
+    process.matching.advanced.notify_waiters();
     process.spool.release();
 }

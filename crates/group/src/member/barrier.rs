@@ -25,7 +25,8 @@ pub async fn run(process: Arc<Process>, mut asked: mpsc::UnboundedReceiver<Barri
         } else if let Some(index) = read_index(&process).await {
             let (process, batch) = (process.clone(), std::mem::take(&mut waiting));
             spawn(async move {
-                if timeout(patience, process.has_applied(index)).await.is_ok() && process.outbox.session().is_some() {
+                let matched = timeout(patience, process.matching.has_matched(Some(index))).await;
+                if matched.is_ok() && process.outbox.session().is_some() {
                     batch.into_iter().for_each(|(_, barrier)| _ = barrier.send(()));
                 }
             });

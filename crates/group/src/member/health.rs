@@ -20,8 +20,26 @@ pub struct Health {
     /// Ticks for which its replica has not been whole, or its log has failed.
     pub broken: u32,
     pub has_quorum: bool,
+    /// Whether its replica differs from another.
+    pub is_disputed: bool,
+    applying: Stall,
+    matching: Stall,
     /// What was committed at each recent tick, as far as the replica has yet to reach it.
     owed: VecDeque<u64>,
+}
+
+/// Counts the ticks for which a position has had further to go, and has not moved.
+#[derive(Default)]
+struct Stall {
+    position: u64,
+    ticks: u32,
+}
+
+impl Stall {
+    fn note(&mut self, position: u64, goal: u64) {
+        let is_stuck = std::mem::replace(&mut self.position, position) == position && position < goal;
+        self.ticks = if is_stuck { self.ticks.saturating_add(1) } else { 0 };
+    }
 }
 
 #[derive(Default)]
@@ -41,7 +59,7 @@ pub struct Heard {
 
 impl Health {
     pub fn new(tuning: Arc<Tuning>) -> Self {
-        let (contacts, owed, heartbeat_in_hand) = Default::default();
+        let (contacts, owed, heartbeat_in_hand, applying, matching) = Default::default();
         Self {
             quiet: tuning.silence,
             tuning,
@@ -52,11 +70,25 @@ impl Health {
             has_quorum: true,
             heartbeat_in_hand,
             owed,
+            is_disputed: false,
+            applying,
+            matching,
         }
     }
 
     pub fn is_silent(&self, member: MemberId) -> bool {
         self.contacts.get(&member).and_then(|contact| contact.unanswered) >= Some(self.tuning.silence)
+    }
+
+    /// Counts the member as silent from now on. Returns whether that is news.
+    pub fn note_refusal(&mut self, member: MemberId, has_led: bool) -> bool {
+        let is_news = !self.is_silent(member);
+        let Some(contact) = self.contacts.get_mut(&member).filter(|_| is_news) else { return false };
+        contact.unanswered = Some(self.tuning.silence);
+        if has_led {
+            self.quiet = self.quiet.max(self.tuning.silence);
+        }
+        true
     }
 
     pub fn heard(&self, member: MemberId) -> Option<Heard> {
@@ -72,7 +104,9 @@ impl Health {
         self.quiet < self.tuning.silence
     }
 
-    pub fn note_progress(&mut self, committed: u64, applied: u64) {
+    pub fn note_progress(&mut self, committed: u64, applied: u64, matched: u64) {
+        self.applying.note(applied, committed);
+        self.matching.note(matched, applied);
         self.owed.push_back(committed);
         self.owed.retain(|&owed| owed > applied);
         if self.owed.len() > self.tuning.grace as usize {
@@ -80,13 +114,20 @@ impl Health {
         }
     }
 
-    /// Why it may not stay in the view.
+    /// How many ticks ago the first entry that it has yet to apply was committed, up to `grace`.
+    pub fn ticks_behind(&self) -> u32 {
+        self.owed.len() as u32
+    }
+
+    /// Why it may not stay in the view. Lag is no reason: the others would only have more to do.
     pub fn ailment(&self) -> Option<&'static str> {
         let ailments = [
             (!self.has_quorum, "it cannot reach a majority"),
             (self.leaderless >= self.tuning.grace, "it has no leader"),
             (self.broken >= self.tuning.grace, "its disk fails, or it lacks content"),
-            (self.owed.len() >= self.tuning.grace as usize, "it has fallen behind"),
+            (self.applying.ticks >= self.tuning.grace, "it has stopped applying the log"),
+            (self.matching.ticks >= self.tuning.grace, "no majority has matched what it has applied"),
+            (self.is_disputed, "its database differs from another member's"),
         ];
         ailments.into_iter().find_map(|(is_so, ailment)| is_so.then_some(ailment))
     }
@@ -97,6 +138,6 @@ impl Health {
 
     /// Stricter than [`Self::is_fit`], so that a member on the edge does not come and go.
     pub fn keeps_up(&self) -> bool {
-        self.is_fit() && (self.owed.len() as u32) < self.tuning.grace / 2
+        self.is_fit() && self.ticks_behind() < self.tuning.grace / 2
     }
 }

@@ -1,22 +1,25 @@
 //! What a leader does at each tick: heartbeats, dropping members from the view, and handing over when it is unfit.
 
-use super::changes;
 use super::process::Process;
+use super::reconfigure;
 use super::report::own_pulse;
 use super::sequencer::submit;
+use crate::config::MemberId;
 use crate::entry::{Command, Session};
 use crate::raft::Raft;
 use crate::task::spawn;
 use futures_util::FutureExt;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 #[derive(Default)]
 pub struct Leader {
     /// The tick at which each was first seen. Earlier pulses say nothing about it.
     sessions: BTreeMap<Session, u64>,
+    /// The tick at which each member was first seen out of the view.
+    absences: BTreeMap<MemberId, u64>,
     next_handover: u64,
 }
 
@@ -40,11 +43,19 @@ impl Leader {
         for session in self.lapsed(process, ticks) {
             spawn(submit(process, Command::Leave(session), None).map(drop));
         }
-        if !is_fit && ticks >= self.next_handover && changes::hand_over(process, raft).await {
+        if !is_fit && ticks >= self.next_handover && reconfigure::hand_over(process, raft).await {
             self.next_handover = ticks + u64::from(process.tuning.grace);
         }
-        changes::advance(process, raft);
-        changes::remove_the_dead(process);
+        reconfigure::advance(process, raft, &self.absent(process, ticks));
+    }
+
+    /// Those that have been out of the view for longer than a restart of the whole group staggers them.
+    fn absent(&mut self, process: &Process, ticks: u64) -> BTreeSet<MemberId> {
+        let applied = process.applied();
+        let out = applied.membership.addresses.keys().copied().filter(|&member| applied.session_of(member).is_none());
+        self.absences = out.map(|member| (member, self.absences.get(&member).copied().unwrap_or(ticks))).collect();
+        let long = self.absences.iter().filter(|&(_, since)| ticks >= since + u64::from(process.tuning.silence));
+        long.map(|(&member, _)| member).collect()
     }
 
     fn lapsed(&mut self, process: &Process, ticks: u64) -> Vec<Session> {

@@ -37,6 +37,8 @@ struct Queue {
     parked: VecDeque<Proposal>,
     /// The sequence of the one that was taken out of `parked` to try for room.
     probe: Option<u64>,
+    /// Applied, each in the batch of this number, and yet to be matched.
+    unmatched: VecDeque<(u64, Outcome)>,
 }
 
 impl Queue {
@@ -81,7 +83,7 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         let queue = self.queue.lock();
-        queue.proposals.is_empty() && queue.parked.is_empty()
+        queue.proposals.is_empty() && queue.parked.is_empty() && queue.unmatched.is_empty()
     }
 
     pub fn begin(&self, session: Session) {
@@ -102,6 +104,7 @@ impl Outbox {
         let mut locked = self.queue.lock();
         self.session.send_if_modified(|session| session.take().is_some());
         let queue = std::mem::take(&mut *locked);
+        queue.unmatched.into_iter().for_each(|(_, outcome)| _ = outcome.send(Err(ProposeError::Unknown)));
         for (sequence, proposal) in (queue.first..).zip(queue.proposals.into_iter().chain(queue.parked)) {
             let error = if sequence < queue.submitted { error } else { ProposeError::NotServing };
             _ = proposal.outcome.map(|outcome| outcome.send(Err(error)));
@@ -209,12 +212,20 @@ impl Outbox {
         }
     }
 
-    /// Takes out a proposal that is being applied, if it is this process's.
-    pub fn take(&self, id: ProposalId) -> Option<(u64, Outcome)> {
+    /// Gives the ticket of a proposal that is being applied in `batch`, if it is this process's.
+    pub fn take(&self, id: ProposalId, batch: u64) -> Option<u64> {
         let mut queue = self.queue.lock();
         (self.session() == Some(id.session) && id.sequence == queue.first).then_some(())?;
         let proposal = queue.proposals.pop_front()?;
         queue.first += 1;
-        Some((proposal.ticket, proposal.outcome?))
+        queue.unmatched.push_back((batch, proposal.outcome?));
+        Some(proposal.ticket)
+    }
+
+    pub fn confirm(&self, batch: u64) {
+        let unmatched = &mut self.queue.lock().unmatched;
+        while let Some((_, outcome)) = unmatched.pop_front_if(|(applied_in, _)| *applied_in <= batch) {
+            _ = outcome.send(Ok(()));
+        }
     }
 }

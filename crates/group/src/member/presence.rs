@@ -1,8 +1,8 @@
 //! Entering the view, and leaving it for a planned stop.
 
 use super::barrier::read_index;
-use super::changes::hand_over;
 use super::process::Process;
+use super::reconfigure::hand_over;
 use super::sequencer::submit;
 use crate::entry::Command;
 use std::sync::Arc;
@@ -24,15 +24,15 @@ pub async fn run(process: &Arc<Process>) {
 fn is_eligible(process: &Process) -> bool {
     let has_left = process.outbox.session().is_none() && !*process.is_own.borrow();
     let is_sound = process.replica.is_whole() && !process.log.is_failing() && process.health.lock().keeps_up();
-    has_left
-        && is_sound
-        && !process.is_stopping()
-        && process.raft().is_some()
-        && process.membership().is_voter(process.me)
+    // While there are too few voters to bear a loss, a new member first becomes one.
+    let membership = process.membership();
+    let has_place = membership.is_voter(process.me)
+        || membership.addresses.contains_key(&process.me) && membership.has_enough_voters();
+    has_left && is_sound && !process.is_stopping() && process.raft().is_some() && has_place
 }
 
 async fn enter(process: &Arc<Process>) -> Option<()> {
-    process.has_applied(read_index(process).await?).await;
+    process.matching.has_matched(Some(read_index(process).await?)).await;
     let applied = process.applied();
     is_eligible(process).then_some(())?;
     let command = Command::Enter { member: process.me, process: process.id, era: applied.era(), seen: applied.view };
@@ -44,9 +44,12 @@ pub async fn leave(process: &Arc<Process>) {
     let (patience, retry) = (process.tuning.stop_patience, process.tuning.retry);
     process.is_stopping.store(true, Ordering::Relaxed);
     let leaving = async {
-        let mut applied = process.applied.subscribe();
-        _ = timeout(patience / 2, async { while !process.outbox.is_empty() && applied.changed().await.is_ok() {} })
-            .await;
+        let drained = async {
+            while !process.outbox.is_empty() {
+                sleep(process.tuning.round).await;
+            }
+        };
+        _ = timeout(patience / 2, drained).await;
         while let Some(session) = process.outbox.session() {
             if submit(process, Command::Leave(session), None).await {
                 break;

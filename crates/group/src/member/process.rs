@@ -1,6 +1,7 @@
 //! What the tasks of a member share.
 
 use super::health::Health;
+use super::matching::Matching;
 use super::outbox::Outbox;
 use crate::checkpoint::Checkpoint;
 use crate::codec::decode;
@@ -8,7 +9,7 @@ use crate::config::{MemberId, Seat};
 use crate::entry::{Ballot, Command, Era, LogId, Membership, Vote};
 use crate::error::NotServing;
 use crate::host::{Disk, Machine, Network};
-use crate::net::link::Dialler;
+use crate::net::link::{Break, Dialler};
 use crate::net::peers::Peers;
 use crate::net::wire::{Hello, Speaker};
 use crate::raft::Raft;
@@ -26,10 +27,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 const LOG: &str = ".log";
+const ARCHIVE: &str = ".archive";
 const SPOOL: &str = ".spool";
 
 pub struct Parts {
@@ -55,12 +57,15 @@ pub struct Process {
     pub log: Arc<Log>,
     pub spool: Spool,
     pub outbox: Outbox,
+    pub matching: Matching,
     pub health: Mutex<Health>,
+    /// Wakes the ticker when a member is known to be dead.
+    pub death: Notify,
     pub standing: Mutex<Standing>,
     /// None until the start rule has been met.
     pub raft: Mutex<Option<Raft>>,
     pub committed: watch::Sender<Option<LogId>>,
-    /// What the replica has made durable.
+    /// What the replica has applied.
     pub applied: watch::Sender<Arc<Checkpoint>>,
     /// Whether the last view that the replica took was its own.
     pub is_own: watch::Sender<bool>,
@@ -107,6 +112,7 @@ pub type Barrier = oneshot::Sender<()>;
 pub struct Inboxes {
     pub submissions: mpsc::UnboundedReceiver<Submission>,
     pub barriers: mpsc::UnboundedReceiver<Barrier>,
+    pub breaks: mpsc::UnboundedReceiver<(MemberId, Break)>,
 }
 
 /// Starts a log whose first entry is already purged, so that every later member takes a snapshot.
@@ -139,12 +145,14 @@ impl Process {
     pub async fn open(parts: Parts) -> io::Result<(Arc<Self>, Inboxes)> {
         let Parts { seat, disk_key, tuning, replica, machine, network, disk } = parts;
         let segments = |suffix| Segments::new(disk.clone(), machine.clone(), &disk_key, suffix);
-        let log = Arc::new(Log::open(segments(LOG), tuning.tick).await?);
+        let log = Arc::new(Log::open(segments(LOG), segments(ARCHIVE), tuning.tick).await?);
         let founding = log.founding().filter(|founding| founding.group == seat.group);
         let checkpoint = stored_checkpoint(&*replica, seat.group)?.or(founding);
         let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint::empty(seat.group));
         log.continue_from(checkpoint.applied);
         let clock_offset = AtomicI64::new(checkpoint.now.as_micros() as i64);
+        let matching = Matching::default();
+        matching.start_from(checkpoint.applied, checkpoint.digest);
         let applied = watch::Sender::new(Arc::new(checkpoint));
         let spool = Spool::open(segments(SPOOL), applied.subscribe(), tuning.clone()).await?;
 
@@ -153,8 +161,11 @@ impl Process {
         let dialler = Dialler { network, hello: Hello { group: seat.group, speaker }, tuning: tuning.clone() };
         let ((submissions, submitted), (barriers, barriers_asked)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (broken, breaks) = mpsc::unbounded_channel();
         let process = Self {
-            peers: Arc::new(Peers::new(dialler.clone())),
+            peers: Arc::new(Peers::new(dialler.clone(), broken)),
+            death: Notify::new(),
+            matching,
             outbox: Outbox::new(tuning.clone()),
             health: Mutex::new(Health::new(tuning.clone())),
             standing: Mutex::default(),
@@ -182,7 +193,7 @@ impl Process {
             barriers,
             clock_offset,
         };
-        Ok((Arc::new(process), Inboxes { submissions: submitted, barriers: barriers_asked }))
+        Ok((Arc::new(process), Inboxes { submissions: submitted, barriers: barriers_asked, breaks }))
     }
 
     pub fn raft(&self) -> Option<Raft> {
@@ -228,8 +239,9 @@ impl Process {
     }
 
     pub fn end_as_diverged(&self) {
-        let why =
-            "this member holds entries that its group has since lost; keep a copy of its data, and start it empty";
+        let why = "this member holds mail that its group has since lost, because other members started from old \
+            disks. Erase nothing: this `data` may be the only good copy. Stop every member, move `data` aside on \
+            those whose disks were old, and start them all";
         self.end_as(Phase::Refused(why.into()));
     }
 
@@ -241,6 +253,17 @@ impl Process {
         let (passed, wait) = oneshot::channel();
         _ = self.barriers.send(passed);
         async { wait.await.map_err(|_| NotServing) }
+    }
+
+    /// Fails when the session that the reads were made in ends first.
+    pub async fn vouch_for_reads(&self) -> Result<(), NotServing> {
+        let mut sessions = self.outbox.session.subscribe();
+        sessions.borrow_and_update().ok_or(NotServing)?;
+        tokio::select! {
+            biased;
+            _ = sessions.changed() => Err(NotServing),
+            () = self.matching.has_matched(self.matching.applying()) => Ok(()),
+        }
     }
 
     /// The group's running time, as far as this process can tell.

@@ -1,5 +1,6 @@
 //! What a member says of itself: its pulse for the other members, and its status for people.
 
+use super::matching::Dispute;
 use super::process::Process;
 use crate::entry::next_index;
 use crate::net::wire::Pulse;
@@ -39,12 +40,15 @@ fn status(process: &Process) -> Status {
     let (applied, membership, own) = (process.applied(), process.membership(), own_pulse(process));
     let is_own = *process.is_own.borrow() && process.outbox.session().is_some();
     let (is_polling, waiting_for) = (process.raft().is_none(), process.standing.lock().waiting_for.clone());
+    let (dispute, holdings) = (process.matching.dispute(), process.replica.holdings());
     let health = process.health.lock();
     let leader =
         process.log.leader().map(|leader| leader.member).filter(|_| health.hears_leader() && health.has_quorum);
     let phase = process.fate.borrow().clone().unwrap_or(match () {
         () if is_polling => Phase::Polling { waiting_for },
         () if is_own => Phase::Serving,
+        () if dispute == Some(Dispute::Outvoted) => Phase::Outvoted,
+        () if dispute == Some(Dispute::Split) => Phase::Disputed,
         () if !health.has_quorum || health.leaderless >= process.tuning.silence => Phase::CutOff,
         () => Phase::CatchingUp,
     });
@@ -63,6 +67,8 @@ fn status(process: &Process) -> Status {
                 () => Role::Learner,
             },
             is_serving: is_serving(id),
+            is_disk_full: holdings.full.contains(&id),
+            is_leaving: applied.roll.is_leaving(id),
             lag: pulse.map(|pulse| {
                 pulse.committed.max(if Some(id) == leader { 0 } else { committed }).saturating_sub(pulse.applied)
             }),
@@ -73,6 +79,10 @@ fn status(process: &Process) -> Status {
     let spare = membership.voters.iter().map(|voters| {
         voters.iter().filter(|&&voter| is_serving(voter)).count().saturating_sub(voters.len() / 2 + 1) as u16
     });
+    let writers = membership.addresses.keys().filter(|&&id| is_serving(id) && !applied.roll.is_leaving(id)).count();
+    let spare_writers = writers.saturating_sub(applied.roll.copies().into()) as u16;
+    let spare_copies = u16::from(holdings.fewest_copies.saturating_sub(1));
+    let voters_bear = membership.voters.iter().map(|voters| (voters.len() as u8 - 1) / 2).min().unwrap_or(0);
     Status {
         member: process.me,
         version: env!("CARGO_PKG_VERSION").into(),
@@ -80,6 +90,9 @@ fn status(process: &Process) -> Status {
         leader,
         view: applied.view(is_own),
         members: members.collect(),
-        failures_to_spare: spare.min().unwrap_or(0),
+        failures_to_spare: spare.min().unwrap_or(0).min(spare_writers).min(spare_copies),
+        tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
+        times_outvoted: process.matching.times_outvoted(),
+        is_lagging: is_own && health.ticks_behind() > process.tuning.silence,
     }
 }

@@ -49,7 +49,7 @@ pub async fn run(process: Arc<Process>, mut submissions: mpsc::UnboundedReceiver
             Command::Propose { .. } => submission.membership == latest,
             // It would be dropped again at the next tick.
             Command::Enter { member, .. } => !process.is_silent(member),
-            Command::Leave(_) => true,
+            _ => true,
         });
         let (commands, waiters): (Vec<_>, Vec<_>) =
             allowed.map(|Submission { command, committed, .. }| (Stamped { now, command }, committed)).unzip();

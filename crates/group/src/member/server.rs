@@ -2,10 +2,11 @@
 
 use super::process::Process;
 use super::snapshot::{self, Outflow};
-use super::{barrier, changes, fetch, following, proposer, report, sequencer, start};
+use super::{barrier, fetch, following, matching, proposer, report, requests, sequencer, start};
 use crate::codec::decode;
 use crate::host::Connection;
 use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
+use crate::replica::Transfer;
 use crate::task::spawn;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, ready};
@@ -34,20 +35,21 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
         // A replica that is writing a snapshot cannot free what it deletes.
         let is_holding_up = answering.is_empty() && outflow.try_lock().is_ok_and(|pieces| pieces.is_some());
         tokio::select! {
-                    biased;
-                    Some((call, (reply, blob))) = answering.next() => connection.outgoing.send(frame(call, &reply, blob)).ok()?,
-                    request = connection.incoming.recv() => {
-                        let request = request?;
-                        let answer = match (decode(&request.head), &hello.speaker) {
-                            (Some(Request::Status), _) => status(&process),
-                            _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
-                            (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),
-                            (Some(known), None) => answer_operator(&process, known),
-                            (None, _) => at_once(Reply::Unable),
-                        };
-                        answering.push(answer.map(move |answer| (request.call, answer))); }
-        () = sleep(process.tuning.replica_patience), if is_holding_up => return None,
-                }
+            biased;
+            Some((call, (reply, blob))) = answering.next() => connection.outgoing.send(frame(call, &reply, blob)).ok()?,
+            request = connection.incoming.recv() => {
+                let request = request?;
+                let answer = match (decode(&request.head), &hello.speaker) {
+                    (Some(Request::Status), _) => status(&process),
+                    _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
+                    (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),
+                    (Some(known), None) => answer_operator(&process, known),
+                    (None, _) => at_once(Reply::Unable),
+                };
+                answering.push(answer.map(move |answer| (request.call, answer)));
+            }
+            () = sleep(process.tuning.replica_patience), if is_holding_up => return None,
+        }
     }
 }
 
@@ -84,25 +86,31 @@ fn answer_member<'a>(
         Request::Raft(request) => later(following::answer(process, request)),
         Request::Submit(command, membership) => later(sequencer::receive(process, command, membership)),
         Request::ReadIndex => later(barrier::confirm_lead(process).map(|index| index.map(Reply::ReadIndex))),
+        Request::Match(entry) => later(matching::testify(process, entry)),
         Request::Push(id) => later(proposer::receive(process, id, blob)),
         Request::Fetch(ids) => fetch::answer(process, ids).boxed(),
         Request::Ask => process.replica.answer(caller.member, blob).map(|answer| (Reply::Done, answer)).boxed(),
+        Request::Transfer(head) => {
+            let answer = process.replica.answer_transfer(caller.member, Transfer { head, content: blob });
+            answer.map(|answer| (Reply::Transfer(answer.head), answer.content)).boxed()
+        }
         Request::OpenSnapshot(last) => later(snapshot::open(process, outflow, last)),
-        Request::NextPiece => snapshot::next_piece(outflow)
+        Request::NextPiece => snapshot::next_piece(process, outflow)
             .map(|piece| piece.map_or((Reply::Unable, Bytes::new()), |piece| (Reply::Done, piece)))
             .boxed(),
         _ => at_once(Reply::Unable),
     }
 }
 
-fn answer_operator(process: &Process, request: Request) -> Answering<'_> {
+fn answer_operator(process: &Arc<Process>, request: Request) -> Answering<'_> {
     match request {
         Request::DeclareDead(member) => {
             process.standing.lock().declared_dead.insert(member);
             at_once(Reply::Done)
         }
-        Request::Add(address) => later(changes::add(process, address)),
-        Request::Remove(member) => later(changes::remove(process, member)),
+        Request::Add(address) => later(requests::add(process, address)),
+        Request::Remove(member) => later(requests::remove(process, member)),
+        Request::Tolerate(losses) => later(requests::tolerate(process, losses)),
         _ => at_once(Reply::Unable),
     }
 }

@@ -3,10 +3,11 @@
 use super::process::Process;
 use crate::config::MemberId;
 use crate::entry::LogId;
-use crate::host::Pieces;
+use crate::host::{Pieces, Traffic};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use bytes::Bytes;
+use splitmesh_planted::{Bug, is_planted};
 use std::io;
 use std::pin::pin;
 use tokio::sync::{Mutex, mpsc};
@@ -18,7 +19,7 @@ pub type Outflow = Mutex<Option<Pieces>>;
 /// Replaces the replica with one that has applied `last`.
 pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Result<()> {
     let address = process.peers.addresses().remove(&source).ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let link = process.peers.dial(&address, Some(source), process.tuning.replica_patience);
+    let link = process.peers.dial((&address, Traffic::Content), Some(source), process.tuning.replica_patience);
     let call = async |request| match link.call(&request, Bytes::new()).await? {
         (Reply::Done, piece) => Some(piece),
         _ => None,
@@ -59,7 +60,8 @@ async fn until_silent(process: &Process, source: MemberId) {
 pub async fn open(process: &Process, outflow: &Outflow, last: LogId) -> Reply {
     let has_applied = timeout(process.tuning.disk_patience, process.has_applied(last)).await.is_ok();
     // The taker will erase its spool, which may hold the last copy of what this replica lacks.
-    if !has_applied || process.log.founding().is_some() || !process.replica.is_whole() {
+    let is_sound = process.replica.is_whole() && process.matching.dispute().is_none();
+    if !has_applied || process.log.founding().is_some() || !is_sound {
         return Reply::Unable;
     }
     let replica = process.replica.clone();
@@ -67,6 +69,10 @@ pub async fn open(process: &Process, outflow: &Outflow, last: LogId) -> Reply {
     Reply::Done
 }
 
-pub async fn next_piece(outflow: &Outflow) -> Option<Bytes> {
-    outflow.lock().await.as_mut()?.recv().await
+pub async fn next_piece(process: &Process, outflow: &Outflow) -> Option<Bytes> {
+    let piece = outflow.lock().await.as_mut()?.recv().await?;
+    if piece.is_empty() && !is_planted(Bug::CopyUnmatched) {
+        timeout(process.tuning.disk_patience, process.matching.is_fit_to_copy()).await.ok()?;
+    }
+    Some(piece)
 }

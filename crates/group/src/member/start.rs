@@ -5,6 +5,7 @@ use super::process::Process;
 use super::start_rule::{Verdict, judge, memberships};
 use crate::config::MemberId;
 use crate::entry::{Ballot, Era, Term, Vote};
+use crate::host::Traffic;
 use crate::net::link::Link;
 use crate::net::peers::Lane;
 use crate::net::wire::{Answer, Reply, Request, Speaker};
@@ -13,7 +14,8 @@ use crate::raft::storage::{CommitPoint, RaftLog};
 use crate::raft::{self, Raft};
 use crate::status::Phase;
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,7 +88,9 @@ async fn run_raft(process: &Process) -> String {
 async fn look_for_twin(process: &Process) {
     let me = process.me;
     let link =
-        process.dialler.dial(&process.seat.address, process.tuning.control_patience, move |who| who.member == me);
+        process
+            .dialler
+            .dial((&process.seat.address, Traffic::Log), process.tuning.control_patience, move |who| who.member == me);
     if let Some((Reply::Pulse(pulse), _)) = link.call(&Request::Pulse, Bytes::new()).await
         && pulse.process != process.id
     {
@@ -113,23 +117,27 @@ impl Poller<'_> {
             addresses.remove(&process.me);
             let unasked = addresses.into_values().chain(process.seat.peers.iter().cloned());
             let unasked = unasked.filter(|address| *address != process.seat.address && asked.insert(address.clone()));
-            let calls: Vec<_> = unasked.map(|address| self.call(address)).collect();
+            let mut calls: FuturesUnordered<_> = unasked.map(|address| self.call(address)).collect();
             if calls.is_empty() {
                 break;
             }
-            for (reply, _) in join_all(calls).await.into_iter().flatten() {
+            while let Some(reply) = calls.next().await {
                 match reply {
-                    Reply::Poll(answer) => answers.push(*answer),
-                    Reply::Removed => process.end_as(Phase::Removed),
-                    Reply::Superseded => process.end_as_superseded(),
+                    Some((Reply::Poll(answer), _)) => answers.push(*answer),
+                    Some((Reply::Removed, _)) => process.end_as(Phase::Removed),
+                    Some((Reply::Superseded, _)) => process.end_as_superseded(),
                     _ => {}
+                }
+                // Learners that are down need not be waited out.
+                if judge(process.me, &answers, &BTreeSet::new()).is_ok_and(|verdict| !verdict.is_in_doubt) {
+                    break;
                 }
             }
         }
         let declared = answers.iter().flat_map(|answer| answer.declared_dead.iter().copied());
         let has_answered = |member: &MemberId| answers.iter().any(|answer| answer.member == *member);
         process.standing.lock().declared_dead.extend(declared.filter(|member| !has_answered(member)));
-        let verdict = judge(&answers, &process.standing.lock().declared_dead);
+        let verdict = judge(process.me, &answers, &process.standing.lock().declared_dead);
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
         process.standing.lock().waiting_for = waiting_for;
         Some((verdict.ok().filter(|_| process.fate.borrow().is_none())?, answers))
@@ -138,8 +146,10 @@ impl Poller<'_> {
     fn call(&mut self, address: String) -> impl Future<Output = Option<(Reply, Bytes)>> + use<> {
         let (peers, tuning) = (&self.process.peers, &self.process.tuning);
         self.links.retain(|_, link| !link.is_spent(tuning.retry));
-        let link =
-            self.links.entry(address).or_insert_with_key(|address| peers.dial(address, None, tuning.control_patience));
+        let link = self
+            .links
+            .entry(address)
+            .or_insert_with_key(|address| peers.dial((address, Traffic::Log), None, tuning.control_patience));
         link.call(&Request::Poll, Bytes::new())
     }
 }

@@ -31,15 +31,16 @@ fn memberships_of(answer: &Answer) -> impl Iterator<Item = &Membership> {
     answer.logged_memberships.iter().chain([&answer.applied_membership])
 }
 
-/// `answers` includes the member's own. Fails with the voters that have yet to answer, or with none if no voter is known.
-pub fn judge(answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
+/// `answers` includes that of `me`. Fails with the members that have yet to answer, or with none if it is for others to act.
+pub fn judge(me: MemberId, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
     let sets: Vec<&BTreeSet<MemberId>> = memberships(answers).into_iter().flat_map(|known| &known.voters).collect();
     let voters: BTreeSet<MemberId> = sets.iter().copied().flatten().copied().collect();
     let answer_of = |member| answers.iter().find(|answer| answer.member == member);
-    let absent: Vec<_> = voters.difference(declared_dead).copied().filter(|&id| answer_of(id).is_none()).collect();
-    if voters.is_empty() || !absent.is_empty() {
-        return Err(absent);
-    }
+    let hear_from = |members: &BTreeSet<MemberId>| {
+        let absent: Vec<_> = members.difference(declared_dead).copied().filter(|&id| answer_of(id).is_none()).collect();
+        if members.is_empty() || !absent.is_empty() { Err(absent) } else { Ok(()) }
+    };
+    hear_from(&voters)?;
 
     let ballots = answers.iter().flat_map(|answer| [Some(answer.ballot), answer.last.map(|last| last.leader)]);
     let ballot = ballots.flatten().max().unwrap_or_default();
@@ -54,6 +55,12 @@ pub fn judge(answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<V
     let may_have_forgotten =
         |member| answer_of(member).is_none_or(|answer| answer.is_fresh && !witnesses.contains(&answer.process));
     let is_in_doubt = sets.iter().any(|set| is_majority(set, may_have_forgotten));
+    if is_in_doubt {
+        // The voters may have forgotten a change of members too, in which any learner became a voter.
+        hear_from(&memberships(answers).into_iter().flat_map(|known| known.addresses.keys().copied()).collect())?;
+        // Every new era restarts the office, so the learners, who can be many, leave it to the voters to draw one.
+        voters.contains(&me).then_some(()).ok_or(Vec::new())?;
+    }
     Ok(Verdict { ballot, floor, is_in_doubt, witnesses: witnesses.into_iter().collect() })
 }
 
@@ -66,7 +73,8 @@ mod tests {
     }
 
     fn of(index: u64, voters: &[MemberId]) -> Membership {
-        Membership { id: at(index), voters: vec![voters.iter().copied().collect()], ..Membership::default() }
+        let addresses = voters.iter().map(|&voter| (voter, String::new())).collect();
+        Membership { id: at(index), voters: vec![voters.iter().copied().collect()], addresses }
     }
 
     fn answer(member: MemberId, last: u64, is_fresh: bool) -> Answer {
@@ -77,26 +85,40 @@ mod tests {
     #[test]
     fn every_voter_of_the_latest_memberships_must_answer() {
         let nobody = BTreeSet::new();
-        assert_eq!(judge(&[Answer::default()], &nobody), Err(vec![]));
-        assert_eq!(judge(&[answer(0, 5, true), answer(1, 9, false)], &nobody), Err(vec![2]));
+        assert_eq!(judge(0, &[Answer::default()], &nobody), Err(vec![]));
+        assert_eq!(judge(0, &[answer(0, 5, true), answer(1, 9, false)], &nobody), Err(vec![2]));
         let later = Answer {
             applied_membership: of(7, &[0, 1, 3]),
             logged_memberships: vec![of(8, &[0, 4])],
             ..answer(1, 9, false)
         };
-        assert_eq!(judge(&[answer(0, 5, true), later], &nobody), Err(vec![3, 4]));
+        assert_eq!(judge(0, &[answer(0, 5, true), later], &nobody), Err(vec![3, 4]));
+    }
+
+    #[test]
+    fn learners_must_answer_only_when_most_voters_may_have_forgotten() {
+        let with_learner = |member, is_fresh| {
+            let mut answer = answer(member, 5, is_fresh);
+            answer.applied_membership.addresses.insert(3, String::new());
+            answer
+        };
+        let absent = |fresh: [bool; 3]| {
+            judge(0, &[0, 1, 2].map(|voter| with_learner(voter, fresh[usize::from(voter)])), &BTreeSet::new()).err()
+        };
+        assert_eq!(absent([true, false, false]), None);
+        assert_eq!(absent([true, true, false]), Some(vec![3]));
     }
 
     #[test]
     fn the_floor_is_the_longest_log_of_a_voter() {
         let answers = [answer(0, 5, true), answer(1, 9, false), answer(2, 7, false), answer(3, 20, false)];
-        let verdict = judge(&answers, &BTreeSet::new()).unwrap();
+        let verdict = judge(0, &answers, &BTreeSet::new()).unwrap();
         assert_eq!((verdict.floor, verdict.is_in_doubt), (at(9), false));
     }
 
     #[test]
     fn a_majority_that_is_fresh_or_dead_is_in_doubt_unless_it_saw_the_era_drawn() {
-        let is_in_doubt = |answers: &[Answer]| judge(answers, &[2].into()).unwrap().is_in_doubt;
+        let is_in_doubt = |answers: &[Answer]| judge(0, answers, &[2].into()).unwrap().is_in_doubt;
         assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, false)]));
         assert!(!is_in_doubt(&[answer(0, 5, true), answer(1, 9, false), answer(2, 9, false)]));
         assert!(is_in_doubt(&[answer(0, 5, true), answer(1, 9, true), answer(2, 9, false)]));

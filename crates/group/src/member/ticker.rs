@@ -4,21 +4,18 @@ use super::election::Election;
 use super::health::Heard;
 use super::leading::Leader;
 use super::process::Process;
-use super::report;
+use super::{report, retention};
 use crate::config::MemberId;
 use crate::entry::{Membership, next_index};
-
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
-use crate::raft::Raft;
 use crate::status::Phase;
 use crate::task::spawn;
-use std::pin::pin;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
 pub async fn run(process: &Arc<Process>) {
-    let (mut election, mut leader) = (Election::default(), Leader::default());
+    let (mut election, mut leader, mut hurry_until) = (Election::default(), Leader::default(), Instant::now());
     loop {
         let membership = process.membership();
         send_pulses(process, &membership);
@@ -33,23 +30,37 @@ pub async fn run(process: &Arc<Process>) {
                 leader.tick(process, &raft).await;
             }
             election.tick(process, &raft).await;
-            purge(process, &raft, &membership).await;
+            retention::purge(process, &raft, &membership).await;
         }
         report::publish(process);
-        // A new leader has the dead to deal with, and begins as soon as it has a say.
-        let (mut next_tick, was_led) = (pin!(sleep(process.tuning.tick)), process.health.lock().hears_leader());
-        let (mut commits, led_by) = (process.committed.subscribe(), process.committed.borrow().map(|id| id.leader));
-        let has_taken_over =
-            async { commits.wait_for(|id| id.is_some_and(|id| Some(id.leader) != led_by)).await.is_ok() };
-        tokio::select! { biased; () = &mut next_tick => continue, _ = has_taken_over, if !was_led => {} }
-        if let Some(raft) = process.leading() {
-            leader.tick(process, &raft).await;
-        }
-        next_tick.await;
+        let between_ticks = react(process, &mut election, &mut leader, &mut hurry_until);
+        tokio::select! { biased; () = sleep(process.tuning.tick) => {}, () = between_ticks => {} }
     }
 }
 
-/// Two followers that have a leader call each other only once in `silence` ticks.
+/// After a death, and on taking the lead, a member does not wait for its next tick.
+async fn react(process: &Arc<Process>, election: &mut Election, leader: &mut Leader, hurry_until: &mut Instant) {
+    let (mut commits, led_by) = (process.committed.subscribe(), process.committed.borrow().map(|id| id.leader));
+    let mut may_take_over = !process.health.lock().hears_leader();
+    loop {
+        let has_taken_over =
+            async { commits.wait_for(|id| id.is_some_and(|id| Some(id.leader) != led_by)).await.is_ok() };
+        tokio::select! {
+            biased;
+            () = process.death.notified() => *hurry_until = Instant::now() + process.tuning.tick,
+            _ = has_taken_over, if may_take_over => may_take_over = false,
+            // A voter that has yet to hear of the death refuses the first campaign.
+            () = sleep(process.tuning.retry), if Instant::now() < *hurry_until => {}
+        }
+        match process.raft().filter(|_| !process.log.is_failing()) {
+            Some(raft) if process.leading().is_some() => leader.tick(process, &raft).await,
+            Some(raft) => election.campaign_if_due(process, &raft).await,
+            None => {}
+        }
+    }
+}
+
+/// Two followers that have a leader, and no call open, pulse each other only once in `silence` ticks.
 fn send_pulses(process: &Arc<Process>, membership: &Membership) {
     let (mut health, silence) = (process.health.lock(), process.tuning.silence);
     health.ticks += 1;
@@ -63,7 +74,8 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) {
             tracing::warn!(member, "a member has gone silent");
             process.peers.hang_up(member);
         }
-        let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member));
+        let is_watched = leader.is_none_or(|leader| [process.me, member].contains(&leader.member))
+            || process.peers.is_awaiting(member);
         if !contact.is_calling && (is_watched || contact.unanswered.is_some() || tick % u64::from(silence) == 0) {
             contact.is_calling = true;
             contact.unanswered.get_or_insert(0);
@@ -72,7 +84,7 @@ fn send_pulses(process: &Arc<Process>, membership: &Membership) {
     }
 }
 
-async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
+pub async fn take_pulse(process: Arc<Process>, member: MemberId, asked_at_tick: u64) {
     let reply = process.peers.tell(member, Lane::Control, &Request::Pulse).await;
     process.health.lock().contacts.entry(member).and_modify(|contact| {
         contact.is_calling = false;
@@ -107,29 +119,10 @@ fn check_health(process: &Process, membership: &Membership) {
     health.broken = count(health.broken, !is_whole || process.log.is_failing());
     health.has_quorum = membership.id.is_none() || membership.is_quorum(|member| !health.is_silent(member));
     let heard = leader.and_then(|leader| health.pulse(leader)).map_or(0, |pulse| pulse.committed);
-    health.note_progress(heard.max(next_index(*process.committed.borrow())), next_index(applied));
+    let committed = heard.max(next_index(*process.committed.borrow()));
+    health.note_progress(committed, next_index(applied), next_index(process.matching.matched()));
+    health.is_disputed = process.matching.dispute().is_some();
     if let Some(why) = health.ailment() {
         process.outbox.give_up(why);
-    }
-}
-
-/// Keeps what any member has yet to apply, within limits.
-async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
-    let (tuning, log) = (&process.tuning, &process.log);
-    let (step, needed) = {
-        let health = process.health.lock();
-        let others = membership.addresses.keys().filter(|&&member| member != process.me);
-        let needs = others.map(|&member| {
-            let limit = if health.is_silent(member) { tuning.log_bytes } else { tuning.catch_up_bytes };
-            health.heard(member).map_or(0, |heard| heard.pulse.applied).max(log.start_of_last(limit))
-        });
-        (health.ticks % u64::from(tuning.purge_every), needs.fold(next_index(process.applied().applied), u64::min))
-    };
-    // Raft purges only what lies in a snapshot, so one is noted a tick ahead.
-    match step {
-        _ if needed <= next_index(log.purged()) => {}
-        0 => _ = raft.trigger().snapshot().await,
-        1 => _ = raft.trigger().purge_log(needed - 1).await,
-        _ => {}
     }
 }

@@ -2,7 +2,7 @@
 
 use super::wire::{Hello, Reply, Request, Speaker, frame};
 use crate::codec::decode;
-use crate::host::{Connection, Frame, Network};
+use crate::host::{Connection, Frame, Network, Traffic};
 use crate::task::spawn;
 use crate::tuning::Tuning;
 use bytes::Bytes;
@@ -30,7 +30,16 @@ pub struct Link {
     calls: Arc<Mutex<Calls>>,
     patience: Duration,
     slowest_link: usize,
+    /// Says how it ended, if the other end ended it.
+    pub broken: Option<oneshot::Receiver<Break>>,
     _on_drop: oneshot::Sender<()>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Break {
+    /// The dial failed, or was hung up on before any greeting.
+    Refused,
+    Closed,
 }
 
 #[derive(Default)]
@@ -60,30 +69,31 @@ impl Dialler {
     /// The link fails if `admit` refuses the process that answers, or if a call waits longer than `patience`.
     pub fn dial(
         &self,
-        address: &str,
+        (address, traffic): (&str, Traffic),
         patience: Duration,
         admit: impl FnOnce(Speaker) -> bool + Send + 'static,
     ) -> Link {
         let ((frames, to_send), (on_drop, dropped)) = (mpsc::unbounded_channel(), oneshot::channel());
         let (calls, dialler, address) = (Arc::<Mutex<Calls>>::default(), self.clone(), address.to_owned());
+        let ((tell_break, broken), slowest_link) = (oneshot::channel(), self.tuning.slowest_link);
         let link =
-            Link { frames, calls: calls.clone(), patience, slowest_link: self.tuning.slowest_link, _on_drop: on_drop };
+            Link { frames, calls: calls.clone(), patience, slowest_link, broken: Some(broken), _on_drop: on_drop };
         let calls = FailOnDrop(calls);
         spawn(async move {
             let calls = calls;
             let life = async {
-                let (connection, speaker) =
-                    timeout(dialler.tuning.control_patience, dialler.greet(&address)).await.ok()??;
+                let greeting = timeout(dialler.tuning.control_patience, dialler.greet(&address, traffic)).await.ok()?;
+                let Some((connection, speaker)) = greeting else { return Some(Break::Refused) };
                 admit(speaker).then_some(())?;
                 carry(connection, to_send, &calls.0, patience).await
             };
-            tokio::select! { biased; _ = dropped => {}, _ = life => {} }
+            tokio::select! { biased; _ = dropped => {}, how = life => drop(how.map(|how| tell_break.send(how))) }
         });
         link
     }
 
-    async fn greet(&self, address: &str) -> Option<(Connection, Speaker)> {
-        let connecting = self.network.connect(address);
+    async fn greet(&self, address: &str, traffic: Traffic) -> Option<(Connection, Speaker)> {
+        let connecting = self.network.connect(address, traffic);
         let mut connection = connecting.await.inspect_err(|error| tracing::debug!(%error, address, "no link")).ok()?;
         connection.outgoing.send(frame(0, &self.hello, Bytes::new())).ok()?;
         let hello: Hello = decode(&connection.incoming.recv().await?.head)?;
@@ -96,14 +106,15 @@ async fn carry(
     mut to_send: mpsc::UnboundedReceiver<Frame>,
     calls: &Mutex<Calls>,
     patience: Duration,
-) -> Option<()> {
+) -> Option<Break> {
     let deadline = || calls.lock().open.values().next().map_or(Instant::now() + patience, |call| call.deadline);
     let mut alarm = pin!(sleep_until(deadline()));
     loop {
         tokio::select! {
             biased;
             frame = connection.incoming.recv() => {
-                let (frame, mut calls) = (frame?, calls.lock());
+                let Some(frame) = frame else { return Some(Break::Closed) };
+                let mut calls = calls.lock();
                 let call = calls.open.remove(&frame.call)?;
                 calls.backlog -= call.bytes;
                 _ = call.reply.send((decode(&frame.head).unwrap_or(Reply::Unable), frame.blob));

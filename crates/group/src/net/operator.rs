@@ -4,6 +4,7 @@ use super::link::Dialler;
 use super::wire::{Reply, Request};
 use crate::config::{MemberId, Seat};
 use crate::error::{Error, Result};
+use crate::host::Traffic;
 use crate::status::{Phase, Status};
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -32,6 +33,10 @@ impl Operator {
         self.ask_leader(Request::Remove(member)).await.map(drop)
     }
 
+    pub async fn tolerate(&self, losses: u8) -> Result<()> {
+        self.ask_leader(Request::Tolerate(losses)).await.map(drop)
+    }
+
     pub async fn replace(&self, member: MemberId, address: &str) -> Result<Seat> {
         check_address(address)?;
         let statuses = self.list().await?;
@@ -46,7 +51,7 @@ impl Operator {
     async fn call(&self, address: &str, request: &Request) -> Option<(Reply, Bytes)> {
         let tuning = &self.dialler.tuning;
         let patience = if matches!(request, Request::Status) { tuning.control_patience } else { tuning.disk_patience };
-        let link = self.dialler.dial(address, patience, |_| true);
+        let link = self.dialler.dial((address, Traffic::Log), patience, |_| true);
         link.call(request, Bytes::new()).await
     }
 
@@ -70,7 +75,8 @@ impl Operator {
     }
 
     async fn ask_leader(&self, request: Request) -> Result<Reply> {
-        let deadline = Instant::now() + self.dialler.tuning.admin_patience;
+        let patience = self.dialler.tuning.admin_patience;
+        let mut deadline = Instant::now() + patience;
         while Instant::now() < deadline {
             let found = self.survey().await?;
             // Members that have restarted would otherwise wait for the absentee for ever, and elect nobody to remove it.
@@ -83,6 +89,7 @@ impl Operator {
             for (address, _) in found.values().filter(|(_, status)| status.leader == Some(status.member)) {
                 match self.call(address, &request).await {
                     Some((Reply::Refused(why), _)) => return Err(Error::Refused(why)),
+                    Some((Reply::UnderWay, _)) => deadline = Instant::now() + patience,
                     Some((Reply::Unable, _)) | None => {}
                     Some((reply, _)) => return Ok(reply),
                 }

@@ -2,15 +2,17 @@
 //!
 //! A member is whichever process last answered at its address. Its earlier processes are never heard again.
 
-use super::link::{Dialler, FOR_EVER, Link};
+use super::link::{Break, Dialler, FOR_EVER, Link};
 use super::wire::{Reply, Request, Speaker};
 use crate::config::MemberId;
+use crate::host::Traffic;
+use crate::task::spawn;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 /// Each has its own connection, so that none waits behind another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +22,7 @@ pub enum Lane {
     Push,
     Fetch,
     Ask,
+    Transfer(u8),
 }
 
 pub struct Peers {
@@ -27,6 +30,8 @@ pub struct Peers {
     known: Mutex<Known>,
     /// Counts the processes that have been met.
     pub meetings: watch::Sender<u64>,
+    /// Of the links that carry pulses.
+    breaks: mpsc::UnboundedSender<(MemberId, Break)>,
 }
 
 #[derive(Default)]
@@ -39,8 +44,8 @@ struct Known {
 }
 
 impl Peers {
-    pub fn new(dialler: Dialler) -> Self {
-        Self { dialler, known: Mutex::default(), meetings: watch::Sender::default() }
+    pub fn new(dialler: Dialler, breaks: mpsc::UnboundedSender<(MemberId, Break)>) -> Self {
+        Self { dialler, known: Mutex::default(), meetings: watch::Sender::default(), breaks }
     }
 
     /// Takes the log's word for an address.
@@ -80,12 +85,17 @@ impl Peers {
         if known.links.get(&(member, lane)).is_none_or(|link| link.is_spent(tuning.retry))
             && let Some(address) = known.addresses.get(&member)
         {
-            let patience = match lane {
-                Lane::Control => tuning.control_patience,
-                Lane::Log | Lane::Push => tuning.disk_patience,
-                Lane::Fetch | Lane::Ask => FOR_EVER,
+            let (traffic, patience) = match lane {
+                Lane::Control => (Traffic::Log, tuning.control_patience),
+                Lane::Log | Lane::Push => (Traffic::Log, tuning.disk_patience),
+                Lane::Fetch => (Traffic::Log, FOR_EVER),
+                Lane::Ask | Lane::Transfer(_) => (Traffic::Content, FOR_EVER),
             };
-            let link = self.dial(address, Some(member), patience);
+            let mut link = self.dial((address, traffic), Some(member), patience);
+            if let Some(broken) = link.broken.take().filter(|_| lane == Lane::Control) {
+                let breaks = self.breaks.clone();
+                spawn(async move { _ = broken.await.map(|how| breaks.send((member, how))) });
+            }
             known.links.insert((member, lane), link);
         }
         let call = known.links.get(&(member, lane)).map(|link| link.call(request, blob));
@@ -104,9 +114,9 @@ impl Peers {
     }
 
     /// A link for the caller alone, to `member` or to whoever is at the address.
-    pub fn dial(self: &Arc<Self>, address: &str, member: Option<MemberId>, patience: Duration) -> Link {
+    pub fn dial(self: &Arc<Self>, to: (&str, Traffic), member: Option<MemberId>, patience: Duration) -> Link {
         let (peers, meetings) = (Arc::downgrade(self), *self.meetings.borrow());
-        self.dialler.dial(address, patience, move |speaker| {
+        self.dialler.dial(to, patience, move |speaker| {
             member.is_none_or(|member| member == speaker.member)
                 && peers.upgrade().is_some_and(|peers| peers.meet(&speaker, meetings))
         })
@@ -114,6 +124,12 @@ impl Peers {
 
     pub fn backlog(&self, member: MemberId, lane: Lane) -> usize {
         self.known.lock().links.get(&(member, lane)).map_or(0, Link::backlog)
+    }
+
+    /// Whether a call to the member is open that only its silence would end.
+    pub fn is_awaiting(&self, member: MemberId) -> bool {
+        let links = &self.known.lock().links;
+        links.range((member, Lane::Ask)..=(member, Lane::Transfer(u8::MAX))).any(|(_, link)| link.backlog() > 0)
     }
 
     /// Fails all calls to a member that has gone silent, and frees what was queued for it.

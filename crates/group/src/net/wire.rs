@@ -4,6 +4,7 @@ use crate::codec::encode;
 use crate::config::MemberId;
 use crate::entry::{Ballot, Command, Entry, LogId, Membership, ProposalId, Vote};
 use crate::host::Frame;
+use crate::replica::Digest;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -66,6 +67,13 @@ pub enum Request {
     Add(#[n(0)] String),
     #[n(13)]
     Remove(#[n(0)] MemberId),
+    #[n(14)]
+    Tolerate(#[n(0)] u8),
+    /// Asks for the replica's digest after this entry.
+    #[n(15)]
+    Match(#[n(0)] LogId),
+    #[n(16)]
+    Transfer(#[cbor(n(0), with = "crate::codec::byte_string")] Bytes),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -171,6 +179,29 @@ pub enum Reply {
     /// The new member's id, and the addresses of the others.
     #[n(15)]
     Added(#[n(0)] MemberId, #[n(1)] Vec<String>),
+    /// It has begun, and takes as long as it takes. It may be asked again.
+    #[n(16)]
+    UnderWay,
+    #[n(17)]
+    Testimony(#[n(0)] Testimony),
+    #[n(18)]
+    Transfer(#[cbor(n(0), with = "crate::codec::byte_string")] Bytes),
+}
+
+/// What a voter says of the outcomes up to an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Testimony {
+    #[n(0)]
+    Digest(#[n(0)] Digest),
+    /// It has logged the entry, and has yet to apply it.
+    #[n(1)]
+    NotYet,
+    /// Its log lacks the entry.
+    #[n(2)]
+    Lacking,
+    /// Its replica is past the entry.
+    #[n(3)]
+    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

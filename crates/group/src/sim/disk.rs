@@ -85,6 +85,10 @@ impl Disk for SimDisk {
         Ok(self.0.lock().image.files.keys().cloned().collect())
     }
 
+    fn free_bytes(&self) -> u64 {
+        if self.0.lock().has_room { 4_000_000 } else { 0 }
+    }
+
     fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>> {
         let drive = self.0.lock();
         let read = drive.image.files.get(name).ok_or(io::ErrorKind::NotFound.into()).map(|file| {

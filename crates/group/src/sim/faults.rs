@@ -4,11 +4,13 @@ use super::disk::Image;
 use super::net::Site;
 use super::world::World;
 use super::{chance, pause};
+use crate::status::Phase;
 use crate::task::simulated;
 use crate::task::spawn;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -37,17 +39,20 @@ enum Fault {
     Ambush,
     /// Rolls back or wipes a majority at once.
     Disaster,
+    /// Damage that makes a replica's outcomes differ, with no error.
+    FlipBit,
     Clone,
     /// A clone that is given the address, while the original runs on.
     Usurper,
     Add,
     Remove,
     Replace,
+    Tolerate,
 }
 
 use Fault::*;
 
-const FAULTS: [Fault; 27] = [
+const FAULTS: [Fault; 30] = [
     Kill,
     Stop,
     Pause,
@@ -70,11 +75,14 @@ const FAULTS: [Fault; 27] = [
     RollBack,
     Ambush,
     Disaster,
+    FlipBit,
+    FlipBit,
     Clone,
     Usurper,
     Add,
     Remove,
     Replace,
+    Tolerate,
 ];
 
 pub struct Nemesis {
@@ -162,6 +170,7 @@ impl Nemesis {
                 self.damage(fault, site);
                 self.revive(&[site]).await;
             }
+            FlipBit if !self.is_lossy && self.can_lose(site) => world.flip_bit(site),
             Ambush => self.ambush().await,
             Disaster if self.is_lossy => {
                 let victims =
@@ -170,7 +179,7 @@ impl Nemesis {
                 self.revive(&victims).await;
             }
             Clone | Usurper if members.len() > 2 && self.can_lose(site) => self.clone_member(fault, site).await,
-            Add | Remove | Replace if !self.is_lossy => self.change_members(fault, site).await,
+            Add | Remove | Replace | Tolerate if !self.is_lossy => self.change_members(fault, site).await,
             _ => {}
         }
     }
@@ -218,8 +227,12 @@ impl Nemesis {
 
     /// Whether the disks that may have lost something would still be a minority.
     fn can_lose(&self, site: Site) -> bool {
+        self.is_lossy || self.is_bearable(site)
+    }
+
+    fn is_bearable(&self, site: Site) -> bool {
         let weak = self.world.sites(|computer| computer.is_member && (computer.is_weak || computer.is_leaving));
-        self.is_lossy || 2 * (weak.len() + usize::from(!weak.contains(&site))) < self.world.members().len()
+        weak.len() + usize::from(!weak.contains(&site)) <= self.world.bearable_losses()
     }
 
     fn damage(&self, fault: Fault, site: Site) {
@@ -229,6 +242,8 @@ impl Nemesis {
         if is_last && backup.is_none() {
             return self.world.cut_power(site);
         }
+        let is_bearable = self.is_bearable(site);
+        self.world.oracle.lock().has_lost_majority |= !is_bearable;
         let old = backup.filter(|_| is_last || matches!(fault, RollBack)).unwrap_or_default();
         self.world.swap_disk(site, |image| match fastrand::u8(..6) {
             0 => image.files = old.files,
@@ -282,7 +297,12 @@ impl Nemesis {
         let is_sound = world.sites(|computer| computer.is_member && computer.is_weak).is_empty();
         let count = world.members().len();
         match fault {
-            Add if count < 7 => {}
+            Tolerate if is_sound => {
+                let losses = fastrand::u8(1..=2);
+                world.tolerates_one.fetch_or(losses == 1, Ordering::Relaxed);
+                return drop(world.operator().tolerate(losses).await);
+            }
+            Add if count < 8 => {}
             Remove if count > 1 && (is_sound || self.can_lose(site)) => {}
             Replace if self.can_lose(site) => {
                 world.swap_disk(site, |_| {});
@@ -305,10 +325,21 @@ impl Nemesis {
             let seat = loop {
                 match world.operator().add(&address).await {
                     Ok(seat) => break seat,
-                    Err(_) => pause(100..=500).await,
+                    Err(_) => self.remove_the_half_added(&address).await,
                 }
             };
             self.revive(&[world.buy(seat, Image::default(), true)]).await;
+        }
+    }
+
+    /// An `add` that failed may have been logged. After most voters restart they wait for that member, and say so.
+    async fn remove_the_half_added(&self, address: &str) {
+        pause(100..=500).await;
+        let statuses = self.world.operator().list().await.unwrap_or_default();
+        let mut members = statuses.iter().flat_map(|status| &status.members);
+        let Some(id) = members.find(|member| member.address == address).map(|member| member.id) else { return };
+        if statuses.iter().any(|status| status.phase == Phase::Polling { waiting_for: vec![id] }) {
+            _ = self.world.operator().remove(id).await;
         }
     }
 }

@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
 
 async fn open(disk: &SimDisk) -> io::Result<Log> {
-    let machine = Arc::new(SimMachine { epoch: Instant::now() });
-    Log::open(Segments::new(Arc::new(disk.clone()), machine, &[1; 32], ".log"), Duration::from_millis(5)).await
+    let machine = Arc::new(SimMachine::new());
+    let segments = |suffix| Segments::new(Arc::new(disk.clone()), machine.clone(), &[1; 32], suffix);
+    Log::open(segments(".log"), segments(".archive"), Duration::from_millis(5)).await
 }
 
 fn ids(log: &Log) -> (Option<LogId>, Vec<LogId>) {

@@ -1,12 +1,22 @@
 use crate::host::{Consumer, Machine, Pieces, Producer};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use std::io;
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 pub struct SimMachine {
     pub epoch: Instant,
+    /// What each snapshot takes, beyond the usual.
+    pub snapshot_time: Mutex<Duration>,
+}
+
+impl SimMachine {
+    pub fn new() -> Self {
+        Self { epoch: Instant::now(), snapshot_time: Mutex::default() }
+    }
 }
 
 impl Machine for SimMachine {
@@ -30,12 +40,14 @@ impl Machine for SimMachine {
     }
 
     fn consume(&self, mut pieces: Pieces, consumer: Consumer) -> BoxFuture<'static, io::Result<()>> {
+        let extra = *self.snapshot_time.lock();
         Box::pin(async move {
             let mut bytes = Vec::new();
             loop {
                 let piece = pieces.recv().await.ok_or(io::ErrorKind::ConnectionAborted)?;
                 super::pause(0..=*fastrand::choice(&[5, 50, 700]).unwrap()).await;
                 if piece.is_empty() {
+                    tokio::time::sleep(extra).await;
                     return consumer(&mut &bytes[..]);
                 }
                 bytes.extend(piece);

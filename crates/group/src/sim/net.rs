@@ -1,7 +1,7 @@
 //! Connections that behave as TCP's do: in order, stalled by a cut, and closed when a process dies.
 
 use super::pause;
-use crate::host::{Connection, Frame, Network};
+use crate::host::{Connection, Frame, Network, Traffic};
 use crate::task::simulated::spawn_as;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ pub struct Port {
 }
 
 impl Network for Port {
-    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+    fn connect(&self, address: &str, _: Traffic) -> BoxFuture<'static, io::Result<Connection>> {
         let (net, from, address) = (self.net.clone(), self.site, address.to_owned());
         Box::pin(async move {
             let delay = net.delays.lock().0;

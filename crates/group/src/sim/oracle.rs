@@ -20,6 +20,8 @@ pub struct Proposal {
 pub struct Oracle {
     /// Whether a majority of disks may lose data. Promises then hold only within an incarnation.
     pub is_lossy: bool,
+    /// Whether that has happened.
+    pub has_lost_majority: bool,
     /// Chained proposals may since have been overtaken.
     pub has_lacked_room: bool,
     pub proposals: Vec<Proposal>,
@@ -35,9 +37,12 @@ impl Oracle {
         if self.is_lossy { incarnation } else { 0 }
     }
 
-    /// `store` has just taken `event` on. After a loss, a process that does not serve may see the old incarnation end otherwise.
-    pub fn note_event(&mut self, store: &Store, event: &Event, is_serving: bool) {
-        if self.is_lossy && !is_serving {
+    /// `store` has just taken `event` on. `is_belated` if its process had stopped serving, and heard of a later era.
+    ///
+    /// A later era's leader commits the end of the earlier one as it finds it, which differs from what was confirmed
+    /// only if most disks have lost that.
+    pub fn note_event(&mut self, store: &Store, event: &Event, is_belated: bool) {
+        if self.has_lost_majority && is_belated {
             return;
         }
         let known = *self.digests.entry((self.scope(store.incarnation), store.len)).or_insert(store.digest);
@@ -63,6 +68,7 @@ impl Oracle {
         self.proposals[tag as usize].outcome = Some(outcome);
         if outcome.is_ok() {
             let position = *store.positions.get(&tag).unwrap_or_else(|| panic!("{tag} is confirmed, but not stored"));
+            assert!(store.is_right_up_to(position), "{tag} is confirmed with a wrong outcome");
             assert!(!store.missing.contains(&tag), "{tag} is confirmed without its parcel");
             let scope = self.scope(self.proposals[tag as usize].stay.1);
             let longest = self.confirmed.entry(scope).or_default();
@@ -78,6 +84,7 @@ impl Oracle {
     pub fn check_barrier(&self, store: &Store, confirmed: &BTreeMap<u64, usize>) {
         let due = confirmed.get(&self.scope(store.incarnation)).copied().unwrap_or(0);
         assert!(store.len >= due, "a barrier passed at {} although {due} was confirmed", store.len);
+        assert!(store.is_right_up_to(due), "a barrier passed with a wrong outcome");
     }
 
     /// Returns how many were confirmed.

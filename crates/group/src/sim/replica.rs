@@ -2,17 +2,19 @@
 
 use super::disk::SimDisk;
 use super::oracle::{Oracle, Stay};
-use super::pause;
 use super::store::{Event, Store, Tag};
+use super::{chance, pause};
 use crate::codec::{decode, encode};
 use crate::config::MemberId;
-use crate::replica::{Delivery, Replica};
+use crate::entry::Vote;
+use crate::replica::{Delivery, Digest, Holdings, Progress, Replica, Transfer};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use tokio::sync::watch;
 
 pub fn parcel_of(tag: Tag) -> Bytes {
     tag.to_le_bytes().repeat(tag as usize % 5 * 9).into()
@@ -26,6 +28,8 @@ pub struct Told {
     pub tickets: BTreeSet<Tag>,
     /// The incarnation changed after it had served, which makes a node start afresh.
     pub must_restart: bool,
+    /// Whether each batch that awaits its confirmation came out right.
+    unconfirmed: BTreeMap<u64, bool>,
 }
 
 pub struct Toy {
@@ -33,6 +37,7 @@ pub struct Toy {
     pub disk: SimDisk,
     pub oracle: Arc<Mutex<Oracle>>,
     pub told: Mutex<Told>,
+    pub vote: OnceLock<watch::Receiver<Vote>>,
 }
 
 impl Toy {
@@ -55,6 +60,9 @@ impl Toy {
                 told.tickets.extend(ticket);
                 assert!(parcel.is_some() || told.stay.is_none(), "{tag} is hollow on a process that serves");
                 assert!(parcel.as_ref().is_none_or(|parcel| *parcel == parcel_of(tag)), "{tag} has a wrong parcel");
+                if store.has_flipped_bit && chance(30) {
+                    store.wrong_since.get_or_insert((store.len + 1, fastrand::u64(1..)));
+                }
                 store.missing.extend(parcel.is_none().then_some(tag));
                 store.positions.insert(tag, store.len + 1);
                 store.latest.entry(from).and_modify(|latest| *latest = tag.max(*latest)).or_insert(tag);
@@ -79,7 +87,8 @@ impl Toy {
         let mut hasher = DefaultHasher::new();
         (store.digest, &event, now).hash(&mut hasher);
         (store.len, store.digest, store.now) = (store.len + 1, hasher.finish(), now);
-        oracle.note_event(store, &event, told.stay.is_some());
+        let is_era_over = self.vote.get().unwrap().borrow().ballot.term.era.incarnation != store.incarnation;
+        oracle.note_event(store, &event, is_era_over && told.stay.is_none());
     }
 }
 
@@ -88,11 +97,17 @@ impl Replica for Toy {
         self.with_store(|store| store.checkpoint.clone())
     }
 
-    async fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) {
-        let mut next = self.with_store(|store| Store { checkpoint: Some(checkpoint), ..store.clone() });
+    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
+        let mut next = self.with_store(|store| store.clone());
         assert!(next.is_founded, "the log is applied to an empty replica");
         let work = self.disk.0.lock().entry_time * batch.len() as u32;
-        batch.into_iter().for_each(|delivery| self.take_on(&mut next, delivery));
+        let outcome = |delivery| {
+            self.take_on(&mut next, delivery);
+            next.digest ^ next.wrong_since.map_or(0, |(_, error)| error)
+        };
+        let digests: Vec<_> = batch.into_iter().map(outcome).collect();
+        next.checkpoint = Some(progress.checkpoint(&digests));
+        self.told.lock().unconfirmed.insert(progress.batch, next.wrong_since.is_none());
         if !work.is_zero() {
             tokio::time::sleep(work).await;
         }
@@ -103,8 +118,19 @@ impl Replica for Toy {
         self.with_store(|store| {
             // Some may have been fetched meanwhile.
             next.missing.retain(|tag| store.missing.contains(tag) || !store.positions.contains_key(tag));
-            *store = next;
+            *store = Store { has_flipped_bit: store.has_flipped_bit, ..next };
         });
+        digests
+    }
+
+    fn confirm(&self, batch: u64) {
+        let unconfirmed = &mut self.told.lock().unconfirmed;
+        let is_right = unconfirmed.extract_if(..=batch, |_, _| true).all(|(_, is_right)| is_right);
+        assert!(is_right, "a wrong outcome is confirmed");
+    }
+
+    fn holdings(&self) -> Holdings {
+        Holdings::default()
     }
 
     fn is_whole(&self) -> bool {
@@ -125,6 +151,7 @@ impl Replica for Toy {
         snapshot.read_to_end(&mut bytes)?;
         self.can_write().then_some(()).ok_or(io::ErrorKind::StorageFull)?;
         self.with_store(|store| *store = decode(&bytes).unwrap());
+        self.told.lock().unconfirmed.clear();
         Ok(())
     }
 
@@ -133,5 +160,9 @@ impl Replica for Toy {
         let mut tags: BTreeSet<Tag> = decode(&question).unwrap();
         self.with_store(|store| tags.retain(|tag| store.positions.contains_key(tag) && !store.missing.contains(tag)));
         encode(&tags).into()
+    }
+
+    async fn answer_transfer(&self, _: MemberId, request: Transfer) -> Transfer {
+        request
     }
 }

@@ -10,6 +10,7 @@ use crate::status::Phase;
 use crate::task::simulated;
 use crate::tuning::Tuning;
 use futures_util::FutureExt;
+use splitmesh_planted::{Bug, plant};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -35,10 +36,10 @@ fn other_than(world: &World, site: Site) -> Site {
     fastrand::choice(world.members().into_iter().filter(|&other| other != site).collect::<Vec<_>>()).unwrap()
 }
 
-async fn time_to_drop(world: &World, victim: Site) -> Duration {
+async fn time_to_drop(world: &World, victim: Site, strike: fn(&World, Site)) -> Duration {
     let (start, witness) = (Instant::now(), other_than(world, victim));
     let before = view(world, witness);
-    world.cut_power(victim);
+    strike(world, victim);
     world.until("the dead member is dropped", 30, || view(world, witness).serving.len() < before.serving.len()).await;
     let after = view(world, witness);
     assert_eq!((after.number, after.incarnation), (before.number + 1, before.incarnation), "others were disturbed");
@@ -51,7 +52,7 @@ fn a_dead_member_is_out_of_the_view_within_two_seconds() {
         with_group(count, 30, |world| async move {
             let leader = world.leader().unwrap();
             let victim = if fastrand::u8(..3) == 0 { other_than(&world, leader) } else { leader };
-            let time = time_to_drop(&world, victim).await;
+            let time = time_to_drop(&world, victim, World::cut_power).await;
             println!("{time:?} to drop one of {}, leader: {}", world.members().len(), victim == leader);
             assert!(time < Duration::from_secs(2), "{time:?}");
         });
@@ -65,7 +66,7 @@ fn slow_disks_cause_no_failover_and_still_allow_one() {
         world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().sync_millis = 300..=900);
         pause(30_000..=30_000).await;
         assert_eq!((world.leader(), view(&world, 0)), (Some(leader), before));
-        assert!(time_to_drop(&world, leader).await < Duration::from_secs(15));
+        assert!(time_to_drop(&world, leader, World::cut_power).await < Duration::from_secs(15));
     });
 }
 
@@ -168,6 +169,138 @@ fn a_founder_whose_disk_dates_from_when_it_was_alone_rejoins_the_others() {
         pause(3000..=3000).await;
         world.until("it is back", 10, || world.all_serve()).await;
         assert_eq!(view(&world, 0).incarnation, before.incarnation);
+    });
+}
+
+#[test]
+fn a_founder_whose_disk_dates_from_before_the_others_first_started_waits_for_them() {
+    with_group(1, 10, |world| async move {
+        let mut seats = Vec::new();
+        for _ in 0..2 {
+            seats.push(world.operator().add(&world.new_address()).await.unwrap());
+        }
+        let before_they_started = world.computer(0).disk.0.lock().image.clone();
+        seats.into_iter().for_each(|seat| world.start(world.buy(seat, Default::default(), true)));
+        world.until("it has grown", 10, || world.all_serve()).await;
+        pause(1000..=2000).await;
+        (0..3).for_each(|site| world.cut_power(site));
+        world.swap_disk(0, |image| *image = before_they_started);
+        world.start(0);
+        pause(3000..=3000).await;
+        assert_eq!(world.node(0).unwrap().process.status.borrow().phase, Phase::Polling { waiting_for: vec![1, 2] });
+        (1..3).for_each(|site| world.start(site));
+        world.until("all are back", 10, || world.all_serve()).await;
+        world.oracle.lock().check_end(&world.computer(0).disk.0.lock().image.store);
+    });
+}
+
+#[test]
+fn a_killed_member_is_out_of_the_view_at_once() {
+    for count in [3, 6] {
+        with_group(count, 30, |world| async move {
+            let leader = world.leader().unwrap();
+            let victim = if fastrand::u8(..3) == 0 { other_than(&world, leader) } else { leader };
+            let time = time_to_drop(&world, victim, World::kill).await;
+            assert!(time < Duration::from_millis(200), "{time:?}");
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_differs_confirms_nothing_says_so_and_is_copied_afresh() {
+    for count in [3, 6] {
+        with_group(count, 10, |world| async move {
+            let (site, before) = (fastrand::choice(world.members()).unwrap(), view(&world, 0));
+            let node = world.node(site).unwrap();
+            world.flip_bit(site);
+            world.until("it is outvoted", 10, || node.process.status.borrow().times_outvoted == 1).await;
+            let is_mended = || !node.toy.with_store(|store| store.is_corrupt());
+            world.until("it is back", 10, || is_mended() && world.all_serve()).await;
+            assert_eq!(node.propose(false).await, Ok(()));
+            assert_eq!(view(&world, 0).incarnation, before.incarnation);
+        });
+    }
+}
+
+#[test]
+fn two_replicas_that_differ_stop_and_keep_their_data_until_the_third_decides() {
+    with_group(3, 10, |world| async move {
+        let [wrong, right, away] = [0, 1, 2].map(|site| (site + world.leader().unwrap()) % 3);
+        world.kill(away);
+        world.flip_bit(wrong);
+        let is_disputed = |site| world.node(site).unwrap().process.status.borrow().phase == Phase::Disputed;
+        world.until("both have stopped", 10, || is_disputed(wrong) && is_disputed(right)).await;
+        pause(20_000..=20_000).await;
+        let is_corrupt = |site| world.computer(site).disk.0.lock().image.store.is_corrupt();
+        assert!(is_disputed(wrong) && is_disputed(right) && is_corrupt(wrong) && !is_corrupt(right));
+        world.start(away);
+        world.until("all are back", 15, || world.all_serve() && !is_corrupt(wrong)).await;
+    });
+}
+
+/// The leader's replica goes wrong while one follower is too far behind for the log, and the other applies slowly.
+async fn copy_from_a_wrong_leader(world: Arc<World>) {
+    let [leader, slow, behind] = [0, 1, 2].map(|site| (site + world.leader().unwrap()) % 3);
+    world.swap_disk(behind, |image| *image = Default::default());
+    world.computer(slow).disk.0.lock().entry_time = Duration::from_secs(4);
+    pause(500..=500).await;
+    world.flip_bit(leader);
+    let has_gone_wrong = || world.computer(leader).disk.0.lock().image.store.wrong_since.is_some();
+    world.until("the leader is wrong", 10, has_gone_wrong).await;
+    world.start(behind);
+    pause(3000..=3000).await;
+    assert!(!world.computer(behind).disk.0.lock().image.store.is_corrupt(), "a wrong outcome is copied");
+}
+
+#[test]
+fn a_replica_that_a_voter_may_yet_contest_is_not_copied() {
+    with_group(3, 10, copy_from_a_wrong_leader);
+    plant(Some(Bug::CopyUnmatched));
+    assert!(std::panic::catch_unwind(|| with_group(3, 10, copy_from_a_wrong_leader)).is_err());
+}
+
+#[test]
+fn learners_serve_and_take_the_places_of_lost_voters_one_after_another() {
+    with_group(7, 3, |world| async move {
+        let voters = |site| world.node(site).unwrap().process.membership().all_voters();
+        assert_eq!(voters(0).len(), 5);
+        world.operator().tolerate(1).await.unwrap();
+        world.until("three vote", 5, || voters(0).len() == 3).await;
+        let (before, mut alive) = (view(&world, 0), world.members());
+        while alive.len() > 3 {
+            let victim = usize::from(fastrand::choice(voters(alive[0])).unwrap());
+            world.cut_power(victim);
+            alive.retain(|&site| site != victim);
+            let spares_one = |&site: &Site| {
+                let status = world.node(site).unwrap().process.status.borrow().clone();
+                status.failures_to_spare == 1 && status.view.serving.len() == alive.len()
+            };
+            world.until("one more can fail", 5, || alive.iter().all(spares_one)).await;
+        }
+        // No voter is away, so a restart waits for nobody.
+        world.kill(alive[0]);
+        world.start(alive[0]);
+        world.until("it is back", 5, || world.node(alive[0]).is_some_and(|node| *node.process.is_own.borrow())).await;
+        assert_eq!(view(&world, alive[0]).incarnation, before.incarnation);
+    });
+}
+
+#[test]
+fn a_member_catches_up_under_load_after_a_snapshot_that_outlasts_the_log_in_memory() {
+    fastrand::seed(0);
+    simulated::run(async {
+        let tuning = Tuning { log_bytes: 2000, absence_bytes: 2000, batch_bytes: 1000, ..Tuning::default() };
+        let world = World::grow(3, tuning, 1..=4, Oracle::default()).await;
+        *world.longest_gap.lock() = Some(300);
+        *world.machine.snapshot_time.lock() = Duration::from_secs(50);
+        world.swap_disk(2, |image| *image = Default::default());
+        world.start(2);
+        let (log, disk) = (world.node(0).unwrap().process.log.clone(), world.computer(0).disk.clone());
+        let is_archiving = || disk.0.lock().image.files.keys().any(|name| name.ends_with(".archive"));
+        pause(45_000..=45_000).await;
+        assert!(is_archiving() && log.weight_of(0..u64::MAX) < 10_000);
+        world.until("it serves after one snapshot", 20, || world.all_serve()).await;
+        world.until("the archive is erased", 15, || !is_archiving()).await;
     });
 }
 

@@ -27,25 +27,29 @@ fn draw_tuning() -> Tuning {
     let log_bytes = either(5_000, usual.log_bytes);
     Tuning {
         log_bytes,
-        catch_up_bytes: log_bytes * 20,
+        absence_bytes: log_bytes * fastrand::usize(1..=4),
         spool_bytes: either(2_000, usual.spool_bytes),
         window_bytes: either(1_000, usual.window_bytes),
         batch_bytes: either(1_000, usual.batch_bytes),
         purge_every: fastrand::u32(2..=10),
+        digests_kept: either(20, usual.digests_kept),
         ..usual
     }
 }
 
 async fn simulate() -> Summary {
-    let (count, mut oracle) = (*fastrand::choice(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 6]).unwrap(), Oracle::default());
+    let (count, mut oracle) =
+        (*fastrand::choice(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 7]).unwrap(), Oracle::default());
     oracle.is_lossy = chance(20);
     let world = World::grow(count, draw_tuning(), 0..=*fastrand::choice(&[1, 5, 30]).unwrap(), oracle).await;
     *world.longest_gap.lock() = Some(*fastrand::choice(&[60, 150, 300]).unwrap() * count as u64);
     Nemesis::rage(world.clone(), fastrand::usize(2..=12)).await;
     world.note("healed");
+    world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().image.store.has_flipped_bit = false);
     let all_serve = || {
         settle_lost_parcels(&world);
-        world.all_serve()
+        let is_right = |site| !world.computer(site).disk.0.lock().image.store.is_corrupt();
+        world.all_serve() && world.members().into_iter().all(is_right)
     };
     world.until("all serve under load", 40, all_serve).await;
     *world.longest_gap.lock() = None;
@@ -159,6 +163,11 @@ fn a_vote_from_an_old_disk_is_caught() {
 #[test]
 fn confirming_on_one_copy_is_caught() {
     assert_caught(Bug::ConfirmOnOneCopy, &["is on no disk"]);
+}
+
+#[test]
+fn confirming_what_no_majority_has_matched_is_caught() {
+    assert_caught(Bug::ConfirmUnmatched, &["wrong outcome"]);
 }
 
 #[test]

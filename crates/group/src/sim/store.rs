@@ -35,6 +35,22 @@ pub struct Store {
     pub serving: Vec<(MemberId, u32)>,
     #[n(10)]
     pub now: Duration,
+    /// The position from which damage has made its outcomes wrong, and how. A snapshot carries it along.
+    #[n(11)]
+    pub wrong_since: Option<(usize, u64)>,
+    /// Damage that no entry has met yet. It lies in an index, which a snapshot leaves out.
+    #[cbor(skip)]
+    pub has_flipped_bit: bool,
+}
+
+impl Store {
+    pub fn is_corrupt(&self) -> bool {
+        self.has_flipped_bit || self.wrong_since.is_some()
+    }
+
+    pub fn is_right_up_to(&self, position: usize) -> bool {
+        self.wrong_since.is_none_or(|(since, _)| position < since)
+    }
 }
 
 #[derive(Debug, Hash)]

@@ -37,7 +37,8 @@ impl Node {
         self.process.outbox.propose(tag, body, parcel_of(tag), is_chained, outcome);
         wait.map(|outcome| outcome.expect("every proposal has an outcome")).inspect(move |&outcome| {
             assert!(!is_chained || outcome != Err(ProposeError::NoRoom), "{tag} is chained, and failed alone");
-            assert_eq!(outcome.is_ok(), toy.told.lock().tickets.remove(&tag), "{tag} has {outcome:?}");
+            let was_applied = toy.told.lock().tickets.remove(&tag);
+            assert!(outcome.is_ok() == was_applied || outcome == Err(ProposeError::Unknown), "{tag} has {outcome:?}");
             toy.with_store(|store| toy.oracle.lock().note_outcome(store, tag, outcome));
         })
     }

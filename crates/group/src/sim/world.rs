@@ -20,7 +20,7 @@ use crate::tuning::Tuning;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -49,8 +49,10 @@ pub struct World {
     pub net: Arc<Net>,
     pub oracle: Arc<Mutex<Oracle>>,
     pub longest_gap: Arc<Mutex<Option<u64>>>,
+    /// An operator has asked for that, at some time.
+    pub tolerates_one: AtomicBool,
     computers: Mutex<Vec<Computer>>,
-    machine: Arc<SimMachine>,
+    pub machine: Arc<SimMachine>,
     owners: AtomicU64,
 }
 
@@ -63,8 +65,9 @@ impl World {
             net: Arc::new(Net { cuts: Default::default(), listeners: Mutex::default(), delays: Mutex::new((1, 2)) }),
             oracle: Arc::new(Mutex::new(oracle)),
             longest_gap: Arc::default(),
+            tolerates_one: AtomicBool::default(),
             computers: Mutex::default(),
-            machine: Arc::new(SimMachine { epoch: Instant::now() }),
+            machine: Arc::new(SimMachine::new()),
             owners: AtomicU64::new(1),
         });
         let seat = Seat { group: 7, member: 0, address: world.new_address(), listen: None, peers: Vec::new() };
@@ -112,10 +115,21 @@ impl World {
         members.iter().all(|&site| {
             self.node(site).filter(|node| !node.toy.told.lock().must_restart).is_some_and(|node| {
                 let status = node.process.status.borrow();
+                let voters = node.process.membership().voters;
                 status.phase == Phase::Serving
+                    && voters.len() == 1
+                    && voters[0].len() == members.len().min(node.process.applied().roll.most_voters())
                     && [status.view.serving.len(), status.members.len()] == [members.len(); 2]
             })
         })
+    }
+
+    /// How many disks may lose data at once: fewer than half of any set of voters that is, or is about to be.
+    pub fn bearable_losses(&self) -> usize {
+        let nodes = self.members().into_iter().filter_map(|site| self.node(site));
+        let sets = nodes.flat_map(|node| node.process.membership().voters).map(|voters| voters.len());
+        let most_voters = if self.tolerates_one.load(Ordering::Relaxed) || self.members().len() < 5 { 3 } else { 5 };
+        (sets.fold(most_voters.min(self.members().len()), usize::min) - 1) / 2
     }
 
     pub async fn until(&self, what: &str, seconds: u64, mut test: impl FnMut() -> bool) {
@@ -177,7 +191,8 @@ impl World {
         if computer.is_member || listeners.get(&seat.address).is_some_and(|&(holder, _)| holder == site) {
             listeners.insert(seat.address.clone(), (site, listener));
         }
-        let toy = Toy { member: seat.member, disk: disk.clone(), oracle: self.oracle.clone(), told: Mutex::default() };
+        let (told, vote) = Default::default();
+        let toy = Toy { member: seat.member, disk: disk.clone(), oracle: self.oracle.clone(), told, vote };
         let (toy, world) = (Arc::new(toy), self.clone());
         let parts = Parts {
             seat,
@@ -190,6 +205,7 @@ impl World {
         };
         spawn_as(owner, async move {
             let process = member::launch(parts, accepted).await.unwrap();
+            _ = toy.vote.set(process.log.vote.subscribe());
             let node = Arc::new(Node { process, toy, last_chained: Mutex::default() });
             spawn(node.clone().load(world.longest_gap.clone()));
             spawn(node.clone().repair());
@@ -235,22 +251,43 @@ impl World {
         computer.is_weak = true;
     }
 
+    pub fn flip_bit(&self, site: Site) {
+        let mut computer = self.computer(site);
+        computer.disk.0.lock().image.store.has_flipped_bit = true;
+        computer.is_weak = true;
+    }
+
+    /// Whether this is the wrong one of two replicas that differ, and the voter that would decide is behind the log.
+    fn is_in_a_tie(&self, site: Site, node: &Node) -> bool {
+        let Some(leader) = self.leader().and_then(|leader| self.node(leader)) else { return false };
+        let mut others = self.members().into_iter().filter(|&other| other != site).filter_map(|other| self.node(other));
+        node.process.status.borrow().phase == Phase::Disputed
+            && node.toy.with_store(|store| store.wrong_since.is_some())
+            && others.any(|other| {
+                leader.process.membership().is_voter(other.process.me)
+                    && other.process.log.last() < leader.process.log.purged()
+            })
+    }
+
     /// As an init system and an operator would.
     async fn supervise(self: Arc<Self>) {
         loop {
             pause(50..=150).await;
             for (site, node) in self.members().into_iter().filter_map(|site| Some((site, self.node(site)?))) {
                 let (fate, must_restart) = (node.process.fate.borrow().clone(), node.toy.told.lock().must_restart);
-                if *node.process.is_own.borrow() {
+                if *node.process.is_own.borrow() && !node.toy.with_store(|store| store.is_corrupt()) {
                     self.computer(site).is_weak = false;
                 }
                 match &fate {
-                    Some(Phase::Refused(why)) if why.contains("has since lost") && self.oracle.lock().is_lossy => {
+                    Some(Phase::Refused(why))
+                        if why.contains("has since lost") && self.oracle.lock().has_lost_majority =>
+                    {
                         self.swap_disk(site, |image| *image = Image::default());
                     }
                     Some(Phase::Refused(why)) if why.contains("another process") => self.kill(site),
                     Some(Phase::Removed) if self.computer(site).is_leaving => continue,
                     Some(fate) => panic!("site {site} is {fate:?}"),
+                    None if self.is_in_a_tie(site, &node) => self.swap_disk(site, |image| *image = Image::default()),
                     None if must_restart => self.kill(site),
                     None => continue,
                 }

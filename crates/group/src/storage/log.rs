@@ -1,5 +1,6 @@
-//! The log, which is read from memory. Every change is also queued for the disk.
+//! The log, which is read from memory but for what only a distant member needs. Every change is also queued for the disk.
 
+use super::archive::Archive;
 use super::segment::Segments;
 use super::wal::{Base, Change, Job, Wal};
 use crate::checkpoint::Checkpoint;
@@ -26,7 +27,9 @@ pub struct Log {
 }
 
 struct Held {
+    /// Its `purged` is the entry before those in memory, and the last of the archive.
     base: Base,
+    archive: Archive,
     /// Each with the weight of all before it.
     entries: VecDeque<(Entry, usize)>,
     total_weight: usize,
@@ -47,12 +50,13 @@ impl Held {
 }
 
 impl Log {
-    pub async fn open(segments: Segments, retry: Duration) -> io::Result<Self> {
+    pub async fn open(segments: Segments, archive: Segments, retry: Duration) -> io::Result<Self> {
         let (wal, base, entries) = Wal::open(segments).await?;
+        let archive = Archive::open(archive).await?;
         let (jobs, to_write) = mpsc::unbounded_channel();
         let log = Self {
             vote: watch::Sender::new(Vote { ballot: base.ballot, has_won: false }),
-            held: Mutex::new(Held { base, entries: VecDeque::new(), total_weight: 0 }),
+            held: Mutex::new(Held { base, archive, entries: VecDeque::new(), total_weight: 0 }),
             jobs,
             is_failing: Arc::default(),
             is_syncing_vote: AtomicBool::default(),
@@ -76,7 +80,8 @@ impl Log {
     }
 
     pub fn purged(&self) -> Option<LogId> {
-        self.held.lock().base.purged
+        let held = self.held.lock();
+        held.archive.before().unwrap_or(held.base.purged)
     }
 
     pub fn founding(&self) -> Option<Checkpoint> {
@@ -91,13 +96,22 @@ impl Log {
     pub fn contains(&self, id: LogId) -> Option<bool> {
         let held = self.held.lock();
         match held.base.purged {
-            Some(purged) if id.index < purged.index => None,
+            Some(purged) if id.index < purged.index => {
+                let before = held.archive.before().flatten().filter(|before| before.index == id.index);
+                before.map(|before| before == id).or(held.archive.contains(id))
+            }
             Some(purged) if id.index == purged.index => Some(id == purged),
             _ => Some(held.entries.get(held.position(id.index)).is_some_and(|(entry, _)| entry.id == id)),
         }
     }
 
-    /// The entries in `range`, until they weigh more than `weight`.
+    /// As [`Self::read`], but also from the archive.
+    pub async fn fetch(&self, range: Range<u64>, weight: usize) -> io::Result<Vec<Entry>> {
+        let archived = self.held.lock().archive.read(range.clone());
+        if let Some(reading) = archived { reading.await } else { Ok(self.read(range, weight)) }
+    }
+
+    /// The entries of `range` that are in memory, until they weigh more than `weight`.
     pub fn read(&self, range: Range<u64>, weight: usize) -> Vec<Entry> {
         let held = self.held.lock();
         let start = held.position(range.start);
@@ -114,8 +128,34 @@ impl Log {
     /// The lowest index from which the log weighs at most `weight`.
     pub fn start_of_last(&self, weight: usize) -> u64 {
         let held = self.held.lock();
-        next_index(held.base.purged)
-            + held.entries.partition_point(|(_, before)| held.total_weight - before > weight) as u64
+        let rest = weight.checked_sub(held.total_weight - held.weight_before(0));
+        rest.and_then(|rest| held.archive.start_of_last(rest)).unwrap_or_else(|| {
+            let too_many = held.entries.partition_point(|(_, before)| held.total_weight - before > weight);
+            next_index(held.base.purged) + too_many as u64
+        })
+    }
+
+    /// The disk that the archive takes, and could take.
+    pub fn room_to_archive(&self) -> usize {
+        let archive = &self.held.lock().archive;
+        archive.weight() + archive.free_bytes() as usize
+    }
+
+    /// Moves about `weight` of the oldest entries below `end` from memory to the archive.
+    pub async fn archive(&self, end: u64, weight: usize) -> io::Result<()> {
+        let before = self.held.lock().base.purged;
+        let entries = self.read(0..end, weight);
+        let Some(last) = entries.last().map(|entry| entry.id) else { return Ok(()) };
+        let writing = self.held.lock().archive.write(before, entries);
+        let (run, is_unchanged) = (writing.await?, self.contains(last) == Some(true));
+        let mut held = self.held.lock();
+        if is_unchanged && held.base.purged == before {
+            held.archive.push(run);
+            self.forget(&mut held, last);
+        } else {
+            held.archive.discard(&run);
+        }
+        Ok(())
     }
 
     pub fn set_vote(&self, vote: Vote) {
@@ -160,9 +200,16 @@ impl Log {
     /// Drops the entries up to `id`.
     pub fn purge(&self, id: LogId) {
         let mut held = self.held.lock();
+        held.archive.purge(id);
+        if id.index + 1 >= next_index(held.base.purged) {
+            self.forget(&mut held, id);
+        }
+    }
+
+    fn forget(&self, held: &mut Held, id: LogId) {
         let position = held.position(id.index + 1);
         held.entries.drain(..position);
-        self.change_base(&mut held, |base| base.purged = Some(id));
+        self.change_base(held, |base| base.purged = Some(id));
         self.keep_memberships(|kept| kept > id.index);
     }
 
@@ -170,6 +217,7 @@ impl Log {
     pub fn continue_from(&self, applied: Option<LogId>) {
         if !applied.map_or(self.purged().is_none(), |id| self.contains(id) == Some(true)) {
             self.truncate(0);
+            self.held.lock().archive.clear();
             self.change_base(&mut self.held.lock(), |base| base.purged = applied);
         }
     }

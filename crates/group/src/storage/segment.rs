@@ -51,10 +51,7 @@ impl Segments {
 
     /// Reads them all, oldest first, each up to its first bad record.
     pub async fn load(&self, mut visit: impl FnMut(Segment, Vec<Record>) -> io::Result<()>) -> io::Result<()> {
-        let names = self.disk.list()?;
-        let mut numbers: Vec<u64> =
-            names.iter().filter_map(|name| name.strip_suffix(self.suffix)?.parse().ok()).collect();
-        numbers.sort_unstable();
+        let numbers = self.numbers()?;
         self.next.store(numbers.last().map_or(0, |last| last + 1), Ordering::Relaxed);
         for number in numbers {
             let mut bytes = self.disk.read(&self.name(number), 0..u64::MAX).await?;
@@ -115,6 +112,25 @@ impl Segments {
             .remove(&name)
             .await
             .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    pub async fn erase_all(&self) -> io::Result<()> {
+        for number in self.numbers()? {
+            self.erase(number).await?;
+        }
+        Ok(())
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.disk.free_bytes()
+    }
+
+    fn numbers(&self) -> io::Result<Vec<u64>> {
+        let names = self.disk.list()?;
+        let mut numbers: Vec<u64> =
+            names.iter().filter_map(|name| name.strip_suffix(self.suffix)?.parse().ok()).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
     fn name(&self, number: u64) -> String {

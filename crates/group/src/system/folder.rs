@@ -1,6 +1,6 @@
 use crate::host::Disk;
 use futures_util::future::BoxFuture;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatvfs};
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::num::NonZeroU64;
@@ -40,6 +40,10 @@ impl Folder {
 impl Disk for Folder {
     fn list(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        fstatvfs(&self.handle).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>> {

@@ -1,7 +1,7 @@
 //! Frames over mutual TLS. Each is its call, the lengths of its head and blob, and then those two.
 
-use crate::config::{Socket, Tls, Wrap};
-use crate::host::{Connection, Frame, Network};
+use crate::config::{Connector, Socket, Wrap};
+use crate::host::{Connection, Frame, Network, Traffic};
 use crate::tuning::Tuning;
 use bytes::{BufMut, Bytes};
 use futures_util::future::BoxFuture;
@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -20,27 +21,48 @@ const SOCKET_BUFFER: usize = 128 << 10;
 const FRAMES_AHEAD: usize = 64;
 /// Bounds what strangers can make a member hold.
 const HANDSHAKES: usize = 256;
+/// The byte before TLS, by which a connection goes to its threads. Members of version 0.3 send none, and are not heard.
+const FOR_THE_LOG: u8 = b'L';
+const FOR_CONTENT: u8 = b'C';
 
 #[derive(Clone)]
 pub struct Sockets {
-    pub tls: Tls,
+    pub connector: Connector,
     pub wrap: Option<Wrap>,
     pub tuning: Arc<Tuning>,
 }
 
+/// Where the connections for one kind of traffic run, and who takes them.
+#[derive(Clone)]
+pub struct Server {
+    pub runtime: Handle,
+    pub accepted: mpsc::UnboundedSender<Connection>,
+}
+
 impl Sockets {
-    pub async fn accept(self, listener: TcpListener, accepted: mpsc::UnboundedSender<Connection>) {
+    pub async fn accept(self, listener: TcpListener, log: Server, content: Server) {
         let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
         while let Ok(permit) = handshakes.clone().acquire_owned().await {
-            let Ok((stream, _)) = listener.accept().await else {
+            let Ok((mut stream, _)) = listener.accept().await else {
                 sleep(self.tuning.retry).await;
                 continue;
             };
-            let (sockets, accepted) = (self.clone(), accepted.clone());
+            let (sockets, log, content) = (self.clone(), log.clone(), content.clone());
             tokio::spawn(async move {
-                let handshake = TlsAcceptor::from(sockets.tls.server.clone()).accept(sockets.prepare(stream)?);
-                let stream = timeout(sockets.tuning.control_patience, handshake).await??;
-                drop((permit, accepted.send(sockets.open(stream.into())?)));
+                let patience = sockets.tuning.control_patience;
+                let Server { runtime, accepted } = match timeout(patience, stream.read_u8()).await?? {
+                    FOR_THE_LOG => log,
+                    FOR_CONTENT => content,
+                    _ => return Err(io::ErrorKind::InvalidData.into()),
+                };
+                let stream = stream.into_std()?;
+                runtime.spawn(async move {
+                    let socket = sockets.prepare(TcpStream::from_std(stream)?)?;
+                    let handshake = TlsAcceptor::from(sockets.connector.server.clone()).accept(socket);
+                    let stream = timeout(patience, handshake).await??;
+                    drop((permit, accepted.send(sockets.open(stream.into())?)));
+                    io::Result::Ok(())
+                });
                 io::Result::Ok(())
             });
         }
@@ -60,7 +82,7 @@ impl Sockets {
     }
 
     fn open(&self, mut stream: TlsStream<impl Socket + 'static>) -> io::Result<Connection> {
-        if !(self.tls.is_member)(stream.get_ref().1) {
+        if !(self.connector.is_member)(stream.get_ref().1) {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it does not hold this office's key"));
         }
         match &mut stream {
@@ -84,12 +106,14 @@ impl Sockets {
 }
 
 impl Network for Sockets {
-    fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
-        let (sockets, address) = (self.clone(), address.to_owned());
+    fn connect(&self, address: &str, traffic: Traffic) -> BoxFuture<'static, io::Result<Connection>> {
+        let (sockets, dialling) = (self.clone(), (self.connector.dial)(address));
         Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
+            let mut stream = TcpStream::from_std(dialling.await?)?;
+            stream.write_u8(if traffic == Traffic::Log { FOR_THE_LOG } else { FOR_CONTENT }).await?;
             let name = ServerName::from(stream.peer_addr()?.ip());
-            let stream = TlsConnector::from(sockets.tls.client.clone()).connect(name, sockets.prepare(stream)?).await?;
+            let stream =
+                TlsConnector::from(sockets.connector.client.clone()).connect(name, sockets.prepare(stream)?).await?;
             sockets.open(stream.into())
         })
     }

@@ -3,8 +3,8 @@
 mod rig;
 
 use bytes::Bytes;
-use rig::{LONG, Machine, free_address, grow, new_tls};
-use splitmesh_group::{Error, Group, Phase, admin, found};
+use rig::{LONG, Machine, free_address, grow, new_connector};
+use splitmesh_group::{Error, Group, Phase, Transfer, admin, found};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,11 +32,13 @@ async fn a_group_grows_loses_its_leader_and_takes_it_back_empty() {
     }
     assert_eq!(machines[1].ledger.0.lock().entries.last().unwrap().1, Some(20 << 20));
     assert_eq!(machines[2].group().ask(1, "who am I: ".into()).await.unwrap(), Bytes::from("who am I: \0\x02"));
+    let answer = machines[2].group().transfer(1, 0, Transfer { head: "head".into(), content: "content".into() }).await;
+    assert_eq!(answer.unwrap(), Transfer { head: "content".into(), content: "head".into() });
 
     let before = machines[0].until(|status| status.leader.is_some() && status.failures_to_spare == 1).await;
     let (lost, other) = (usize::from(before.leader.unwrap()), usize::from(before.leader.unwrap() + 1) % 3);
     machines[lost].config.seat.peers = vec![machines[other].config.seat.address.clone()];
-    machines[lost] = Machine::new(machines[lost].config.seat.clone(), machines[lost].config.tls.clone());
+    machines[lost] = Machine::new(machines[lost].config.seat.clone(), machines[lost].config.connector.clone());
     assert_eq!(machines[other].serves_among(2).await.failures_to_spare, 0);
     write(&machines[other], "meanwhile", 100).await;
     machines[lost].start();
@@ -54,9 +56,10 @@ async fn a_restart_waits_for_a_dead_member_until_it_is_replaced() {
     machines[1].until(|status| status.phase == Phase::Polling { waiting_for: vec![2] }).await;
     assert_eq!(machines[1].operate(admin::list).await.unwrap().len(), 2);
 
-    let seat = machines[1].operate(|seat, tls| admin::replace(seat, tls, 2, &free_address())).await.unwrap();
+    let seat =
+        machines[1].operate(|seat, connector| admin::replace(seat, connector, 2, &free_address())).await.unwrap();
     assert_eq!(seat.member, 3);
-    let mut new = Machine::new(seat, machines[0].config.tls.clone());
+    let mut new = Machine::new(seat, machines[0].config.connector.clone());
     new.start();
     new.serves_among(3).await;
     assert!(holds(&new, "kept").await);
@@ -96,22 +99,28 @@ async fn parcels_are_encrypted_and_then_erased_and_a_restart_keeps_the_log() {
 async fn strangers_clones_and_bad_requests_are_refused() {
     let machine = grow(1).await.remove(0);
     let is_unheard = |result: Result<_, _>| matches!(result, Err(Error::NobodyAnswers(_)));
-    assert!(is_unheard(machine.operate(|seat, _| admin::list(seat, &new_tls())).await));
-    let distrust = |tls: &splitmesh_group::Tls| splitmesh_group::Tls { is_member: Arc::new(|_| false), ..tls.clone() };
-    assert!(is_unheard(machine.operate(move |seat, tls| admin::list(seat, &distrust(tls))).await));
+    assert!(is_unheard(machine.operate(|seat, _| admin::list(seat, &new_connector())).await));
+    let distrust = |connector: &splitmesh_group::Connector| splitmesh_group::Connector {
+        is_member: Arc::new(|_| false),
+        ..connector.clone()
+    };
+    assert!(is_unheard(machine.operate(move |seat, connector| admin::list(seat, &distrust(connector))).await));
     let other_group = |seat: &splitmesh_group::Seat| splitmesh_group::Seat { group: 2, ..seat.clone() };
-    assert!(is_unheard(machine.operate(move |seat, tls| admin::list(&other_group(seat), tls)).await));
+    assert!(is_unheard(machine.operate(move |seat, connector| admin::list(&other_group(seat), connector)).await));
 
-    let refusals = machine.operate(|seat, tls| {
-        let adds = [admin::add(seat, tls, "no port"), admin::add(seat, tls, &seat.address)].map(Result::unwrap_err);
-        adds.into_iter().chain([0, 9].map(|member| admin::remove(seat, tls, member).unwrap_err())).collect::<Vec<_>>()
+    let refusals = machine.operate(|seat, connector| {
+        let adds = [admin::add(seat, connector, "no port"), admin::add(seat, connector, &seat.address)]
+            .map(Result::unwrap_err);
+        adds.into_iter()
+            .chain([0, 9].map(|member| admin::remove(seat, connector, member).unwrap_err()))
+            .collect::<Vec<_>>()
     });
-    let reasons = ["host:port", "already at", "only voter", "no member 9"];
+    let reasons = ["host:port", "already at", "only one", "no member 9"];
     for (refusal, reason) in refusals.await.iter().zip(reasons) {
         assert!(refusal.to_string().contains(reason), "{refusal}");
     }
 
-    let mut clone = Machine::new(machine.config.seat.clone(), machine.config.tls.clone());
+    let mut clone = Machine::new(machine.config.seat.clone(), machine.config.connector.clone());
     clone.config.seat.listen = Some(free_address().parse().unwrap());
     found(&clone.config, Duration::ZERO).unwrap();
     clone.start();

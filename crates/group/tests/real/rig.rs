@@ -5,12 +5,15 @@ use parking_lot::Mutex;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
-use splitmesh_group::{Config, Delivery, Group, MemberId, Phase, Replica, Seat, Status, Tls, admin, found};
+use splitmesh_group::{
+    Config, Connector, Delivery, Dial, Digest, Group, Holdings, MemberId, Phase, Progress, Replica, Seat, Status,
+    Transfer, admin, found,
+};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
 
 /// Only so that a failure ends.
 pub const LONG: Duration = Duration::from_secs(60);
@@ -31,15 +34,23 @@ impl Replica for Ledger {
         self.0.lock().checkpoint.clone()
     }
 
-    async fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) {
-        let mut contents = self.0.lock();
-        contents.checkpoint = Some(checkpoint);
+    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
+        let (mut contents, mut digests) = (self.0.lock(), Vec::new());
         for delivery in batch {
             match delivery {
                 Delivery::Entry { body, parcel, .. } => contents.entries.push((body.into(), parcel.map(|p| p.len()))),
                 Delivery::View { view, .. } => contents.incarnation = view.incarnation,
             }
+            digests.push(contents.entries.len() as Digest);
         }
+        contents.checkpoint = Some(progress.checkpoint(&digests));
+        digests
+    }
+
+    fn confirm(&self, _: u64) {}
+
+    fn holdings(&self) -> Holdings {
+        Holdings::default()
     }
 
     fn is_whole(&self) -> bool {
@@ -63,10 +74,14 @@ impl Replica for Ledger {
     async fn answer(&self, from: MemberId, question: Bytes) -> Bytes {
         [&question[..], &from.to_be_bytes()].concat().into()
     }
+
+    async fn answer_transfer(&self, _: MemberId, Transfer { head, content }: Transfer) -> Transfer {
+        Transfer { head: content, content: head }
+    }
 }
 
 /// A new key, which both ends must prove.
-pub fn new_tls() -> Tls {
+pub fn new_connector() -> Connector {
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let chain = vec![made.cert.der().clone()];
     let key = || made.signing_key.serialize_der().try_into().unwrap();
@@ -78,7 +93,11 @@ pub fn new_tls() -> Tls {
     let client = client.with_root_certificates(roots).with_client_auth_cert(chain.clone(), key());
     let server = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
     let server = server.with_client_cert_verifier(clients).with_single_cert(chain, key());
-    Tls { client: client.unwrap().into(), server: server.unwrap().into(), is_member: Arc::new(|_| true) }
+    let dial: Dial = Arc::new(|address| {
+        let address = address.to_owned();
+        Box::pin(async { TcpStream::connect(address).await?.into_std() })
+    });
+    Connector { dial, client: client.unwrap().into(), server: server.unwrap().into(), is_member: Arc::new(|_| true) }
 }
 
 /// The port stays bound, without listening, so that no outgoing connection takes it while its member is down.
@@ -98,9 +117,9 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(seat: Seat, tls: Tls) -> Self {
+    pub fn new(seat: Seat, connector: Connector) -> Self {
         let folder = TempDir::new().unwrap();
-        let config = Config { seat, dir: folder.path().join("group"), tls, disk_key: [7; 32], wrap: None };
+        let config = Config { seat, dir: folder.path().join("group"), connector, disk_key: [7; 32], wrap: None };
         Self { running: None, config, ledger: Arc::default(), _folder: folder }
     }
 
@@ -123,22 +142,22 @@ impl Machine {
         self.until(|status| status.phase == Phase::Serving && status.view.serving.len() == count).await
     }
 
-    pub async fn operate<T: Send + 'static>(&self, work: impl FnOnce(&Seat, &Tls) -> T + Send + 'static) -> T {
-        let Config { seat, tls, .. } = self.config.clone();
-        tokio::task::spawn_blocking(move || work(&seat, &tls)).await.unwrap()
+    pub async fn operate<T: Send + 'static>(&self, work: impl FnOnce(&Seat, &Connector) -> T + Send + 'static) -> T {
+        let Config { seat, connector, .. } = self.config.clone();
+        tokio::task::spawn_blocking(move || work(&seat, &connector)).await.unwrap()
     }
 }
 
 /// Founds a group around a replica that holds one entry, and grows it.
 pub async fn grow(count: usize) -> Vec<Machine> {
     let seat = Seat { group: 1, member: 0, address: free_address(), listen: None, peers: Vec::new() };
-    let mut machines = vec![Machine::new(seat, new_tls())];
+    let mut machines = vec![Machine::new(seat, new_connector())];
     machines[0].ledger.0.lock().entries.push((b"from before".into(), Some(0)));
     found(&machines[0].config, Duration::from_secs(1000)).unwrap();
     machines[0].start();
     while machines.len() < count {
-        let seat = machines[0].operate(|seat, tls| admin::add(seat, tls, &free_address())).await.unwrap();
-        machines.push(Machine::new(seat, machines[0].config.tls.clone()));
+        let seat = machines[0].operate(|seat, connector| admin::add(seat, connector, &free_address())).await.unwrap();
+        machines.push(Machine::new(seat, machines[0].config.connector.clone()));
         machines.last_mut().unwrap().start();
     }
     for machine in &machines {

@@ -8,8 +8,8 @@ use crate::workload::{Node, Process};
 use anyhow::{Result, ensure};
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, StatusCode};
-use splitmesh_group::{Seat, Tls, admin};
-use splitmesh_node::net::member_tls;
+use splitmesh_group::{Connector, Seat, admin};
+use splitmesh_node::net::member_connector;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -28,8 +28,8 @@ impl Run<'_> {
             }
             let first = watching(fleet, self.found(office)).await??;
             if process.member > 0 {
-                let (tls, address) = (member_tls(&folder.identity()?)?, self.layout.address(process));
-                let seat = watching(fleet, join(first, tls, process.member, address)).await??;
+                let (connector, address) = (member_connector(&folder.identity()?)?, self.layout.address(process));
+                let seat = watching(fleet, join(first, connector, process.member, address)).await??;
                 folder.create_seat(&Seat { listen: Some(self.layout.listen(process)), ..seat })?;
                 fleet.enact(&[process])?;
             }
@@ -56,13 +56,13 @@ impl Run<'_> {
 }
 
 /// Joins once `earlier` members serve, so that `hq#2` is the group's own member 2.
-async fn join(first: Seat, tls: Tls, earlier: u16, address: String) -> Result<Seat> {
+async fn join(first: Seat, connector: Connector, earlier: u16, address: String) -> Result<Seat> {
     loop {
-        let (first, tls, address) = (first.clone(), tls.clone(), address.clone());
+        let (first, connector, address) = (first.clone(), connector.clone(), address.clone());
         let attempt = move || {
-            let statuses = admin::list(&first, &tls).ok()?;
+            let statuses = admin::list(&first, &connector).ok()?;
             let is_turn = statuses.iter().any(|status| status.view.serving.len() >= earlier.into());
-            is_turn.then(|| admin::add(&first, &tls, &address).ok())?
+            is_turn.then(|| admin::add(&first, &connector, &address).ok())?
         };
         match spawn_blocking(attempt).await? {
             Some(seat) => return Ok(seat),

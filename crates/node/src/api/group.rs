@@ -16,6 +16,10 @@ pub struct GroupStatus {
     pub refusal: Option<String>,
     /// How many more members can fail before the office stops.
     pub failures_to_spare: u16,
+    /// How many members may be lost at once, when all serve.
+    pub tolerates: u8,
+    /// How often since its start this member's database has differed from the majority's.
+    pub times_outvoted: u32,
     pub members: Vec<MemberStatus>,
 }
 
@@ -26,6 +30,8 @@ pub enum Phase {
     CatchingUp,
     Serving,
     CutOff,
+    Outvoted,
+    Disputed,
     Removed,
     Refused,
 }
@@ -36,6 +42,8 @@ pub struct MemberStatus {
     pub address: String,
     pub role: Role,
     pub serving: bool,
+    /// It is removed once what it holds has been copied away.
+    pub leaving: bool,
     /// Entries of the log that it has yet to apply.
     pub lag: Option<u64>,
     pub silent_s: Option<u64>,
@@ -56,6 +64,8 @@ impl From<group::Status> for GroupStatus {
             group::Phase::CatchingUp => (Phase::CatchingUp, Vec::new(), None),
             group::Phase::Serving => (Phase::Serving, Vec::new(), None),
             group::Phase::CutOff => (Phase::CutOff, Vec::new(), None),
+            group::Phase::Outvoted => (Phase::Outvoted, Vec::new(), None),
+            group::Phase::Disputed => (Phase::Disputed, Vec::new(), None),
             group::Phase::Removed => (Phase::Removed, Vec::new(), None),
             group::Phase::Refused(why) => (Phase::Refused, Vec::new(), Some(why)),
         };
@@ -68,11 +78,21 @@ impl From<group::Status> for GroupStatus {
                 group::Role::Learner => Role::Learner,
             },
             serving: member.is_serving,
+            leaving: member.is_leaving,
             lag: member.lag,
             silent_s: member.silence.map(|silence| silence.as_secs()),
         };
-        let (failures_to_spare, members) = (status.failures_to_spare, status.members.into_iter().map(member).collect());
-        Self { member: status.member, version: status.version, phase, waiting_for, refusal, failures_to_spare, members }
+        Self {
+            member: status.member,
+            version: status.version,
+            phase,
+            waiting_for,
+            refusal,
+            failures_to_spare: status.failures_to_spare,
+            tolerates: status.tolerates,
+            times_outvoted: status.times_outvoted,
+            members: status.members.into_iter().map(member).collect(),
+        }
     }
 }
 
@@ -86,6 +106,8 @@ impl GroupStatus {
             Phase::Waiting => format!("has restarted, and waits to hear from {}", awaited.join(" and ")),
             Phase::CatchingUp => "is catching up with the others".into(),
             Phase::CutOff => "does not reach a majority of the members".into(),
+            Phase::Outvoted => "has a database that differs from the majority's, and is copying it afresh".into(),
+            Phase::Disputed => "has a database that differs from another member's, and no majority agrees".into(),
             Phase::Removed => "has been removed".into(),
             Phase::Refused => format!("refuses to run: {}", self.refusal.as_deref().unwrap_or_default()),
         };
@@ -100,6 +122,11 @@ impl GroupStatus {
         metrics
             .gauge("splitmesh_serving", "1 while this member takes requests.", u32::from(self.phase == Phase::Serving))
             .gauge("splitmesh_failures_to_spare", "Members that can fail before the office stops.", spare)
+            .counter(
+                "splitmesh_outvoted_total",
+                "Times that its database differed from the majority's.",
+                self.times_outvoted,
+            )
             .gauges("splitmesh_member_serving", "1 if it serves.", "member", each(|it| Some(it.serving.into())))
             .gauges(
                 "splitmesh_member_leader",

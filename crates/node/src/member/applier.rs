@@ -1,13 +1,14 @@
 //! A member's store thread. It applies the log, and tells the office and its clients what came of it.
 
+use super::announcement::Announcement;
 use super::entries::{self, Effects};
-use super::shared::{Proposed, Shared};
+use super::shared::Shared;
 use crate::net::Waker;
 use crate::runtime::{Event, Mailbox, News, Stall, Standing, Upkeep};
 use crate::store::{Copy, DiskKey, Error, Item, Reader, Replication, Result, Store};
 use parking_lot::Mutex;
-use splitmesh_group::Delivery;
-use splitmesh_protocol::store::{Change, Load, Stored};
+use splitmesh_group::{Delivery, Digest, Progress};
+use splitmesh_protocol::store::{Load, Stored};
 use splitmesh_protocol::{Hand, Incarnation, MessageId};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,8 +21,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 pub enum Work {
     Apply {
         batch: Vec<Delivery>,
-        checkpoint: Vec<u8>,
-        done: oneshot::Sender<()>,
+        progress: Box<Progress>,
+        done: oneshot::Sender<Vec<Digest>>,
     },
     Load(Load),
     /// Copies from a member that had applied so many entries.
@@ -57,9 +58,10 @@ pub struct Applier {
     hollow_at: u64,
     is_in_view: bool,
     audience: Option<Audience>,
-    /// As the office last heard them.
+    /// As the office last heard it, or is about to.
     hand: Option<Hand>,
-    durable_commands: u64,
+    /// The number of the last batch.
+    batch: u64,
     /// Says when the member is to stop, so that a failing disk does not keep it.
     process: Waker,
 }
@@ -67,20 +69,8 @@ pub struct Applier {
 impl Applier {
     pub fn new(store: Store, key: u64, shared: Arc<Shared>, process: Waker) -> Result<Self> {
         let (replication, upkeep) = (store.replication()?.unwrap_or_default(), Upkeep::new(&store));
-        let (hollow_at, (is_in_view, audience, hand, durable_commands)) = (replication.position, Default::default());
-        Ok(Self {
-            store,
-            key,
-            shared,
-            upkeep,
-            replication,
-            hollow_at,
-            is_in_view,
-            audience,
-            hand,
-            durable_commands,
-            process,
-        })
+        let (hollow_at, (is_in_view, audience, hand, batch)) = (replication.position, Default::default());
+        Ok(Self { store, key, shared, upkeep, replication, hollow_at, is_in_view, audience, hand, batch, process })
     }
 
     /// Fails on damage to a row. The member cannot go on without it, and the others can.
@@ -88,10 +78,7 @@ impl Applier {
         loop {
             self.measure_disk();
             match work.recv_timeout(self.upkeep.due_at(&self.store).saturating_duration_since(Instant::now())) {
-                Ok(Work::Apply { batch, checkpoint, done }) => {
-                    self.apply(&batch, checkpoint)?;
-                    let _ = done.send(());
-                }
+                Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply(&batch, &progress)?)),
                 Ok(Work::Load(load)) => self.load(load),
                 Ok(Work::Fill { position, copies, done }) => {
                     if let Err(error) = self.fill(position, copies) {
@@ -108,7 +95,7 @@ impl Applier {
                 Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|applier| applier.store.stored())?)),
                 Ok(Work::Attach(audience)) => {
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
-                    self.deal_hand()?;
+                    self.announce(Effects::default())?;
                 }
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
@@ -162,53 +149,44 @@ impl Applier {
         }
     }
 
-    fn apply(&mut self, batch: &[Delivery], checkpoint: Vec<u8>) -> Result<()> {
-        let before = Replication { checkpoint, ..self.replication.clone() };
+    fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
+        let before = self.replication.clone();
         let mut effects =
-            self.persist(|applier| entries::apply(&mut applier.store, applier.key, before.clone(), batch))?;
-        self.replication = std::mem::take(&mut effects.replication);
-        *self.shared.checkpoint.lock() = Some(before.checkpoint);
+            self.persist(|applier| entries::apply(&mut applier.store, applier.key, before.clone(), (batch, progress)))?;
+        (self.replication, self.batch) = (std::mem::take(&mut effects.replication), progress.batch);
+        *self.shared.checkpoint.lock() = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
         if effects.is_hollow {
             self.hollow_at = self.replication.position;
             self.shared.note_hollow();
         }
-        self.announce(effects)
+        let digests = std::mem::take(&mut effects.digests);
+        self.announce(effects).map(|()| digests)
     }
 
-    /// The office hears of the changes, then of its hand, and only then that its commands are durable: one that came
-    /// after its conversation had moved took no effect, and that conversation must be gone before it could act on it.
-    fn announce(&mut self, effects: Effects) -> Result<()> {
-        let (mut replies, mut memory, durable_before) = (Vec::new(), Vec::new(), self.durable_commands);
-        for (ticket, answer) in effects.answers {
-            match self.shared.proposed.lock().remove(&ticket) {
-                Some(Proposed::Office(commands)) => self.durable_commands = commands,
-                Some(Proposed::Client { reply, memory: held }) => {
-                    replies.extend(reply.map(|reply| (reply, answer)));
-                    memory.push(held);
-                }
-                None => {}
-            }
+    /// Outside the view nothing may ever be matched. The office then hears only that it holds nothing, and at once.
+    fn announce(&mut self, mut effects: Effects) -> Result<()> {
+        self.dismiss_outdated_office();
+        if !self.is_in_view {
+            self.shared.gate.turn_back();
+            effects = Effects::default();
         }
-        let has_collected = effects.changes.iter().any(|change| matches!(change, Change::Collected(_)));
-        let (changes, store_time, standing) = (effects.changes, self.store.now(), effects.standing);
-        // Hollow entries come only outside the view, where the office is about to lose its hand if it has one.
-        if self.is_current() && !effects.is_hollow {
-            self.post([
-                Event::Logged { store_time, standing },
-                Event::Durable { changes, commands: durable_before, memory },
-            ]);
+        let (deal, is_serving) = (self.replication.deal.clone(), self.is_in_view && self.audience.is_some());
+        let hand = if is_serving { deal.hand_of(self.shared.member) } else { Hand::default() };
+        let announcement = Announcement {
+            effects,
+            store_time: self.store.now(),
+            standing: Standing { is_in_view: self.is_in_view, deal, keeper_term: hand.keeper_since() },
+            hand: self.deal_hand(hand)?,
+            office: self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.news.clone())),
+        };
+        let shared = self.shared.clone();
+        let tell = move |is_matched: bool| _ = is_matched.then(|| announcement.make(&shared));
+        if self.is_in_view {
+            self.shared.gate.hold(self.batch, tell)
+        } else {
+            tell(true)
         }
-        self.deal_hand()?;
-        if let Some(Audience { driver, news, .. }) = &self.audience {
-            let (changes, commands, memory) = (Vec::new(), self.durable_commands, Vec::new());
-            driver.post((commands > durable_before).then_some(Event::Durable { changes, commands, memory }));
-            news.progressed(&effects.progressed);
-            news.inbox.send_if_modified(|()| effects.adds_to_inbox);
-            news.collected.send_if_modified(|()| has_collected);
-            replies.iter().for_each(|(_, answer)| news.note_answer(answer));
-        }
-        replies.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
         Ok(())
     }
 
@@ -218,7 +196,7 @@ impl Applier {
         self.audience.as_ref().is_some_and(|audience| Some(audience.incarnation) == living)
     }
 
-    fn deal_hand(&mut self) -> Result<()> {
+    fn dismiss_outdated_office(&mut self) {
         if let Some(Audience { driver, news, .. }) = self.audience.as_ref().filter(|_| !self.is_current()) {
             tracing::warn!(
                 "most members have restarted, so the office has a new incarnation, and this one starts again"
@@ -227,26 +205,18 @@ impl Applier {
             driver.stop();
             self.audience = None;
         }
-        let (deal, is_serving) = (&self.replication.deal, self.is_in_view && self.audience.is_some());
-        let hand = if is_serving { deal.hand_of(self.shared.member) } else { Hand::default() };
-        let (header, is_in_view) = (self.store.totals().header, self.is_in_view);
-        self.shared.standing.send_if_modified(|standing| {
-            let new = Standing { is_in_view, deal: deal.clone(), keeper_term: hand.keeper_since() };
-            std::mem::replace(standing, new.clone()) != new
-        });
-        if self.audience.is_some() && self.hand.as_ref() != Some(&hand) {
-            let gains = hand.gains_on(&self.hand.replace(hand.clone()).unwrap_or_default());
-            let stored = if gains {
-                self.persist(|applier| applier.store.stored())?
-            } else {
-                Stored { header, ..Stored::default() }
-            };
-            self.post([
-                Event::Logged { store_time: self.store.now(), standing: None },
-                Event::Hand(hand, stored.into()),
-            ]);
+    }
+
+    /// Gives the event that tells the office of its hand, if that has changed.
+    fn deal_hand(&mut self, hand: Hand) -> Result<Option<Event>> {
+        if self.audience.is_none() || self.hand.as_ref() == Some(&hand) {
+            return Ok(None);
         }
-        Ok(())
+        let stored = match hand.gains_on(&self.hand.replace(hand.clone()).unwrap_or_default()) {
+            true => self.persist(|applier| applier.store.stored())?,
+            false => Stored { header: self.store.totals().header, ..Stored::default() },
+        };
+        Ok(Some(Event::Hand(hand, stored.into())))
     }
 
     /// A damaged message is asked for again later, unless no member has a good copy.
@@ -260,7 +230,9 @@ impl Applier {
             self.store.load(&request).inspect_err(|error| tracing::warn!(%error, "cannot read from the outbox yet"));
         let loaded =
             loaded.ok().filter(|loaded| loaded.damaged.iter().filter(|damaged| may_heal(damaged)).count() == 0);
-        self.post([Event::Loaded(request, loaded)]);
+        let Some(driver) = self.audience.as_ref().map(|audience| audience.driver.clone()) else { return };
+        let tell = move |is_matched| driver.post([Event::Loaded(request, loaded.filter(|_| is_matched))]);
+        if self.is_in_view { self.shared.gate.hold(self.batch, tell) } else { tell(false) }
     }
 
     fn fill(&mut self, position: u64, copies: Vec<(Item, Copy)>) -> Result<()> {
@@ -287,6 +259,6 @@ impl Applier {
             (replication.unwrap_or_default(), Upkeep::new(&self.store), false);
         self.hollow_at = self.replication.position;
         self.shared.note_hollow();
-        self.deal_hand()
+        self.announce(Effects::default())
     }
 }

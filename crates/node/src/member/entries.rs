@@ -3,8 +3,8 @@
 use super::proposal::{Action, Proposal};
 use crate::runtime::{Answer, Failure, Wish, answer_from};
 use crate::store::{Commit, Error, Replication, Result, Store};
-use splitmesh_group::{Delivery, MemberId};
-use splitmesh_protocol::store::{Change, Command, Standing};
+use splitmesh_group::{Delivery, Digest, MemberId, Progress};
+use splitmesh_protocol::store::{Change, Command, Header, Standing, Tables};
 use splitmesh_protocol::{Incarnation, MessageId};
 
 /// What a batch did, for the office and its clients to hear of.
@@ -21,10 +21,17 @@ pub struct Effects {
     pub adds_to_inbox: bool,
     pub is_hollow: bool,
     pub progressed: Vec<MessageId>,
+    /// One for each delivery.
+    pub digests: Vec<Digest>,
 }
 
 /// `key` is the hash of the office's key.
-pub fn apply(store: &mut Store, key: u64, replication: Replication, batch: &[Delivery]) -> Result<Effects> {
+pub fn apply(
+    store: &mut Store,
+    key: u64,
+    replication: Replication,
+    (batch, progress): (&[Delivery], &Progress),
+) -> Result<Effects> {
     let (mut commit, mut effects) = (store.begin()?, Effects { replication, ..Effects::default() });
     for delivery in batch {
         match delivery {
@@ -47,10 +54,17 @@ pub fn apply(store: &mut Store, key: u64, replication: Replication, batch: &[Del
                 effects.replication.position += 1;
             }
         }
+        effects.digests.push(digest(commit.header()));
     }
+    effects.replication.checkpoint = progress.checkpoint(&effects.digests);
     commit.note_replication(effects.replication.clone())?;
     effects.progressed = commit.finish()?;
     Ok(effects)
+}
+
+fn digest(header: &Header) -> Digest {
+    let hash = blake3::hash(&postcard::to_stdvec(header).expect("a header is plain data"));
+    Digest::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 impl Effects {

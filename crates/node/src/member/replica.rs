@@ -6,7 +6,7 @@ use super::shared::Shared;
 use crate::runtime::Topic;
 use crate::store::Store;
 use bytes::Bytes;
-use splitmesh_group::{Delivery, MemberId, Replica};
+use splitmesh_group::{Delivery, Digest, Holdings, MemberId, Progress, Replica, Transfer};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,13 +24,27 @@ impl Replica for StoreReplica {
         self.shared.checkpoint.lock().clone()
     }
 
-    async fn apply(&self, batch: Vec<Delivery>, checkpoint: Vec<u8>) {
+    async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
         let (done, applied) = oneshot::channel();
-        let _ = self.applier.send(Work::Apply { batch, checkpoint, done });
+        let _ = self.applier.send(Work::Apply { batch, progress: progress.into(), done });
         // An applier that has failed stops the process, and the log must not take the batch for applied meanwhile.
-        if applied.await.is_err() {
-            std::future::pending().await
+        match applied.await {
+            Ok(digests) => digests,
+            Err(_) => std::future::pending().await,
         }
+    }
+
+    fn confirm(&self, batch: u64) {
+        self.shared.gate.open_up_to(batch);
+    }
+
+    /// Every member holds every body.
+    fn holdings(&self) -> Holdings {
+        Holdings::default()
+    }
+
+    async fn answer_transfer(&self, _from: MemberId, _request: Transfer) -> Transfer {
+        Transfer::default()
     }
 
     fn is_whole(&self) -> bool {

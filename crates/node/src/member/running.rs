@@ -6,7 +6,7 @@ use super::replica::StoreReplica;
 use super::shared::Shared;
 use super::{fetcher, fitness};
 use crate::folder::Folder;
-use crate::net::{Transport, member_tls};
+use crate::net::{Transport, member_connector};
 use crate::runtime::{Fellows, Mailbox, News, Request};
 use crate::store::{self, Backups, DiskKey, Limits, Reader, Store};
 use anyhow::{Result, anyhow, bail};
@@ -25,7 +25,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
     let disk_key = blake3::derive_key("splitmesh 3 group", &DiskKey::of(identity).0);
-    Ok(Config { seat, dir: folder.data_path().join("group"), tls: member_tls(identity)?, disk_key, wrap: None })
+    Ok(Config {
+        seat,
+        dir: folder.data_path().join("group"),
+        connector: member_connector(identity)?,
+        disk_key,
+        wrap: None,
+    })
 }
 
 /// Makes a stopped office the first member of a group. Until the seat is written it is a plain office still.

@@ -1,5 +1,6 @@
 //! What a member's threads share.
 
+use super::gate::Gate;
 use crate::runtime::{Answer, Question, Standing};
 use crate::store::{Backups, Disk, Item, Reader, Result, Store};
 use parking_lot::Mutex;
@@ -23,6 +24,9 @@ pub struct Shared {
     /// By ticket, until the applier or a failure takes it.
     pub proposed: Mutex<HashMap<u64, Proposed>>,
     tickets: AtomicU64,
+    pub gate: Gate,
+    /// As the office has heard it.
+    pub durable_commands: AtomicU64,
     pub standing: watch::Sender<Standing>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
@@ -61,6 +65,8 @@ impl Shared {
             has_new_wants: Notify::new(),
             proposed: Mutex::default(),
             tickets: AtomicU64::new(0),
+            gate: Gate::default(),
+            durable_commands: AtomicU64::new(0),
             standing: watch::Sender::default(),
             questions,
         }))

@@ -1,9 +1,9 @@
-//! Turns a relay's addresses into one connected socket: looks names up, races the addresses with a head start for
+//! Turns a relay's or a member's addresses into one connected socket: looks names up, races the addresses with a head start for
 //! each as in Happy Eyeballs (RFC 8305), and goes through the proxy.
 
 use super::link::Link;
 use super::proxy::Proxy;
-use super::resolver::Resolver;
+use super::resolver::{LookUp, Resolver, look_up};
 use super::transport::{Event, SocketId, Transport, Waker};
 use super::tunnel::{Step, Tunnel, TunnelError};
 use rustc_hash::FxHashMap;
@@ -56,8 +56,12 @@ pub struct Dialler {
 
 impl Dialler {
     pub fn new(waker: Waker) -> Self {
+        Self::with_look_up(waker, look_up)
+    }
+
+    pub fn with_look_up(waker: Waker, look_up: LookUp) -> Self {
         let (proxy, dials, attempts, turns, next_warning) = Default::default();
-        Self { proxy, resolver: Resolver::new(waker), dials, attempts, turns, next_warning }
+        Self { proxy, resolver: Resolver::new(waker, look_up), dials, attempts, turns, next_warning }
     }
 
     /// Nothing happens until [`Self::advance`].

@@ -19,8 +19,12 @@ const MAX_REMEMBERED: usize = 16_384;
 /// A name as host:port, and its addresses, if it has any.
 pub type Answer = (String, Vec<SocketAddr>);
 
+/// Blocks until it has a name's addresses.
+pub type LookUp = fn(String) -> Answer;
+
 pub struct Resolver {
     waker: Waker,
+    look_up: LookUp,
     remembered: FxHashMap<String, (Time, Vec<SocketAddr>)>,
     /// Those that are waiting or running.
     asked: FxHashSet<String>,
@@ -30,10 +34,11 @@ pub struct Resolver {
 }
 
 impl Resolver {
-    pub fn new(waker: Waker) -> Self {
+    pub fn new(waker: Waker, look_up: LookUp) -> Self {
         let (sender, answers) = channel();
         Self {
             waker,
+            look_up,
             remembered: FxHashMap::default(),
             asked: FxHashSet::default(),
             waiting: VecDeque::new(),
@@ -81,7 +86,7 @@ impl Resolver {
         while self.asked.len() - self.waiting.len() < MAX_LOOKUPS
             && let Some(name) = self.waiting.pop_front()
         {
-            let (sender, waker, copy) = (self.sender.clone(), self.waker.clone(), name.clone());
+            let (sender, waker, copy, look_up) = (self.sender.clone(), self.waker.clone(), name.clone(), self.look_up);
             let lookup = move || answer(&sender, &waker, look_up(copy));
             if let Err(error) = thread::Builder::new().name("resolver".into()).spawn(lookup) {
                 tracing::warn!(%error, "cannot start a thread to look up a name");
@@ -97,7 +102,7 @@ fn answer(sender: &Sender<Answer>, waker: &Waker, answer: Answer) {
     }
 }
 
-fn look_up(name: String) -> Answer {
+pub fn look_up(name: String) -> Answer {
     let found = name.to_socket_addrs().inspect_err(|error| tracing::debug!(name, %error, "cannot resolve"));
     let addresses = alternate_families(found.into_iter().flatten());
     (name, addresses)

@@ -1,0 +1,270 @@
+//! Holds back what a replica has applied until a majority of the voters have come to the same outcomes (R25).
+//!
+//! Each replica chains the digests of its outcomes, so one comparison covers all that came before. A member asks the
+//! voters as it begins to apply a batch, and they answer once they have applied as far.
+
+use super::process::Process;
+use crate::config::MemberId;
+use crate::entry::{LogId, Membership};
+use crate::net::peers::Lane;
+use crate::net::wire::{Reply, Request, Testimony};
+use crate::replica::Digest;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use splitmesh_planted::{Bug, is_planted};
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
+use std::sync::Arc;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+#[derive(Default)]
+pub struct Matching {
+    state: Mutex<State>,
+    /// The end of the last batch that the replica was given.
+    applying: watch::Sender<Option<LogId>>,
+    matched: watch::Sender<Option<LogId>>,
+    /// Matched, or else no voter that could still contest it is left.
+    uncontested: watch::Sender<Option<LogId>>,
+    replicas_installed: watch::Sender<()>,
+    /// Wakes those who wait to testify, in the order in which they asked.
+    pub advanced: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// After each recent entry. A member that is further behind is matched once it has caught up.
+    digests: VecDeque<(LogId, Digest)>,
+    /// Each batch's number, and its last entry.
+    unconfirmed: VecDeque<(u64, Option<LogId>)>,
+    batches: u64,
+    dispute: Option<Dispute>,
+    times_outvoted: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dispute {
+    /// Replicas differ, and no majority agrees.
+    Split,
+    Outvoted,
+}
+
+impl Matching {
+    /// For a replica that has just been opened or installed.
+    pub fn start_from(&self, applied: Option<LogId>, digest: Digest) {
+        let mut state = self.state.lock();
+        (state.digests, state.dispute) = (applied.map(|id| (id, digest)).into_iter().collect(), None);
+        state.unconfirmed.clear();
+        self.applying.send_replace(applied);
+        self.replicas_installed.send_replace(());
+    }
+
+    /// Returns the batch's number.
+    pub fn begin_batch(&self, last: Option<LogId>) -> u64 {
+        self.applying.send_replace(last);
+        let mut state = self.state.lock();
+        state.batches += 1;
+        state.batches
+    }
+
+    pub fn end_batch(&self, number: u64, digests: Vec<(LogId, Digest)>, most_kept: usize) {
+        let state = &mut *self.state.lock();
+        state.digests.drain(..state.digests.len().saturating_sub(most_kept));
+        state.digests.extend(digests);
+        state.unconfirmed.push_back((number, *self.applying.borrow()));
+    }
+
+    pub fn matched(&self) -> Option<LogId> {
+        *self.matched.borrow()
+    }
+
+    pub fn dispute(&self) -> Option<Dispute> {
+        self.state.lock().dispute
+    }
+
+    pub fn times_outvoted(&self) -> u32 {
+        self.state.lock().times_outvoted
+    }
+
+    /// The replica shows nothing beyond this entry.
+    pub fn applying(&self) -> Option<LogId> {
+        *self.applying.borrow()
+    }
+
+    pub async fn has_matched(&self, entry: Option<LogId>) {
+        _ = self.matched.subscribe().wait_for(|&matched| matched >= entry).await;
+    }
+
+    /// A copy of a replica is a second vote for its outcomes, so none is handed out while a voter may yet contest them.
+    pub async fn is_fit_to_copy(&self) {
+        let applying = self.applying();
+        _ = self.uncontested.subscribe().wait_for(|&uncontested| uncontested >= applying).await;
+    }
+
+    fn digest_at(&self, entry: LogId) -> Option<Digest> {
+        let digests = &self.state.lock().digests;
+        Some(digests[digests.binary_search_by_key(&entry, |&(id, _)| id).ok()?].1)
+    }
+}
+
+/// Tells the replica, and then the proposers, of the batches that have been matched.
+pub fn confirm(process: &Process) {
+    let matched = process.matching.matched();
+    let is_due = |&mut (_, last): &mut (u64, _)| last <= matched || is_planted(Bug::ConfirmUnmatched);
+    let due = std::iter::from_fn(|| process.matching.state.lock().unconfirmed.pop_front_if(is_due));
+    if let Some((number, _)) = due.last() {
+        process.replica.confirm(number);
+        process.outbox.confirm(number);
+    }
+}
+
+pub async fn run(process: Arc<Process>) {
+    let matching = &process.matching;
+    let (mut applying, mut installs) = (matching.applying.subscribe(), matching.replicas_installed.subscribe());
+    loop {
+        let matched = matching.matched();
+        _ = applying.wait_for(|&applying| applying > matched).await;
+        // A batch that is done does not wait for the one behind it.
+        let entry = process.applied().applied.filter(|&applied| Some(applied) > matched).or(matching.applying());
+        let Some(entry) = entry else { continue };
+        installs.mark_unchanged();
+        tokio::select! { biased; _ = installs.changed() => {}, () = compare(&process, entry) => {} }
+    }
+}
+
+/// Ends with a verdict, or once a later entry is more likely to give one.
+async fn compare(process: &Process, entry: LogId) {
+    let (matching, membership) = (&process.matching, process.membership());
+    let ask = |voter, is_repeat: bool| {
+        let first = (!is_repeat).then(|| process.peers.tell(voter, Lane::Control, &Request::Match(entry)));
+        async move {
+            let reply = match first {
+                Some(call) => call.await,
+                None => {
+                    sleep(process.tuning.retry).await;
+                    process.peers.tell(voter, Lane::Control, &Request::Match(entry)).await
+                }
+            };
+            (voter, if let Some(Reply::Testimony(testimony)) = reply { Some(testimony) } else { None })
+        }
+    };
+    let others = membership.all_voters().into_iter().filter(|&voter| voter != process.me);
+    let mut asking: FuturesUnordered<_> = others.map(|voter| ask(voter, process.is_silent(voter))).collect();
+    process.has_applied(entry).await;
+    let Some(own) = matching.digest_at(entry) else { return sleep(process.tuning.retry).await };
+    let mut tally = Tally { membership, own, heard: [(process.me, Testimony::Digest(own))].into() };
+    let mut review = pin!(sleep(process.tuning.longest_retry));
+    loop {
+        if tally.has_majority(own) {
+            matching.state.lock().dispute = None;
+            matching.matched.send_replace(Some(entry));
+            matching.uncontested.send_replace(Some(entry));
+            return confirm(process);
+        }
+        if let Some(source) = tally.outvoter() {
+            return yield_to(process, source, entry).await;
+        }
+        if tally.has_forgotten() && process.applied().applied > Some(entry) && !tally.differs() {
+            return;
+        }
+        tokio::select! {
+            biased;
+            Some((voter, testimony)) = asking.next() => {
+                tally.heard.extend(testimony.map(|testimony| (voter, testimony)));
+                if !matches!(testimony, Some(Testimony::Digest(_) | Testimony::Forgotten)) {
+                    asking.push(ask(voter, true));
+                }
+            }
+            () = &mut review => {
+                note_stalemate(process, &tally, entry);
+                let is_waiting = tally.heard.values().any(|testimony| *testimony == Testimony::NotYet);
+                if !is_waiting || tally.differs() || process.membership().id != tally.membership.id {
+                    return;
+                }
+                review.set(sleep(process.tuning.longest_retry));
+            }
+        }
+    }
+}
+
+fn note_stalemate(process: &Process, tally: &Tally, entry: LogId) {
+    let dispute = tally.differs().then_some(Dispute::Split);
+    if std::mem::replace(&mut process.matching.state.lock().dispute, dispute).is_none() && dispute.is_some() {
+        tracing::error!(
+            "the members' databases differ and no majority agrees, so this member stops; it erases nothing"
+        );
+    }
+    let dead = process.standing.lock().declared_dead.clone();
+    let cannot_contest = |voter: &MemberId| match tally.heard.get(voter) {
+        // This member can get no further until the copy is taken, as when most disks have been lost.
+        Some(Testimony::Forgotten) => *process.committed.borrow() <= Some(entry),
+        Some(&testimony) => [Testimony::Digest(tally.own), Testimony::Lacking].contains(&testimony),
+        None => dead.contains(voter),
+    };
+    if tally.membership.all_voters().iter().all(cannot_contest) {
+        process.matching.uncontested.send_replace(Some(entry));
+    }
+}
+
+/// Returns once the applier has tried to replace the replica.
+async fn yield_to(process: &Process, source: MemberId, entry: LogId) {
+    {
+        let mut state = process.matching.state.lock();
+        if state.dispute.replace(Dispute::Outvoted) != Some(Dispute::Outvoted) {
+            state.times_outvoted += 1;
+            tracing::error!(source, "this member's database differs from the majority's, so it copies it afresh");
+        }
+    }
+    process.outbox.give_up("its database differs from the majority's");
+    process.wanted_snapshot.send_replace(Some((source, entry)));
+    _ = process.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
+}
+
+/// What the voters, and this member, say of one entry.
+struct Tally {
+    membership: Membership,
+    own: Digest,
+    heard: BTreeMap<MemberId, Testimony>,
+}
+
+impl Tally {
+    fn has_majority(&self, digest: Digest) -> bool {
+        self.membership.is_quorum(|voter| self.heard.get(&voter) == Some(&Testimony::Digest(digest)))
+    }
+
+    fn dissent(&self) -> impl Iterator<Item = (MemberId, Digest)> {
+        self.heard.iter().filter_map(|(&voter, testimony)| match *testimony {
+            Testimony::Digest(digest) if digest != self.own => Some((voter, digest)),
+            _ => None,
+        })
+    }
+
+    fn differs(&self) -> bool {
+        self.dissent().next().is_some()
+    }
+
+    /// One of a majority that differs from this member.
+    fn outvoter(&self) -> Option<MemberId> {
+        self.dissent().find(|&(_, digest)| self.has_majority(digest)).map(|(voter, _)| voter)
+    }
+
+    fn has_forgotten(&self) -> bool {
+        self.heard.values().any(|testimony| *testimony == Testimony::Forgotten)
+    }
+}
+
+pub async fn testify(process: &Process, entry: LogId) -> Reply {
+    let applied = async {
+        while process.applied().applied < Some(entry) {
+            process.matching.advanced.notified().await;
+        }
+    };
+    _ = timeout(process.tuning.tick, applied).await;
+    Reply::Testimony(match process.matching.digest_at(entry) {
+        Some(digest) => Testimony::Digest(digest),
+        None if process.applied().applied >= Some(entry) => Testimony::Forgotten,
+        None if process.log.contains(entry) == Some(true) => Testimony::NotYet,
+        None => Testimony::Lacking,
+    })
+}

@@ -1,0 +1,140 @@
+//! The leader's steps towards the membership that the log asks for: the right voters, and nobody who has left.
+
+use super::process::Process;
+use super::report::own_pulse;
+use super::requests;
+use super::sequencer::submit;
+use crate::config::MemberId;
+use crate::entry::{Command, Membership, is_majority, next_index};
+use crate::raft::Raft;
+use crate::task::spawn;
+use openraft::{BasicNode, ChangeMembers, Precondition};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tokio::time::timeout;
+
+enum Step {
+    Change(ChangeMembers<MemberId, BasicNode>),
+    HandOver,
+    Log(Command),
+}
+
+/// Takes the next step in the background, unless one is under way. `absent` have been out of the view for a while.
+pub fn advance(process: &Arc<Process>, raft: &Raft, absent: &BTreeSet<MemberId>) {
+    let Ok(turn) = process.changing.clone().try_lock_owned() else { return };
+    let membership = process.membership();
+    let Some(step) = next_step(process, &membership, absent) else { return };
+    let (process, raft) = (process.clone(), raft.clone());
+    spawn(async move {
+        match step {
+            Step::Change(wanted) => _ = change(&process, &raft, &membership, wanted).await,
+            Step::HandOver => _ = hand_over(&process, &raft).await,
+            Step::Log(command) => _ = timeout(process.tuning.disk_patience / 2, submit(&process, command, None)).await,
+        }
+        drop(turn);
+    });
+}
+
+fn next_step(process: &Process, membership: &Membership, absent: &BTreeSet<MemberId>) -> Option<Step> {
+    let set_voters = |voters| Step::Change(ChangeMembers::ReplaceAllVoters(voters));
+    if let [_, new] = &membership.voters[..] {
+        return Some(set_voters(new.clone()));
+    }
+    settled(process)?;
+    let (voters, applied, holdings) = (&membership.voters[0], process.applied(), process.replica.holdings());
+    let roll = &applied.roll;
+
+    // The operator need not ask again: until an absentee is gone, every restart waits for it or draws a new era.
+    let declared = process.standing.lock().declared_dead.clone();
+    let is_new = |&member: &MemberId| membership.addresses.contains_key(&member) && !roll.is_dead(member);
+    let mut dead = declared.into_iter().filter(is_new).filter(|&member| process.is_silent(member));
+    if let Some(member) = dead.find(|&member| requests::object_to_removal(process, member).is_none()) {
+        return Some(Step::Log(Command::Retire { member, is_dead: true }));
+    }
+
+    let may_go =
+        |&member: &MemberId| !holdings.needed.contains(&member) || roll.is_dead(member) && process.is_silent(member);
+    let going: BTreeSet<MemberId> = roll.leaving().filter(may_go).collect();
+    if let Some(&member) = going.difference(voters).next() {
+        return Some(Step::Change(ChangeMembers::RemoveNodes([member].into())));
+    }
+    let wanted = choose_voters(process, membership, absent, &going);
+    (wanted != *voters && is_safe(process, membership, &wanted)).then(|| match () {
+        () if wanted.contains(&process.me) => set_voters(wanted),
+        () if wanted.is_disjoint(voters) => set_voters(&wanted | voters),
+        () => Step::HandOver,
+    })
+}
+
+/// Voters stay while they serve. A learner that serves takes the place of one that does not.
+fn choose_voters(
+    process: &Process,
+    membership: &Membership,
+    absent: &BTreeSet<MemberId>,
+    going: &BTreeSet<MemberId>,
+) -> BTreeSet<MemberId> {
+    let applied = process.applied();
+    let can_be_promoted = |member| {
+        (applied.session_of(member).is_some() || !membership.has_enough_voters())
+            && is_ready(process, membership, member)
+    };
+    let members = membership.addresses.keys().copied().filter(|member| !going.contains(member));
+    let mut candidates: Vec<_> =
+        members.filter(|&member| membership.is_voter(member) || can_be_promoted(member)).collect();
+    candidates.sort_by_key(|&member| {
+        let is_me = member == process.me;
+        let is_present = is_me || !absent.contains(&member);
+        Reverse((is_present, !applied.roll.is_leaving(member), membership.is_voter(member), is_me))
+    });
+    candidates.into_iter().take(applied.roll.most_voters()).collect()
+}
+
+/// A voter that still runs gives up its vote only to a majority that lacks nothing.
+fn is_safe(process: &Process, membership: &Membership, wanted: &BTreeSet<MemberId>) -> bool {
+    let drops_one_that_runs = membership.voters[0].difference(wanted).any(|&voter| !process.is_silent(voter));
+    is_majority(wanted, |voter| match drops_one_that_runs {
+        true => is_ready(process, membership, voter),
+        false => !process.is_silent(voter),
+    })
+}
+
+/// The membership, if it is all applied here and no change is under way.
+pub fn settled(process: &Process) -> Option<Membership> {
+    Some(process.membership()).filter(|latest| latest.voters.len() == 1 && latest.id == process.applied().membership.id)
+}
+
+/// Whether the member holds everything from before `membership`, and keeps up.
+fn is_ready(process: &Process, membership: &Membership, member: MemberId) -> bool {
+    let pulse = if member == process.me { Some(own_pulse(process)) } else { process.health.lock().pulse(member) };
+    pulse.is_some_and(|pulse| pulse.is_ready && pulse.applied >= next_index(membership.id))
+}
+
+/// A voter that loses its vote stays as a learner.
+pub async fn change(
+    process: &Process,
+    raft: &Raft,
+    from: &Membership,
+    change: ChangeMembers<MemberId, BasicNode>,
+) -> Option<()> {
+    let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: from.id.map(Into::into) };
+    let changing = async {
+        raft.change_membership_if(change, true, [unchanged]).await.ok()?;
+        process.has_applied(process.membership().id?).await;
+        Some(())
+    };
+    timeout(process.tuning.disk_patience / 2, changing).await.ok()?
+}
+
+/// Returns whether there was a voter to hand over to.
+pub async fn hand_over(process: &Process, raft: &Raft) -> bool {
+    let (membership, applied) = (process.membership(), process.applied());
+    let successor = {
+        let health = process.health.lock();
+        let voters = membership.voters.last().into_iter().flatten().filter(|&&voter| voter != process.me);
+        let ready = voters.filter_map(|&voter| Some((health.pulse(voter).filter(|pulse| pulse.is_ready)?, voter)));
+        ready.map(|(pulse, voter)| (!applied.roll.is_leaving(voter), pulse.committed, voter)).max()
+    };
+    let Some((.., successor)) = successor else { return false };
+    raft.trigger().transfer_leader(successor).await.is_ok()
+}

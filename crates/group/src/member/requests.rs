@@ -1,0 +1,84 @@
+//! An operator's changes of members, as the leader takes them. `None` means that they may be asked for again.
+
+use super::process::Process;
+use super::reconfigure::{change, settled};
+use super::sequencer::submit;
+use crate::config::MemberId;
+use crate::entry::{Command, is_majority};
+use crate::net::wire::Reply;
+use crate::roll::MOST_TOLERATED;
+use openraft::{BasicNode, ChangeMembers};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tokio::time::timeout;
+
+/// Adding the address of a member that has yet to join gives the same id, so a lost reply does no harm.
+pub async fn add(process: &Process, address: String) -> Option<Reply> {
+    let _turn = process.changing.lock().await;
+    let (raft, membership, applied) = (process.leading()?, settled(process)?, process.applied());
+    let holder = membership.addresses.iter().find(|(_, taken)| **taken == address).map(|(&id, _)| id);
+    let id = match holder {
+        Some(id) if applied.roll.is_leaving(id) => return None,
+        Some(id) if applied.roll.has_joined(id) => {
+            return Some(Reply::Refused(format!("member {id} is already at {address}")));
+        }
+        Some(id) => id,
+        None if membership.addresses.len() >= process.tuning.most_members => {
+            return Some(Reply::Refused(format!("a group has at most {} members", process.tuning.most_members)));
+        }
+        None => {
+            let id = applied.next_member;
+            change(process, &raft, &membership, ChangeMembers::AddNodes([(id, BasicNode::new(&address))].into()))
+                .await?;
+            id
+        }
+    };
+    Some(Reply::Added(id, membership.addresses.into_values().filter(|other| *other != address).collect()))
+}
+
+/// Marks the member as leaving. The leader's own steps do the rest.
+pub async fn remove(process: &Arc<Process>, member: MemberId) -> Option<Reply> {
+    process.leading().and(settled(process))?;
+    let (applied, is_dead) = (process.applied(), process.is_silent(member));
+    if applied.has_removed(member) {
+        return Some(Reply::Done);
+    }
+    if let Some(objection) = object_to_removal(process, member) {
+        return Some(Reply::Refused(objection));
+    }
+    if !applied.roll.is_leaving(member) || is_dead && !applied.roll.is_dead(member) {
+        submit(process, Command::Retire { member, is_dead }, None).await.then_some(())?;
+    }
+    let mut checkpoints = process.applied.subscribe();
+    let removal = checkpoints.wait_for(|checkpoint| checkpoint.has_removed(member));
+    match timeout(process.tuning.longest_retry, removal).await.is_ok() {
+        true => Some(Reply::Done),
+        false => process.replica.holdings().needed.contains(&member).then_some(Reply::UnderWay),
+    }
+}
+
+pub fn object_to_removal(process: &Process, member: MemberId) -> Option<String> {
+    let (membership, applied) = (process.membership(), process.applied());
+    let rest = &membership.all_voters() - &BTreeSet::from([member]);
+    match () {
+        () if !membership.addresses.contains_key(&member) => Some(format!("there is no member {member}")),
+        () if applied.roll.is_last(member) => Some(format!("member {member} is the only one that would be left")),
+        () if !rest.is_empty() && !is_majority(&rest, |voter| !process.is_silent(voter)) => {
+            Some(format!("without member {member}, too few of the voters are running"))
+        }
+        () => None,
+    }
+}
+
+pub async fn tolerate(process: &Arc<Process>, losses: u8) -> Option<Reply> {
+    process.leading()?;
+    if !(1..=MOST_TOLERATED).contains(&losses) {
+        return Some(Reply::Refused(format!("an office tolerates 1 or {MOST_TOLERATED} lost members")));
+    }
+    let (needed, staying) = (2 * usize::from(losses) + 1, process.applied().roll.staying());
+    if losses > 1 && staying < needed {
+        let why = format!("to tolerate {losses} takes {needed} members that have joined, and there are {staying}");
+        return Some(Reply::Refused(why));
+    }
+    submit(process, Command::Tolerate(losses), None).await.then_some(Reply::Done)
+}

@@ -1,0 +1,54 @@
+//! How much of the log a member keeps, and where.
+
+use super::process::{Process, stored_checkpoint};
+use crate::entry::{Membership, next_index};
+use crate::raft::Raft;
+use std::sync::Arc;
+use tokio::time::sleep;
+
+/// Of the free disk, the log may take one part in so many for a member that is catching up.
+const PARTS_OF_DISK: usize = 4;
+
+/// The index after the last entry that this member's replica would keep in a power cut.
+fn durable(process: &Process) -> u64 {
+    let checkpoint = stored_checkpoint(&*process.replica, process.seat.group).ok().flatten();
+    next_index(checkpoint.and_then(|checkpoint| checkpoint.applied))
+}
+
+/// Keeps what any member has yet to apply, within limits, and what this one has yet to sync.
+pub async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
+    let (tuning, log) = (&process.tuning, &process.log);
+    let step = process.health.lock().ticks % u64::from(tuning.purge_every);
+    if step > 1 {
+        return;
+    }
+    // A snapshot can take an hour, and is of use only if the log then still leads on from it.
+    let (own, catch_up_bytes) = (durable(process), tuning.log_bytes.max(log.room_to_archive() / PARTS_OF_DISK));
+    let needed = {
+        let health = process.health.lock();
+        let others = membership.addresses.keys().filter(|&&member| member != process.me);
+        let needs = others.map(|&member| {
+            let limit =
+                if health.is_silent(member) { tuning.absence_bytes.min(catch_up_bytes) } else { catch_up_bytes };
+            health.heard(member).map_or(0, |heard| heard.pulse.applied).max(log.start_of_last(limit))
+        });
+        needs.fold(own, u64::min)
+    };
+    // Raft purges only what lies in a snapshot, so one is noted a tick ahead.
+    match step {
+        _ if needed <= next_index(log.purged()) => {}
+        0 => _ = raft.trigger().snapshot().await,
+        _ => _ = raft.trigger().purge_log(needed - 1).await,
+    }
+}
+
+/// Keeps the applied entries in memory to `log_bytes`.
+pub async fn archive_for_ever(process: Arc<Process>) {
+    let (tuning, log) = (&process.tuning, &process.log);
+    loop {
+        sleep(tuning.longest_retry).await;
+        let end = durable(&process).min(next_index(*process.committed.borrow()));
+        // On a full disk, the next purge makes the room.
+        while log.weight_of(0..end) > tuning.log_bytes && log.archive(end, tuning.batch_bytes).await.is_ok() {}
+    }
+}

@@ -1,0 +1,37 @@
+//! A member whose database has come to differ from the others' (R25).
+
+use super::*;
+
+/// Flips a bit of the one entry in the index of idempotency keys, so that the key is not found. No checksum covers it.
+fn flip_a_bit_in_the_index_of_keys(member: &Office) {
+    let path = member.dir.join("data/store.db");
+    let db = rusqlite::Connection::open(&path).unwrap();
+    let number = |sql: &str| db.query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap() as usize;
+    let page_size = number("PRAGMA page_size");
+    let page = (number("SELECT rootpage FROM sqlite_schema WHERE name = 'keys_by_prefix'") - 1) * page_size;
+    db.close().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    // A leaf's first cell: its length, a header of three bytes, and then the key's prefix.
+    let cell = page + usize::from(u16::from_be_bytes([bytes[page + 8], bytes[page + 9]]));
+    bytes[cell + 5] ^= 1;
+    fs::write(&path, bytes).unwrap();
+}
+
+#[test]
+fn a_member_with_a_flipped_bit_confirms_nothing_wrong_and_copies_its_database_afresh() {
+    let mut group = Group::up();
+    let (members, field) = (group.members.clone(), group.field.clone());
+    let mut sent = vec![send(&members[2..], &field, 0)];
+    members[2].wait_for_state(&sent[0], "delivered");
+    group.stop(2, Signal::TERM);
+    flip_a_bit_in_the_index_of_keys(&members[2]);
+    group.start(2);
+    wait_until_serving(&members[2], 3);
+
+    assert_eq!(send(&members[2..], &field, 0), sent[0]);
+    assert!(findings(&members[0]).contains("member_differed"));
+    sent.extend((1..4).map(|number| send(&members[2..], &field, number)));
+    group.stop(2, Signal::KILL);
+    sent.push(send(&members, &field, 4));
+    assert_inbox(&[field], &sent);
+}

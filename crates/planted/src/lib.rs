@@ -28,6 +28,14 @@ pub enum Bug {
     IgnoreSealedEpoch,
     /// A message counts as delivered once its mailbox holds it.
     TrustMailbox,
+    /// An entry is logged once one holder has synced its body.
+    LoggedBeforeSecondCopy,
+    /// A holder reuses space before the entry that freed it is in its synced database.
+    SpaceReusedTooEarly,
+    /// A holder frees bytes whose entry is still to come.
+    OrphanFreedTooEarly,
+    /// The copies on a member that returns count before it has read them.
+    OldCopyCounted,
     /// A member that has restarted votes on the strength of its own disk.
     VoteFromOldDisk,
     /// A proposal is logged when only its proposer holds the parcel.

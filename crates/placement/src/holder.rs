@@ -1,0 +1,168 @@
+//! One member's file of bodies: which blocks may take new bytes, and when.
+//!
+//! A block is *pending* from its write until the log has passed the job that it belongs to, and *named* while the
+//! catalog lists it. Pending blocks are known only in memory. So a holder touches no block before it has entered the
+//! view: every entry that names an earlier session's blocks has then been applied, or will be refused.
+
+use crate::catalog::{Event, Location};
+use crate::members::{MemberId, Members, Session};
+use crate::space::{Space, blocks};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use splitmesh_planted::{Bug, is_planted};
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::Range;
+
+/// Asks a holder to store some blobs. Their bytes travel beside it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Put {
+    pub writer: Session,
+    pub holder: Session,
+    /// New mail is the first to be refused as a disk fills.
+    pub is_new_mail: bool,
+    /// Each blob's job and length.
+    pub blobs: Vec<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    NoRoom,
+    /// It does not serve, its disk fails, or it could not be reached.
+    Unable,
+}
+
+pub struct Holder {
+    me: MemberId,
+    members: Members,
+    serving: Option<Serving>,
+    /// With those that a crash would bring back into the catalog.
+    named: RangeSet<u64>,
+    freed: RangeSet<u64>,
+    /// Freed by entries that the database's sync under way covers.
+    syncing: RangeSet<u64>,
+}
+
+struct Serving {
+    session: Session,
+    space: Space,
+    pending: BTreeMap<(Session, u64), Vec<Range<u64>>>,
+    passed_below: BTreeMap<Session, u64>,
+}
+
+impl Holder {
+    /// `named` has the blocks that the database lists, as it is on the disk.
+    pub fn new(me: MemberId, named: RangeSet<u64>) -> Self {
+        let (members, serving, freed, syncing) = Default::default();
+        Self { me, members, serving, named, freed, syncing }
+    }
+
+    /// `is_in_view` says whether the member's session is this very process's.
+    pub fn on_members(&mut self, members: &Members, is_in_view: bool, file_len: u64) {
+        self.members.clone_from(members);
+        let session = members.session_of(self.me).filter(|_| is_in_view);
+        if self.serving.as_ref().map(|serving| serving.session) != session {
+            let (pending, passed_below) = Default::default();
+            let space = Space::new(&self.named, file_len);
+            self.serving = session.map(|session| Serving { session, space, pending, passed_below });
+        }
+        if let Some(serving) = &mut self.serving {
+            serving.passed_below.retain(|writer, _| !members.has_ended(*writer));
+            let ended: Vec<_> = serving.pending.keys().copied().filter(|job| members.has_ended(job.0)).collect();
+            ended.into_iter().for_each(|job| serving.end_job(job, &self.named));
+        }
+    }
+
+    pub fn on_event(&mut self, event: &Event) {
+        match *event {
+            Event::Moved { len, ref before, ref after } => {
+                let own = |copies: &Option<Vec<Location>>| {
+                    let copy = copies.iter().flatten().find(|copy| copy.member == self.me)?;
+                    Some(blocks(copy.offset..copy.offset + len))
+                };
+                match (own(before), own(after)) {
+                    (Some(blocks), None) => self.free(blocks),
+                    (None, Some(blocks)) => self.name(blocks),
+                    _ => {}
+                }
+            }
+            Event::Passed { writer, job, below } => {
+                let Some(serving) = &mut self.serving else { return };
+                serving.passed_below.insert(writer, below);
+                let passed = serving.pending.range((writer, 0)..(writer, below)).map(|(job, _)| *job);
+                for job in passed.chain([(writer, job)]).collect::<Vec<_>>() {
+                    serving.end_job(job, &self.named);
+                }
+            }
+        }
+    }
+
+    /// A database that is replaying the log meets blocks that were freed and used again between two of its syncs.
+    fn name(&mut self, blocks: Range<u64>) {
+        self.freed.remove(blocks.clone());
+        self.syncing.remove(blocks.clone());
+        self.named.insert(blocks);
+    }
+
+    /// The database no longer lists these blocks.
+    pub fn free(&mut self, blocks: Range<u64>) {
+        self.freed.insert(blocks);
+        if is_planted(Bug::SpaceReusedTooEarly) {
+            self.before_sync();
+            self.after_sync();
+        }
+    }
+
+    /// Call before the database begins a sync.
+    pub fn before_sync(&mut self) {
+        take(&mut self.freed).into_iter().for_each(|blocks| self.syncing.insert(blocks));
+    }
+
+    /// Call once it has ended well, unless a backup may still want what was freed.
+    pub fn after_sync(&mut self) {
+        for blocks in take(&mut self.syncing) {
+            self.named.remove(blocks.clone());
+            self.space().into_iter().for_each(|space| space.release(blocks.clone()));
+        }
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        !(self.freed.is_empty() && self.syncing.is_empty())
+    }
+
+    /// Says where to write each blob. The writer may be told once the file is synced.
+    pub fn allocate(&mut self, put: &Put) -> Result<Vec<u64>, Refusal> {
+        let serving = self.serving.as_mut().filter(|serving| serving.session == put.holder).ok_or(Refusal::Unable)?;
+        let passed_below = serving.passed_below.get(&put.writer).copied().unwrap_or(0);
+        if self.members.has_ended(put.writer) || put.blobs.iter().any(|(job, _)| *job < passed_below) {
+            return Err(Refusal::Unable);
+        }
+        let allocate = |&(job, len): &(u64, u64)| {
+            let blocks = serving.space.allocate(len);
+            serving.pending.entry((put.writer, job)).or_default().push(blocks.clone());
+            blocks.start
+        };
+        Ok(put.blobs.iter().map(allocate).collect())
+    }
+
+    /// Takes back the last allocation, whose writer is refused.
+    pub fn undo(&mut self, put: &Put) {
+        let Some(serving) = &mut self.serving else { return };
+        for (job, _) in put.blobs.iter().rev() {
+            let blocks = serving.pending.get_mut(&(put.writer, *job)).and_then(Vec::pop);
+            blocks.into_iter().for_each(|blocks| serving.space.release(blocks));
+        }
+    }
+
+    /// For erasing. `None` while this process is outside the view.
+    pub fn space(&mut self) -> Option<&mut Space> {
+        self.serving.as_mut().map(|serving| &mut serving.space)
+    }
+}
+
+impl Serving {
+    fn end_job(&mut self, job: (Session, u64), named: &RangeSet<u64>) {
+        let orphans = self.pending.remove(&job).into_iter().flatten().filter(|blocks| !named.overlaps(blocks));
+        orphans.for_each(|blocks| self.space.release(blocks));
+    }
+}

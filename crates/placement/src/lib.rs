@@ -1,0 +1,31 @@
+//! Where the members of an office keep its bodies and keys: docs/copies.md.
+//!
+//! ```text
+//! Writer ──puts──▶ Holder ──offsets──▶ Writer ──manifest──▶ the log ──▶ Catalog ──events──▶ Holder, Census
+//!    ▲                                                                     │
+//!    └───────────────────────────── Repairer, Scrubber ◀───────────────────┘
+//! ```
+//!
+//! Nothing here has I/O, a clock or randomness of its own. The node and this crate's simulator supply them.
+
+mod catalog;
+mod census;
+mod holder;
+mod manifest;
+mod members;
+mod repair;
+mod scrub;
+#[cfg(test)]
+mod sim;
+mod space;
+mod writer;
+
+pub use catalog::{Address, Blob, Catalog, Event, FIRST_ADDRESS, Location, Report, Shelf, Table};
+pub use census::{Census, Holdings};
+pub use holder::{Holder, Put, Refusal};
+pub use manifest::{Manifest, Receipt, Turn, Written};
+pub use members::{MemberId, Members, Session, View};
+pub use repair::{Repairer, Step};
+pub use scrub::Scrubber;
+pub use space::{BLOCK, Space, blocks};
+pub use writer::{Action, Failure, Job, Kind, Outcome, WINDOW_BYTES, Write, Writer};

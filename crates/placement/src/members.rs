@@ -1,0 +1,151 @@
+//! Which members can hold copies, and whose copies count. The log changes it, so it is the same at every member.
+
+use crate::catalog::{Address, FIRST_ADDRESS, Location};
+use crate::manifest::{Manifest, Receipt, Turn};
+use serde::{Deserialize, Serialize};
+use splitmesh_planted::{Bug, is_planted};
+use std::collections::BTreeMap;
+
+pub type MemberId = u16;
+
+/// One stay of one process among those that serve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Session {
+    pub member: MemberId,
+    pub incarnation: u64,
+    /// The number of the view in which it entered.
+    pub view: u32,
+}
+
+/// The log's word on the members.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub number: u32,
+    pub incarnation: u64,
+    /// Each with the number of the view in which it entered.
+    pub serving: &'a [(MemberId, u32)],
+    /// All that have not been removed.
+    pub members: &'a [MemberId],
+    pub leaving: &'a [MemberId],
+    pub copies: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Member {
+    entered_in: Option<u32>,
+    /// It has read all of its copies since it entered, and found no damage since.
+    is_verified: bool,
+    is_full: bool,
+    is_leaving: bool,
+    next_turn: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Members {
+    incarnation: u64,
+    view: u32,
+    /// Those that have served. One that was added and never started must not hold up the writes.
+    members: BTreeMap<MemberId, Member>,
+    copies: u8,
+    bytes_addressed: u64,
+}
+
+impl Members {
+    pub fn on_view(&mut self, view: View) {
+        // A group from before there were placed copies has served with all of its members.
+        if self.members.is_empty() {
+            self.members.extend(view.members.iter().map(|id| (*id, Member::default())));
+        }
+        view.serving.iter().for_each(|(id, _)| _ = self.members.entry(*id).or_default());
+        self.members.retain(|id, _| view.members.contains(id));
+        for (id, member) in &mut self.members {
+            let entered_in = view.serving.iter().find(|(serving, _)| serving == id).map(|(_, since)| *since);
+            if (member.entered_in, self.incarnation) != (entered_in, view.incarnation) {
+                let is_verified = member.is_verified && is_planted(Bug::OldCopyCounted);
+                *member = Member { entered_in, is_verified, is_full: member.is_full, ..Member::default() };
+            }
+            member.is_leaving = view.leaving.contains(id);
+        }
+        (self.incarnation, self.view, self.copies) = (view.incarnation, view.number, view.copies);
+    }
+
+    /// How many copies a body is to have. Two members keep two, though either one's failure stops them.
+    pub fn copies_wanted(&self) -> usize {
+        usize::from(self.copies.max(2)).min(self.members.values().filter(|member| !member.is_leaving).count()).max(1)
+    }
+
+    pub fn session_of(&self, member: MemberId) -> Option<Session> {
+        Some(Session { member, incarnation: self.incarnation, view: self.members.get(&member)?.entered_in? })
+    }
+
+    pub fn sessions(&self) -> impl Iterator<Item = Session> {
+        self.ids().filter_map(|id| self.session_of(id))
+    }
+
+    pub fn is_current(&self, session: Session) -> bool {
+        self.session_of(session.member) == Some(session)
+    }
+
+    /// A session that began in a view which has yet to be applied here has not ended.
+    pub(crate) fn has_ended(&self, session: Session) -> bool {
+        session.incarnation != self.incarnation || session.view <= self.view && !self.is_current(session)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = MemberId> {
+        self.members.keys().copied()
+    }
+
+    pub fn has(&self, id: MemberId) -> bool {
+        self.members.contains_key(&id)
+    }
+
+    pub fn is_verified(&self, id: MemberId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.is_verified && member.entered_in.is_some())
+    }
+
+    pub fn is_full(&self, id: MemberId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.is_full)
+    }
+
+    pub fn is_leaving(&self, id: MemberId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.is_leaving)
+    }
+
+    /// Keeps the copies that may still be read, best first. With none left, the blob is lost.
+    pub fn sort_sources(&self, copies: &mut Vec<Location>, reader: MemberId) {
+        copies.retain(|copy| self.has(copy.member));
+        copies.sort_by_key(|copy| (copy.member != reader, self.session_of(copy.member).is_none()));
+    }
+
+    /// Whether an entry takes effect. A holder whose session has ended may have given the space to other bytes.
+    pub(crate) fn admit(&mut self, manifest: &Manifest) -> bool {
+        let is_unchecked = is_planted(Bug::LoggedBeforeSecondCopy);
+        let least = if manifest.turn == Turn::Repair || is_unchecked { 0 } else { self.copies_wanted() };
+        let counts = |receipt: &Receipt| self.is_current(receipt.holder) && !self.is_leaving(receipt.holder.member);
+        let is_held =
+            manifest.blobs.iter().all(|blob| blob.receipts.len() >= least && blob.receipts.iter().all(counts));
+        let is_sound = self.is_current(manifest.writer) && is_held;
+        match (manifest.turn, self.members.get_mut(&manifest.writer.member)) {
+            (Turn::InOrder(turn), Some(writer)) if is_sound && turn == writer.next_turn => {
+                writer.next_turn += 1;
+                true
+            }
+            (Turn::InOrder(_), _) => false,
+            (Turn::Any | Turn::Repair, _) => is_sound,
+        }
+    }
+
+    pub(crate) fn set_verified(&mut self, id: MemberId, is_verified: bool) {
+        self.members.entry(id).and_modify(|member| member.is_verified = is_verified);
+    }
+
+    pub(crate) fn set_full(&mut self, id: MemberId, is_full: bool) {
+        self.members.entry(id).and_modify(|member| member.is_full = is_full);
+    }
+
+    pub(crate) fn take_address(&mut self, len: u64) -> Address {
+        let address = FIRST_ADDRESS + self.bytes_addressed;
+        self.bytes_addressed += len.max(1);
+        address
+    }
+}

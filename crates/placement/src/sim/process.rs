@@ -1,0 +1,141 @@
+//! One process of a member. It joins the parts as the node's threads do.
+
+use super::disk::Disk;
+use super::replica::{Database, Entry, Operation};
+use crate::{
+    Address, Blob, Census, Holder, Job, Kind, MemberId, Outcome, Repairer, Scrubber, Shelf, Step, Write, Writer, blocks,
+};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+pub const LONGEST_BLOB: usize = 1 << 20;
+
+pub fn bytes_of(len: u64) -> Bytes {
+    static ZEROS: [u8; LONGEST_BLOB] = [0; _];
+    Bytes::from_static(&ZEROS[..len as usize])
+}
+
+pub struct Process {
+    pub id: u64,
+    pub me: MemberId,
+    pub db: Database,
+    /// The database as a sync that is under way will leave it.
+    pub syncing: Option<Database>,
+    pub census: Census,
+    pub holder: Holder,
+    pub writer: Writer,
+    pub is_in_view: bool,
+    pub open_tickets: BTreeSet<u64>,
+    pub commands_issued: u64,
+    /// Its proposals reach the log in order.
+    pub last_proposal_at: Duration,
+    pub wake_at: Option<Duration>,
+    repairer: Repairer,
+    scrubber: Scrubber,
+    upkeep_ticket: Option<u64>,
+    is_scrubbers_turn: bool,
+    next_ticket: u64,
+}
+
+struct OwnCopies<'a>(&'a Database, &'a Disk);
+
+impl Shelf for OwnCopies<'_> {
+    type Error = Infallible;
+
+    /// Short pages, so that a pass takes many steps.
+    fn list(&mut self, from: Address, _: usize) -> Result<Vec<Blob>, Infallible> {
+        Ok(self.0.blobs.range(from..).take(16).map(|(_, blob)| blob.clone()).collect())
+    }
+
+    fn read(&mut self, blob: &Blob, offset: u64) -> Result<Option<Bytes>, Infallible> {
+        Ok(self.1.reads(offset, blob.len).then(|| bytes_of(blob.len)))
+    }
+}
+
+impl Process {
+    pub fn start(id: u64, me: MemberId, db: Database) -> Self {
+        let own = db.blobs.values().filter_map(|blob| blob.offset_at(me).map(|at| blocks(at..at + blob.len)));
+        Self {
+            id,
+            me,
+            holder: Holder::new(me, own.collect()),
+            census: db.census(),
+            db,
+            syncing: None,
+            writer: Writer::new(me),
+            is_in_view: false,
+            open_tickets: BTreeSet::new(),
+            commands_issued: 0,
+            last_proposal_at: Duration::ZERO,
+            wake_at: None,
+            repairer: Repairer::new(me),
+            scrubber: Scrubber::new(me),
+            upkeep_ticket: None,
+            is_scrubbers_turn: false,
+            next_ticket: 0,
+        }
+    }
+
+    pub fn submit(&mut self, now: Duration, kind: Kind, operation: &Operation, writes: Vec<Write>) -> u64 {
+        let (ticket, entry) = (self.next_ticket, postcard::to_stdvec(operation).unwrap().into());
+        self.next_ticket += 1;
+        self.open_tickets.insert(ticket);
+        self.writer.submit(now, Job { ticket, kind, entry, writes });
+        ticket
+    }
+
+    pub fn on_failure(&mut self, ticket: u64) {
+        self.open_tickets.remove(&ticket);
+        if self.upkeep_ticket == Some(ticket) {
+            self.scrubber.start_over();
+        }
+    }
+
+    pub fn apply(&mut self, now: Duration, entry: &Entry, disk: &Disk) {
+        let mut events = Vec::new();
+        let is_admitted = self.db.apply(entry, &mut events);
+        for event in &events {
+            self.holder.on_event(event);
+            self.census.on_event(event);
+        }
+        match entry {
+            Entry::View(group) => self.is_in_view = group.serving.get(&self.me).is_some_and(|it| it.1 == self.id),
+            Entry::Proposal { process, ticket, manifest, .. } if *process == self.id => {
+                self.writer.on_outcome(now, manifest.job, if is_admitted { Outcome::Done } else { Outcome::Refused });
+                ticket.iter().filter(|_| is_admitted).for_each(|ticket| _ = self.open_tickets.remove(ticket));
+            }
+            Entry::Proposal { .. } => {}
+        }
+        if !matches!(entry, Entry::Proposal { operation: Some(Operation::Store { .. } | Operation::Erase(_)), .. }) {
+            self.holder.on_members(&self.db.members, self.is_in_view, disk.len());
+            self.writer.on_members(now, &self.db.members, self.is_in_view);
+        }
+    }
+
+    pub fn erase(&mut self, disk: &mut Disk) {
+        let Some(space) = self.holder.space() else { return };
+        while let Some(blocks) = space.next_to_erase(u64::MAX) {
+            disk.zero(blocks.clone());
+            space.note_erased(blocks);
+        }
+        space.end_round();
+    }
+
+    pub fn mend(&mut self, now: Duration, disk: &Disk) {
+        let Some(session) = self.db.members.session_of(self.me).filter(|_| self.is_in_view) else { return };
+        if self.upkeep_ticket.is_some_and(|ticket| self.open_tickets.contains(&ticket)) {
+            return;
+        }
+        self.is_scrubbers_turn ^= true;
+        let (members, shelf) = (&self.db.members, &mut OwnCopies(&self.db, disk));
+        let Ok(step) = match self.is_scrubbers_turn {
+            true => self.scrubber.step(session, members, shelf),
+            false => self.repairer.step(now, members, &self.census, shelf),
+        };
+        if let Step::Report(report, writes) = step {
+            self.upkeep_ticket = Some(self.submit(now, Kind::Repair, &Operation::Report(report), writes));
+        }
+    }
+}

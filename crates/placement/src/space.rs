@@ -1,0 +1,72 @@
+//! The unused blocks of a file of bodies, and which of them have yet to be zeroed.
+
+use rangemap::RangeSet;
+use std::ops::Range;
+
+/// Messages never share a block, so a torn write harms no neighbour.
+pub const BLOCK: u64 = 4096;
+
+/// The whole blocks that hold these bytes.
+pub fn blocks(bytes: Range<u64>) -> Range<u64> {
+    bytes.start..bytes.end.next_multiple_of(BLOCK)
+}
+
+/// Blocks are reused lowest first, since overwriting costs a fraction of what growing the file does.
+pub struct Space {
+    /// Reaches to the largest offset, so that growing the file is no special case.
+    free: RangeSet<u64>,
+    /// Free space waits a round before it is zeroed: under load, the next message overwrites it first.
+    just_freed: RangeSet<u64>,
+    to_erase: RangeSet<u64>,
+}
+
+impl Space {
+    pub fn new(used: &RangeSet<u64>, file_len: u64) -> Self {
+        Self {
+            free: used.gaps(&(0..u64::MAX)).collect(),
+            // A crash may have come between freeing and erasing.
+            just_freed: used.gaps(&(0..file_len)).collect(),
+            to_erase: RangeSet::new(),
+        }
+    }
+
+    pub fn allocate(&mut self, bytes: u64) -> Range<u64> {
+        let len = bytes.next_multiple_of(BLOCK);
+        let gap = self.free.iter().find(|gap| gap.end - gap.start >= len).expect("the last gap is endless");
+        let blocks = gap.start..gap.start + len;
+        for set in [&mut self.free, &mut self.just_freed, &mut self.to_erase] {
+            set.remove(blocks.clone());
+        }
+        blocks
+    }
+
+    pub fn release(&mut self, blocks: Range<u64>) {
+        self.free.insert(blocks.clone());
+        // With no round under way, a whole one passes before the next erasing. A quiet office so wakes once.
+        if self.has_bytes_to_erase() { self.just_freed.insert(blocks) } else { self.to_erase.insert(blocks) }
+    }
+
+    pub fn has_bytes_to_erase(&self) -> bool {
+        !(self.just_freed.is_empty() && self.to_erase.is_empty())
+    }
+
+    /// What this round has yet to zero, lowest first.
+    pub fn next_to_erase(&self, most_bytes: u64) -> Option<Range<u64>> {
+        self.to_erase.first().map(|range| range.start..range.end.min(range.start.saturating_add(most_bytes)))
+    }
+
+    pub fn note_erased(&mut self, blocks: Range<u64>) {
+        self.to_erase.remove(blocks);
+    }
+
+    /// What has lain unused since the last call is zeroed in the next round.
+    pub fn end_round(&mut self) {
+        std::mem::take(&mut self.just_freed).into_iter().for_each(|blocks| self.to_erase.insert(blocks));
+    }
+
+    /// Past this offset the file holds only zeros, and can be cut off.
+    pub fn end_of_content(&self) -> u64 {
+        let unerased = [&self.just_freed, &self.to_erase].into_iter().filter_map(|set| Some(set.last()?.end));
+        unerased.chain(self.free.last().map(|tail| tail.start)).max().unwrap_or(0)
+    }
+}

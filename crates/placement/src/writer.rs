@@ -1,0 +1,368 @@
+//! Takes a member's entries to the log, each once enough holders have synced its blobs.
+
+mod line;
+
+use crate::holder::{Put, Refusal};
+use crate::manifest::{Manifest, Receipt, Turn, Written};
+use crate::members::{MemberId, Members, Session};
+use bytes::Bytes;
+use line::{Line, Slot};
+use splitmesh_planted::{Bug, is_planted};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+
+pub use line::WINDOW_BYTES;
+
+/// Before a job that found too few holders asks them all again.
+const RETRY: Duration = Duration::from_millis(250);
+/// How long a client's request waits for enough holders.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Job {
+    pub ticket: u64,
+    pub kind: Kind,
+    /// What goes into the log beside the manifest.
+    pub entry: Bytes,
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The office's commands. They take effect in order, and wait for holders for as long as the session lasts.
+    Commands,
+    /// A client's request. It may pass any other, and fails if it finds too few holders.
+    Request,
+    /// Its blobs have copies already, so it takes effect with however many more it makes.
+    Repair,
+}
+
+#[derive(Clone, Default)]
+pub struct Write {
+    pub bytes: Bytes,
+    pub label: Vec<u8>,
+    /// The member that will read it, and had best hold it.
+    pub reader: Option<MemberId>,
+    /// For a repair: the members that are listed already, and how many more are to be.
+    pub listed: Vec<MemberId>,
+    pub missing: usize,
+}
+
+pub enum Action {
+    /// Answer with [`Writer::on_stored`].
+    Put { id: u64, put: Put, bytes: Vec<Bytes> },
+    /// Answer with [`Writer::on_outcome`]. They must enter the log in this order. With no ticket, the entry is empty.
+    Propose { ticket: Option<u64>, manifest: Manifest, entry: Bytes },
+    /// It took no effect.
+    Fail { ticket: u64, why: Failure },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    NoRoom,
+    TooFewHolders,
+    NotServing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It was applied, or the session has ended and it may never be.
+    Done,
+    /// The catalog did not admit it.
+    Refused,
+}
+
+struct Open {
+    job: Job,
+    writer: Session,
+    turn: Turn,
+    copies: Vec<Copies>,
+    /// Writes that have too few receipts.
+    unfinished: usize,
+    starved_since: Option<Duration>,
+    lacks_room: bool,
+}
+
+#[derive(Clone, Default)]
+struct Copies {
+    needed: usize,
+    receipts: Vec<Receipt>,
+    asked: Vec<MemberId>,
+    refused_by: Vec<MemberId>,
+}
+
+pub struct Writer {
+    me: MemberId,
+    members: Members,
+    session: Option<Session>,
+    lines: BTreeMap<MemberId, Line>,
+    /// By job number.
+    placing: BTreeMap<u64, Open>,
+    proposed: BTreeMap<u64, Open>,
+    /// The job numbers of the commands that have yet to be proposed, by turn.
+    in_order: BTreeMap<u64, u64>,
+    starved: BTreeSet<u64>,
+    retry_at: Option<Duration>,
+    next_job: u64,
+    next_turn: u64,
+    next_put: u64,
+    actions: VecDeque<Action>,
+}
+
+impl Writer {
+    pub fn new(me: MemberId) -> Self {
+        let (members, session, lines, placing, proposed, in_order, starved, retry_at, actions) = Default::default();
+        let (next_job, next_turn, next_put) = (0, 0, 0);
+        Self {
+            me,
+            members,
+            session,
+            lines,
+            placing,
+            proposed,
+            in_order,
+            starved,
+            retry_at,
+            next_job,
+            next_turn,
+            next_put,
+            actions,
+        }
+    }
+
+    pub fn submit(&mut self, now: Duration, job: Job) {
+        let turn = match job.kind {
+            Kind::Commands => Turn::InOrder(self.next_turn),
+            Kind::Request => Turn::Any,
+            Kind::Repair => Turn::Repair,
+        };
+        self.next_turn += u64::from(job.kind == Kind::Commands);
+        self.begin(now, job, turn);
+    }
+
+    /// `is_in_view` says whether the member's session is this very process's.
+    pub fn on_members(&mut self, now: Duration, members: &Members, is_in_view: bool) {
+        let has_new_count = self.members.copies_wanted() != members.copies_wanted();
+        self.members.clone_from(members);
+        let session = members.session_of(self.me).filter(|_| is_in_view);
+        if std::mem::replace(&mut self.session, session) != session {
+            let failed = take(&mut self.placing).into_values();
+            self.actions.extend(failed.map(|open| Action::Fail { ticket: open.job.ticket, why: Failure::NotServing }));
+            (self.lines, self.in_order, self.starved, self.next_turn) = Default::default();
+        }
+        let ended: Vec<_> = self.lines.extract_if(.., |_, line| !members.is_current(line.holder())).collect();
+        for holder in members.sessions() {
+            self.lines.entry(holder.member).or_insert_with(|| Line::new(holder));
+        }
+        for (member, line) in ended {
+            self.ask_others(now, member, line.into_slots());
+        }
+        let outdated = self.placing.extract_if(.., |_, open| has_new_count && open.job.kind != Kind::Repair);
+        outdated.collect::<Vec<_>>().into_iter().for_each(|(_, open)| self.begin(now, open.job, open.turn));
+    }
+
+    /// With the offset of each of the put's blobs.
+    pub fn on_stored(&mut self, now: Duration, id: u64, stored: Result<Vec<u64>, Refusal>) {
+        let answered = |line: &mut Line| Some((line.holder(), line.end_put(now, id, stored.as_ref().err())?));
+        let Some((holder, slots)) = self.lines.values_mut().find_map(answered) else { return };
+        match stored {
+            Ok(offsets) => {
+                for (slot, offset) in slots.into_iter().zip(offsets) {
+                    self.take_receipt(slot, Receipt { holder, offset });
+                }
+            }
+            Err(refusal) => {
+                for slot in slots.iter().filter(|_| refusal == Refusal::NoRoom) {
+                    self.placing.entry(slot.job).and_modify(|open| {
+                        open.lacks_room = true;
+                        open.copies[slot.write].refused_by.push(holder.member);
+                    });
+                }
+                self.ask_others(now, holder.member, slots);
+            }
+        }
+    }
+
+    pub fn on_outcome(&mut self, now: Duration, job: u64, outcome: Outcome) {
+        let Some(open) = self.proposed.remove(&job).filter(|_| outcome == Outcome::Refused) else { return };
+        if Some(open.writer) != self.session {
+            return self.actions.push_back(Action::Fail { ticket: open.job.ticket, why: Failure::NotServing });
+        }
+        // The commands that were proposed after it are out of turn, and will be refused too.
+        let follows = |later: &Open| later.writer == open.writer && later.job.kind == Kind::Commands;
+        let is_ordered = open.job.kind == Kind::Commands;
+        let later: Vec<_> = self.proposed.extract_if(.., |_, later| is_ordered && follows(later)).collect();
+        for open in std::iter::once(open).chain(later.into_iter().map(|(_, open)| open)) {
+            self.begin(now, open.job, open.turn);
+        }
+    }
+
+    /// When the blob that has waited longest for a holder's window began to.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.lines.values().filter_map(Line::waiting_since).min()
+    }
+
+    /// When [`Self::poll`] has more to do though nothing has happened.
+    pub fn due_at(&self) -> Option<Duration> {
+        self.lines.values().filter_map(Line::late_at).chain(self.retry_at).min()
+    }
+
+    pub fn poll(&mut self, now: Duration) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.pass_over_the_late(now);
+            self.retry_the_starved(now);
+            self.send_puts(now);
+        }
+        self.actions.pop_front()
+    }
+
+    fn begin(&mut self, now: Duration, job: Job, turn: Turn) {
+        let Some(writer) = self.session else {
+            return self.actions.push_back(Action::Fail { ticket: job.ticket, why: Failure::NotServing });
+        };
+        let wanted = if is_planted(Bug::LoggedBeforeSecondCopy) { 1 } else { self.members.copies_wanted() };
+        let needed = |write: &Write| if job.kind == Kind::Repair { write.missing } else { wanted };
+        let copies: Vec<_> = job.writes.iter().map(|it| Copies { needed: needed(it), ..Copies::default() }).collect();
+        let (number, writes) = (self.next_job, copies.len());
+        let unfinished = copies.iter().filter(|copies| copies.needed > 0).count();
+        self.next_job += 1;
+        self.placing
+            .insert(number, Open { job, writer, turn, copies, unfinished, starved_since: None, lacks_room: false });
+        if let Turn::InOrder(turn) = turn {
+            self.in_order.insert(turn, number);
+        }
+        (0..writes).for_each(|write| self.ask_holders(now, number, write));
+        self.propose_if_ready(number);
+    }
+
+    /// Asks as many more holders as one write lacks: this member and its reader first, and then the least busy.
+    fn ask_holders(&mut self, now: Duration, job: u64, index: usize) {
+        let Some(open) = self.placing.get_mut(&job) else { return };
+        let (write, copies) = (&open.job.writes[index], &mut open.copies[index]);
+        while copies.receipts.len() + copies.asked.len() < copies.needed {
+            let is_candidate = |(id, line): &(&MemberId, &mut Line)| {
+                let is_taken = [&write.listed, &copies.asked, &copies.refused_by].iter().any(|ids| ids.contains(id));
+                let holds = copies.receipts.iter().any(|receipt| receipt.holder.member == **id);
+                !is_taken && !holds && !self.members.is_leaving(**id) && line.is_ready(now)
+            };
+            let best = self.lines.iter_mut().filter(is_candidate).min_by_key(|(id, line)| {
+                (self.members.is_full(**id), **id != self.me, Some(**id) != write.reader, line.load())
+            });
+            let Some((id, line)) = best else {
+                open.starved_since.get_or_insert(now);
+                self.starved.insert(job);
+                self.retry_at.get_or_insert(now + RETRY);
+                if open.lacks_room && open.job.kind != Kind::Commands {
+                    self.fail(job, Failure::NoRoom);
+                }
+                return;
+            };
+            copies.asked.push(*id);
+            let is_new_mail = open.job.kind != Kind::Commands;
+            line.push(Slot { job, write: index, len: write.bytes.len() as u64, is_new_mail, since: now });
+        }
+    }
+
+    fn ask_others(&mut self, now: Duration, instead_of: MemberId, slots: Vec<Slot>) {
+        for slot in slots {
+            let forget = |open: &mut Open| open.copies[slot.write].asked.retain(|id| *id != instead_of);
+            self.placing.entry(slot.job).and_modify(forget);
+            self.ask_holders(now, slot.job, slot.write);
+        }
+    }
+
+    fn take_receipt(&mut self, slot: Slot, receipt: Receipt) {
+        let Some(open) = self.placing.get_mut(&slot.job) else { return };
+        let (copies, member) = (&mut open.copies[slot.write], receipt.holder.member);
+        copies.asked.retain(|id| *id != member);
+        if copies.receipts.len() < copies.needed && copies.receipts.iter().all(|it| it.holder.member != member) {
+            copies.receipts.push(receipt);
+            open.unfinished -= usize::from(copies.receipts.len() == copies.needed);
+            self.propose_if_ready(slot.job);
+        }
+    }
+
+    fn propose_if_ready(&mut self, job: u64) {
+        let is_ready = |writer: &Self, job| writer.placing.get(&job).is_some_and(|open| open.unfinished == 0);
+        if is_ready(self, job) && self.placing[&job].job.kind != Kind::Commands {
+            self.propose(job);
+        }
+        while let Some((turn, job)) = self.in_order.first_key_value().map(|(turn, job)| (*turn, *job))
+            && is_ready(self, job)
+        {
+            self.in_order.remove(&turn);
+            self.propose(job);
+        }
+    }
+
+    fn propose(&mut self, job: u64) {
+        let Some(open) = self.placing.remove(&job) else { return };
+        if open.lacks_room && open.starved_since.is_some() {
+            self.placing.values_mut().for_each(|other| other.lacks_room = false);
+        }
+        let written = |(write, copies): (&Write, &Copies)| Written {
+            len: write.bytes.len() as u64,
+            label: write.label.clone(),
+            receipts: copies.receipts.clone(),
+        };
+        let blobs = open.job.writes.iter().zip(&open.copies).map(written).collect();
+        let manifest = Manifest { turn: open.turn, blobs, ..self.empty_manifest(open.writer, job) };
+        let (ticket, entry) = (Some(open.job.ticket), open.job.entry.clone());
+        self.actions.push_back(Action::Propose { ticket, manifest, entry });
+        self.proposed.insert(job, open);
+    }
+
+    /// An empty entry follows, so that the holders erase what they took of it.
+    fn fail(&mut self, job: u64, why: Failure) {
+        let Some(open) = self.placing.remove(&job) else { return };
+        let manifest = self.empty_manifest(open.writer, job);
+        self.actions.push_back(Action::Fail { ticket: open.job.ticket, why });
+        self.actions.push_back(Action::Propose { ticket: None, manifest, entry: Bytes::new() });
+    }
+
+    fn empty_manifest(&self, writer: Session, job: u64) -> Manifest {
+        let oldest = self.placing.keys().next().filter(|_| !is_planted(Bug::OrphanFreedTooEarly));
+        Manifest { writer, job, passed_below: *oldest.unwrap_or(&self.next_job), turn: Turn::Any, blobs: Vec::new() }
+    }
+
+    /// A late holder's receipt still counts if it comes before another's.
+    fn pass_over_the_late(&mut self, now: Duration) {
+        let late: Vec<_> = self.lines.iter_mut().filter_map(|(id, line)| Some((*id, line.take_late(now)?))).collect();
+        late.into_iter().for_each(|(member, slots)| self.ask_others(now, member, slots));
+    }
+
+    fn retry_the_starved(&mut self, now: Duration) {
+        if self.retry_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for job in take(&mut self.starved) {
+            let Some(open) = self.placing.get_mut(&job) else { continue };
+            if open.job.kind != Kind::Commands && open.starved_since.is_some_and(|since| since + PATIENCE <= now) {
+                self.fail(job, Failure::TooFewHolders);
+                continue;
+            }
+            // Only the first command tries for room, so that the others do not flood the full disks.
+            let is_behind = open.job.kind == Kind::Commands && self.in_order.values().next() != Some(&job);
+            if open.lacks_room && is_behind {
+                self.starved.insert(job);
+                self.retry_at = Some(now + RETRY);
+                continue;
+            }
+            open.copies.iter_mut().for_each(|copies| copies.refused_by.clear());
+            (0..open.copies.len()).for_each(|write| self.ask_holders(now, job, write));
+        }
+    }
+
+    fn send_puts(&mut self, now: Duration) {
+        let Some(writer) = self.session else { return };
+        for line in self.lines.values_mut() {
+            while let Some(slots) = line.begin_put(now, self.next_put, |slot| self.placing.contains_key(&slot.job)) {
+                let bytes = slots.iter().map(|it| self.placing[&it.job].job.writes[it.write].bytes.clone()).collect();
+                let (is_new_mail, blobs) = (slots[0].is_new_mail, slots.iter().map(|it| (it.job, it.len)).collect());
+                let put = Put { writer, holder: line.holder(), is_new_mail, blobs };
+                self.actions.push_back(Action::Put { id: self.next_put, put, bytes });
+                self.next_put += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The blobs on their way from one writer to one holder.
+
+use crate::holder::Refusal;
+use crate::members::Session;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Under way to one holder at once. More would only queue ahead of the log's messages on the same link.
+pub const WINDOW_BYTES: u64 = 1 << 20;
+/// A put takes no more blobs once it has this much, so that the holder's disk works while the next is on the link.
+const PUT_BYTES: u64 = WINDOW_BYTES / 4;
+/// A holder is late after this, and the time that a slow link needs for what is under way.
+const PATIENCE: Duration = Duration::from_millis(100);
+const SLOW_BYTES_A_MS: u64 = 16 << 10;
+/// A holder that has failed a put is not chosen for this long.
+const REST: Duration = Duration::from_millis(50);
+
+/// One write of one job.
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub job: u64,
+    pub write: usize,
+    pub len: u64,
+    pub is_new_mail: bool,
+    pub since: Duration,
+}
+
+struct UnderWay {
+    slots: Vec<Slot>,
+    /// `None` once it is late.
+    late_at: Option<Duration>,
+}
+
+pub struct Line {
+    holder: Session,
+    waiting: VecDeque<Slot>,
+    waiting_bytes: u64,
+    puts: BTreeMap<u64, UnderWay>,
+    bytes_under_way: u64,
+    /// Breaks ties, so that idle holders fill evenly.
+    bytes_ever: u64,
+    rests_until: Duration,
+}
+
+fn total(slots: &[Slot]) -> u64 {
+    slots.iter().map(|slot| slot.len).sum()
+}
+
+impl Line {
+    pub fn new(holder: Session) -> Self {
+        let (waiting, waiting_bytes, puts, bytes_under_way, bytes_ever, rests_until) = Default::default();
+        Self { holder, waiting, waiting_bytes, puts, bytes_under_way, bytes_ever, rests_until }
+    }
+
+    pub fn holder(&self) -> Session {
+        self.holder
+    }
+
+    pub fn is_ready(&self, now: Duration) -> bool {
+        self.rests_until <= now && self.puts.values().all(|put| put.late_at.is_some())
+    }
+
+    /// The least loaded line takes the next blob.
+    pub fn load(&self) -> impl Ord + use<> {
+        (self.waiting_bytes + self.bytes_under_way, self.bytes_ever)
+    }
+
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.waiting.front().map(|slot| slot.since)
+    }
+
+    pub fn push(&mut self, slot: Slot) {
+        (self.waiting_bytes, self.bytes_ever) = (self.waiting_bytes + slot.len, self.bytes_ever + slot.len);
+        self.waiting.push_back(slot);
+    }
+
+    /// `None` if the window is full, or nothing that `is_wanted` waits.
+    pub fn begin_put(&mut self, now: Duration, id: u64, is_wanted: impl Fn(&Slot) -> bool) -> Option<Vec<Slot>> {
+        let (mut slots, mut bytes) = (Vec::<Slot>::new(), 0);
+        while self.bytes_under_way < WINDOW_BYTES
+            && bytes < PUT_BYTES
+            && let Some(slot) =
+                self.waiting.pop_front_if(|next| slots.first().is_none_or(|it| it.is_new_mail == next.is_new_mail))
+        {
+            self.waiting_bytes -= slot.len;
+            if is_wanted(&slot) {
+                bytes += slot.len;
+                slots.push(slot);
+            }
+        }
+        slots.first()?;
+        self.bytes_under_way += bytes;
+        let late_at = Some(now + PATIENCE + Duration::from_millis(self.bytes_under_way / SLOW_BYTES_A_MS));
+        self.puts.insert(id, UnderWay { slots: slots.clone(), late_at });
+        Some(slots)
+    }
+
+    /// `None` if the put is not this line's.
+    pub fn end_put(&mut self, now: Duration, id: u64, refusal: Option<&Refusal>) -> Option<Vec<Slot>> {
+        let UnderWay { slots, .. } = self.puts.remove(&id)?;
+        self.bytes_under_way -= total(&slots);
+        if refusal == Some(&Refusal::Unable) {
+            self.rests_until = now + REST;
+        }
+        Some(slots)
+    }
+
+    pub fn late_at(&self) -> Option<Duration> {
+        self.puts.values().filter_map(|put| put.late_at).min()
+    }
+
+    /// If a put has become late, gives all that is under way or waits, for other holders to take.
+    pub fn take_late(&mut self, now: Duration) -> Option<Vec<Slot>> {
+        self.late_at().filter(|at| *at <= now)?;
+        let late = self.puts.values_mut().filter_map(|put| put.late_at.take().map(|_| put.slots.clone()));
+        self.waiting_bytes = 0;
+        Some(late.flatten().chain(self.waiting.drain(..)).collect())
+    }
+
+    pub fn into_slots(self) -> Vec<Slot> {
+        self.puts.into_values().flat_map(|put| put.slots).chain(self.waiting).collect()
+    }
+}

@@ -22,6 +22,8 @@ import threads
 
 HERE = Path(__file__).resolve().parent
 Figures = dict[str, float]
+# An office whose link has this much delay one way is on a satellite.
+SATELLITE_MS = 250
 
 
 class Run:
@@ -30,6 +32,7 @@ class Run:
     def __init__(self, workload: Path, record: Path, machine_s: float = 0) -> None:
         self.machine_s = machine_s
         self.offices = [row["name"] for row in floor.table(workload, "offices")]
+        self.on_satellite = {o["name"] for o in floor.table(workload, "offices") if float(o["delay_ms"]) >= SATELLITE_MS}
         self.outages = floor.outages(workload)
         self.traffic = floor.table(workload, "traffic")
         self.due = [float(row["at_ms"]) for row in self.traffic]
@@ -56,6 +59,9 @@ class Run:
 
     def of_hub(self, row: int) -> bool:
         return self.offices[0] in (self.traffic[row]["from"], self.traffic[row]["to"])
+
+    def is_off_satellite(self, row: int) -> bool:
+        return not {self.traffic[row]["from"], self.traffic[row]["to"]} & self.on_satellite
 
     def wait(self, rows: Iterable[int], fraction: float) -> float:
         return floor.percentile([self.waits[row] for row in rows], fraction)
@@ -214,15 +220,18 @@ def hub_rate(bench: Bench) -> Figures:
 
 
 def member_dies(bench: Bench) -> Figures:
-    """The longest wait beyond the floor, among headquarters' mail that was read before the death, and after it."""
+    """Headquarters' mail that was due in the 10 s before the death, and in the 10 s after it."""
     run = bench.play()
     death = next(float(fault["at_ms"]) for fault in run.faults if "#" in fault["target"])
-    hub = [row for row in run.rows if run.of_hub(row) and run.due[row] >= death / 2]
-    before, after = (
-        max(run.waits[row] - run.floor[row] for row in hub if (run.read[row] >= death) == is_after)
-        for is_after in (False, True)
-    )
-    return {"unread": run.read.count(inf), "before_ms": before, "after_ms": after}
+    hub = [row for row in run.rows if run.of_hub(row)]
+    before, after = ([row for row in hub if 0 <= run.due[row] - start < 10_000] for start in (death - 10_000, death))
+    sent = [row for row in after if run.traffic[row]["from"] == run.offices[0]]
+    figures: Figures = {"unread": run.read.count(inf)}
+    figures["longest_to_accepted_ms"] = max(run.accepted[row] - run.due[row] for row in sent)
+    for label, rows in (("before", before), ("after", after)):
+        figures[f"{label}_longest_over_floor_ms"] = max(run.waits[row] - run.floor[row] for row in rows)
+        figures[f"{label}_p99_ms"] = run.wait(filter(run.is_off_satellite, rows), 0.99)
+    return figures | {"p99_growth_ms": figures["after_p99_ms"] - figures["before_p99_ms"]}
 
 
 def accepting(bench: Bench) -> Figures:

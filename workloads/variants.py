@@ -334,6 +334,8 @@ def parse_args() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, default=556, help="default: %(default)s")
     parser.add_argument("--mbit-s", type=float, default=8, help="default: %(default)s")
     parser.add_argument("--members", type=int, default=1, help="of headquarters")
+    parser.add_argument("--tolerates", type=int, choices=[1, 2], help="lost members; default: the most possible")
+    parser.add_argument("--silently", action="store_true", help="the member of --kill-member is cut off instead")
     parser.add_argument("--kill-member", type=int, metavar="N", help="it dies halfway; the first leads at the start")
     parser.add_argument("--restart", action="store_true", help="for `urgent`")
     parser.add_argument("--no-mailboxes", action="store_true", help="for `office-hours`")
@@ -345,6 +347,8 @@ def parse_args() -> argparse.Namespace:
         parser.error("--bytes and --churn must be 0 or more, and --relays 12 or more")
     if not 1 <= (args.kill_member or 1) <= args.members:
         parser.error("--members must be 1 or more, and --kill-member one of them")
+    if args.tolerates and args.members <= 2 * args.tolerates:
+        parser.error("--tolerates 1 takes three members, and 2 takes five")
     return args
 
 
@@ -365,7 +369,8 @@ def main() -> None:
     if args.no_faults:
         draft.faults = [draft.last_action()]
     if args.kill_member:
-        draft.faults.append((draft.end_ms // 2, "kill", f"{draft.offices[0].name}#{args.kill_member}", ""))
+        action = "cut" if args.silently else "kill"
+        draft.faults.append((draft.end_ms // 2, action, f"{draft.offices[0].name}#{args.kill_member}", ""))
 
     relays = [(*relay[:3], relay[3] * args.links, *relay[4:]) for relay in draft.relays]
     args.out.mkdir(parents=True, exist_ok=True)
@@ -374,7 +379,9 @@ def main() -> None:
     rows: list[Row] = [(o.name, o.region, o.up * args.links, o.down * args.links, o.delay, "") for o in draft.offices]
     if args.members > 1 or draft.mailboxes:
         rows = [(*row, args.members if row is rows[0] else 1, draft.mailboxes.get(row[0], "")) for row in rows]
-    columns = "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members,mailbox"
+    if args.tolerates:
+        rows[0] = (*rows[0], args.tolerates)
+    columns = "name,region,up_mbit_s,down_mbit_s,delay_ms,blocked_operators,members,mailbox,tolerates"
     write_padded(args.out / "offices.csv", columns, rows, 6)
     traffic = sorted(draft.traffic, key=lambda row: row[0])
     write_padded(args.out / "traffic.csv", "at_ms,from,to,bytes,channel,priority", traffic, 4)

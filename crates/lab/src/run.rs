@@ -112,7 +112,7 @@ impl Run<'_> {
         let lab_cpu_before = usage::of(std::process::id())?.cpu_s;
         let clock = shared_clock.unwrap_or(Clock { zero: Instant::now() + LEAD });
 
-        let clients = Clients::start(workload, &apis, &self.journal, clock, self.seed);
+        let clients = Clients::start((workload, self.layout), &apis, &self.journal, clock, self.seed);
         network.play_faults(clock).await?;
         let deadline_ms = workload.last_event_ms().max(workload.last_due_ms() + self.args.drain_s as f64 * 1e3);
         clients.finish(clock.at(deadline_ms), shared_clock.is_some()).await?;
@@ -154,6 +154,7 @@ impl Run<'_> {
             let mut api = client::Api::new(addresses, &self.token(office), hubs[office])?;
             let is_spread = processes.iter().any(|&process| !self.layout.is_here(process));
             api.nearest = processes.iter().position(|&process| is_spread && self.layout.is_here(process));
+            api.sends_to_nearest = self.layout.has_clients_beside_members(office);
             anyhow::Ok(Arc::new(api))
         };
         let (mut apis, mut own_apis) = (client::Apis::new(), client::OwnApis::new());

@@ -59,6 +59,7 @@ pub fn uniform_workload(operators: usize, relays: usize, offices: usize) -> Work
         delay_ms: 5.0,
         blocked_operators: Vec::new(),
         members: 1,
+        tolerates: None,
         mailbox: None,
     };
     Workload {

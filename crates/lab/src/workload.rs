@@ -62,6 +62,8 @@ pub struct Office {
     pub blocked_operators: Vec<usize>,
     /// 1 is a plain office.
     pub members: u16,
+    /// How many members may be lost at once. By default, the most that their number allows.
+    pub tolerates: Option<u8>,
     pub mailbox: Option<usize>,
 }
 

@@ -9,6 +9,7 @@ pub use api::Api;
 
 use super::Clock;
 use super::journal::Journal;
+use super::layout::Layout;
 use crate::workload::{Process, Workload};
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -55,9 +56,15 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn start(workload: &Arc<Workload>, apis: &Apis, journal: &Arc<Journal>, clock: Clock, seed: u64) -> Self {
+    pub fn start(
+        (workload, layout): (&Arc<Workload>, &Layout),
+        apis: &Apis,
+        journal: &Arc<Journal>,
+        clock: Clock,
+        seed: u64,
+    ) -> Self {
         let mut rows = vec![Vec::new(); workload.offices.len()];
-        workload.traffic.iter().enumerate().for_each(|(row, message)| rows[message.from].push(row));
+        layout.rows(workload).for_each(|row| rows[workload.traffic[row].from].push(row));
         let mut clients = Self {
             applications: Vec::new(),
             senders: JoinSet::new(),

@@ -55,7 +55,15 @@ impl Journal {
         let hosts = &args.hosts;
         let run = format!(
             "{:?}",
-            (seed, hosts.start_at, &hosts.hosts, hosts.relay_hosts, hosts.member_hosts, hosts.base_port, args.observe)
+            (
+                seed,
+                hosts.start_at,
+                &hosts.hosts,
+                hosts.relay_hosts,
+                (hosts.member_hosts, hosts.clients_beside_members),
+                hosts.base_port,
+                args.observe
+            )
         );
         let run = blake3::hash(run.as_bytes()).to_string();
         let is_the_same_run = notes.began.as_ref() == Some(&run);

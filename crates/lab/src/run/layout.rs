@@ -33,6 +33,9 @@ pub struct Hosts {
     /// Keep the last N hosts for offices of several members: each one's members are dealt over them, then its clients
     #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true, requires = "hosts")]
     pub member_hosts: usize,
+    /// Give an office of several members a client beside each, so that no one host carries all its mail
+    #[arg(long, requires = "hosts")]
+    pub clients_beside_members: bool,
     /// Each host's relays and members listen from this port up
     #[arg(long, default_value_t = 10_000, requires = "hosts")]
     pub base_port: u16,
@@ -54,8 +57,8 @@ impl Hosts {
         if self.hosts.is_empty() { String::new() } else { format!("-{}", self.host) }
     }
 
-    /// The host of each process, and of each office's clients.
-    fn deal(&self, workload: &Workload) -> (Vec<usize>, Vec<usize>) {
+    /// The host of each process, and those of each office's clients.
+    fn deal(&self, workload: &Workload) -> (Vec<usize>, Vec<Vec<usize>>) {
         let shared = self.hosts.len().max(1) - self.member_hosts;
         let first_for_offices = self.relay_hosts.unwrap_or(0);
         let office_host = |turn: usize| first_for_offices + turn % (shared - first_for_offices);
@@ -68,7 +71,12 @@ impl Hosts {
             let mut host =
                 |step| (office.members > 1).then(|| kept.next()).flatten().unwrap_or(office_host(turn + step));
             hosts.extend((0..office.members.into()).map(&mut host));
-            clients.push(host(0));
+            let members = &hosts[hosts.len() - usize::from(office.members)..];
+            clients.push(if self.clients_beside_members && office.members > 1 {
+                members.to_vec()
+            } else {
+                vec![host(0)]
+            });
         }
         (hosts, clients)
     }
@@ -87,8 +95,8 @@ pub struct Layout {
     names: Vec<String>,
     pub me: usize,
     spots: BTreeMap<Process, Spot>,
-    /// By office.
-    client_hosts: Vec<usize>,
+    /// By office: one, or that of each member.
+    client_hosts: Vec<Vec<usize>>,
     /// Each run takes its own part of 127.0.0.0/8 and its own port, so that several can share a machine.
     subnet: u8,
     loopback_port: u16,
@@ -149,16 +157,27 @@ impl Layout {
 
     /// The offices whose clients are on this host.
     pub fn clients(&self) -> impl Iterator<Item = usize> {
-        (0..self.client_hosts.len()).filter(|&office| self.client_hosts[office] == self.me)
+        (0..self.client_hosts.len()).filter(|&office| self.client_hosts[office].contains(&self.me))
+    }
+
+    /// Whether this host runs the office's clients for `turn`: a recipient's place, or a member's.
+    pub fn has_client_for(&self, office: usize, turn: usize) -> bool {
+        let hosts = &self.client_hosts[office];
+        hosts[turn % hosts.len()] == self.me
+    }
+
+    pub fn has_clients_beside_members(&self, office: usize) -> bool {
+        self.client_hosts[office].len() > 1
     }
 
     /// The traffic rows that this host sends.
     pub fn rows(&self, workload: &Workload) -> impl Iterator<Item = usize> {
-        (0..workload.traffic.len()).filter(|&row| self.client_hosts[workload.traffic[row].from] == self.me)
+        (0..workload.traffic.len())
+            .filter(|&row| self.has_client_for(workload.traffic[row].from, workload.traffic[row].to))
     }
 
     pub fn hosts_with_offices(&self) -> Vec<bool> {
-        (0..self.names.len()).map(|host| self.client_hosts.contains(&host)).collect()
+        (0..self.names.len()).map(|host| self.client_hosts.iter().any(|hosts| hosts.contains(&host))).collect()
     }
 
     /// Where a relay listens for links, or a member for the other members. A host that is listed by name listens on
@@ -206,7 +225,16 @@ mod tests {
 
     fn hosts(count: usize, relay_hosts: Option<usize>, base_port: u16) -> Hosts {
         let hosts = (0..count).map(|host| format!("host{host}.invalid")).collect();
-        Hosts { hosts, host: 0, start_at: None, relay_hosts, member_hosts: 0, base_port, resume: false }
+        Hosts {
+            hosts,
+            host: 0,
+            start_at: None,
+            relay_hosts,
+            member_hosts: 0,
+            clients_beside_members: false,
+            base_port,
+            resume: false,
+        }
     }
 
     #[test]
@@ -233,7 +261,9 @@ mod tests {
         let dealt = |member_hosts| Hosts { member_hosts, ..hosts(8, Some(2), 10_000) }.deal(&workload);
         let [(among, _), (apart, clients)] = [0, 4].map(dealt);
         assert_eq!(among[120..], [2, 3, 4, 5, 6, 7]);
-        assert_eq!((&apart[120..], &clients[..]), (&[2, 3, 2, 4, 5, 6][..], &[2, 3, 2, 7][..]));
+        assert_eq!((&apart[120..], &clients.concat()[..]), (&[2, 3, 2, 4, 5, 6][..], &[2, 3, 2, 7][..]));
+        let beside = Hosts { member_hosts: 3, clients_beside_members: true, ..hosts(8, Some(2), 10_000) };
+        assert_eq!(beside.deal(&workload).1[3], [5, 6, 7]);
     }
 
     #[test]

@@ -4,11 +4,11 @@ use super::Run;
 use super::client::Api;
 use super::fleet::Fleet;
 use super::startup::{POLL, watching};
-use crate::workload::{Node, Process};
+use crate::workload::{Node, Office, Process};
 use anyhow::{Result, ensure};
 use hyper::header::CONTENT_TYPE;
 use hyper::{Method, StatusCode};
-use splitmesh_group::{Connector, Seat, admin};
+use splitmesh_group::{Connector, Role, Seat, Status, admin};
 use splitmesh_node::net::member_connector;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -29,9 +29,13 @@ impl Run<'_> {
             let first = watching(fleet, self.found(office)).await??;
             if process.member > 0 {
                 let (connector, address) = (member_connector(&folder.identity()?)?, self.layout.address(process));
-                let seat = watching(fleet, join(first, connector, process.member, address)).await??;
+                let seat = watching(fleet, join(first.clone(), connector, process.member, address)).await??;
                 folder.create_seat(&Seat { listen: Some(self.layout.listen(process)), ..seat })?;
                 fleet.enact(&[process])?;
+            }
+            let Office { members, tolerates, .. } = self.workload.offices[office];
+            if process.member + 1 == members {
+                watching(fleet, settle(first, member_connector(&folder.identity()?)?, members, tolerates)).await??;
             }
         }
         Ok(())
@@ -66,6 +70,28 @@ async fn join(first: Seat, connector: Connector, earlier: u16, address: String) 
         };
         match spawn_blocking(attempt).await? {
             Some(seat) => return Ok(seat),
+            None => sleep(POLL).await,
+        }
+    }
+}
+
+/// Returns once all serve, and the office bears as many losses as it is to.
+async fn settle(first: Seat, connector: Connector, members: u16, tolerates: Option<u8>) -> Result<()> {
+    let losses = tolerates.unwrap_or(((members - 1) / 2).min(2) as u8);
+    loop {
+        let (first, connector) = (first.clone(), connector.clone());
+        let attempt = move || {
+            tolerates.map(|losses| admin::tolerate(&first, &connector, losses)).transpose().ok()?;
+            let is_settled = |status: &Status| {
+                let voters = status.members.iter().filter(|member| member.role != Role::Learner).count();
+                status.view.serving.len() == usize::from(members)
+                    && status.tolerates == losses
+                    && voters <= 2 * usize::from(losses.max(1)) + 1
+            };
+            admin::list(&first, &connector).ok()?.iter().all(is_settled).then_some(())
+        };
+        match spawn_blocking(attempt).await? {
+            Some(()) => return Ok(()),
             None => sleep(POLL).await,
         }
     }

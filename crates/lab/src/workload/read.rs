@@ -14,14 +14,14 @@ pub(super) const RELAYS: [&str; 4] = ["name", "operator", "region", "mbit_s"];
 pub(super) const CLAIMS: [&str; 2] = ["claimed_site", "claimed_mbit_s"];
 pub(super) const OWNERS: [&str; 2] = ["operator", "owner"];
 pub(super) const OFFICES: [&str; 6] = ["name", "region", "up_mbit_s", "down_mbit_s", "delay_ms", "blocked_operators"];
-pub(super) const OFFICE_EXTRAS: [&str; 2] = ["members", "mailbox"];
+pub(super) const OFFICE_EXTRAS: [&str; 3] = ["members", "mailbox", "tolerates"];
 pub(super) const TRAFFIC: [&str; 4] = ["at_ms", "from", "to", "bytes"];
 pub(super) const STREAM: [&str; 2] = ["channel", "priority"];
 pub(super) const FAULTS: [&str; 4] = ["at_ms", "action", "target", "arg"];
 
 /// Eight times what an office accepts: room to try a refusal, and none to exhaust the lab's memory.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-const MAX_MEMBERS: u16 = 12;
+const MAX_MEMBERS: u16 = 16;
 /// Ten years.
 const MAX_TIME_MS: f64 = 3.2e11;
 
@@ -31,9 +31,11 @@ impl Workload {
         reader.read_regions(&dir.join("regions.csv"))?;
         table::read_with(&dir.join("relays.csv"), RELAYS, CLAIMS, |row, claims| reader.add_first_relay(row, claims))?;
         let offices = dir.join("offices.csv");
-        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |row, [members, _]| reader.add_office(row, [members]))?;
+        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |row, [members, _, tolerates]| {
+            reader.add_office(row, [members, tolerates])
+        })?;
         // A mailbox may be listed after the offices that it serves.
-        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |[name, ..], [_, mailbox]| {
+        table::read_with(&offices, OFFICES, OFFICE_EXTRAS, |[name, ..], [_, mailbox, _]| {
             reader.set_mailbox(name, mailbox)
         })?;
         table::read_with(&dir.join("traffic.csv"), TRAFFIC, STREAM, |row, stream| reader.add_message(row, stream))?;
@@ -139,10 +141,18 @@ impl Reader {
         Ok(())
     }
 
-    fn add_office(&mut self, [name, region, up, down, delay, blocked]: [&str; 6], [members]: [&str; 1]) -> Result<()> {
+    fn add_office(
+        &mut self,
+        [name, region, up, down, delay, blocked]: [&str; 6],
+        [members, tolerates]: [&str; 2],
+    ) -> Result<()> {
         let members = if members.is_empty() { 1 } else { parse("members", members)? };
         ensure!((1..=MAX_MEMBERS).contains(&members), "members is {members}, and must be from 1 to {MAX_MEMBERS}");
+        let tolerates: Option<u8> = (!tolerates.is_empty()).then(|| parse("tolerates", tolerates)).transpose()?;
+        let is_possible = |losses| (1..=2).contains(&losses) && members > 2 * u16::from(losses);
+        ensure!(tolerates.is_none_or(is_possible), "tolerates must be 1 with three members or more, or 2 with five");
         let office = Office {
+            tolerates,
             mailbox: None,
             name: self.name(name, Target::Node(Node::Office(self.workload.offices.len())))?,
             region: self.region(region)?,

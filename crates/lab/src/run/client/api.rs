@@ -31,8 +31,10 @@ pub struct Api {
     addresses: Vec<String>,
     healthy: watch::Sender<Vec<bool>>,
     turn: AtomicUsize,
-    /// The member on the client's own host. It is read from while it is healthy, since one reader is one stream.
+    /// The member on the client's own host. It is asked while it is healthy.
     pub nearest: Option<usize>,
+    /// Otherwise the members take turns at what is written.
+    pub sends_to_nearest: bool,
     bearer: HeaderValue,
     /// How many requests of one kind a client makes at once.
     pub width: usize,
@@ -48,7 +50,16 @@ impl Api {
         let mut bearer = HeaderValue::try_from(format!("Bearer {token}"))?;
         bearer.set_sensitive(true);
         let (healthy, width) = (watch::Sender::new(vec![true; addresses.len()]), width * addresses.len());
-        Ok(Self { client, addresses, healthy, turn: AtomicUsize::new(0), nearest: None, bearer, width })
+        Ok(Self {
+            client,
+            addresses,
+            healthy,
+            turn: AtomicUsize::new(0),
+            nearest: None,
+            sends_to_nearest: false,
+            bearer,
+            width,
+        })
     }
 
     pub fn has_members(&self) -> bool {
@@ -75,7 +86,7 @@ impl Api {
 
     /// An error means that there was no whole answer.
     pub async fn send(&self, request: Builder, body: Bytes) -> Result<(StatusCode, Bytes)> {
-        self.at_a_member(None, |member| self.ask(member, request, body)).await
+        self.at_a_member(self.nearest.filter(|_| self.sends_to_nearest), |member| self.ask(member, request, body)).await
     }
 
     /// Has `read` take the body of a successful GET as it arrives.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Builder;
 use hyper::{Method, StatusCode};
+use rustc_hash::FxHashMap;
 use sha2::Digest;
 use splitmesh_node::api::{Messages, Receipt};
 use std::sync::Arc;
@@ -36,9 +37,10 @@ struct Prepared {
 
 pub fn start(app: &Arc<Application>, tasks: &mut JoinSet<Result<()>>) {
     let mut queues = vec![Vec::new(); app.api.width];
-    let notes = app.journal.lock();
+    let (notes, mut places) = (app.journal.lock(), FxHashMap::default());
     for &row in app.rows.iter().filter(|row| notes.sent.get(row).is_none_or(is_unanswered)) {
-        queues[app.workload.traffic[row].to % app.api.width].push(row);
+        let next = places.len() % app.api.width;
+        queues[*places.entry(app.workload.traffic[row].to).or_insert(next)].push(row);
     }
     for rows in queues.into_iter().filter(|rows| !rows.is_empty()) {
         let (to_queue, queue) = mpsc::channel(BATCH_MESSAGES);

@@ -17,6 +17,7 @@ mod copies;
 mod database;
 mod disk;
 mod documents;
+mod effects;
 mod error;
 mod filter;
 mod history;

@@ -37,6 +37,7 @@ impl Default for OfficeConfig {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "most tasks are commands")]
 pub enum Task {
     /// Commands are numbered from 1 as they are polled, and must become durable in that order.
     Apply(Command),

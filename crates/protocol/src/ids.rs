@@ -29,7 +29,8 @@ impl StoreId {
     }
 }
 
-/// A channel at one priority: the unit of order. The low two bits are the priority, and the rest a hash of the name.
+/// A channel at one priority: the unit of order. The low two bits are the priority. The rest stand for the
+/// channel, under a key that never leaves the sender's store, since control frames hold them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Stream(pub u64);
@@ -39,18 +40,49 @@ impl Stream {
     pub const DEFAULT: Self = Self(Priority::Normal as u64);
 
     pub fn of(envelope: &Envelope) -> Self {
+        envelope.stream.map_or_else(|| Self::by_name(envelope), |number| Self(number << 2 | envelope.priority as u64))
+    }
+
+    /// What goes into [`Envelope::stream`].
+    pub fn number_for(self, envelope: &Envelope) -> Option<u64> {
+        (self != Self::by_name(envelope)).then_some(self.0 >> 2)
+    }
+
+    /// The same for every store of every office, so it confirms a guess of the name. Format 3 numbered streams so.
+    pub fn by_name(envelope: &Envelope) -> Self {
         let hash = |name: &String| short_hash(name.as_bytes());
         Self(envelope.channel.as_ref().map_or(0, hash) << 2 | envelope.priority as u64)
     }
 
     /// Its messages carry sealed mail or receipts between an office and a mailbox.
     pub fn is_of_parcels(self) -> bool {
-        static PARCELS: LazyLock<Stream> = LazyLock::new(|| Stream::of(&Envelope::of_parcel(Priority::Urgent)));
+        static PARCELS: LazyLock<Stream> = LazyLock::new(|| Stream::by_name(&Envelope::of_parcel(Priority::Urgent)));
         self.0 >> 2 == PARCELS.0 >> 2
     }
 
     pub fn priority(self) -> Priority {
         Priority::ALL.get(self.0 as usize % 4).copied().unwrap_or(Priority::Bulk)
+    }
+}
+
+/// A store's secret, from which it numbers its streams.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamKey(pub [u8; 16]);
+
+impl StreamKey {
+    /// The default channel and that of parcels have no name to hide.
+    pub fn stream(self, to: OfficeId, envelope: &Envelope) -> Stream {
+        let Some(name) = envelope.channel.as_ref().filter(|_| !envelope.is_parcel()) else {
+            return Stream::by_name(envelope);
+        };
+        let number = short_hash(&[&self.0[..], &to.0.to_le_bytes(), name.as_bytes()].concat());
+        Stream(number << 2 | envelope.priority as u64)
+    }
+}
+
+impl fmt::Debug for StreamKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("StreamKey(redacted)")
     }
 }
 

@@ -100,6 +100,7 @@ fn split(
     entropy: &mut dyn Entropy,
 ) -> Result<(Vec<Key>, Shares), Error> {
     let (contents, keys): (Vec<Content>, Vec<Option<Key>>) = messages.into_iter().unzip();
+    let fresh: Vec<usize> = (0..keys.len()).filter(|nth| keys[*nth].is_none()).collect();
     let key_for = |(key, shape): (Option<Key>, _)| key.map_or_else(|| Key::draw(shape, entropy), Ok);
     let mut keys: Vec<Key> = keys.into_iter().zip(train.shapes()).map(key_for).collect::<Result<_, _>>()?;
     let messages: Vec<_> =
@@ -108,6 +109,7 @@ fn split(
     if !stock.is_empty() {
         train.fit_to_stock(threads, &mut keys, &mut shares, &stock)?;
     }
+    fresh.into_iter().for_each(|nth| shares.bind(nth, &mut keys[nth]));
     Ok((keys, shares))
 }
 

@@ -18,6 +18,7 @@ const POSITION: u8 = 6;
 const SENT_AT: u8 = 7;
 const PART: u8 = 8;
 const PIECE: u8 = 9;
+const STREAM: u8 = 12;
 
 /// Orders turns on a link. The most pressing sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,6 +44,8 @@ pub struct Envelope {
     /// `None` is the default channel.
     pub channel: Option<String>,
     pub priority: Priority,
+    /// The number under which its sender speaks of its channel outside the shares. `None` if that follows from the name.
+    pub stream: Option<u64>,
     /// Its place among the messages of its channel and priority, unless that is the number in its id.
     pub position: Option<u64>,
     /// When its office accepted it, in milliseconds since 1970.
@@ -95,7 +98,12 @@ impl Envelope {
         if self.priority != Priority::default() {
             visit(PRIORITY, "priority", &[self.priority as u8]);
         }
-        for (kind, name, number) in [(POSITION, "position", self.position), (SENT_AT, "time", self.sent_at_ms)] {
+        let numbers = [
+            (POSITION, "position", self.position),
+            (SENT_AT, "time", self.sent_at_ms),
+            (STREAM, "stream", self.stream),
+        ];
+        for (kind, name, number) in numbers {
             number.iter().for_each(|number| visit(kind, name, &number.to_le_bytes()));
         }
         self.part.iter().for_each(|part| visit(PART, "part", &to_varints(part)));
@@ -134,6 +142,7 @@ impl Envelope {
                 (PRIORITY, [priority]) => envelope.priority = *Priority::ALL.get(usize::from(*priority))?,
                 (PRIORITY, _) => return None,
                 (POSITION, _) => envelope.position = Some(number()?),
+                (STREAM, _) => envelope.stream = Some(number()?),
                 (SENT_AT, _) => envelope.sent_at_ms = Some(number()?),
                 (PART, _) => envelope.part = Some(postcard::from_bytes(value).ok()?),
                 (PIECE, _) => envelope.piece = Some(postcard::from_bytes(value).ok()?),

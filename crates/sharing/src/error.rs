@@ -17,6 +17,8 @@ pub enum Error {
     PayloadDoesNotFit { len: usize, capacity: usize },
     #[error("the key has {len} bytes but the sharing needs {expected}: it was drawn for another sharing")]
     WrongKeyLen { len: usize, expected: usize },
+    #[error("the key was drawn for another message, and would leak both")]
+    KeyOfAnotherPayload,
     #[error("the random source failed, so nothing was shared: {0}")]
     Entropy(String),
     #[error("share {index} does not exist in a sharing of {n}")]

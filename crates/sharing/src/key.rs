@@ -5,6 +5,8 @@ use splitmesh_planted::{Bug, is_planted};
 use std::fmt;
 use std::sync::Arc;
 
+const FINGERPRINT_LEN: usize = 16;
+
 /// A source of key bytes. Production uses [`OsEntropy`]; the simulator uses a seeded one.
 pub trait Entropy {
     fn fill(&mut self, bytes: &mut [u8]) -> Result<(), Error>;
@@ -28,14 +30,16 @@ impl Entropy for Threads<'_> {
     }
 }
 
-/// The `z` key pieces of one sharing, end to end. A key must never serve two payloads.
+/// The `z` key pieces of one sharing, end to end. A key must never serve two payloads, so once it is
+/// [bound](crate::Shares::bind) its bytes end with a fingerprint of its payload, which every later split checks.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Key(Arc<Vec<u8>>);
 
 impl Key {
     pub fn draw(shape: &Shape, entropy: &mut dyn Entropy) -> Result<Key, Error> {
         shape.validate()?;
-        let mut bytes = vec![0; shape.key_len()];
+        let mut bytes = vec![0; shape.key_len() + FINGERPRINT_LEN];
+        bytes.truncate(shape.key_len());
         entropy.fill(&mut bytes)?;
         if is_planted(Bug::KeyUsedTwice) {
             bytes.iter_mut().zip((0..=u8::MAX).cycle()).for_each(|(byte, fixed)| *byte = fixed);
@@ -48,6 +52,21 @@ impl Key {
         Key(Arc::new(bytes))
     }
 
+    /// The pieces, if the key may serve the payload with this digest. One that an older version stored is not bound.
+    pub(crate) fn pieces_for(&self, shape: &Shape, digest: &blake3::Hash) -> Result<&[u8], Error> {
+        match self.0.split_at_checked(shape.key_len()) {
+            Some((pieces, [])) => Ok(pieces),
+            Some((pieces, bound)) if bound == fingerprint(pieces, digest) => Ok(pieces),
+            Some((_, bound)) if bound.len() == FINGERPRINT_LEN => Err(Error::KeyOfAnotherPayload),
+            _ => Err(Error::WrongKeyLen { len: self.0.len(), expected: shape.key_len() }),
+        }
+    }
+
+    pub(crate) fn bind(&mut self, digest: &blake3::Hash) {
+        let bytes = Arc::make_mut(&mut self.0);
+        bytes.extend(fingerprint(bytes, digest));
+    }
+
     pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
         Arc::<Vec<u8>>::make_mut(&mut self.0)
     }
@@ -55,6 +74,13 @@ impl Key {
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
+}
+
+/// It is keyed by the key's own first bytes, so that it confirms no guess to whoever lacks them.
+fn fingerprint(pieces: &[u8], digest: &blake3::Hash) -> [u8; FINGERPRINT_LEN] {
+    let key = blake3::derive_key("splitmesh 4 key fingerprint", &pieces[..pieces.len().min(blake3::KEY_LEN)]);
+    let hash = blake3::keyed_hash(&key, digest.as_bytes());
+    std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
 impl AsRef<[u8]> for Key {

@@ -25,6 +25,7 @@ pub(crate) struct Packed<'a> {
     /// Whole pieces, unless the body ends in them.
     head: Vec<u8>,
     rest: &'a [u8],
+    pub digest: blake3::Hash,
 }
 
 impl Packed<'_> {
@@ -49,7 +50,8 @@ pub(crate) fn pack<'a>(
     let described = [&(body.len() as u32).to_le_bytes()[..], &(fields.len() as u16).to_le_bytes(), &fields].concat();
     let body_start = DIGEST_LEN + described.len();
     let (first, rest) = body.split_at(body.len().min(body_start.next_multiple_of(shape.piece_len()) - body_start));
-    Ok(Packed { head: [threads.hash(&described, body).as_bytes(), &described[..], first].concat(), rest })
+    let digest = threads.hash(&described, body);
+    Ok(Packed { head: [digest.as_bytes(), &described[..], first].concat(), rest, digest })
 }
 
 /// Checks a rebuilt payload, and turns its buffer into the body.

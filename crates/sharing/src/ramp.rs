@@ -9,6 +9,8 @@ use std::fmt;
 pub struct Shares {
     pub(crate) bytes: Vec<u8>,
     pub(crate) share_len: usize,
+    /// Of each message's payload.
+    pub(crate) digests: Vec<blake3::Hash>,
 }
 
 impl Shares {
@@ -16,6 +18,14 @@ impl Shares {
     /// If `index` is not below the shape's `n`.
     pub fn get(&self, index: u16) -> &[u8] {
         &self.bytes[usize::from(index) * self.share_len..][..self.share_len]
+    }
+
+    /// Binds the fresh key of the `nth` message to its payload. Call it last, before the key is stored.
+    ///
+    /// # Panics
+    /// If the shares are of fewer messages.
+    pub fn bind(&self, nth: usize, key: &mut Key) {
+        key.bind(&self.digests[nth]);
     }
 }
 
@@ -39,13 +49,10 @@ impl Threads<'_> {
     /// [`split`], on these threads.
     pub fn split(self, shape: &Shape, key: &Key, envelope: &Envelope, body: &[u8]) -> Result<Shares, Error> {
         let codec = shape.checked_codec()?;
-        let (key, share_len) = (key.as_bytes(), shape.piece_len());
-        if key.len() != shape.key_len() {
-            return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
-        }
-        let payload = payload::pack(self, shape, envelope, body)?;
+        let (payload, share_len) = (payload::pack(self, shape, envelope, body)?, shape.piece_len());
+        let key = key.pieces_for(shape, &payload.digest)?;
         let pieces: Vec<_> = key.chunks(share_len).chain(payload.pieces(share_len)).take(shape.needed()).collect();
-        Ok(Shares { bytes: codec.encode(self, shape, &pieces), share_len })
+        Ok(Shares { bytes: codec.encode(self, shape, &pieces), share_len, digests: vec![payload.digest] })
     }
 
     /// [`join`], on these threads.

@@ -75,20 +75,20 @@ impl Train {
             return threads.split(self.shape(), key, envelope, body);
         }
         let (mut matrix, mut column) = (vec![0; self.shape().needed() * self.width], 0);
+        let mut digests = Vec::with_capacity(messages.len());
         for (shape, (key, envelope, body)) in self.shapes.iter().zip(messages) {
             let key = if is_planted(Bug::TrainHasOneKey) { messages[0].0 } else { key };
-            let (key, len) = (key.as_bytes(), shape.piece_len());
-            if key.len() != shape.key_len() {
-                return Err(Error::WrongKeyLen { len: key.len(), expected: shape.key_len() });
-            }
-            let payload = payload::pack(Threads::Current, shape, envelope, body)?;
+            let (payload, len) = (payload::pack(Threads::Current, shape, envelope, body)?, shape.piece_len());
+            let key = key.pieces_for(shape, &payload.digest)?;
+            digests.push(payload.digest);
             for (row, piece) in matrix.chunks_mut(self.width).zip(key.chunks(len).chain(payload.pieces(len))) {
                 row[column..][..piece.len()].copy_from_slice(piece);
             }
             column += len;
         }
         let pieces: Vec<&[u8]> = matrix.chunks(self.width).collect();
-        Ok(Shares { bytes: self.codec.encode(threads, &self.with_len(self.width), &pieces), share_len: self.width })
+        let bytes = self.codec.encode(threads, &self.with_len(self.width), &pieces);
+        Ok(Shares { bytes, share_len: self.width, digests })
     }
 
     /// The most columns of its shares that can come from stock. Only the code whose columns can be moved takes any.

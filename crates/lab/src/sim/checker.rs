@@ -63,6 +63,8 @@ struct MessageFacts {
     let_go: bool,
     /// It was forgotten or let go, and then a restore brought it back.
     resurrected: bool,
+    /// Its recipient stored a watermark for its sender while that one had let it go, or lost it.
+    below_watermark: bool,
     /// With its sender's era at the last delivery.
     delivered: Option<Era>,
     shown: bool,
@@ -219,7 +221,7 @@ impl Checker {
 
     /// By what its client asked for, and not by what the store made of that.
     fn channel(&self, id: MessageId) -> Channel {
-        (id.from, id.to, Stream::of(&self.requests[self.messages[&id].row].envelope()))
+        (id.from, id.to, Stream::by_name(&self.requests[self.messages[&id].row].envelope()))
     }
 
     fn sender(&self, id: MessageId) -> &OfficeFacts {

@@ -17,7 +17,9 @@ use super::request::Request;
 use crate::check::Promise;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded, Stored};
-use splitmesh_protocol::{Done, Incarnation, Job, MessageId, Office, OfficeConfig, RoomReporter, StartError, Task};
+use splitmesh_protocol::{
+    Done, Incarnation, Job, MessageId, Office, OfficeConfig, RoomReporter, StartError, StreamKey, Task,
+};
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use splitmesh_sharing::Entropy;
 use std::collections::{BTreeMap, VecDeque};
@@ -223,7 +225,11 @@ impl OfficeNode {
     }
 
     pub fn start(&mut self, context: &mut Context, identity: &Identity, roster: Roster) -> Result<(), StartError> {
-        let (id, incarnation, stored) = (self.id, Incarnation(context.random.u64(..)), self.disk.tables.open());
+        let (id, incarnation) = (self.id, Incarnation(context.random.u64(..)));
+        if self.disk.tables.header.start.is_none() {
+            self.disk.tables.header.stream_key = StreamKey(u128::from(incarnation.0).to_le_bytes());
+        }
+        let stored = self.disk.tables.open();
         let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
         let (config, now) = (self.config.clone(), self.disk.running_time);
         let audience = match self.member_lag {

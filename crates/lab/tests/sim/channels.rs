@@ -2,7 +2,12 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Sim, uniform_workload};
+use splitmesh_lab::workload::Action;
 use splitmesh_lab::workload::Priority;
+use splitmesh_protocol::Stream;
+use splitmesh_sharing::Envelope;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 
 fn send_with(sim: &mut Sim, priority: Priority, bytes: usize) -> usize {
     sim.send_as(SENDER, RECIPIENT, bytes, Mail { priority, ..Mail::default() })
@@ -54,4 +59,24 @@ fn urgent_mail_that_fills_the_link_does_not_starve_bulk_mail() {
     let bulk = send_with(&mut sim, Priority::Bulk, 100_000);
     assert_all_delivered(&mut sim, minutes(3));
     assert!(sim.wait_of(bulk) < sim.wait_of(urgent[100]), "{:?}", sim.wait_of(bulk));
+}
+
+/// Whoever steals either office's key can open the control frames that a relay has recorded.
+#[test]
+fn an_offer_names_no_channel_and_a_new_store_numbers_them_afresh() {
+    let mut sim = network(2);
+    let streams = Arc::new(Mutex::new(BTreeSet::new()));
+    let seen = streams.clone();
+    filter_control(&mut sim, SENDER, RECIPIENT, move |control| {
+        seen.lock().unwrap().extend(control.offer.into_iter().flat_map(|offer| offer.queues).map(|queue| queue.stream));
+        true
+    });
+    for action in [Action::Kill(office(SENDER)), Action::Wipe { office: SENDER }, Action::Kill(office(SENDER))] {
+        sim.send_as(SENDER, RECIPIENT, 10, Mail { channel: Some(0), ..Mail::default() });
+        assert!(sim.settle(minutes(1)));
+        act(&mut sim, [action, Action::Start(office(SENDER))]);
+    }
+    let guess = Stream::by_name(&Envelope { channel: Some("channel-0".into()), ..Envelope::default() });
+    let streams = streams.lock().unwrap();
+    assert!(!streams.contains(&guess) && streams.len() == 2, "{streams:x?}");
 }

@@ -139,3 +139,20 @@ fn a_damaged_inbox_body_is_fetched_again_unaided() {
         assert_eq!(count_of(&sim, "damaged body fetched again"), 1);
     }
 }
+
+/// As on a member whose ids have shifted against those of the member that keyed it.
+#[test]
+fn a_stored_key_never_serves_another_body() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    keep_one_share_short(&mut sim);
+    let row = sim.send(SENDER, RECIPIENT, 5_000);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Kill(office(SENDER))]);
+    sim.swap_body(sim.id(row).unwrap());
+    sim.set_filter(None);
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    assert!(sim.settle(minutes(2)));
+    assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Corrupt, maybe_delivered: false }));
+    assert_no_breach(&mut sim);
+}

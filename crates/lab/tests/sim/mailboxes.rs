@@ -8,17 +8,17 @@ use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
 use std::time::Duration;
 
-const MAILBOX: usize = 2;
+pub const MAILBOX: usize = 2;
 const THIRD: usize = 3;
 
-fn workload() -> Workload {
+pub fn workload() -> Workload {
     let mut workload = uniform_workload(12, 72, 4);
     [SENDER, RECIPIENT].into_iter().for_each(|office| workload.offices[office].mailbox = Some(MAILBOX));
     workload
 }
 
 /// The recipient has named its mailbox, and is off.
-fn recipient_away(workload: &Workload) -> Sim {
+pub fn recipient_away(workload: &Workload) -> Sim {
     let mut sim = up(workload);
     sim.run_for(seconds(10));
     act(&mut sim, [Action::Stop(office(RECIPIENT))]);
@@ -26,17 +26,17 @@ fn recipient_away(workload: &Workload) -> Sim {
 }
 
 /// One of the pair comes on for a while, once the other has gone off.
-fn shift(sim: &mut Sim, on: usize, time: Duration) {
+pub fn shift(sim: &mut Sim, on: usize, time: Duration) {
     act(sim, [Action::Stop(office(SENDER + RECIPIENT - on)), Action::Start(office(on))]);
     sim.run_for(time);
 }
 
-fn day(sim: &mut Sim) {
+pub fn day(sim: &mut Sim) {
     [RECIPIENT, SENDER].into_iter().for_each(|on| shift(sim, on, minutes(1)));
 }
 
 #[track_caller]
-fn await_held(sim: &mut Sim, rows: &[usize]) {
+pub fn await_held(sim: &mut Sim, rows: &[usize]) {
     assert!(sim.run_until(minutes(5), |sim| rows.iter().all(|row| sim.is_held(*row))));
 }
 
@@ -304,5 +304,34 @@ fn mail_that_went_directly_to_a_folder_since_copied_back_fails_as_maybe_delivere
     act(&mut sim, [Action::Stop(office(SENDER)), Action::Restore { office: RECIPIENT }]);
     (0..2).for_each(|_| day(&mut sim));
     assert_eq!(sim.progress(row), Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: true }));
+    assert_no_breach(&mut sim);
+}
+
+/// The message arrives in spite of its cancel. Its tombstone comes only once the recipient's folder has gone back.
+#[test]
+fn a_late_tombstone_does_not_keep_a_lost_message_from_being_sent_again() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    sim.set_faults(MAILBOX, |office| office.cheating = 1.0);
+    sim.cancel(row);
+    sim.run_for(seconds(10));
+    sim.set_faults(MAILBOX, |office| office.cheating = 0.0);
+    day(&mut sim);
+    assert_eq!(sim.progress(row), Some(Progress::Delivered));
+
+    act(
+        &mut sim,
+        [Action::Stop(office(SENDER)), Action::Restore { office: RECIPIENT }, Action::Start(office(RECIPIENT))],
+    );
+    sim.run_for(minutes(1));
+    sim.replay_parcel(MAILBOX, Some(1));
+    sim.run_for(minutes(1));
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    act(&mut sim, [Action::Start(office(SENDER))]);
+    assert!(sim.settle(minutes(5)));
+    assert_eq!(sim.progress(row), Some(Progress::Collected));
     assert_no_breach(&mut sim);
 }

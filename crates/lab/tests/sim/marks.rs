@@ -1,9 +1,12 @@
 //! `redelivered` and `maybe_delivered` are set only on mail that was under way in a crash or a rollback.
 
 use crate::support::*;
-use splitmesh_lab::sim::Sim;
+use splitmesh_lab::sim::{Mail, Sim};
 use splitmesh_lab::workload::Action;
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::wire::{Body, Frame};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 fn marked_rows(sim: &Sim) -> Vec<usize> {
     let marks = sim.record().received.into_iter().map(|received| received.redelivered);
@@ -84,4 +87,36 @@ fn mail_that_a_cut_off_sender_held_through_a_crash_is_not_marked() {
     act(&mut sim, [Action::Heal(office(SENDER))]);
     assert_all_delivered(&mut sim, minutes(2));
     assert_eq!(marked_rows(&sim), [0; 0]);
+}
+
+/// The recipient's second incarnation was offered nothing, so its crash puts nothing in doubt. The third first hears an
+/// ask that was meant for the second.
+#[test]
+fn the_crash_of_an_incarnation_that_held_no_offer_marks_nothing() {
+    let mut sim = network(2);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Start(office(RECIPIENT))]);
+    // After two offers, neither greets any more.
+    for channel in 0..2 {
+        sim.send_as(RECIPIENT, SENDER, 10, Mail { channel: Some(channel), ..Mail::default() });
+        sim.run_for(seconds(5));
+    }
+    let has_asked = Arc::new(AtomicBool::new(false));
+    let (asks, [there, back]) = (
+        has_asked.clone(),
+        [(SENDER, RECIPIENT), (RECIPIENT, SENDER)].map(|(from, to)| sim.key_between(from, to).unwrap()),
+    );
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        let Frame::Forward { body, .. } = frame else { return true };
+        let Ok(Body::Control(sealed)) = Body::parse(body) else { return true };
+        asks.fetch_or(sealed.open(&there).is_some_and(|control| control.unwrap().ask > 0), Relaxed);
+        sealed.open(&back).is_none() || asks.load(Relaxed)
+    })));
+    restart(&mut sim, RECIPIENT);
+    // Shares with no offer make the other ask for one.
+    sim.send(RECIPIENT, SENDER, 10);
+    assert!(sim.run_until(seconds(5), |_| has_asked.load(Relaxed)));
+    sim.send(SENDER, RECIPIENT, 10);
+    assert_all_delivered(&mut sim, minutes(1));
+    assert!(marked_rows(&sim).is_empty());
 }

@@ -4,7 +4,7 @@ use super::proposal::{Action, Proposal};
 use crate::runtime::{Answer, Failure, Wish, answer_from};
 use crate::store::{Commit, Error, Replication, Result, Store};
 use splitmesh_group::{Delivery, Digest, MemberId, Progress};
-use splitmesh_protocol::store::{Change, Command, Header, Standing, Tables};
+use splitmesh_protocol::store::{Change, Command, Standing};
 use splitmesh_protocol::{Incarnation, MessageId};
 
 /// What a batch did, for the office and its clients to hear of.
@@ -54,17 +54,12 @@ pub fn apply(
                 effects.replication.position += 1;
             }
         }
-        effects.digests.push(digest(commit.header()));
+        effects.digests.push(commit.digest());
     }
     effects.replication.checkpoint = progress.checkpoint(&effects.digests);
     commit.note_replication(effects.replication.clone())?;
     effects.progressed = commit.finish()?;
     Ok(effects)
-}
-
-fn digest(header: &Header) -> Digest {
-    let hash = blake3::hash(&postcard::to_stdvec(header).expect("a header is plain data"));
-    Digest::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 impl Effects {

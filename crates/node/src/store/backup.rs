@@ -142,11 +142,12 @@ pub fn restore(
         return Err(Error::Backup(format!("{} is not empty: move it aside first", dir.display())));
     }
     let restored = fill(backup, dir).and_then(|(new, db)| {
-        if database::format(&db)? < database::FORMAT {
+        if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
             new.finish(db)?;
             return upgrade::connect(dir, owner, key, Standing::Old).map(drop);
         }
         let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
+        upgrade::format_3::upgrade(&db, None)?;
         let mut totals = db.totals()?;
         if totals.owner != owner {
             return Err(Error::Foreign);

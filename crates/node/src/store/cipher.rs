@@ -7,6 +7,7 @@ use super::{Error, Result};
 use aws_lc_rs::aead::{AES_256_GCM, AES_256_GCM_SIV, Aad, Algorithm, LessSafeKey, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use splitmesh_protocol::StreamKey;
 use splitmesh_roster::Identity;
 use std::io;
 
@@ -124,6 +125,11 @@ impl Cipher {
 
     pub fn keyring(&self, key: &DiskKey) -> Vec<u8> {
         checksummed(&Keyring { disk_key_id: key.id(), wrapped: key.wrapping().seal(&self.store_key) })
+    }
+
+    /// For a header that has none. Members, and restores of one backup, come to the same.
+    pub fn stream_key(&self) -> StreamKey {
+        StreamKey(shorten(blake3::derive_key("splitmesh 4 streams", &self.store_key)))
     }
 
     pub fn seal(&self, row: &impl Serialize) -> Vec<u8> {

@@ -36,6 +36,7 @@ pub struct Commit<'a> {
     pub(super) repeated_bodies: RepeatedBodies,
     /// The counts that it has changed.
     pub(super) sharers: BTreeMap<u64, u64>,
+    pub(super) effects: blake3::Hasher,
     changes_before: u64,
     is_forced: bool,
 }
@@ -91,6 +92,7 @@ impl Store {
             progressed: Vec::new(),
             repeated_bodies: RepeatedBodies::default(),
             sharers: BTreeMap::new(),
+            effects: blake3::Hasher::new(),
             is_forced: false,
         })
     }
@@ -106,7 +108,7 @@ impl Commit<'_> {
 
     pub(super) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
         self.repeated_bodies = if self.is_hollow { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
-        store::apply(self, &context, command)
+        store::apply(self, &context, command).inspect(|changes| self.note_answers(changes))
     }
 
     pub(super) fn context(&self) -> Context {

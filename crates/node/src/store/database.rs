@@ -18,7 +18,7 @@ use std::time::SystemTime;
 pub const FILE: &str = "store.db";
 pub const LOG_INDEX_FILE: &str = "store.db-shm";
 pub const LOG_FILE: &str = "store.db-wal";
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 pub struct Schema {
     pub format: u32,

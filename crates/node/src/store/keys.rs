@@ -11,8 +11,9 @@ pub const HOUR: Time = Time::from_secs(3600);
 /// From the end of the hour in which its message settled.
 pub const RETRY_WINDOW: Time = Time::from_secs(24 * 3600);
 
+/// Packing rounds the time up to a second, which must not change this: members pack at different times.
 pub fn hour_of(settled_at: Time) -> u32 {
-    settled_at.as_secs().div_ceil(HOUR.as_secs()) as u32
+    settled_at.as_nanos().div_ceil(HOUR.as_nanos()) as u32
 }
 
 /// Hashes an idempotency key, and the bytes that came with it.

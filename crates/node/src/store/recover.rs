@@ -41,6 +41,7 @@ impl Store {
         rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, Standing::First)?, key)?;
+        upgrade::format_3::upgrade(&db, Some(dir))?;
         let mut totals = db.totals()?;
         if totals.owner != owner {
             return Err(Error::Foreign);
@@ -95,6 +96,7 @@ fn ensure_database(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey) -> R
     let (new, db) = NewDatabase::begin(dir, &database::SCHEMA)?;
     let db = Database::lock(db, key)?;
     let mut totals = Totals::new(owner);
+    totals.header.stream_key = db.cipher.stream_key();
     totals.header.standing = if len(FIRST_STORE_MARK)?.is_some() { Standing::First } else { Standing::New };
     db.change("INSERT INTO totals VALUES (?)", [db.cipher.seal(&totals)])?;
     new.finish(db.into_connection())

@@ -9,7 +9,7 @@ use super::history::{self, Block};
 use super::rebuild::{self, NewStore};
 use super::recover::{read_live_rows, scan};
 use super::rows::{Filed, InboxRow, OutboxRow, Record};
-use super::{Error, Result, keys};
+use super::{Error, Result, keys, upgrade};
 use splitmesh_flow::Ledger;
 use splitmesh_protocol::store::RetryKey;
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -20,6 +20,7 @@ use std::path::Path;
 pub fn rekey(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey), recovery_key: &DiskKey) -> Result<()> {
     rebuild::resume(dir)?;
     let old = Database::unlock(database::connect(dir)?, recovery_key)?;
+    upgrade::format_3::upgrade(&old, Some(dir))?;
     let totals = old.totals()?;
     if totals.owner != owner {
         return Err(Error::Foreign);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
 use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Lease, LeaseKey, Numbering, Outgoing, Progress,
-    Start, Stored,
+    Start, Stored, Watermark,
 };
 use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -266,6 +266,7 @@ pub enum Record {
     Numbering(OfficeId, Numbering),
     Replication(Replication),
     Lease(LeaseKey, Lease),
+    Watermark(OfficeId, Watermark),
 }
 
 /// Where a member's store stands in its office's log.
@@ -288,6 +289,7 @@ pub enum RecordKey {
     Numbering(OfficeId),
     Replication,
     Lease(LeaseKey),
+    Watermark(OfficeId),
 }
 
 impl Record {
@@ -298,6 +300,7 @@ impl Record {
             Self::Start(start) => RecordKey::Start(start.number),
             Self::Numbering(to, _) => RecordKey::Numbering(*to),
             Self::Replication(_) => RecordKey::Replication,
+            Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
         }
     }
@@ -306,6 +309,7 @@ impl Record {
         match self {
             Self::Cursor(queue, cursor) => stored.cursors.push((queue, cursor)),
             Self::Contact(peer, contact) => stored.contacts.push((peer, contact)),
+            Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
             Self::Replication(_) | Self::Lease(..) => {}

@@ -9,7 +9,7 @@ use rusqlite::params;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
-    Outgoing, Progress, Start, Tables,
+    Outgoing, Progress, Start, Tables, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::OfficeId;
@@ -74,6 +74,7 @@ impl Tables for Commit<'_> {
     }
 
     fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
+        self.note_outgoing(message);
         let (shared_body, mut own) = (self.share_body(&draft.content.body)?, draft.content.clone());
         if shared_body.is_some() {
             own.body.clear();
@@ -107,6 +108,7 @@ impl Tables for Commit<'_> {
     }
 
     fn update_outgoing(&mut self, mut row: OutboxRow) -> Result<()> {
+        self.note_outgoing(&row.message);
         let Outgoing { id, order, progress, .. } = row.message;
         if !row.message.has_content() {
             self.freed.extend(row.stored_bytes());
@@ -131,6 +133,7 @@ impl Tables for Commit<'_> {
         let ledger = first.message.order;
         self.store.db.insert_ledger(ledger, keyed.len(), &keying.ledger)?;
         for (mut row, Keying { sharing, shape, key, .. }) in keyed {
+            self.note_outgoing(&row.message);
             let kept = row.message.has_content().then(|| self.write_bytes(Bytes::from_owner(key.clone())));
             let key = kept.transpose()?.unwrap_or_default();
             row.keying =
@@ -141,6 +144,7 @@ impl Tables for Commit<'_> {
     }
 
     fn insert_incoming(&mut self, message: &Incoming, content: &Content) -> Result<()> {
+        self.note_effect(message);
         let (channel, sent_at_ms) = (content.envelope.channel.clone(), content.envelope.sent_at_ms);
         let content = self.write_content(content)?;
         self.store.db.insert(&InboxRow { message: *message, channel, sent_at_ms, content })
@@ -151,6 +155,7 @@ impl Tables for Commit<'_> {
     }
 
     fn update_incoming(&mut self, mut row: InboxRow, content: Option<&Content>) -> Result<()> {
+        self.note_effect(&row.message);
         if let Some(content) = content {
             self.freed.push(row.content.bytes());
             row.content = self.write_content(content)?;
@@ -160,6 +165,7 @@ impl Tables for Commit<'_> {
     }
 
     fn remove_incoming(&mut self, row: InboxRow) -> Result<()> {
+        self.note_effect(&row.message.id);
         self.freed.push(row.content.bytes());
         self.execute("DELETE FROM inbox WHERE ord = ?", [row.message.order]).map(drop)
     }
@@ -173,6 +179,7 @@ impl Tables for Commit<'_> {
     }
 
     fn put_cursor(&mut self, queue: QueueId, cursor: Option<Cursor>) -> Result<()> {
+        self.note_effect(&(queue, &cursor));
         self.cursors.insert(queue, cursor);
         Ok(())
     }
@@ -182,7 +189,12 @@ impl Tables for Commit<'_> {
     }
 
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
+        self.note_effect(&(key, lease));
         self.put_record(RecordKey::Lease(key.clone()), lease.map(|lease| Record::Lease(key.clone(), lease.clone())))
+    }
+
+    fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
+        self.put_record(RecordKey::Watermark(peer), Some(Record::Watermark(peer, watermark.clone())))
     }
 
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<()> {

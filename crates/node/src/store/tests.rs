@@ -107,7 +107,10 @@ fn queue(id: MessageId) -> QueueId {
 
 /// `None` if it is damaged or gone.
 fn load(store: &mut Store, id: MessageId) -> Option<store::Message> {
-    let request = Load { ticket: 0, queue: queue(id), positions: Ranges::from(id.seq..id.seq + 1), bytes: usize::MAX };
+    // A row that cannot be read is looked for where the default channel has it.
+    let row = store.db.sent(id).ok().flatten();
+    let (queue, position) = row.map_or((queue(id), id.seq), |row| (row.message.queue(), row.message.position));
+    let request = Load { ticket: 0, queue, positions: Ranges::from(position..position + 1), bytes: usize::MAX };
     store.load(&request).unwrap().messages.pop()
 }
 

@@ -1,6 +1,7 @@
-//! From the released formats, 1 and 2, which were not encrypted. The store is rebuilt, and the old files are erased.
+//! From the released formats. 1 and 2 were not encrypted, so such a store is rebuilt, and the old files are erased.
 
 mod conversations;
+pub mod format_3;
 mod range_coded;
 mod released;
 
@@ -23,6 +24,7 @@ use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::Shape;
 use std::path::Path;
 
+pub const FIRST_ENCRYPTED: u32 = 3;
 /// Stands for the shape of a message whose ledger is lost.
 const NO_SHAPE: Shape = Shape { codec: 0, n: 0, z: 0, k: 0, share_len: 0 };
 
@@ -32,11 +34,11 @@ struct Copy<'a> {
     new: &'a mut NewStore,
 }
 
-/// Connects to the database in `dir`, upgrading it first if need be. An upgraded store gets this `standing`.
+/// Connects to the database in `dir`, encrypting it first if need be. It then gets this `standing`.
 pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, standing: Standing) -> Result<Connection> {
     let old = database::connect(dir)?;
     let format = database::format(&old)?;
-    if format == database::FORMAT {
+    if format >= FIRST_ENCRYPTED {
         return Ok(old);
     }
     tracing::info!(format = database::FORMAT, "upgrading and encrypting the store");
@@ -62,6 +64,7 @@ pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, standing
 
     let old_bodies = BodyFile(database::open_private(&dir.join(bodies::FILE))?);
     rebuild(dir, key, totals, move |new| {
+        new.totals.header.stream_key = new.db.cipher.stream_key();
         let mut copy = Copy { old: &old, old_bodies, new };
         copy.live_rows(&counts)?;
         copy.settled()?;

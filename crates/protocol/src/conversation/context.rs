@@ -1,8 +1,8 @@
 //! All that a conversation sees of its office, and all that it can do to it.
 
 use crate::job::{Job, Work};
-use crate::lineage::Lineage;
 use crate::link_manager::LinkManager;
+use crate::order::Lineage;
 use crate::store::Command;
 use crate::wire::{Latest, LinkReport};
 use crate::{Incarnation, OfficeName, OfficeTuning, Task, Time, Warning};

@@ -211,10 +211,12 @@ impl Conversation {
         } else {
             self.receiver.ack_at = None;
         }
-        if greets {
-            let greeting = self.greeting(cx, self.they_knew);
+        // Any frame may be the first that the peer's next incarnation hears, which must vouch for the one with the last offer.
+        let echoed = echo.map(|echo| echo.incarnation);
+        if greets || self.sender.last_offered_to().is_some_and(|offered_to| Some(offered_to) != echoed) {
+            let (greeting, is_whole) = (self.greeting(cx, self.they_knew), greets && echo.is_some());
             frame.greeting =
-                Some(if echo.is_some() { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });
+                Some(if is_whole { greeting } else { Greeting { knew: greeting.knew, ..Greeting::default() } });
         }
         let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
         let cost = cost_on_link(body.len()) * lanes.len();

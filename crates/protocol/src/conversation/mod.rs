@@ -3,7 +3,7 @@
 //! | layer | decides | where |
 //! | --- | --- | --- |
 //! | session | which incarnation of the peer lives | `session`, `asking`, `control` |
-//! | channel | what is delivered, in what order, and what became of it | `send::outbox`, `receive::cursors` |
+//! | channel | what is delivered, in what order, and what became of it | `send::outbox`, `crate::order` |
 //! | transfer | which shares move, on what credit | `send::transfer`, `receive::transfers`, `receive::credit` |
 
 mod asking;

@@ -9,7 +9,9 @@ use super::send::{MemoryUse, Path, SealingTurn, Sender, ShareOut};
 use super::session::Session;
 use crate::job::Output;
 use crate::pacer::Pacer;
-use crate::store::{Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue};
+use crate::store::{
+    Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
+};
 use crate::wire::{Known, Serial, ShareFrame, StockFrame};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
 use splitmesh_flow::{Lane, Slot};
@@ -152,6 +154,11 @@ impl Conversation {
     pub fn restore_cursor(&mut self, id: QueueId, cursor: Cursor, inbox: StoredInbox) {
         self.is_acquainted = true;
         self.receiver.restore(id, cursor, inbox);
+    }
+
+    /// Call after the cursors.
+    pub fn restore_watermark(&mut self, watermark: Watermark) {
+        self.receiver.restore_watermark(watermark);
     }
 
     /// Whether the roster has anything new to say of the peer, or mail waits on it.

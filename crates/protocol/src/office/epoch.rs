@@ -4,8 +4,8 @@
 //! them, whatever store it starts on.
 
 use crate::conversation::Events;
-use crate::lineage::Lineage;
 use crate::link_manager::LinkManager;
+use crate::order::Lineage;
 use crate::store::{Command, Epoch, Standing};
 use crate::wire::Latest;
 use crate::{OfficeTuning, StoreId, Time};

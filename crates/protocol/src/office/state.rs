@@ -14,8 +14,8 @@ use super::uplink::Turns;
 use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
 use crate::health::HealthReports;
 use crate::ids::short_hash;
-use crate::lineage::Lineage;
 use crate::link_manager::{LinkConfig, LinkManager};
+use crate::order::Lineage;
 use crate::pacer::time_to_send;
 use crate::store::{Command, Standing, Start, Stored, inbox_disk_for};
 use crate::wire::forward_header;
@@ -192,6 +192,7 @@ impl Office {
             let inbox = stored.inbox.remove(&id).unwrap_or_default();
             self.wake(id.peer, |it, _| it.restore_cursor(id, cursor, inbox));
         }
+        stored.watermarks.into_iter().for_each(|(peer, mark)| self.wake(peer, |it, _| it.restore_watermark(mark)));
     }
 
     pub fn id(&self) -> OfficeId {

@@ -67,7 +67,7 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]
     for (draft, _) in new {
         let (messages, bytes, streams) = by_recipient.entry(draft.to).or_default();
         (*messages, *bytes) = (*messages + 1, *bytes + draft.content.body.len() as u64);
-        streams.insert(Stream::of(&draft.content.envelope));
+        streams.insert(stream_of(tables, context, draft));
     }
     let (header, limits) = (*tables.header(), context.limits);
     let all_bytes: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| sharers[0].0.content.body.len() as u64).sum();
@@ -101,6 +101,15 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]
     Ok(tables.lacks_room(all_bytes)?.map(Refusal::NoRoom))
 }
 
+/// A stream that format 3 numbered keeps that number while its mail may be under way, since order holds only within one.
+fn stream_of<T: Tables>(tables: &mut T, context: &Context, Draft { to, content, .. }: &Draft) -> Stream {
+    let (key, by_name) = (tables.header().stream_key, Stream::by_name(&content.envelope));
+    let Backlog { streams, numbering, .. } = tables.backlog(*to);
+    let is_numbered =
+        numbering.incarnation == Some(context.incarnation) && numbering.next_positions.contains_key(&by_name);
+    if is_numbered || streams.contains_key(&by_name) { by_name } else { key.stream(*to, &content.envelope) }
+}
+
 /// The next message's number, and its position in `stream`.
 fn take_numbers(Backlog { numbering, streams, .. }: &mut Backlog, living: Incarnation, stream: Stream) -> (u64, u64) {
     if numbering.incarnation != Some(living) {
@@ -130,7 +139,7 @@ pub fn admit<T: Tables>(
     header.start.iter_mut().for_each(|start| start.had_mail = true);
     let (order, network_time) = (header.accepted, header.network_time(context.now));
 
-    let (stream, backlog) = (Stream::of(&draft.content.envelope), tables.backlog(draft.to));
+    let (stream, backlog) = (stream_of(tables, context, &draft), tables.backlog(draft.to));
     let (seq, position) = take_numbers(backlog, context.incarnation, stream);
     let message = Outgoing {
         id: MessageId { from: context.office, to: draft.to, incarnation: context.incarnation, seq },
@@ -150,6 +159,7 @@ pub fn admit<T: Tables>(
     };
     outbox::recount(tables, None, &message);
     let envelope = &mut draft.content.envelope;
+    envelope.stream = stream.number_for(envelope);
     (envelope.position, envelope.sent_at_ms) = ((position != seq).then_some(position), Some(message.sent_at_ms));
     tables.insert_outgoing(&message, &draft)?;
     Ok(Admission::New(message, Some(draft.content)))

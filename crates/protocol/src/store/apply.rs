@@ -37,6 +37,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         }
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,
+        Command::SetWatermark(peer, watermark) => tables.put_watermark(*peer, watermark)?,
         Command::ForgetCursor(queue) => tables.put_cursor(*queue, None)?,
     }
     Ok(Vec::new())

@@ -1,6 +1,8 @@
 //! What can be asked of a store, and what it answers.
 
-use super::{Contact, Content, Deadline, Era, Incoming, Keying, LeaseEdit, Outgoing, Payer, Reason, Standing, outline};
+use super::{
+    Contact, Content, Deadline, Era, Incoming, Keying, LeaseEdit, Outgoing, Payer, Reason, Standing, Watermark, outline,
+};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::Exposure;
@@ -98,6 +100,8 @@ pub enum Command {
         ids: Vec<MessageId>,
         forgets: bool,
     },
+    /// Comes before the `ForgetCursor`s that it covers.
+    SetWatermark(OfficeId, Watermark),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,6 +139,7 @@ impl Command {
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
             Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
+            Self::SetWatermark(..) => {}
         }
     }
 
@@ -161,7 +166,7 @@ impl Command {
             Self::Key { keyings, .. } => keyings.first().map(|(id, _)| id.to),
             Self::Withdraw { queue, .. } | Self::Settle { queue, .. } => Some(queue.peer),
             Self::Skip(queue, _) | Self::ForgetCursor(queue) => Some(queue.peer),
-            Self::SetContact(peer, _) | Self::Deposit(peer, _) => Some(*peer),
+            Self::SetContact(peer, _) | Self::SetWatermark(peer, _) | Self::Deposit(peer, _) => Some(*peer),
             Self::Recall(queue, _) => Some(queue.peer),
             Self::TakeParcel { parcel, .. } => Some(parcel.id.from),
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),

@@ -28,7 +28,7 @@ pub fn deliver<T: Tables>(
     if cursor.next != position && !is_planted(Bug::ReleaseOutOfOrder) {
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());
     }
-    cursor.deliver(id.seq, rank, era);
+    cursor.deliver(Stream::by_name(&content.envelope), id.seq, rank, era);
     // Only a stolen sender gives one id to two messages. The second is dropped.
     if tables.incoming(id)?.is_some() {
         cursor.write_off(position..position + 1);

@@ -2,7 +2,7 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Inconsistent, Keying, Lease, LeaseKey,
-    Outbox, OutboxUsage, Outgoing, Progress, Start, Stored, Tables,
+    Outbox, OutboxUsage, Outgoing, Progress, Start, Stored, Tables, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -44,6 +44,7 @@ pub struct MemoryTables {
     usage: OutboxUsage,
     leases: BTreeMap<LeaseKey, Lease>,
     cursors: BTreeMap<QueueId, Cursor>,
+    watermarks: BTreeMap<OfficeId, Watermark>,
     contacts: BTreeMap<OfficeId, Contact>,
     starts: BTreeMap<u64, Start>,
 }
@@ -64,6 +65,7 @@ impl MemoryTables {
             starts: self.starts.values().copied().collect(),
             contacts: self.contacts.clone().into_iter().collect(),
             cursors: self.cursors.clone().into_iter().collect(),
+            watermarks: self.watermarks.clone(),
             ..Stored::default()
         };
         self.by_position.values().for_each(|id| stored.add_outgoing(&self.sent[id].message));
@@ -191,6 +193,11 @@ impl Tables for MemoryTables {
 
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<()> {
         put(&mut self.leases, key.clone(), lease.cloned());
+        Ok(())
+    }
+
+    fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<()> {
+        self.watermarks.insert(peer, watermark.clone());
         Ok(())
     }
 

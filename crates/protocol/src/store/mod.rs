@@ -19,6 +19,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod watermark;
 
 pub use apply::apply;
 pub use command::{
@@ -36,3 +37,4 @@ pub use rows::{
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};
 pub use usage::{Account, Amount, Charge, OutboxUsage, Payer};
+pub use watermark::{Floor, Watermark};

@@ -2,7 +2,7 @@
 
 use super::Charge;
 use crate::ids::short_hash;
-use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, Time};
+use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct Header {
     pub standing: Standing,
     /// Network time less running time, when it was last known, and whether this incarnation has known it.
     pub clock_offset: Option<(Time, bool)>,
+    /// Whoever makes the tables draws it.
+    pub stream_key: StreamKey,
 }
 
 impl Header {
@@ -376,6 +378,8 @@ pub struct Cursor {
     pub era: Era,
     /// The number in the id of its last delivery.
     pub last_seq: u64,
+    /// Its stream [by name](Stream::by_name), once a message has shown that. Order holds among the queues that share it.
+    pub channel: Option<Stream>,
 }
 
 impl Cursor {
@@ -400,7 +404,8 @@ impl Cursor {
         self.lost.keep_highest(Self::LOST_RANGES_KEPT);
     }
 
-    pub(crate) fn deliver(&mut self, seq: u64, rank: u64, era: Era) {
+    pub(crate) fn deliver(&mut self, channel: Stream, seq: u64, rank: u64, era: Era) {
+        self.channel.get_or_insert(channel);
         (self.next, self.last_seq, self.rank, self.era) = (self.next + 1, seq, rank, era);
     }
 }

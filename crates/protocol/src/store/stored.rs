@@ -1,6 +1,7 @@
 //! What an office needs of its store at a start. Rows are added one at a time, and leave only ranges behind.
 
-use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, OutboxUsage, Outgoing, Progress, Start};
+use super::{Backlog, Carriage, Contact, Cursor, Header, Incoming, OutboxUsage, Outgoing, Progress, Start, Watermark};
+use crate::order::SeqBounds;
 use crate::{QueueId, Ranges};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ pub struct Stored {
     pub starts: Vec<Start>,
     pub contacts: Vec<(OfficeId, Contact)>,
     pub cursors: Vec<(QueueId, Cursor)>,
+    pub watermarks: BTreeMap<OfficeId, Watermark>,
     pub outbox: BTreeMap<QueueId, StoredQueue>,
     pub inbox: BTreeMap<QueueId, StoredInbox>,
     /// For the tables to keep.
@@ -28,6 +30,7 @@ pub struct StoredQueue {
     pub offered: Ranges,
     pub delivered: Ranges,
     pub keyed_below: u64,
+    pub seqs: SeqBounds,
     /// The order of one of its messages, which places it among the other queues of its stream.
     pub order: u64,
     /// `None` unless some of it has been sealed for a mailbox.
@@ -67,6 +70,7 @@ impl Stored {
     pub(crate) fn retain(&mut self, keeps: impl Fn(OfficeId) -> bool) {
         self.contacts.retain(|(peer, _)| keeps(*peer));
         self.cursors.retain(|(queue, _)| keeps(queue.peer));
+        self.watermarks.retain(|peer, _| keeps(*peer));
         self.outbox.retain(|queue, _| keeps(queue.peer));
     }
 
@@ -85,6 +89,7 @@ impl StoredQueue {
         let position = message.position..message.position + 1;
         self.order = message.order;
         self.keyed_below = self.keyed_below.max(if message.keyed { position.end } else { 0 });
+        self.seqs.add(message.position, message.id.seq, self.unsettled.first());
         self.unsettled.insert(position.clone());
         if message.carriage.was_sealed() {
             let copies = self.sealed.get_or_insert_default();

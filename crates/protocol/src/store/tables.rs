@@ -2,7 +2,7 @@
 
 use super::{
     Backlog, Contact, Content, Cursor, Deadline, Draft, Header, Incoming, Keying, Lease, LeaseKey, OutboxUsage,
-    Outgoing, Start,
+    Outgoing, Start, Watermark,
 };
 use crate::{MessageId, QueueId};
 use splitmesh_flow::Exposure;
@@ -65,6 +65,7 @@ pub trait Tables {
     fn lease(&mut self, key: &LeaseKey) -> Result<Option<Lease>, Self::Error>;
     /// `None` deletes.
     fn put_lease(&mut self, key: &LeaseKey, lease: Option<&Lease>) -> Result<(), Self::Error>;
+    fn put_watermark(&mut self, peer: OfficeId, watermark: &Watermark) -> Result<(), Self::Error>;
     fn put_contact(&mut self, peer: OfficeId, contact: &Contact) -> Result<(), Self::Error>;
     /// An incarnation that has ended, by its number.
     fn start(&mut self, number: u64) -> Result<Option<Start>, Self::Error>;

@@ -59,7 +59,7 @@ impl OutboxUsage {
         self.accounts.values().map(|amount| amount.bytes).sum()
     }
 
-    pub(super) fn add(&mut self, message: &Outgoing) {
+    pub fn add(&mut self, message: &Outgoing) {
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
         *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };

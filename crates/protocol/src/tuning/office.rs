@@ -177,8 +177,9 @@ pub struct OfficeTuning {
     /// Between walks of all conversations: to free memory that others wait for, and to trim quiet ones.
     pub reclaim_pause: Time,
     pub trim_pause: Time,
-    /// For one sender. The oldest with no uncollected mail is forgotten.
+    /// For one sender. Past the first, those that it has settled are forgotten, and at the second any with no uncollected mail.
     pub cursors_kept: usize,
+    pub most_cursors: usize,
     /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
     pub unsynced_skips: usize,
 }
@@ -300,7 +301,8 @@ impl Default for OfficeTuning {
             clock_step: seconds(1),
             reclaim_pause: ms(20),
             trim_pause: seconds(60),
-            cursors_kept: 1024,
+            cursors_kept: 64,
+            most_cursors: 4096,
             unsynced_skips: 64,
         }
     }

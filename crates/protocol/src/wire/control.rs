@@ -114,6 +114,18 @@ pub struct Offer {
     /// Slots that hold missing shares, as operator and index.
     #[n(4)]
     pub please_link: Option<Vec<(u16, u16)>>,
+    #[n(12)]
+    pub settled: Option<Settled>,
+}
+
+/// Lets the recipient forget cursors. The offer lists every unsettled queue, and no ended one has mail to deliver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Settled {
+    /// All of the living incarnation's messages below this number have settled, and it has none from the next on.
+    #[n(0)]
+    pub below_seq: u64,
+    #[n(1)]
+    pub next_seq: u64,
 }
 
 /// The credit that a sender could use, in bytes of shares.
@@ -227,7 +239,7 @@ pub struct QueueAck {
     /// In the inbox, but unreadable. The sender sends them again.
     #[n(8)]
     pub damaged: Ranges,
-    /// For an ended queue: the stream's last delivery, if that was from another.
+    /// For an ended queue: what it must be proved to follow, which is most often its channel's last delivery.
     #[n(9)]
     pub latest: Option<Latest>,
     /// `latest` came after a delivery from this queue.
@@ -236,6 +248,9 @@ pub struct QueueAck {
     /// Of the skipped, those that were delivered first, and could not be read.
     #[n(11)]
     pub lost: Option<Ranges>,
+    /// The recipient's watermark. A message below it that is said to be skipped may have been collected.
+    #[n(12)]
+    pub forgotten: Option<Latest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

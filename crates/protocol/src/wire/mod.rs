@@ -14,7 +14,7 @@ pub use bits::Bits;
 pub(crate) use body::UNSOLICITED_SHARES;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, tag_key};
 pub use control::{
-    Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, StockAck, TransferAck,
+    Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, Settled, StockAck, TransferAck,
 };
 pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Post, Refusal, forward_header};

@@ -58,6 +58,13 @@ pub struct Docket {
     /// The last of the recipient's incarnations that was offered mail directly.
     #[n(10)]
     pub knew: Option<Incarnation>,
+    /// All of the sender's earlier mail has settled, and so has this incarnation's below this number.
+    #[n(11)]
+    pub settled_below: Option<u64>,
+    /// If it passes over withdrawn messages: the recipient's epoch then. A store that has since been found to be old
+    /// may have delivered them first, and must be able to take them again.
+    #[n(12)]
+    pub withdraws_in: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -123,6 +130,11 @@ impl Docket {
     /// These keep the largest message within the largest parcel.
     pub const MAX_FOLLOWS: usize = 128;
     pub const MAX_ASKS: usize = 32;
+
+    /// As its own incarnation or an earlier one.
+    pub(crate) fn names(&self, incarnation: Incarnation) -> bool {
+        self.incarnation == incarnation || self.follows.contains(&incarnation)
+    }
 }
 
 impl PairSecret {

@@ -48,6 +48,8 @@ impl Carrier {
         let (round, predecessor, follows, began, epoch) = Default::default();
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
         Docket {
+            settled_below: None,
+            withdraws_in: None,
             store: self.store,
             round,
             stream,

@@ -28,6 +28,10 @@ fn supply(world: &mut World, incarnation: Incarnation, seq: u64, padded_to: usiz
     bodies.iter().for_each(|body| world.inject(body));
 }
 
+fn most_cursors() -> usize {
+    splitmesh_protocol::OfficeTuning::default().most_cursors
+}
+
 /// Each has one message, which is no longer owed.
 fn invent_queues(world: &mut World, offers: std::ops::Range<u64>) {
     let each = Control::MAX_QUEUES as u64;
@@ -47,7 +51,7 @@ fn an_offer_of_invented_queues_is_written_only_once_and_few_are_kept() {
     world.introduce_thief();
     assert_eq!(world.victim.durable_commands, commands);
     let kept = world.victim.tables.open().cursors.len();
-    assert!((1..=1024).contains(&kept), "{kept} cursors are kept");
+    assert!((1..=most_cursors()).contains(&kept), "{kept} cursors are kept");
 }
 
 #[test]
@@ -70,10 +74,10 @@ fn queues_with_uncollected_mail_are_limited_too_and_go_on_once_it_is_collected()
         world.run_for(Time::from_secs(1));
     };
     (0..5_000).for_each(|incarnation| start_afresh_and_send(&mut world, incarnation));
-    assert_eq!(world.victim.inbox.len(), 1024);
+    assert_eq!(world.victim.inbox.len(), most_cursors());
     world.victim.apply(world.now, &Command::Collect(vec![world.victim.inbox[0].0]));
     world.run_for(Time::from_secs(5));
-    assert_eq!(world.victim.inbox.len(), 1025);
+    assert_eq!(world.victim.inbox.len(), most_cursors() + 1);
 }
 
 #[test]

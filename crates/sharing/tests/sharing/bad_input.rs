@@ -137,3 +137,16 @@ fn a_message_that_does_not_fit_is_refused() {
     assert_eq!(wordy.validate(), Err(Error::FieldTooLong { field: "file name", len: 256 }));
     assert_eq!(refusal(&wordy, 0), wordy.validate().err());
 }
+
+#[test]
+fn a_bound_key_serves_only_its_own_payload() {
+    let (shape, envelope) = (shape_for((76, 33, 31), BODY.len()), Envelope::default());
+    let mut key = Key::draw(&shape, &mut Seeded::new("bound")).unwrap();
+    let shares = split(&shape, &key, &envelope, &BODY).unwrap();
+    shares.bind(0, &mut key);
+    assert_eq!(split(&shape, &key, &envelope, &BODY).unwrap().get(75), shares.get(75));
+    assert_eq!(split(&shape, &key, &envelope, &[b'y'; 5000]).err(), Some(Error::KeyOfAnotherPayload));
+    let train = splitmesh_sharing::Train::new(vec![shape; 2]).unwrap();
+    let messages = [(&key, &envelope, &BODY[..]), (&key, &envelope, &BODY[1..])];
+    assert_eq!(train.split(splitmesh_sharing::Threads::Current, &messages).err(), Some(Error::KeyOfAnotherPayload));
+}

@@ -58,6 +58,12 @@ impl Checker {
         recipient.stolen || contacts.ever.range(first..).any(may_forget)
     }
 
+    /// The recipient forgets cursors of this sender, and may so forget whatever the sender no longer owes.
+    pub fn watermarked(&mut self, sender: OfficeId, recipient: OfficeId) {
+        let between = self.messages.iter_mut().filter(|(id, _)| (id.from, id.to) == (sender, recipient));
+        between.for_each(|(_, facts)| facts.below_watermark |= facts.let_go || facts.forgotten);
+    }
+
     /// No disk that is left may know that it was delivered.
     pub(super) fn both_went_back(&self, id: MessageId) -> bool {
         let facts = &self.messages[&id];

@@ -71,7 +71,7 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
             }
         }
         Command::Deliver { id, ref content, in_doubt, era, .. } => {
-            let known = disk.history.add(id, Stream::of(&content.envelope));
+            let known = disk.history.add(id, Stream::by_name(&content.envelope));
             context.report(move |checker| checker.delivered(id, known, in_doubt, era));
         }
         Command::Deposit(_, ref parcels) => {
@@ -86,6 +86,8 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
             }
         }
         Command::Recall(..) => context.count("sealed mail recalled"),
+        Command::SetWatermark(sender, _) => context.report(move |checker| checker.watermarked(sender, office)),
+        Command::ForgetCursor(_) => context.count("cursor forgotten"),
         Command::Heal { .. } => context.count("damaged body fetched again"),
         Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),
         Command::SetContact(peer, ref contact) => {

@@ -265,3 +265,20 @@ fn bytes_of_a_hubs_history() {
     let shares = everything(&store).into_iter().map(|message| u64::from(message.ledger.unwrap().shape.n));
     println!("shares: {}", shares.sum::<u64>() / (100 * SPAN));
 }
+
+/// Members pack at different times, and must agree on whether a key is a repeat.
+#[test]
+fn a_key_expires_at_the_same_time_whether_or_not_its_message_is_packed() {
+    let answers = [false, true].map(|packs| {
+        let (_dir, mut store) = fresh();
+        let ids: Vec<_> = accept_new(&mut store, 0..127).iter().map(|message| message.id).collect();
+        let mut commit = store.begin().unwrap();
+        commit.now = HOUR + Duration::from_millis(500);
+        ids.iter().for_each(|id| drop(commit.apply(&settle(*id)).unwrap()));
+        commit.finish().unwrap();
+        while packs && store.prune(2 * HOUR).unwrap() {}
+        assert_eq!(count(&store, UNPACKED) == 0, packs);
+        [25, 26].map(|hours| keys::first_use(&store.db, draft(0).retry.unwrap().key, hours * HOUR).unwrap().is_some())
+    });
+    assert_eq!(answers, [[true, false]; 2]);
+}

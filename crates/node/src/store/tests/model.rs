@@ -69,6 +69,7 @@ fn the_same_commands_give_the_same_changes_and_the_same_start() {
     for seed in 0..4 {
         let (dir, mut model) = (tempfile::tempdir().unwrap(), MemoryTables::default());
         model.header.standing = Standing::New;
+        model.header.stream_key = open(dir.path(), 0).unwrap().1.header.stream_key;
         for start in 0..6 {
             let (mut store, stored) = open(dir.path(), start).unwrap();
             let counted = model.usage().clone();

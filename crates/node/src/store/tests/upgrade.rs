@@ -15,26 +15,39 @@ struct Fixture {
     uncollected: &'static [usize],
     /// Incarnations that accepted mail.
     starts: usize,
+    /// Those that were sent on a channel.
+    on_channel: &'static [usize],
 }
 
+const SENDER: Fixture = Fixture {
+    folder: "format-2/sender",
+    body: "secret body",
+    sent: 146,
+    unsettled: &[135, 140, 141, 142, 143, 144, 145],
+    uncollected: &[],
+    starts: 3,
+    on_channel: &[],
+};
+const RECIPIENT: Fixture =
+    Fixture { folder: "format-2/recipient", sent: 0, unsettled: &[], uncollected: &[135, 140], starts: 0, ..SENDER };
+const ENCRYPTED: [Fixture; 2] = [
+    Fixture { folder: "format-3/sender", on_channel: &[138, 140, 141, 145], ..SENDER },
+    Fixture { folder: "format-3/recipient", ..RECIPIENT },
+];
+
+/// Those that were not encrypted.
 const FIXTURES: [Fixture; 3] = [
-    Fixture { folder: "format-1", body: "body", sent: 141, unsettled: &[135, 140], uncollected: &[1000], starts: 1 },
     Fixture {
-        folder: "format-2/sender",
-        body: "secret body",
-        sent: 146,
-        unsettled: &[135, 140, 141, 142, 143, 144, 145],
-        uncollected: &[],
-        starts: 3,
+        folder: "format-1",
+        body: "body",
+        sent: 141,
+        unsettled: &[135, 140],
+        uncollected: &[1000],
+        starts: 1,
+        ..SENDER
     },
-    Fixture {
-        folder: "format-2/recipient",
-        body: "secret body",
-        sent: 0,
-        unsettled: &[],
-        uncollected: &[135, 140],
-        starts: 0,
-    },
+    SENDER,
+    RECIPIENT,
 ];
 
 impl Fixture {
@@ -53,15 +66,33 @@ impl Fixture {
         dir
     }
 
+    fn is_encrypted(&self) -> bool {
+        self.folder.starts_with("format-3")
+    }
+
+    fn key(&self) -> DiskKey {
+        if !self.is_encrypted() {
+            return KEY;
+        }
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, self.file("recovery-key")).unwrap();
+        crate::folder::read_recovery_key(file.path()).unwrap()
+    }
+
     fn owner(&self) -> (NetworkId, OfficeId) {
         let dir = self.store();
+        if self.is_encrypted() {
+            let db = Database::unlock(database::connect(dir.path()).unwrap(), &self.key()).unwrap();
+            crate::store::upgrade::format_3::upgrade(&db, None).unwrap();
+            return db.totals().unwrap().owner;
+        }
         let row: Vec<u8> =
             database::connect(dir.path()).unwrap().query_row("SELECT row FROM totals", [], |row| row.get(0)).unwrap();
         cipher::unchecksummed(&row, "totals").unwrap()
     }
 
     fn open(&self, dir: &TempDir) -> Result<(Store, Stored)> {
-        Store::open(dir.path(), (self.owner(), &KEY), Incarnation(2), LIMITS)
+        Store::open(dir.path(), (self.owner(), &self.key()), Incarnation(2), LIMITS)
     }
 
     fn body(&self, n: usize) -> Vec<u8> {
@@ -76,7 +107,11 @@ impl Fixture {
         }
         for &n in self.unsettled {
             let store::Message { content, keying, .. } = load(store, kept[n].row.id).unwrap();
-            let added = Envelope { filename: None, content_type: None, ..content.envelope };
+            let mut added = Envelope { filename: None, content_type: None, ..content.envelope };
+            assert_eq!(added.channel.take().is_some(), self.on_channel.contains(&n));
+            if self.is_encrypted() {
+                (added.position, added.sent_at_ms) = (None, None);
+            }
             assert!(content.body == self.body(n) && added == Envelope::default(), "its shares would change");
             assert_eq!(
                 keying.map(|keying| (*keying.ledger).clone()),
@@ -93,7 +128,9 @@ impl Fixture {
         for ((row, &n), rank) in inbox.iter().zip(self.uncollected).zip(1..) {
             assert_eq!(reader.body(row).unwrap().unwrap(), self.body(n));
             let (_, cursor) = stored.cursors.iter().find(|(queue, _)| *queue == row.message.queue()).unwrap();
-            assert!(cursor.next > row.message.position && cursor.rank == rank);
+            assert!(
+                cursor.next > row.message.position && cursor.rank >= rank && cursor.channel == Some(row.message.stream)
+            );
         }
     }
 
@@ -109,7 +146,12 @@ impl Fixture {
             assert!(row.id.to_string() == listed["id"] && state == listed["state"] && row.bytes() == listed["bytes"]);
             let found = reader.sent(row.id).unwrap().unwrap();
             assert_eq!((found.order, reader.filename(&found).as_deref()), (row.order, listed["filename"].as_str()));
-            let retry = Some(retry_key(format!("key {n}").as_bytes(), &self.body(n)));
+            let mut retry = retry_key(format!("key {n}").as_bytes(), &self.body(n));
+            if self.on_channel.contains(&n) {
+                // The API binds the channel to the key.
+                retry.fingerprint = keys::first_use(&store.db, retry.key, store.now()).unwrap().unwrap().1;
+            }
+            let retry = Some(retry);
             let again = accept(store, &[Draft { to: row.id.to, retry, ..draft(0) }]).unwrap();
             assert!(matches!(again[..], [Admission::Repeat(id)] if id == row.id));
         }
@@ -136,10 +178,11 @@ impl Fixture {
 
 #[test]
 fn a_released_store_opens_whole_is_packed_and_expires() {
-    for fixture in FIXTURES {
+    for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
         let dir = fixture.store();
         let (mut store, stored) = fixture.open(&dir).unwrap();
-        assert_eq!(stored.header.standing, Standing::First);
+        // Format 3 can tell that it has been copied.
+        assert_eq!(stored.header.standing, if fixture.is_encrypted() { Standing::Old } else { Standing::First });
         fixture.assert_is_whole(&mut store, &stored);
         pass(&mut store, 13 * HOUR);
         assert_eq!(count(&store, UNPACKED), 0);
@@ -169,12 +212,12 @@ fn an_upgrade_overwrites_every_old_file() {
 
 #[test]
 fn a_released_backup_restores_and_so_does_one_of_its_upgraded_store() {
-    for fixture in FIXTURES {
+    for fixture in FIXTURES.into_iter().chain(ENCRYPTED) {
         let mut backup = fixture.file("backup");
         for _ in 0..2 {
             let dir = tempfile::tempdir().unwrap();
             verify_backup(&backup[..]).unwrap();
-            restore(&backup[..], dir.path(), (fixture.owner(), &KEY), None).unwrap();
+            restore(&backup[..], dir.path(), (fixture.owner(), &fixture.key()), None).unwrap();
             assert!(position(&fs::read(dir.path().join(bodies::FILE)).unwrap(), b"body 1").is_none());
             let (mut store, stored) = fixture.open(&dir).unwrap();
             assert_eq!(stored.header.standing, Standing::Old);
@@ -211,6 +254,35 @@ fn a_damaged_body_stays_damaged_and_a_foreign_or_cut_store_is_left_as_it_was() {
             .all(|file| fs::read(dir.path().join(file)).unwrap() == fixture.file(file))
     );
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), FILES.len());
+}
+
+#[test]
+fn a_successor_takes_over_an_encrypted_store_or_backup() {
+    for fixture in ENCRYPTED {
+        let (owner, adopted, restored) = ((fixture.owner(), &KEY), fixture.store(), tempfile::tempdir().unwrap());
+        rekey(adopted.path(), owner, &fixture.key()).unwrap();
+        restore(&fixture.file("backup")[..], restored.path(), owner, Some(&fixture.key())).unwrap();
+        let stream_keys = [adopted, restored].map(|dir| {
+            let (mut store, stored) = Store::open(dir.path(), owner, Incarnation(2), LIMITS).unwrap();
+            fixture.assert_is_whole(&mut store, &stored);
+            stored.header.stream_key
+        });
+        assert!(stream_keys[0] == stream_keys[1] && stream_keys[0] != Default::default());
+    }
+}
+
+#[test]
+fn a_channel_keeps_its_number_while_it_has_mail_from_before_the_upgrade() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let (mut store, stored) = fixture.open(&dir).unwrap();
+    let to = stored.outbox.keys().next().unwrap().peer;
+    for (n, (name, is_kept)) in (0..).zip([("cases", true), ("stores", false)]) {
+        let envelope = Envelope { channel: Some(name.into()), ..Envelope::default() };
+        let (by_name, content) = (Stream::by_name(&envelope), Content { envelope, ..content(n) });
+        let sent = accept_all(&mut store, vec![Draft { to, content, ..draft(n) }])[0];
+        assert_eq!(sent.stream == by_name, is_kept);
+        assert_eq!(Stream::of(&load(&mut store, sent.id).unwrap().content.envelope), sent.stream);
+    }
 }
 
 /// Packing writes only to the log, so a crash leaves some first part of that.

@@ -120,6 +120,6 @@ impl Conversations {
 impl From<Place> for Cursor {
     fn from(Place { rank, next, passed, known_from }: Place) -> Self {
         let last_seq = Ranges::from(0..next).difference(&passed).end().saturating_sub(1);
-        Self { next, skipped: passed, known_from, rank, last_seq, ..Self::default() }
+        Self { next, skipped: passed, known_from, rank, last_seq, channel: Some(Stream::DEFAULT), ..Self::default() }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::store::bodies::read_at;
 use crate::store::cipher::{TAG_LEN, encode};
-use crate::store::database::{HISTORY_TABLES, Schema};
+use crate::store::database::{HISTORY_TABLES, SCHEMA, Schema};
 use crate::store::{Error, Result};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
@@ -47,6 +47,8 @@ pub fn schema(format: u32) -> Option<Schema> {
             ],
             sql: &[COMMON_TABLES, HISTORY_TABLES],
         }),
+        // It has the first of the present tables.
+        3 => Some(Schema { format, ..SCHEMA }),
         _ => None,
     }
 }

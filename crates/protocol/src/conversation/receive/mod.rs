@@ -2,7 +2,6 @@
 
 mod arrival;
 mod credit;
-mod cursors;
 mod parcels;
 mod partial;
 mod sealed;
@@ -15,18 +14,18 @@ pub(crate) use credit::CreditUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
-use crate::store::{Cursor, Era, Incoming, StoredInbox, inbox_disk_for};
+use crate::order::{Cursors, Due, Place};
+use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
 use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use credit::{Credit, Holdings};
-use cursors::{Cursors, Due};
 use partial::Partial;
 use sealed_state::SealedMail;
 use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
 use stock::HeldStock;
-use transfers::{Place, Transfers};
+use transfers::Transfers;
 
 /// What became of a share frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +75,10 @@ impl Receiver {
     /// Call in order of rank.
     pub fn restore(&mut self, id: QueueId, cursor: Cursor, inbox: StoredInbox) {
         self.cursors.restore(id, cursor, inbox);
+    }
+
+    pub fn restore_watermark(&mut self, watermark: Watermark) {
+        self.cursors.restore_watermark(watermark);
     }
 
     pub fn last_received(&self) -> Option<Latest> {
@@ -136,6 +139,7 @@ impl Receiver {
         if offer.please_link.is_some() {
             cx.emit(Event::Links(LinkHint::PeerNeeds(offer.slots_to_link())));
         }
+        self.cursors.on_offer(cx, &offer, serial.incarnation);
         self.credit.on_demand(offer.demand);
         let is_offered = |incarnation| {
             incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation))
@@ -418,7 +422,7 @@ impl Receiver {
     fn deliver(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], standing: &StandingOffer) {
         let (living, first_command) = (standing.serial.incarnation, self.cursors.last_command);
         let name = stream[0].stream;
-        while let Some(mut due) = self.cursors.seek(cx, stream, &standing.offer.queues, living) {
+        while let Some(mut due) = self.cursors.seek(cx, stream, living, |place| self.transfers.peek(place)) {
             if is_planted(Bug::ReleaseOutOfOrder) {
                 due.place = self
                     .transfers

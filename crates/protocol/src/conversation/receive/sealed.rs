@@ -1,10 +1,9 @@
 //! This peer's mail when it comes sealed, by way of a mailbox, and the receipts that go back for it.
 
-use super::cursors::Due;
-use super::cursors::sealed::Release;
 use super::sealed_state::{SealedMail, Untold};
 use super::{Receiver, incoming_id};
 use crate::conversation::context::Context;
+use crate::order::{Due, Release};
 use crate::store::{Content, Era, Incoming, inbox_disk_for};
 use crate::wire::{Control, Docket, Item, Receipt};
 use crate::{Incarnation, Time, Warning};
@@ -28,10 +27,12 @@ impl Receiver {
         key: u64,
     ) -> bool {
         let (outcome, is_inquiry) = match docket.item {
+            _ if docket.withdraws_in.is_some_and(|epoch| epoch < cx.lineage.living.era.epoch) => (None, false),
             Item::Message { seq, in_doubt } => (self.release(cx, &docket, (seq, in_doubt, content), key), false),
-            Item::Inquiry => {
-                ((self.cursors.has_predecessor(&docket) && !self.cursors.has_damage_in(&docket)).then_some(false), true)
-            }
+            Item::Inquiry => (
+                (self.cursors.has_predecessor(&docket) && !self.cursors.has_damage_in(docket.stream)).then_some(false),
+                true,
+            ),
             Item::Tombstone(_) => {
                 let tombstones = &mut self.sealed.get_or_insert_default().tombstones;
                 tombstones.retain(|kept| {
@@ -79,8 +80,9 @@ impl Receiver {
         let place = (docket.stream, docket.incarnation, content.envelope.position.unwrap_or(seq));
         let (id, disk) = (incoming_id(cx, place, seq), inbox_disk_for(content.body.len()));
         (place.2.max(seq) < u64::MAX).then_some(())?;
-        let may_be_forgotten = match self.cursors.judge(cx, (docket, place.2), key) {
-            Release::Due(may_be_forgotten) => may_be_forgotten,
+        match self.cursors.judge(cx, docket, seq, &content.envelope, key) {
+            Release::Due => {}
+            Release::Forgotten => return self.cursors.skip_for(cx, docket, place.2 + 1).map(|()| false),
             Release::Refused => return None,
             Release::Passed => {
                 if self.cursors.is_damaged(place) {
@@ -88,15 +90,15 @@ impl Receiver {
                 }
                 return Some(false);
             }
-        };
+        }
         if self.cursors.uncollected_bytes(place.0.priority()) + disk > cx.room.inbox {
             cx.warn_about_peer(Warning::InboxFull);
             return None;
         }
         self.cursors.skip_for(cx, docket, place.2)?;
         cx.room.inbox -= disk;
-        let due = Due { place, in_doubt: in_doubt || may_be_forgotten };
-        self.cursors.deliver(cx, due, (id, content), Era { key, epoch: docket.epoch });
+        self.cursors.deliver(cx, Due { place, in_doubt }, (id, content), Era { key, epoch: docket.epoch });
+        self.cursors.on_released(cx, docket, key);
         // The same message may be on its way directly.
         self.transfers.take(place);
         self.transfers.note_finished(place.1, seq..seq + 1);

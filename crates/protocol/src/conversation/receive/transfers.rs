@@ -3,17 +3,16 @@
 use super::partial::Partial;
 use crate::conversation::context::{Context, Event};
 use crate::job::Output;
+use crate::order::Place;
 use crate::store::Content;
 use crate::wire::{Control, Manifest, ShareFrame, TransferAck, TransferId};
 use crate::{Incarnation, MessageId, Ranges, Stream, Time, Warning};
+use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
 
 /// Ranges and incarnations for which it is remembered that no more shares are needed.
 const FINISHED_RANGES: usize = 64;
 const FINISHED_INCARNATIONS: usize = 8;
-
-/// A message's queue, and its position there.
-pub(super) type Place = (Stream, Incarnation, u64);
 
 struct Whole {
     seq: u64,
@@ -110,6 +109,11 @@ impl Transfers {
             self.partials.remove(&id);
         }
         places
+    }
+
+    /// The number and envelope of a whole message.
+    pub fn peek(&self, place: Place) -> Option<(u64, &Envelope)> {
+        self.whole.get(&place).map(|whole| (whole.seq, &whole.content.envelope))
     }
 
     pub fn body_len(&self, place: Place) -> Option<usize> {

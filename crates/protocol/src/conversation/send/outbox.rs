@@ -5,7 +5,7 @@ mod sealed;
 use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
 use crate::store::{Command, Contact, Content, Message, Outgoing, Reason, StoredQueue};
-use crate::wire::{Ack, Control, Known, QueueOffer};
+use crate::wire::{Ack, Control, Known, QueueOffer, Settled};
 use crate::{Incarnation, QueueId, Ranges, StoreId};
 
 /// Streams with no mail stay in the offer, so that their next message needs no new one.
@@ -26,6 +26,8 @@ pub(super) struct Outbox {
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
     pub last_withdrawal: u64,
     last_settlement: u64,
+    /// Above the numbers of all that this process has been handed.
+    next_seq: u64,
 }
 
 fn was_offered(cx: &Context, contact: &Contact, queue: &Queue) -> bool {
@@ -92,6 +94,7 @@ impl Outbox {
     }
 
     pub fn add(&mut self, row: &Outgoing, content: Option<Content>) {
+        self.next_seq = row.id.seq + 1;
         let at = self.index(row.queue()).unwrap_or_else(|| {
             if self.queues.iter().filter(|queue| queue.is_empty()).count() >= IDLE_QUEUES_KEPT {
                 self.queues.retain(|queue| !queue.is_empty());
@@ -183,6 +186,21 @@ impl Outbox {
         }
         (self.is_outdated, self.was_cut) = (false, offers.iter().any(|offered| offered.is_cut));
         offers
+    }
+
+    /// All of the living incarnation's messages below this number have settled.
+    fn least_seq(&self, living: Incarnation) -> u64 {
+        let own = self.queues.iter().filter(|queue| queue.id.incarnation == living);
+        own.filter_map(Queue::least_seq).fold(self.next_seq, u64::min)
+    }
+
+    /// For the offer that lists `offered`. A crash must not bring back what it says has settled.
+    pub fn settled(&self, cx: &Context, offered: &[QueueOffer]) -> Option<Settled> {
+        let living = cx.incarnation();
+        let is_true = offered.len() == self.queues.len()
+            && self.last_settlement <= cx.durable
+            && self.queues.iter().all(|queue| queue.id.incarnation == living || !queue.has_work());
+        (is_true && self.next_seq > 0).then(|| Settled { below_seq: self.least_seq(living), next_seq: self.next_seq })
     }
 
     /// No share of the living incarnation's messages below this number is on its way, or yet to leave.

@@ -6,7 +6,7 @@ use crate::Task;
 use crate::conversation::context::Context;
 use crate::conversation::context::Event;
 use crate::store::{Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue, Verdict};
-use crate::wire::{QueueAck, QueueOffer};
+use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::VecDeque;
@@ -55,6 +55,7 @@ struct Fates {
     present: Ranges,
     /// The first open position that it says nothing of. What it says of later ones does not count.
     first_untold: Option<u64>,
+    known_from: u64,
 }
 
 /// What an ack did to a queue.
@@ -171,6 +172,20 @@ impl Queue {
     /// No share of a message below this position is on its way. Nor is any message's number below its position.
     pub fn first_owed(&self) -> Option<u64> {
         self.unresolved.first().into_iter().chain(self.damaged.first()).min()
+    }
+
+    /// No unsettled message has a lower number in its id. `None` if all have settled.
+    pub fn least_seq(&self) -> Option<u64> {
+        self.rows.unsettled.first().map(|first| self.rows.seqs.least_from(first))
+    }
+
+    /// Below this position, the recipient may have forgotten that it delivered what it says it skipped.
+    fn known_from(&self, cx: &Context, ack: &QueueAck) -> u64 {
+        let is_below = |watermark: Latest| match watermark.incarnation == self.id.incarnation {
+            true => self.least_seq().is_some_and(|seq| seq < watermark.seq),
+            false => !cx.lineage.is_later(self.id.incarnation, watermark),
+        };
+        if ack.forgotten.is_some_and(is_below) { ack.next } else { ack.known_from.unwrap_or(0) }
     }
 
     pub fn end(&self) -> u64 {
@@ -376,7 +391,7 @@ impl Queue {
 
     /// With `is_next`, no earlier queue of its stream is unresolved.
     pub fn on_ack(&mut self, cx: &mut Context, ack: &QueueAck, is_next: bool) -> Effect {
-        let fates = self.read(ack, &self.unresolved, is_next);
+        let fates = self.read(cx, ack, &self.unresolved, is_next);
         if ack.next < self.delivered_below && self.unresolved.first().is_some_and(|first| first < self.delivered_below)
         {
             cx.warn_about_peer(Warning::RecipientRolledBack);
@@ -390,7 +405,7 @@ impl Queue {
     }
 
     /// Fates are recorded in order, so that no `open` message stays pending behind one that is known to have arrived.
-    fn read(&self, ack: &QueueAck, open: &Ranges, is_next: bool) -> Fates {
+    fn read(&self, cx: &Context, ack: &QueueAck, open: &Ranges, is_next: bool) -> Fates {
         let told: Ranges =
             [&ack.uncollected, &ack.collected, &ack.skipped].into_iter().flat_map(Ranges::iter).collect();
         let first_untold = if is_next {
@@ -401,19 +416,19 @@ impl Queue {
         let known = Ranges::from(0..first_untold.unwrap_or(u64::MAX).min(ack.next));
         let among_unsettled = |facts: &Ranges| facts.intersection(&known).intersection(&self.rows.unsettled);
         // A store that delivered a message, and no longer has it or knows what it skipped, has had it collected.
-        let mut skipped = among_unsettled(&ack.skipped);
-        let forgotten = skipped.within(self.doubt_below..ack.known_from.unwrap_or(0)).collect::<Ranges>();
+        let (mut skipped, known_from) = (among_unsettled(&ack.skipped), self.known_from(cx, ack));
+        let forgotten = skipped.within(self.doubt_below..known_from).collect::<Ranges>();
         let mut collected = forgotten.intersection(&self.rows.delivered).difference(&self.damaged);
         skipped.remove_all(&collected);
         collected.insert_all(&among_unsettled(&ack.collected).difference(&skipped));
         let present = among_unsettled(&ack.uncollected).difference(&skipped).difference(&collected).intersection(open);
         let lost = ack.lost.as_ref().map(|lost| lost.intersection(&skipped)).unwrap_or_default();
         skipped.remove_all(&lost);
-        Fates { skipped, lost, collected, present, first_untold }
+        Fates { skipped, lost, collected, present, first_untold, known_from }
     }
 
     fn record(&mut self, cx: &mut Context, ack: &QueueAck, fates: &Fates) -> Effect {
-        let Fates { skipped, lost, collected, present, first_untold } = fates;
+        let Fates { skipped, lost, collected, present, first_untold, known_from } = fates;
         let arrived_below = collected.end().max(present.end()).max(lost.end());
         let skipped_though_owed = skipped.intersection(&self.rows.offered);
         let is_unknown =
@@ -432,7 +447,7 @@ impl Queue {
             ..Effect::default()
         };
 
-        let forgotten_below = ack.known_from.unwrap_or(0);
+        let forgotten_below = *known_from;
         let doubt_below = self.doubt_below.max(forgotten_below);
         for (positions, verdict) in [
             (0..forgotten_below, Verdict::Forgotten),

@@ -535,8 +535,10 @@ impl Sender {
         let demand = self.demand(cx);
         self.window.announced = demand.map_or(0, |demand| demand.all as usize);
         let slots: Vec<_> = self.please_link.drain(..).map(|slot| (slot.operator.0, slot.index)).collect();
+        let queues = self.outbox.offer(cx, to);
         Offer {
-            queues: self.outbox.offer(cx, to),
+            settled: self.outbox.settled(cx, &queues),
+            queues,
             epoch: cx.lineage.highest_epoch,
             settled_below: self.outbox.settled_below(cx.incarnation()),
             demand,

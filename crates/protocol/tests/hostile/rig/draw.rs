@@ -5,7 +5,7 @@ use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Era;
 use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
 use splitmesh_protocol::wire::{
-    MuteTarget, Post, QueueOffer, Refusal, Spend, StockAck, StockHeader, TransferAck, TransferId,
+    MuteTarget, Post, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
 use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
 use splitmesh_roster::{Edition, Holdings, OfficeId, Update, Versions};
@@ -121,6 +121,7 @@ impl<'a> Draw<'a> {
         });
         queues.sort_by_key(|queue| (queue.stream, queue.ended.is_none()));
         Offer {
+            settled: self.maybe(|draw| Settled { below_seq: draw.number(), next_seq: draw.number() }),
             queues,
             epoch: self.maybe(|draw| draw.number() as u32),
             settled_below: self.number(),
@@ -136,6 +137,7 @@ impl<'a> Draw<'a> {
     /// `offer` and `transfers` are what the victim has really sent.
     pub fn ack(&mut self, offer: Option<u64>, transfers: &[TransferId]) -> Ack {
         let queues = self.some(|draw| QueueAck {
+            forgotten: draw.maybe(Self::latest),
             stream: draw.stream(),
             ended: draw.maybe(Self::incarnation),
             next: draw.number(),

@@ -139,7 +139,7 @@ impl World {
                 &Frame::Pong {
                     roster_digest: self.roster.digest(),
                     clock_ms: None,
-                    edition: None,
+                    edition: Some(self.roster.edition()),
                     is_unconfirmed: None,
                 },
             ),

@@ -59,7 +59,12 @@ impl Outbox {
         let in_stream = || self.queues.iter().filter(|other| other.id.stream == queue.id.stream);
         let asked =
             in_stream().filter(|other| other.has_pending()).chain(in_stream().filter(|other| !other.has_pending()));
+        let is_first_unsettled = queue.id.incarnation == cx.incarnation()
+            && self.queues.iter().all(|other| other.id.incarnation == cx.incarnation() || other.is_empty());
+        let their_epoch = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         Some(Docket {
+            settled_below: is_first_unsettled.then(|| self.least_seq(cx.incarnation())),
+            withdraws_in: (item != Item::Inquiry && in_stream().any(Queue::has_withdrawn)).then_some(their_epoch),
             store: self.round()?.route.recipient,
             round: self.round()?.number,
             stream: queue.id.stream,

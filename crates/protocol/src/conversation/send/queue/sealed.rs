@@ -72,6 +72,10 @@ impl Queue {
         withdrawn
     }
 
+    pub fn has_withdrawn(&self) -> bool {
+        self.rows.unsettled.count() > self.rows.offered.count()
+    }
+
     pub fn note_buried(&mut self, below: u64) {
         let buried = self.to_bury().within(0..below).collect();
         self.rows.sealed.get_or_insert_default().buried.insert_all(&buried);
@@ -133,7 +137,7 @@ impl Queue {
     pub fn on_receipt(&mut self, cx: &mut Context, told: &QueueAck, is_next: bool) -> Effect {
         let undelivered = self.rows.unsettled.difference(&self.rows.delivered);
         // Overdue mail may have arrived too. It need not be told of before what follows it, but waits for what precedes it.
-        let mut fates = self.read(told, &if is_next { self.pending() } else { undelivered.clone() }, is_next);
+        let mut fates = self.read(cx, told, &if is_next { self.pending() } else { undelivered.clone() }, is_next);
         let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
         fates.present = told.uncollected.within(known).collect::<Ranges>().intersection(&undelivered);
         fates.present = fates.present.difference(&told.skipped).difference(&told.collected);

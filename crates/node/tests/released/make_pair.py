@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes this fixture with a binary of version 0.2.0: make_format_2.py SPLITMESH SCRATCH_FOLDER. Needs `zstd`."""
+"""Makes the fixture of format 2 or 3 with that release's binary: make_pair.py SPLITMESH SCRATCH FORMAT. Needs `zstd`."""
 
 import json
 import os
@@ -12,7 +12,8 @@ from pathlib import Path
 
 Office = dict[str, str]
 
-here, scratch = Path(__file__).parent, Path(sys.argv[2])
+scratch, store_format = Path(sys.argv[2]), int(sys.argv[3])
+here = Path(__file__).parent / f"format-{store_format}"
 network = subprocess.Popen([sys.argv[1], "up", "--dir", scratch, "--relays", "48"])
 while not (scratch / "nodes.json").exists():
     time.sleep(0.2)
@@ -28,6 +29,8 @@ def call(office: Office, method: str, path: str, body: bytes | None = None, key:
 
 def send(to: Office, n: int, wait_s: int = 0) -> str:
     path = f"/v1/messages?to={to['name']}&filename=name-{n}.txt"
+    if store_format >= 3 and n in (138, 140, 141, 145):
+        path += "&channel=cases"
     sent = str(json.loads(call(sender, "POST", path, f"secret body {n}".encode(), f"key {n}"))["id"])
     call(sender, "GET", f"/v1/messages/{sent}?wait_s={wait_s}")
     return sent
@@ -41,13 +44,15 @@ def restart(office: Office) -> None:
 
 
 def keep(name: str, content: bytes) -> None:
-    (here / name).parent.mkdir(exist_ok=True)
+    (here / name).parent.mkdir(parents=True, exist_ok=True)
     subprocess.run(["zstd", "-19qfo", here / f"{name}.zst"], input=content, check=True)
 
 
 def keep_office(name: str, office: Office, listings: list[str]) -> None:
     for listing in listings:
         keep(f"{name}/{listing}.json", call(office, "GET", f"/v1/{listing}"))
+    if store_format >= 3:
+        keep(f"{name}/recovery-key", subprocess.check_output([sys.argv[1], "key", "recovery", "--dir", office["dir"]]))
     keep(f"{name}/backup", call(office, "GET", "/v1/backup"))
     os.kill(int(office["pid"]), signal.SIGKILL)
     for file in (Path(office["dir"]) / "data").iterdir():

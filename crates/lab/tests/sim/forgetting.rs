@@ -1,0 +1,132 @@
+//! Senders with more queues than a recipient keeps cursors for.
+
+use crate::mailboxes::{MAILBOX, await_held, day, shift, workload};
+use crate::support::*;
+use splitmesh_lab::sim::{Mail, Reader, Sim};
+use splitmesh_lab::workload::Action;
+use splitmesh_protocol::store::{Progress, Reason};
+use std::ops::Range;
+use std::sync::Arc;
+
+fn send_on(sim: &mut Sim, channels: Range<usize>) -> Vec<usize> {
+    channels.map(|on| sim.send_as(SENDER, RECIPIENT, 10, Mail { channel: Some(on), ..Mail::default() })).collect()
+}
+
+/// The recipient has a mailbox and small tables, and is off.
+fn recipient_away(cursors_kept: usize, most_cursors: usize) -> Sim {
+    let mut sim = up(&workload());
+    sim.configure(RECIPIENT, |config| {
+        let tuning = &mut Arc::make_mut(&mut config.tuning).office;
+        tuning.cursors_kept = cursors_kept;
+        tuning.most_cursors = most_cursors;
+    });
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim
+}
+
+/// Three held messages take the direct route, where one is cancelled. Many other channels follow.
+fn deliver_and_forget_held_mail(sim: &mut Sim) -> usize {
+    let rows = send_on(sim, 0..3);
+    await_held(sim, &rows);
+    act(sim, [Action::Stop(office(MAILBOX))]);
+    sim.cancel(rows[2]);
+    act(sim, [Action::Start(office(RECIPIENT))]);
+    for round in 1..7 {
+        sim.run_for(minutes(3));
+        send_on(sim, round * 10..round * 10 + 10);
+    }
+    sim.run_for(minutes(1));
+    assert_eq!(sim.progress(rows[2]), Some(Progress::Failed { reason: Reason::Cancelled, maybe_delivered: false }));
+    sim.readings().len()
+}
+
+#[test]
+fn a_mailbox_that_returns_brings_back_no_mail_whose_cursor_is_forgotten() {
+    for restarts in [false, true] {
+        let mut sim = recipient_away(32, 64);
+        let read = deliver_and_forget_held_mail(&mut sim);
+        assert!(count_of(&sim, "cursor forgotten") >= 20);
+        if restarts {
+            act(&mut sim, [Action::Stop(office(SENDER)), Action::Stop(office(RECIPIENT))]);
+            act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        }
+        act(&mut sim, [Action::Start(office(MAILBOX))]);
+        sim.run_for(minutes(2));
+        (0..3).for_each(|nth| sim.replay_parcel(MAILBOX, Some(nth)));
+        sim.run_for(minutes(2));
+        assert_eq!((read, sim.readings().len()), (62, 62));
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn mail_of_more_queues_than_an_offer_holds_is_all_reported_collected() {
+    let mut sim = small_network(2);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    for _ in 0..13 {
+        send_on(&mut sim, 0..100);
+        sim.run_for(seconds(2));
+        act(&mut sim, [Action::Stop(office(SENDER)), Action::Start(office(SENDER))]);
+    }
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    sim.run_for(minutes(1));
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert!(sim.settle(minutes(60)));
+    let rows = 0..sim.workload().traffic.len();
+    assert_eq!(rows.filter(|row| sim.progress(*row) != Some(Progress::Collected)).count(), 0);
+    assert_no_breach_of_small_policy(&mut sim);
+}
+
+#[test]
+fn offices_that_never_meet_forget_cursors_and_lose_no_mail() {
+    let mut sim = recipient_away(4, 64);
+    for _ in 0..8 {
+        let rows = send_on(&mut sim, 0..10);
+        await_held(&mut sim, &rows);
+        day(&mut sim);
+    }
+    assert!(count_of(&sim, "cursor forgotten") >= 50);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    (0..20).for_each(|nth| sim.replay_parcel(MAILBOX, Some(nth)));
+    day(&mut sim);
+    assert_all_delivered(&mut sim, seconds(1));
+}
+
+/// The one message keeps its sender from saying that anything later has settled.
+#[test]
+fn a_message_that_is_never_collected_does_not_stop_new_channels() {
+    let mut sim = recipient_away(4, 24);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    let kept = sim.send(SENDER, RECIPIENT, 10);
+    assert_read_within(&mut sim, kept, minutes(1));
+    for channel in 0..60 {
+        let row = send_on(&mut sim, channel..channel + 1)[0];
+        assert_read_within(&mut sim, row, seconds(2));
+        sim.discard(sim.id(row).unwrap());
+    }
+    assert!(count_of(&sim, "cursor forgotten") >= 30);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+    assert_all_delivered(&mut sim, minutes(20));
+}
+
+#[test]
+fn a_restored_sender_repeats_nothing_that_its_recipient_has_forgotten() {
+    let mut sim = recipient_away(4, 64);
+    act(&mut sim, [Action::Stop(office(MAILBOX))]);
+    let old = send_on(&mut sim, 0..3);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Start(office(RECIPIENT))]);
+    for round in 1..5 {
+        sim.run_for(minutes(1));
+        send_on(&mut sim, round * 10..round * 10 + 10);
+    }
+    sim.run_for(minutes(1));
+    sim.restore_backup(SENDER);
+    sim.run_for(minutes(5));
+    assert_eq!(sim.readings().len(), 43);
+    let is_unknown = |row: &usize| matches!(sim.progress(*row), Some(Progress::Failed { maybe_delivered: true, .. }));
+    assert!(old.iter().all(is_unknown));
+}

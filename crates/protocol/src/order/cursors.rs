@@ -1,0 +1,223 @@
+//! The recipient's durable place in each of a sender's queues. It alone decides what is delivered, and in what order.
+
+mod acks;
+mod forgetting;
+mod release;
+
+pub(crate) use release::{Due, Release};
+
+use super::{Place, QueueKey};
+use crate::conversation::Context;
+use crate::store::{Command, Content, Cursor, Era, Handling, Incoming, StoredInbox, Watermark, inbox_disk_for};
+use crate::wire::Latest;
+use crate::{Incarnation, MessageId, QueueId, Ranges, Stream};
+use splitmesh_sharing::Priority;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+#[derive(Default)]
+struct Queue {
+    cursor: Cursor,
+    inbox: StoredInbox,
+    /// A skip does not show the numbers of the messages that it passes. An offer has since shown them to be below this.
+    skipped_below_seq: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Cursors {
+    /// Boxed, since most senders have one and a B-tree makes room for eleven.
+    queues: BTreeMap<QueueKey, Box<Queue>>,
+    /// Each channel's queue with the highest rank, sorted by [`Stream::by_name`].
+    latest: Vec<(Stream, QueueKey)>,
+    watermark: Option<Box<Watermark>>,
+    /// The queues of the last offer, sorted. They are never forgotten.
+    offered: Box<[QueueKey]>,
+    top_rank: u64,
+    last_received: Option<Box<Latest>>,
+    /// The disk that uncollected mail takes: the urgent, and all.
+    urgent_bytes: u64,
+    all_bytes: u64,
+    /// Positions that the sender has yet to be told of.
+    news: BTreeMap<QueueKey, Ranges>,
+    /// No ack may be sent before this command is durable.
+    pub last_command: u64,
+    unsynced_skips: usize,
+}
+
+impl Cursors {
+    /// Call in order of rank.
+    pub fn restore(&mut self, id: QueueId, cursor: Cursor, inbox: StoredInbox) {
+        let key = (id.stream, id.incarnation);
+        if cursor.rank > 0 {
+            self.replace_latest(cursor.channel.unwrap_or(id.stream), key);
+            self.top_rank = cursor.rank;
+            self.last_received =
+                Some(Box::new(Latest { incarnation: id.incarnation, seq: cursor.last_seq, era: cursor.era }));
+        }
+        self.rebook(id.stream, |bytes| bytes + inbox.bytes);
+        self.queues.insert(key, Box::new(Queue { cursor, inbox, skipped_below_seq: None }));
+    }
+
+    /// Call after the cursors.
+    pub fn restore_watermark(&mut self, watermark: Watermark) {
+        self.top_rank = self.top_rank.max(watermark.floor.map_or(0, |floor| floor.rank));
+        self.watermark = Some(Box::new(watermark));
+    }
+
+    fn watermark(&self) -> &Watermark {
+        static NONE: Watermark = Watermark { floor: None, above: BTreeMap::new() };
+        self.watermark.as_deref().unwrap_or(&NONE)
+    }
+
+    fn latest(&self, channel: Stream) -> Option<QueueKey> {
+        self.latest.binary_search_by_key(&channel, |(channel, _)| *channel).ok().map(|at| self.latest[at].1)
+    }
+
+    fn replace_latest(&mut self, channel: Stream, key: QueueKey) -> Option<QueueKey> {
+        match self.latest.binary_search_by_key(&channel, |(channel, _)| *channel) {
+            Ok(at) => Some(std::mem::replace(&mut self.latest[at].1, key)),
+            Err(at) => {
+                self.latest.insert(at, (channel, key));
+                None
+            }
+        }
+    }
+
+    fn rebook(&mut self, stream: Stream, change: impl Fn(u64) -> u64) {
+        self.all_bytes = change(self.all_bytes);
+        if stream.priority() == Priority::Urgent {
+            self.urgent_bytes = change(self.urgent_bytes);
+        }
+    }
+
+    /// The disk that counts against mail of this priority. Other mail cannot use up urgent mail's share.
+    pub fn uncollected_bytes(&self, priority: Priority) -> u64 {
+        if priority == Priority::Urgent { self.urgent_bytes } else { self.all_bytes }
+    }
+
+    pub fn last_received(&self) -> Option<Latest> {
+        self.last_received.as_deref().copied()
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
+    pub fn knows(&self, incarnation: Incarnation) -> bool {
+        self.queues.keys().any(|(_, known)| *known == incarnation)
+    }
+
+    pub fn next(&self, key: QueueKey) -> u64 {
+        self.queues.get(&key).map_or(0, |queue| queue.cursor.next)
+    }
+
+    fn in_stream(&self, stream: Stream) -> impl Iterator<Item = &Queue> {
+        self.queues.range((stream, Incarnation(0))..=(stream, Incarnation(u64::MAX))).map(|(_, queue)| &**queue)
+    }
+
+    /// A stream's number says nothing of its channel. Only one of its messages does.
+    fn known_channel(&self, stream: Stream) -> Option<Stream> {
+        self.in_stream(stream).find_map(|queue| queue.cursor.channel)
+    }
+
+    fn channel(&self, stream: Stream) -> Stream {
+        self.known_channel(stream).unwrap_or(stream)
+    }
+
+    pub fn is_damaged(&self, (stream, incarnation, position): Place) -> bool {
+        self.queues.get(&(stream, incarnation)).is_some_and(|queue| queue.inbox.damaged.contains(position))
+    }
+
+    pub fn has_damage(&self) -> bool {
+        self.queues.values().any(|queue| !queue.inbox.damaged.is_empty())
+    }
+
+    pub fn has_damage_in(&self, stream: Stream) -> bool {
+        self.in_stream(stream).any(|queue| !queue.inbox.damaged.is_empty())
+    }
+
+    fn change(&mut self, (stream, incarnation, position): Place, change: impl FnOnce(&mut Queue, Range<u64>)) {
+        change(self.queues.entry((stream, incarnation)).or_default(), position..position + 1);
+        self.news.entry((stream, incarnation)).or_default().insert(position..position + 1);
+    }
+
+    pub fn on_collected(&mut self, message: &Incoming) {
+        self.change((message.stream, message.id.incarnation, message.position), |queue, position| {
+            queue.inbox.uncollected.remove(position.clone());
+            queue.inbox.damaged.remove(position);
+            if message.damaged {
+                queue.cursor.lose(message.position);
+            }
+        });
+        self.rebook(message.stream, |bytes| bytes.saturating_sub(inbox_disk_for(message.body_len as usize)));
+    }
+
+    pub fn on_damaged(&mut self, message: &Incoming) {
+        self.change((message.stream, message.id.incarnation, message.position), |queue, position| {
+            queue.inbox.damaged.insert(position)
+        });
+    }
+
+    pub fn heal(&mut self, cx: &mut Context, place: Place, id: MessageId, content: Content) {
+        self.change(place, |queue, position| queue.inbox.damaged.remove(position));
+        self.last_command = cx.apply(Command::Heal { id, content });
+    }
+
+    pub fn deliver(&mut self, cx: &mut Context, due: Due, (id, content): (MessageId, Content), era: Era) {
+        let channel = self.known_channel(due.place.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
+        let rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
+        self.rebook(due.place.0, |bytes| bytes + inbox_disk_for(content.body.len()));
+        self.last_command = cx.apply(Command::Deliver { id, content, in_doubt: due.in_doubt, rank, era });
+    }
+
+    /// A parcel moves its cursor as a message does, and never enters the inbox.
+    pub fn take_parcel(&mut self, cx: &mut Context, parcel: Incoming, era: Era, handling: Handling) {
+        let Incoming { id, stream, position, body_len, .. } = parcel;
+        let latest = Latest { incarnation: id.incarnation, seq: id.seq, era };
+        let rank = self.pass((stream, id.incarnation, position), stream, latest);
+        self.rebook(stream, |bytes| bytes + inbox_disk_for(body_len as usize));
+        self.last_command = cx.apply(Command::TakeParcel { parcel, rank, era, handling });
+    }
+
+    /// Moves a cursor past the message that was due, and returns its queue's rank.
+    fn pass(&mut self, place: Place, channel: Stream, message: Latest) -> u64 {
+        let key = (place.0, place.1);
+        let is_same = self.replace_latest(channel, key) == Some(key)
+            && self.last_received().is_some_and(|last| last.incarnation == place.1);
+        self.top_rank += u64::from(!is_same);
+        let rank = self.top_rank;
+        self.change(place, |queue, position| {
+            queue.cursor.deliver(channel, message.seq, rank, message.era);
+            queue.inbox.uncollected.insert(position);
+        });
+        self.last_received = Some(Box::new(message));
+        rank
+    }
+
+    pub fn awaits_disk(&self, cx: &Context) -> bool {
+        self.last_command > cx.durable && self.unsynced_skips >= cx.tuning.unsynced_skips
+    }
+
+    /// `None` if it must wait for the disk.
+    fn skip(&mut self, cx: &mut Context, key: QueueKey, position: u64) -> Option<()> {
+        (!self.awaits_disk(cx)).then_some(())?;
+        self.unsynced_skips = if self.last_command <= cx.durable { 1 } else { self.unsynced_skips + 1 };
+        let queue = self.queues.entry(key).or_default();
+        self.news.entry(key).or_default().insert(queue.cursor.next..position);
+        queue.cursor.skip_to(position);
+        queue.skipped_below_seq = None;
+        self.last_command = cx.apply(Command::Skip(queue_id(cx, key), position));
+        Some(())
+    }
+
+    pub fn trim(&mut self) {
+        self.latest.shrink_to_fit();
+        if self.news.is_empty() {
+            self.news = BTreeMap::new();
+        }
+    }
+}
+
+fn queue_id(cx: &Context, (stream, incarnation): QueueKey) -> QueueId {
+    QueueId { peer: cx.peer, stream, incarnation }
+}

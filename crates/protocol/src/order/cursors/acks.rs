@@ -1,0 +1,110 @@
+//! What the recipient tells a sender of its cursors.
+
+use super::{Cursors, Queue};
+use crate::order::QueueKey;
+use crate::wire::{Control, QueueAck, QueueOffer};
+use crate::{Incarnation, Ranges};
+use std::ops::Range;
+
+/// A receipt repeats so many of the last positions, in case the one before it was lost.
+const REPEATED: u64 = 32;
+/// A sealed receipt names every queue's incarnation, since none is known to be the living one.
+const NONE_LIVING: Incarnation = Incarnation(0);
+
+impl Cursors {
+    /// What became of each queue's positions from the given one on, as far as a receipt has room.
+    pub fn tell(&self, asked: impl Iterator<Item = (QueueKey, u64)>) -> Vec<QueueAck> {
+        let mut room = Control::MAX_RANGES;
+        let tell = |(key, from)| {
+            let mut told = self.bare_ack(key, NONE_LIVING);
+            self.describe(key, from..u64::MAX, &mut room, &mut told);
+            told
+        };
+        asked.map(tell).collect()
+    }
+
+    /// Answers all that an offer asks, as far as one frame has room.
+    pub fn answer(&mut self, offer: &[QueueOffer], living: Incarnation) -> Vec<QueueAck> {
+        let (mut room, mut audit_room) = (Control::MAX_RANGES, Control::MAX_RANGES);
+        let mut answer = |offered: &QueueOffer| {
+            let key = (offered.stream, offered.ended.unwrap_or(living));
+            let mut ack = self.bare_ack(key, living);
+            let cut = self.describe(key, offered.ask_from..u64::MAX, &mut room, &mut ack);
+            if let Some(from) = offered.audit_from {
+                ack.audit_cut_at = self.describe(key, from..offered.ask_from, &mut audit_room, &mut ack);
+            }
+            self.news.entry(key).and_modify(|news| news.remove(offered.ask_from..cut.unwrap_or(u64::MAX)));
+            ack
+        };
+        let acks = offer.iter().map(&mut answer).collect();
+        self.news.retain(|_, news| !news.is_empty());
+        acks
+    }
+
+    /// Tells the news, as far as one frame has room.
+    pub fn receipt(&mut self, living: Incarnation) -> Vec<QueueAck> {
+        let (mut room, mut acks) = (Control::MAX_RANGES, Vec::new());
+        while room > 0
+            && acks.len() < Control::MAX_QUEUES
+            && let Some((key, mut news)) = self.news.pop_first()
+        {
+            let mut ack = self.bare_ack(key, living);
+            let untold = news.iter().find_map(|positions| self.describe(key, positions, &mut room, &mut ack));
+            self.describe(key, ack.next.saturating_sub(REPEATED)..ack.next, &mut room, &mut ack);
+            acks.push(ack);
+            if let Some(from) = untold {
+                news.remove(0..from);
+                self.news.insert(key, news);
+                break;
+            }
+        }
+        acks
+    }
+
+    fn bare_ack(&self, key: QueueKey, living: Incarnation) -> QueueAck {
+        let (queue, ended) = (self.queues.get(&key), (key.1 != living).then_some(key.1));
+        let latest = self.rival(key.0).filter(|rival| ended.is_some_and(|ended| ended != rival.incarnation));
+        QueueAck {
+            stream: key.0,
+            ended,
+            next: self.next(key),
+            uncollected: Ranges::default(),
+            collected: Ranges::default(),
+            skipped: Ranges::default(),
+            known_from: queue.map(|queue| queue.cursor.known_from).filter(|from| *from > 0),
+            audit_cut_at: None,
+            damaged: queue
+                .map(|queue| queue.inbox.damaged.excerpt(0, &mut { REPEATED as usize }).0)
+                .unwrap_or_default(),
+            lost: queue.map(|queue| queue.cursor.lost.clone()).filter(|lost| !lost.is_empty()),
+            latest,
+            forgotten: None,
+            is_overtaken: (latest.is_some() && self.is_overtaken(key)).then_some(true),
+        }
+    }
+
+    /// Adds what became of `positions`. Returns where it stopped for lack of room.
+    fn describe(&self, key: QueueKey, positions: Range<u64>, room: &mut usize, ack: &mut QueueAck) -> Option<u64> {
+        let Queue { cursor, inbox, .. } = &**self.queues.get(&key)?;
+        let end = positions.end.min(cursor.next);
+        let mut at = positions.start;
+        while at < end {
+            let Some(left) = room.checked_sub(1) else { return Some(at) };
+            *room = left;
+            let next_of = |ranges: &Ranges| ranges.within(at..end).next().unwrap_or(end..end);
+            let (uncollected, skipped) = (next_of(&inbox.uncollected), next_of(&cursor.skipped));
+            let (facts, until) = match at {
+                _ if uncollected.start == at => (&mut ack.uncollected, uncollected.end),
+                _ if skipped.start == at => (&mut ack.skipped, skipped.end),
+                _ if at < cursor.known_from => (&mut ack.skipped, uncollected.start.min(cursor.known_from)),
+                _ => (&mut ack.collected, uncollected.start.min(skipped.start)),
+            };
+            facts.insert(at..until);
+            at = until;
+            if ack.forgotten.is_none() && !ack.skipped.is_empty() {
+                ack.forgotten = self.forgotten_of(key);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,156 @@
+//! Keeps the table of cursors small. Whatever it forgets lies below a durable watermark, and is never delivered again.
+//!
+//! It forgets what the sender has settled, which costs nothing. Only a table that is full all the same forgets more.
+//! A message below that watermark which had yet to arrive then fails, as `maybe_delivered`.
+
+use super::release::follows;
+use super::{Cursors, Queue, queue_id};
+use crate::conversation::Context;
+use crate::order::QueueKey;
+use crate::store::{Command, Floor, Watermark};
+use crate::wire::{Docket, Latest, Offer};
+use crate::{Incarnation, Stream, Warning};
+use std::collections::BTreeMap;
+
+impl Queue {
+    /// A number above those of all the messages that its cursor has passed, if one is known.
+    fn passed_below_seq(&self) -> Option<u64> {
+        match self.cursor.next.checked_sub(1) {
+            None => Some(0),
+            Some(last) if self.cursor.rank > 0 && !self.cursor.skipped.contains(last) => Some(self.cursor.last_seq + 1),
+            Some(_) => self.skipped_below_seq,
+        }
+    }
+}
+
+impl Cursors {
+    fn each(&self) -> impl Iterator<Item = (&QueueKey, &Queue)> {
+        self.queues.iter().map(|(key, queue)| (key, &**queue))
+    }
+
+    pub(super) fn has_delivered(&self, key: QueueKey) -> bool {
+        self.queues.get(&key).is_some_and(|queue| queue.cursor.rank > 0)
+    }
+
+    /// A cursor that has delivered since it was last forgotten is past all that it passed before.
+    pub(super) fn may_be_forgotten(&self, key: QueueKey, seq: u64) -> bool {
+        !self.has_delivered(key) && self.watermark().seq_in(key.1).is_some_and(|watermark| seq < watermark)
+    }
+
+    /// The watermark that may hide what became of a queue's skipped positions. Only the sender can tell if it does.
+    pub(super) fn forgotten_of(&self, key: QueueKey) -> Option<Latest> {
+        let floor = self.watermark().floor.filter(|_| !self.has_delivered(key)).map(Latest::from);
+        let own = self.watermark().seq_in(key.1).map(|seq| Latest { incarnation: key.1, seq, era: Default::default() });
+        own.or(floor)
+    }
+
+    pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
+        self.offered = offer.queues.iter().map(|queue| (queue.stream, queue.ended.unwrap_or(living))).collect();
+        self.offered.sort_unstable();
+        let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
+        for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
+            if self.offered.binary_search(key).is_err() {
+                queue.skipped_below_seq.get_or_insert(settled.next_seq);
+            }
+        }
+        self.forget_settled(cx, living, settled.below_seq);
+    }
+
+    /// Call once the docket's message has been delivered. Unlike an offer, a docket may be older than mail that came
+    /// before it, so it must follow all of that.
+    pub fn on_released(&mut self, cx: &mut Context, docket: &Docket, sender_key: u64) {
+        let Some(below_seq) = docket.settled_below.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else {
+            return;
+        };
+        let floor_rank = self.watermark().floor.map_or(0, |floor| floor.rank);
+        let is_earlier = |((_, incarnation), queue): (&QueueKey, &Queue)| match queue.cursor.rank {
+            0 => queue.cursor.next == 0 || docket.names(*incarnation),
+            rank => rank <= floor_rank || follows(docket, *incarnation, queue.cursor.era, sender_key),
+        };
+        if self.each().all(is_earlier) && self.watermark().above.keys().all(|other| docket.names(*other)) {
+            self.forget_settled(cx, docket.incarnation, below_seq);
+        }
+    }
+
+    /// No earlier incarnation than `newest` has mail to deliver, and its own below `below_seq` has settled.
+    fn forget_settled(&mut self, cx: &mut Context, newest: Incarnation, below_seq: u64) {
+        // Later incarnations can prove that they follow only one whose mail they know to have arrived.
+        let Some(Latest { era, .. }) = self.last_received().filter(|last| last.incarnation == newest) else { return };
+        let seq = self.watermark().seq_in(newest).unwrap_or(0).max(below_seq);
+        let is_settled =
+            |key: &QueueKey, queue: &Queue| key.1 != newest || queue.passed_below_seq().is_some_and(|end| end <= seq);
+        // Half at once, so that the watermark is written rarely.
+        let oldest = self.oldest(self.queues.len() - cx.tuning.cursors_kept / 2, is_settled);
+        if !oldest.is_empty() {
+            let floor = Floor { incarnation: newest, seq, era, rank: self.top_rank };
+            self.forget(cx, &oldest, Watermark { floor: Some(floor), above: BTreeMap::new() });
+        }
+    }
+
+    /// `None` if the table is full of cursors that cannot go, as those with uncollected mail.
+    pub(super) fn ensure_cursor(&mut self, cx: &mut Context, key: QueueKey) -> Option<()> {
+        let most = cx.tuning.most_cursors;
+        if self.queues.len() >= most && !self.queues.contains_key(&key) {
+            let (newest, above) = (self.last_received().map(|last| last.incarnation), &self.watermark().above);
+            let can_go = |old: &QueueKey, queue: &Queue| {
+                let is_in_use = old.1 == key.1 || Some(old.1) == newest;
+                (queue.passed_below_seq().is_some() || !is_in_use)
+                    && (above.len() < most || above.contains_key(&old.1) || queue.cursor.next == 0)
+            };
+            let (oldest, mut watermark) = (self.oldest(most.div_ceil(8), can_go), self.watermark().clone());
+            if oldest.is_empty() {
+                cx.warn_about_peer(Warning::InboxFull);
+                return None;
+            }
+            for old in oldest.iter().filter(|old| self.next(**old) > 0) {
+                let seq = watermark.above.entry(old.1).or_default();
+                *seq = self.queues[old].passed_below_seq().unwrap_or(u64::MAX).max(*seq);
+            }
+            self.forget(cx, &oldest, watermark);
+        }
+        self.queues.entry(key).or_default();
+        Some(())
+    }
+
+    /// Up to `count` of the cursors that can go. A channel's latest goes last, since it keeps the earlier ones closed.
+    fn oldest(&self, count: usize, can_go: impl Fn(&QueueKey, &Queue) -> bool) -> Vec<QueueKey> {
+        let is_idle =
+            |key, queue: &Queue| queue.inbox.uncollected.is_empty() && self.offered.binary_search(key).is_err();
+        let mut spent: Vec<_> = self.each().filter(|(key, queue)| is_idle(key, queue) && can_go(key, queue)).collect();
+        if spent.is_empty() {
+            return Vec::new();
+        }
+        // One that has only skipped has no rank, and may be recent.
+        spent.sort_by_key(|(_, queue)| (queue.cursor.rank == 0 && queue.cursor.next > 0, queue.cursor.rank));
+        let channel_of = |key: &QueueKey, queue: &Queue| queue.cursor.channel.unwrap_or(key.0);
+        let mut delivering = BTreeMap::<Stream, usize>::new();
+        for (key, queue) in self.queues.iter().filter(|(_, queue)| queue.cursor.rank > 0) {
+            *delivering.entry(channel_of(key, queue)).or_default() += 1;
+        }
+        let goes = |(key, queue): &(&QueueKey, &Queue)| {
+            let channel = channel_of(key, queue);
+            let Some(left) = delivering.get_mut(&channel).filter(|_| queue.cursor.rank > 0) else { return true };
+            let goes = *left == 1 || self.latest(channel) != Some(**key);
+            *left -= usize::from(goes);
+            goes && self
+                .last_received()
+                .is_none_or(|last| (last.incarnation, last.seq) != (key.1, queue.cursor.last_seq))
+        };
+        spent.into_iter().filter(goes).take(count).map(|(key, _)| *key).collect()
+    }
+
+    fn forget(&mut self, cx: &mut Context, keys: &[QueueKey], watermark: Watermark) {
+        if watermark != *self.watermark() {
+            self.watermark = Some(Box::new(watermark.clone()));
+            self.last_command = cx.apply(Command::SetWatermark(cx.peer, watermark));
+        }
+        for key in keys {
+            self.news.remove(key);
+            // One that has never moved was never stored.
+            if self.queues.remove(key).is_some_and(|queue| queue.cursor.next > 0) {
+                cx.apply(Command::ForgetCursor(queue_id(cx, *key)));
+            }
+        }
+        self.latest.retain(|(_, key)| self.queues.contains_key(key));
+    }
+}

@@ -1,0 +1,163 @@
+//! Whether a message may be delivered. On either route it must be next at its cursor, later than its channel's last
+//! delivery, and above the watermark. The routes differ only in how the sender proves the second.
+
+use super::Cursors;
+use crate::conversation::Context;
+use crate::order::{Place, QueueKey};
+use crate::store::Era;
+use crate::wire::{Docket, Latest, QueueOffer};
+use crate::{Incarnation, Stream};
+use splitmesh_planted::{Bug, is_planted};
+use splitmesh_sharing::Envelope;
+
+/// The next message that a stream must deliver.
+pub(crate) struct Due {
+    pub place: Place,
+    pub in_doubt: bool,
+}
+
+/// What becomes of a sealed message.
+pub(crate) enum Release {
+    /// It has been delivered or skipped before.
+    Passed,
+    /// It lies below the watermark, so it may have been.
+    Forgotten,
+    /// Its predecessor has not come, or nothing proves it later than its channel's last delivery.
+    Refused,
+    Due,
+}
+
+impl Cursors {
+    /// What a new queue of this stream must be proved to follow.
+    pub(super) fn rival(&self, stream: Stream) -> Option<Latest> {
+        self.rival_in(self.channel(stream))
+    }
+
+    /// The channel's last delivery, unless that lies below the watermark's floor, which then stands for it.
+    fn rival_in(&self, channel: Stream) -> Option<Latest> {
+        let latest = self.latest(channel).and_then(|key| Some((key.1, &self.queues.get(&key)?.cursor)));
+        match (latest, self.watermark().floor) {
+            (Some((incarnation, cursor)), floor) if floor.is_none_or(|floor| cursor.rank > floor.rank) => {
+                Some(Latest { incarnation, seq: cursor.last_seq, era: cursor.era })
+            }
+            (_, floor) => floor.map(Latest::from),
+        }
+    }
+
+    /// It has delivered, and another queue of its channel has since.
+    pub(super) fn is_overtaken(&self, key: QueueKey) -> bool {
+        self.has_delivered(key) && self.latest(self.channel(key.0)) != Some(key)
+    }
+
+    /// Skips all that one stream's part of an offer does not owe, and gives the message that must be delivered next.
+    /// `decoded` gives the number and envelope of a message that has come whole.
+    pub fn seek<'a>(
+        &mut self,
+        cx: &mut Context,
+        stream: &[QueueOffer],
+        living: Incarnation,
+        decoded: impl Fn(Place) -> Option<(u64, &'a Envelope)>,
+    ) -> Option<Due> {
+        loop {
+            let due = self.next_offered(cx, stream, living)?;
+            let Some((seq, envelope)) = decoded(due.place) else { return Some(due) };
+            let (key, position) = ((due.place.0, due.place.1), due.place.2);
+            if self.known_channel(key.0).is_none() {
+                // The sender's last store may have had another number for this channel. If so, it must hear of it.
+                self.change(due.place, |queue, _| queue.cursor.channel = Some(Stream::by_name(envelope)));
+            } else if self.may_be_forgotten(key, seq) {
+                self.skip(cx, key, position + 1)?;
+            } else {
+                return Some(due);
+            }
+        }
+    }
+
+    fn next_offered(&mut self, cx: &mut Context, stream: &[QueueOffer], living: Incarnation) -> Option<Due> {
+        let rival = self.rival(stream.first()?.stream).map(|rival| rival.incarnation);
+        let mut is_past_rival = rival.is_none();
+        for offered in stream {
+            let key = (offered.stream, offered.ended.unwrap_or(living));
+            let next = self.next(key);
+            let owed = offered.owed.first_from(next).filter(|position| *position < offered.end);
+            let position = owed.unwrap_or(offered.end.max(next));
+            is_past_rival |= rival == Some(key.1);
+            if position > 0 || owed.is_some() || offered.ended.is_none() {
+                self.ensure_cursor(cx, key)?;
+            }
+            if position > next {
+                self.skip(cx, key, position)?;
+            }
+            if owed.is_none() && offered.is_cut || self.awaits_withdrawal(key, offered) || position == u64::MAX {
+                return None;
+            }
+            if owed.is_some() || offered.ended.is_none() {
+                // The living incarnation is later than any other. One that has ended needs its sender's proof.
+                let is_later =
+                    offered.ended.is_none() || !self.is_overtaken(key) && (is_past_rival || offered.after == rival);
+                let in_doubt = Some(position) < offered.doubt_below;
+                return is_later.then_some(Due { place: (key.0, key.1, position), in_doubt });
+            }
+        }
+        None
+    }
+
+    /// The offer still owes a message that this store will never deliver. Nothing may overtake it until its sender has
+    /// withdrawn it durably, or it would be offered again, and shown late, after the loss of this store.
+    fn awaits_withdrawal(&self, key: QueueKey, offered: &QueueOffer) -> bool {
+        let Some(skipped) = self.queues.get(&key).map(|queue| &queue.cursor.skipped) else { return false };
+        offered.owed.iter().any(|positions| skipped.within(positions).next().is_some())
+    }
+
+    pub fn has_predecessor(&self, docket: &Docket) -> bool {
+        docket.predecessor.is_none_or(|(incarnation, position)| self.next((docket.stream, incarnation)) > position)
+            || is_planted(Bug::IgnorePredecessor)
+    }
+
+    /// For a message that has come sealed. `sender_key` is the hash of the key that sealed it.
+    pub fn judge(
+        &mut self,
+        cx: &mut Context,
+        docket: &Docket,
+        seq: u64,
+        envelope: &Envelope,
+        sender_key: u64,
+    ) -> Release {
+        let key = (docket.stream, docket.incarnation);
+        if envelope.position.unwrap_or(seq) < self.next(key) {
+            return Release::Passed;
+        }
+        if self.may_be_forgotten(key, seq) {
+            return Release::Forgotten;
+        }
+        if !self.has_predecessor(docket) || self.ensure_cursor(cx, key).is_none() {
+            return Release::Refused;
+        }
+        // A refusal then names the right rival, which the sender can prove that it follows.
+        let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
+        self.queues.entry(key).or_default().cursor.channel = Some(channel);
+        let is_later =
+            self.rival_in(channel).is_none_or(|rival| follows(docket, rival.incarnation, rival.era, sender_key));
+        if is_later && !self.is_overtaken(key) { Release::Due } else { Release::Refused }
+    }
+
+    /// Skips what lies before `position` in the docket's queue. `None` if there is no room for its cursor.
+    pub fn skip_for(&mut self, cx: &mut Context, docket: &Docket, position: u64) -> Option<()> {
+        let key = (docket.stream, docket.incarnation);
+        self.ensure_cursor(cx, key)?;
+        if position > self.next(key) {
+            // A parcel is at least 4 KiB for one skip, so it needs no limit of its own.
+            self.unsynced_skips = 0;
+            self.skip(cx, key, position)?;
+        }
+        Some(())
+    }
+}
+
+/// Whether the docket's incarnation is `other` or a later one.
+pub(super) fn follows(docket: &Docket, other: Incarnation, era: Era, sender_key: u64) -> bool {
+    // A key that has been replaced never comes back.
+    let is_later_era =
+        if era.key == docket.began.key { docket.began.epoch > era.epoch } else { docket.began.key == sender_key };
+    other == docket.incarnation || docket.follows.contains(&other) || is_later_era
+}

@@ -32,7 +32,9 @@ class Run:
     def __init__(self, workload: Path, record: Path, machine_s: float = 0) -> None:
         self.machine_s = machine_s
         self.offices = [row["name"] for row in floor.table(workload, "offices")]
-        self.on_satellite = {o["name"] for o in floor.table(workload, "offices") if float(o["delay_ms"]) >= SATELLITE_MS}
+        self.on_satellite = {
+            o["name"] for o in floor.table(workload, "offices") if float(o["delay_ms"]) >= SATELLITE_MS
+        }
         self.outages = floor.outages(workload)
         self.traffic = floor.table(workload, "traffic")
         self.due = [float(row["at_ms"]) for row in self.traffic]

@@ -130,3 +130,24 @@ fn a_restored_sender_repeats_nothing_that_its_recipient_has_forgotten() {
     let is_unknown = |row: &usize| matches!(sim.progress(*row), Some(Progress::Failed { maybe_delivered: true, .. }));
     assert!(old.iter().all(is_unknown));
 }
+
+#[test]
+fn mail_that_is_never_collected_does_not_hide_what_became_of_the_rest() {
+    let mut sim = small_network(2);
+    sim.configure(SENDER, |config| Arc::make_mut(&mut config.tuning).office.queues_per_frame = 3);
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    let send_and_restart = |_| {
+        let row = sim.send(SENDER, RECIPIENT, 10);
+        sim.run_for(seconds(5));
+        restart(&mut sim, SENDER);
+        row
+    };
+    let last = (0..8).map(send_and_restart).max().unwrap();
+    sim.run_for(minutes(1));
+    filter_control(&mut sim, RECIPIENT, SENDER, |_| false);
+    sim.discard(sim.id(last).unwrap());
+    sim.run_for(seconds(1));
+    sim.set_filter(None);
+    sim.run_for(minutes(40));
+    assert_eq!(sim.progress(last), Some(Progress::Collected));
+}

@@ -335,3 +335,18 @@ fn a_late_tombstone_does_not_keep_a_lost_message_from_being_sent_again() {
     assert_eq!(sim.progress(row), Some(Progress::Collected));
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn a_mailbox_drops_expired_parcels_for_an_office_that_never_returns() {
+    let mut sim = recipient_away(&workload());
+    sim.configure(MAILBOX, |config| std::sync::Arc::make_mut(&mut config.tuning).office.parcel_life = minutes(10));
+    restart(&mut sim, MAILBOX);
+    let rows = send_many(&mut sim, 3, 1_000);
+    await_held(&mut sim, &rows);
+    act(&mut sim, [Action::Stop(office(SENDER))]);
+    restart(&mut sim, MAILBOX);
+    sim.run_for(minutes(11));
+    assert_eq!(sim.unsettled(MAILBOX).count(), 0);
+    (0..3).for_each(|_| day(&mut sim));
+    assert_all_delivered(&mut sim, seconds(1));
+}

@@ -92,8 +92,12 @@ fn give_up<T: Tables>(
         return Ok(Vec::new());
     }
     let may_be_out = message.has_left() || message.id.incarnation != context.incarnation;
-    let progress =
-        if may_be_out { Progress::Overdue(reason) } else { Progress::Failed { reason, maybe_delivered: false } };
+    // Nobody is told a parcel's fate, and its recipient may never return to give its word.
+    let progress = if may_be_out && !message.stream.is_of_parcels() {
+        Progress::Overdue(reason)
+    } else {
+        Progress::Failed { reason, maybe_delivered: false }
+    };
     let of_original = set_progress(tables, row, progress)?;
     Ok([Change::Withdrawn(Outgoing { progress, ..message })].into_iter().chain(of_original).collect())
 }

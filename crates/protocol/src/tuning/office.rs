@@ -1,4 +1,5 @@
 use crate::Time;
+use crate::wire::Control;
 use splitmesh_sharing::Priority;
 
 const KIB: usize = 1 << 10;
@@ -180,6 +181,9 @@ pub struct OfficeTuning {
     /// For one sender. Past the first, those that it has settled are forgotten, and at the second any with no uncollected mail.
     pub cursors_kept: usize,
     pub most_cursors: usize,
+    /// In an offer or a receipt, within the wire's limits. What does not fit follows in the next.
+    pub queues_per_frame: usize,
+    pub ranges_per_frame: usize,
     /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
     pub unsynced_skips: usize,
 }
@@ -303,6 +307,8 @@ impl Default for OfficeTuning {
             trim_pause: seconds(60),
             cursors_kept: 64,
             most_cursors: 4096,
+            queues_per_frame: Control::MAX_QUEUES,
+            ranges_per_frame: Control::MAX_RANGES,
             unsynced_skips: 64,
         }
     }

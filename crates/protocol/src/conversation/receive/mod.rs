@@ -469,9 +469,9 @@ impl Receiver {
         let (now, tuning) = (cx.now, cx.tuning);
         let queues = match self.offer.as_deref() {
             Some(StandingOffer { offer, serial, .. }) if is_answer => {
-                self.cursors.answer(&offer.queues, serial.incarnation)
+                self.cursors.answer(&offer.queues, serial.incarnation, tuning)
             }
-            Some(StandingOffer { serial, .. }) => self.cursors.receipt(serial.incarnation),
+            Some(StandingOffer { serial, .. }) => self.cursors.receipt(serial.incarnation, tuning),
             None => Vec::new(),
         };
         self.ack_at = (self.cursors.has_news() && self.offer.is_some()).then_some(now);

@@ -5,7 +5,7 @@ use super::{Receiver, incoming_id};
 use crate::conversation::context::Context;
 use crate::order::{Due, Release};
 use crate::store::{Content, Era, Incoming, inbox_disk_for};
-use crate::wire::{Control, Docket, Item, Receipt};
+use crate::wire::{Docket, Item, Receipt};
 use crate::{Incarnation, Time, Warning};
 use splitmesh_roster::OfficeId;
 
@@ -45,8 +45,8 @@ impl Receiver {
         };
         self.apply_tombstones(cx, came_by);
         let untold = self.untold(cx, came_by);
-        docket.asks.iter().for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from));
-        if outcome.is_none() && untold.refused.len() < Control::MAX_QUEUES {
+        docket.asks.iter().for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from, cx.tuning));
+        if outcome.is_none() && untold.refused.len() < cx.tuning.queues_per_frame {
             untold.refused.insert(docket.stream, docket.round);
         }
         untold.is_awaited |= is_inquiry;
@@ -64,7 +64,10 @@ impl Receiver {
                 && self.cursors.skip_for(cx, &docket, end).is_some()
             {
                 let untold = self.untold(cx, came_by);
-                docket.asks.iter().for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from));
+                docket
+                    .asks
+                    .iter()
+                    .for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from, cx.tuning));
             }
         }
     }
@@ -111,7 +114,7 @@ impl Receiver {
 
     /// The sender may never be online to hear of it directly.
     pub fn tell_by_mailbox(&mut self, cx: &Context, message: &Incoming, mailbox: OfficeId) {
-        self.untold(cx, mailbox).ask((message.stream, message.id.incarnation), message.position);
+        self.untold(cx, mailbox).ask((message.stream, message.id.incarnation), message.position, cx.tuning);
     }
 
     /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
@@ -130,7 +133,7 @@ impl Receiver {
         let goes_directly = is_in_touch && self.offer.is_some();
         let untold = sealed.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
         sealed.paid_at = sealed.paid_at.max(cx.now) + gap;
-        let queues = self.cursors.tell(untold.asked.into_iter());
+        let queues = self.cursors.tell(untold.asked.into_iter(), cx.tuning.ranges_per_frame);
         let vouches = untold.knew.map(|knew| (knew, knew == cx.incarnation() || cx.lineage.vouches_for(knew)));
         Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect(), vouches }, untold.came_by))
     }

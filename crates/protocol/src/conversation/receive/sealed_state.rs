@@ -1,7 +1,7 @@
 //! What a recipient keeps in memory of one sender's sealed mail. Any of it may be lost, since the sender inquires.
 
-use crate::wire::{Control, Docket};
-use crate::{Incarnation, Stream, Time};
+use crate::wire::Docket;
+use crate::{Incarnation, OfficeTuning, Stream, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -30,8 +30,8 @@ pub(super) struct Untold {
 }
 
 impl Untold {
-    pub fn ask(&mut self, key: (Stream, Incarnation), from: u64) {
-        if self.asked.len() < Control::MAX_QUEUES || self.asked.contains_key(&key) {
+    pub fn ask(&mut self, key: (Stream, Incarnation), from: u64, tuning: &OfficeTuning) {
+        if self.asked.len() < tuning.queues_per_frame || self.asked.contains_key(&key) {
             self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
         }
     }

@@ -23,6 +23,7 @@ pub(super) struct Outbox {
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,
+    audit_shift: usize,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
     pub last_withdrawal: u64,
     last_settlement: u64,
@@ -160,17 +161,19 @@ impl Outbox {
 
         let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
         let mut streams_left = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();
-        let mut audits_left =
-            Control::MAX_QUEUES.saturating_sub(self.queues.iter().filter(|queue| is_needed(queue)).count());
-        let (mut offers, mut room) = (Vec::<QueueOffer>::new(), Control::MAX_RANGES);
+        let most_queues = cx.tuning.queues_per_frame.max(streams_left).min(Control::MAX_QUEUES);
+        // Those that wait only to be collected take turns, since some never are.
+        let audits = self.queues.iter().filter(|queue| !is_needed(queue)).count();
+        let audit_room = most_queues.saturating_sub(self.queues.len() - audits);
+        let mut is_audited = (0..audits).map(|nth| (nth + self.audit_shift) % audits < audit_room);
+        let (mut offers, mut room) = (Vec::<QueueOffer>::new(), cx.tuning.ranges_per_frame.max(streams_left));
         for stream in self.queues.chunk_by_mut(|a, b| a.id.stream == b.id.stream) {
             streams_left -= 1;
             for queue in stream {
-                if !is_needed(queue) {
-                    let Some(left) = audits_left.checked_sub(1) else { continue };
-                    audits_left = left;
+                if !is_needed(queue) && is_audited.next() != Some(true) {
+                    continue;
                 }
-                if offers.len() + streams_left >= Control::MAX_QUEUES {
+                if offers.len() + streams_left >= most_queues {
                     offers
                         .last_mut()
                         .filter(|last| last.stream == queue.id.stream)
@@ -184,6 +187,7 @@ impl Outbox {
                 room -= offers[offers.len() - 1].owed.range_count();
             }
         }
+        self.audit_shift = (self.audit_shift + audit_room) % audits.max(1);
         (self.is_outdated, self.was_cut) = (false, offers.iter().any(|offered| offered.is_cut));
         offers
     }

@@ -2,8 +2,8 @@
 
 use super::{Cursors, Queue};
 use crate::order::QueueKey;
-use crate::wire::{Control, QueueAck, QueueOffer};
-use crate::{Incarnation, Ranges};
+use crate::wire::{QueueAck, QueueOffer};
+use crate::{Incarnation, OfficeTuning, Ranges};
 use std::ops::Range;
 
 /// A receipt repeats so many of the last positions, in case the one before it was lost.
@@ -13,8 +13,7 @@ const NONE_LIVING: Incarnation = Incarnation(0);
 
 impl Cursors {
     /// What became of each queue's positions from the given one on, as far as a receipt has room.
-    pub fn tell(&self, asked: impl Iterator<Item = (QueueKey, u64)>) -> Vec<QueueAck> {
-        let mut room = Control::MAX_RANGES;
+    pub fn tell(&self, asked: impl Iterator<Item = (QueueKey, u64)>, mut room: usize) -> Vec<QueueAck> {
         let tell = |(key, from)| {
             let mut told = self.bare_ack(key, NONE_LIVING);
             self.describe(key, from..u64::MAX, &mut room, &mut told);
@@ -24,8 +23,8 @@ impl Cursors {
     }
 
     /// Answers all that an offer asks, as far as one frame has room.
-    pub fn answer(&mut self, offer: &[QueueOffer], living: Incarnation) -> Vec<QueueAck> {
-        let (mut room, mut audit_room) = (Control::MAX_RANGES, Control::MAX_RANGES);
+    pub fn answer(&mut self, offer: &[QueueOffer], living: Incarnation, tuning: &OfficeTuning) -> Vec<QueueAck> {
+        let (mut room, mut audit_room) = (tuning.ranges_per_frame, tuning.ranges_per_frame);
         let mut answer = |offered: &QueueOffer| {
             let key = (offered.stream, offered.ended.unwrap_or(living));
             let mut ack = self.bare_ack(key, living);
@@ -42,10 +41,10 @@ impl Cursors {
     }
 
     /// Tells the news, as far as one frame has room.
-    pub fn receipt(&mut self, living: Incarnation) -> Vec<QueueAck> {
-        let (mut room, mut acks) = (Control::MAX_RANGES, Vec::new());
+    pub fn receipt(&mut self, living: Incarnation, tuning: &OfficeTuning) -> Vec<QueueAck> {
+        let (mut room, mut acks) = (tuning.ranges_per_frame, Vec::new());
         while room > 0
-            && acks.len() < Control::MAX_QUEUES
+            && acks.len() < tuning.queues_per_frame
             && let Some((key, mut news)) = self.news.pop_first()
         {
             let mut ack = self.bare_ack(key, living);

@@ -97,7 +97,7 @@ fn live_a_day(sim: &mut Sim, day: usize, random: &mut Rng) -> Result<()> {
     Ok(())
 }
 
-fn measure(sim: &Sim, first_row: usize) -> [(&'static str, u64); 6] {
+fn measure(sim: &Sim, first_row: usize) -> [(&'static str, u64); 5] {
     let stored: Vec<_> = (0..OFFICES).map(|office| sim.office_node(office).disk.tables.stored()).collect();
     let most = |count: &dyn Fn(usize) -> usize| (0..OFFICES).map(count).max().unwrap_or_default() as u64;
     let rows = (first_row..).zip(&sim.workload().traffic[first_row..]);
@@ -106,7 +106,6 @@ fn measure(sim: &Sim, first_row: usize) -> [(&'static str, u64); 6] {
     waits.sort_unstable();
     [
         ("cursors of one pair", stored[RESTARTING].cursors.len() as u64),
-        ("recorded starts", most(&|office| stored[office].starts.len())),
         ("queues with unsettled mail", most(&|office| stored[office].outbox.len())),
         ("bytes in flight when idle", most(&|office| sim.status(office).map_or(0, |status| status.memory_bytes))),
         ("bytes of the roster", splitmesh_roster::file::export(&sim.founded().roster).len() as u64),

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -14,7 +15,7 @@ from wire import Conditions, Wire, open_tun
 HOST, HOST_V6 = "198.51.100.1", "2001:db8:1::1"
 FIELD, FIELD_V6 = "203.0.113.2", "2001:db8:2::2"
 OPERATORS = 12
-FIRST_PORT, SECOND_PORT = 10_000, 12_000
+FIRST_PORT, SECOND_PORT, UPLOAD_PORT = 10_000, 12_000, 9_000
 
 
 def run(*command: str | Path) -> str:
@@ -37,10 +38,12 @@ def seconds_until(is_done: Callable[[], bool], limit_s: float, since: float | No
 class World:
     """It must be made in new network, mount and process namespaces, whose end takes all of it away."""
 
-    def __init__(self, binary: Path, out: Path, relays: int) -> None:
-        self.binary, self.out, self.relay_count = binary, out, relays
+    def __init__(self, binary: Path, jammer: Path, out: Path, relays: int, congestion_control: str | None) -> None:
+        self.binary, self.jammer, self.out, self.relay_count = binary, jammer, out, relays
+        # So many relays forward nothing.
+        self.jammers = 0
         self.relays: list[subprocess.Popen[bytes]] = []
-        self._sent = 0
+        self._sent = self._uploads = 0
         holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"], stdout=subprocess.PIPE)
         assert holder.stdout and holder.stdout.readline()
         self._in_field = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
@@ -57,6 +60,8 @@ class World:
         self.field_ip(f"address add {FIELD_V6} dev office nodad")
         self.field_ip(f"route add {HOST} dev office")
         self.field_ip(f"route add {HOST_V6} dev office")
+        for place in ([], self._in_field) if congestion_control else ():
+            run(*place, "sysctl", f"net.ipv4.tcp_congestion_control={congestion_control}")
         self.link = Conditions()
         self.wire = Wire(*tuns, self.link)
         self.dns = NameServer(HOST, HOST_V6)
@@ -106,7 +111,17 @@ class World:
 
     def start_relays(self) -> None:
         names = [f"relay{relay}" for relay in range(self.relay_count)]
-        self.relays = [self.spawn(name, self.binary, "relay", "--dir", name) for name in names]
+        self.relays = [self.spawn(name, self.jammer, name) for name in names[: self.jammers]]
+        self.relays += [self.spawn(name, self.binary, "relay", "--dir", name) for name in names[self.jammers :]]
+
+    def upload(self, size: int) -> "subprocess.Popen[bytes]":
+        """One plain TCP connection from the field office's side. It ends when all its bytes have arrived."""
+        self._uploads += 1
+        plain = [sys.executable, str(Path(__file__).with_name("plain_tcp.py")), HOST, str(UPLOAD_PORT + self._uploads)]
+        sink = subprocess.Popen(plain, stdout=subprocess.PIPE)
+        assert sink.stdout and sink.stdout.readline()
+        self.spawn("upload", *self._in_field, *plain, str(size))
+        return sink
 
     def _at(self, office: str, verb: str) -> list[str | Path]:
         return [*(self._in_field if office == "field" else []), self.binary, verb, "--dir", office]

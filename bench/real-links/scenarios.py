@@ -1,5 +1,6 @@
 """Each scenario yields what it measured, the value and its limit. No office is told its link's rates, unless stated."""
 
+import statistics
 import time
 from collections.abc import Callable, Iterator
 
@@ -58,6 +59,71 @@ def urgent_note(world: World, sender: str, kbit_s: int, limit_s: float) -> Figur
     yield "seconds for the first", waits[0], limit_s
     yield "seconds for the slowest of the next 19", max(waits[1:]), limit_s
     yield "median seconds", sorted(waits)[10], limit_s
+
+
+def short_queue(world: World) -> Figures:
+    """A satellite link whose modem holds 50 ms. The first file each way meets a rate that only handshakes have shown."""
+    world.link.uplink_kbit_s, world.link.round_trip_s, world.link.buffer_s = 2000, 0.6, 0.05
+    world.found()
+    link_up(world)
+    for sender, way, direction, kbit_s in [("field", "up", world.wire.up, 2000), ("hq", "down", world.wire.down, 8000)]:
+        own_s = FILE * 8e-3 / kbit_s + world.link.round_trip_s
+        for turn in ["first", "second", "third"]:
+            time.sleep(5)
+            before = direction.carried_bytes
+            yield f"{turn} {way}: time over the link's own", seconds_until(world.send(sender, FILE), 90) / own_s, 1.9
+            time.sleep(1)
+            yield f"{turn} {way}: bytes on the link for each byte", (direction.carried_bytes - before) / FILE, 1.8
+
+
+def beside_upload(world: World) -> Figures:
+    """Another program on the office's network uploads all the while, and keeps the modem's buffer full."""
+    world.link.kbit_s = 5000
+    world.found()
+    link_up(world)
+    world.upload(1 << 40)
+    time.sleep(10)
+    plain = world.upload(FILE)
+    plain_s = seconds_until(lambda: plain.poll() is not None, 120)
+    yield "seconds for plain TCP", plain_s, 120
+    for turn in ["first", "second", "third"]:
+        time.sleep(3)
+        yield f"{turn}: time over plain TCP's", seconds_until(world.send("field", FILE), 120) / plain_s, 1.2
+
+
+def loss_with_jammers(world: World) -> Figures:
+    """With six relays that forward nothing, a first wave has only its slack to spare for packets that TCP resends."""
+    world.link.kbit_s, world.link.round_trip_s, world.jammers = 20_000, 0.3, 6
+    world.found()
+    link_up(world)
+    for sender in ["field", "hq"]:
+        figures = []
+        for world.link.loss in [0, 0.02]:
+            waits, before = [], world.status(sender)["counters"]["sent_bytes"]
+            for _ in range(21):
+                waits.append(seconds_until(world.send(sender, 256_000), 60))
+                time.sleep(1)
+            sent = sum(world.status(sender)["counters"]["sent_bytes"].values()) - sum(before.values())
+            figures.append((statistics.median(waits), sent))
+        (calm_s, calm_bytes), (lossy_s, lossy_bytes) = figures
+        yield f"from {sender}: median seconds with no loss", calm_s, 1
+        yield f"from {sender}: median with 2% loss, over that", lossy_s / calm_s, 1.3
+        yield f"from {sender}: shares with 2% loss, over those with none", lossy_bytes / calm_bytes, 1.15
+
+
+def blackout(world: World) -> Figures:
+    """Nothing passes for 10 s, from the middle of a file. No connection is broken."""
+    world.found()
+    link_up(world)
+    usual_s = seconds_until(world.send("field", FILE), 60)
+    dials, has_arrived = world.wire.up.dials, world.send("field", FILE)
+    time.sleep(usual_s / 2)
+    world.link.loss = 1
+    time.sleep(10)
+    world.link.loss = 0
+    yield "seconds from its end until readable", seconds_until(has_arrived, 90), 10
+    time.sleep(45)
+    yield "links dialled again", world.wire.up.dials - dials, 24
 
 
 def thin_start(world: World) -> Figures:
@@ -154,6 +220,10 @@ QUICK: dict[str, Callable[[World], Figures]] = {
     "socks-proxy": lambda world: proxy(world, "socks5"),
 }
 SCENARIOS = QUICK | {
+    "short-queue": short_queue,
+    "beside-upload": beside_upload,
+    "loss-with-jammers": loss_with_jammers,
+    "blackout": blackout,
     "thin-uplink": lambda world: ten_files(world, "field"),
     "thin-uplink-declared": lambda world: ten_files(world, "field", "uplink_kbit_s = 256"),
     "thin-uplink-overstated": lambda world: ten_files(world, "field", "uplink_kbit_s = 8000"),

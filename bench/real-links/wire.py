@@ -22,9 +22,10 @@ def open_tun(name: str) -> int:
 
 @dataclass
 class Conditions:
-    """The same both ways. They can be changed at any time."""
+    """The same both ways, unless the uplink has its own rate. They can be changed at any time."""
 
     kbit_s: float = 8000
+    uplink_kbit_s: float | None = None
     round_trip_s: float = 0.06
     loss: float = 0
     buffer_s: float = 1
@@ -41,6 +42,9 @@ class Direction:
     target: int
     free_at: float = 0
     carried_bytes: int = 0
+    # Packets that found the queue full, and connections that were begun.
+    overflows: int = 0
+    dials: int = 0
     on_the_way: deque[tuple[float, bytes]] = field(default_factory=deque)
 
 
@@ -65,9 +69,13 @@ class Wire:
 
     def _take(self, direction: Direction, packet: bytes) -> None:
         now, conditions = time.monotonic(), self.conditions
-        if direction.free_at > now + conditions.buffer_s or not self._lets_through(direction, packet, now):
+        if not self._lets_through(direction, packet, now):
             return
-        direction.free_at = max(direction.free_at, now) + len(packet) * 8e-3 / conditions.kbit_s
+        if direction.free_at > now + conditions.buffer_s:
+            direction.overflows += 1
+            return
+        kbit_s = (conditions.uplink_kbit_s if direction is self.up else None) or conditions.kbit_s
+        direction.free_at = max(direction.free_at, now) + len(packet) * 8e-3 / kbit_s
         direction.carried_bytes += len(packet)
         if self._random.random() >= conditions.loss:
             direction.on_the_way.append((direction.free_at + conditions.round_trip_s / 2, packet))
@@ -83,5 +91,6 @@ class Wire:
             return False
         if not flags & SYN and now > self._used_at.get(ports, now) + self.conditions.forgets_after_s:
             return False
+        direction.dials += bool(flags & SYN) and ports not in self._used_at
         self._used_at[ports] = now
         return True

@@ -62,7 +62,7 @@ def urgent_note(world: World, sender: str, kbit_s: int, limit_s: float) -> Figur
 
 
 def short_queue(world: World) -> Figures:
-    """A satellite link whose modem holds 50 ms. The first file each way meets a rate that only handshakes have shown."""
+    """A satellite link whose modem holds 50 ms. The first file each way has only handshakes to go by."""
     world.link.uplink_kbit_s, world.link.round_trip_s, world.link.buffer_s = 2000, 0.6, 0.05
     world.found()
     link_up(world)

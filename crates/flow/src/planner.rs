@@ -25,7 +25,12 @@ impl Planner {
 
     /// Finds a plan whenever the two offices' links hold a safe one with one share a slot.
     pub fn plan(&mut self, request: &Request) -> Result<Ledger, NoPlan> {
-        self.find(request).ok_or_else(|| NoPlan::new(request.rules.policy, &Routes::between(request)))
+        self.plan_for_loss(request, 0.0)
+    }
+
+    /// The same, with slack for the shares that TCP will have to resend on a path that loses this part of its packets.
+    pub fn plan_for_loss(&mut self, request: &Request, loss: f64) -> Result<Ledger, NoPlan> {
+        self.find(request, loss).ok_or_else(|| NoPlan::new(request.rules.policy, &Routes::between(request)))
     }
 
     /// How many plans were not in the cache.
@@ -33,10 +38,10 @@ impl Planner {
         self.solves
     }
 
-    fn find(&mut self, request: &Request) -> Option<Ledger> {
+    fn find(&mut self, request: &Request, loss: f64) -> Option<Ledger> {
         let policy = request.rules.policy.enforced();
         let routes = Routes::between(request);
-        let width = width::choose(request, policy, self.prices, &routes)?;
+        let width = width::choose(request, policy, self.prices, loss, &routes)?;
         let classes = Classes::new(routes, &width, request.seed);
         let flow = self.solve(&classes.program)?;
 

@@ -39,6 +39,9 @@ const MOST_ADDED: f64 = 0.15;
 /// or this many bytes if that is more.
 const BYTES_ALWAYS_AFFORDED: f64 = 131_072.0;
 
+/// Slack for lost packets may take this part of the pieces of message.
+const MOST_FOR_LOSS: f64 = 0.15;
+
 /// Header, tag, TLS record and the first TCP/IP segment.
 const SHARE_OVERHEAD: usize = 115;
 const SEGMENT_OVERHEAD: usize = 52;
@@ -84,7 +87,7 @@ pub struct Width {
 }
 
 /// The cheapest width with the fullest margin that the message can afford. `None` if no width is safe.
-pub fn choose(request: &Request, policy: Policy, prices: Prices, routes: &Routes) -> Option<Width> {
+pub fn choose(request: &Request, policy: Policy, prices: Prices, loss: f64, routes: &Routes) -> Option<Width> {
     let payload_len = request.payload_len.max(1);
     let least_bytes = least_copies(policy, routes)? * payload_len as f64;
     let two_relay = routes.all.iter().filter(|route| route.lane.second.is_some()).count();
@@ -93,6 +96,7 @@ pub fn choose(request: &Request, policy: Policy, prices: Prices, routes: &Routes
         policy,
         bands: Bands::of(routes),
         payload_len,
+        loss,
         most_share_bytes: least_bytes + (least_bytes * MOST_ADDED).max(BYTES_ALWAYS_AFFORDED),
         ms_per_byte_sent,
         ms_per_byte_spent: prices.kilobyte / 1000.0 + prices.copy / payload_len as f64,
@@ -165,6 +169,8 @@ struct Search {
     policy: Policy,
     bands: Bands,
     payload_len: usize,
+    /// The part of the packets that are lost, and resent.
+    loss: f64,
     most_share_bytes: f64,
     ms_per_byte_sent: f64,
     ms_per_byte_spent: f64,
@@ -187,12 +193,22 @@ impl Search {
                 let timely = first_wave - late;
                 let code_ms = if first_wave + margin.reserve(cap) > FAST_CODE_SHARES { self.slow_code_ms } else { 0.0 };
                 if let Some((price, horizon_ms)) = self.price(lanes, first_wave, timely, k, best_price - code_ms) {
+                    let margin = Margin { slack: margin.slack + self.slack_for_loss(first_wave, k), ..margin };
                     (best, best_price) = (Some(Width { first_wave, timely, horizon_ms, cap, margin }), price + code_ms);
                 }
             }
             widest_below = widest;
         }
         best
+    }
+
+    /// Enough to cover the shares that lose a packet, five times in six. None if that would cost too much, as on a long
+    /// message, where a resend is a small part of the wait.
+    fn slack_for_loss(&self, first_wave: usize, k: usize) -> usize {
+        let packets = wire_bytes(self.payload_len.div_ceil(k)).div_ceil(SEGMENT + SEGMENT_OVERHEAD);
+        let resent = first_wave as f64 * packets as f64 * self.loss;
+        let slack = (resent + resent.sqrt()).round();
+        if slack <= k as f64 * MOST_FOR_LOSS { slack as usize } else { 0 }
     }
 
     /// The price and horizon of the `first_wave` nearest lanes, if they are affordable and cheaper than `to_beat`.

@@ -1,25 +1,26 @@
 //! An office's links to relays: which it wants, which are alive, and how far away they are.
+//!
+//! The [`table`] holds each link's state, the [`dialler`] opens and closes them, the [`detector`] finds those that have
+//! died, and [`rates`] measures the access link. This module only passes events among them.
 
 mod blame;
 mod card;
 mod config;
 mod confirmation;
-mod dialling;
+mod detector;
+mod dialler;
 mod facade;
 mod fleet;
 mod floods;
 mod guards;
 mod lateness;
-mod liveness;
-mod losses;
 mod network_time;
+mod queries;
 mod rates;
-mod report;
-mod revival;
-mod settling;
-mod slot_link;
-mod spares;
-mod standing;
+mod readiness;
+mod reporter;
+mod survey;
+mod table;
 #[cfg(test)]
 mod tests;
 mod twins;
@@ -28,30 +29,19 @@ pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
 
-use crate::links::{Links, jitter};
-use crate::wire::{Frame, LinkReport, Refusal};
+use crate::links::Links;
+use crate::wire::{Frame, Refusal};
 use crate::{LinkId, Time, Tuning, Warning};
 pub(crate) use config::LinkConfig;
-use rustc_hash::FxHashMap;
+use detector::{FailureDetector, Suspicion};
+use dialler::{Dialler, Surroundings};
+use rates::{Direction, RateEstimator};
 use serde::{Deserialize, Serialize};
-use slot_link::{SlotLink, State};
-use splitmesh_flow::{End, OperatorId, Rules, Slot};
+use splitmesh_flow::{OperatorId, Rules, Slot};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
-use standing::Standing;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-
-#[derive(Default)]
-struct OperatorLinks {
-    ranked: Vec<u16>,
-    live: usize,
-    was_live: bool,
-    lost_at: Time,
-    /// When a doubtful slot was last dialled, and when a lost one last came back.
-    scouted_at: Time,
-    reopened_at: Time,
-    bad_frames: u64,
-}
+use table::LinkTable;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OperatorStatus {
@@ -75,6 +65,8 @@ pub(crate) struct Changes {
     pub rules_confirmed: bool,
     /// The live links or the report.
     pub links: bool,
+    /// Enough were lost that shares under way may need their reserve.
+    pub lanes_closed: bool,
     /// Enough that peers should be told.
     pub lost_links: bool,
     /// After a start, or after being cut off.
@@ -85,39 +77,24 @@ pub(crate) struct LinkManager {
     office: OfficeId,
     site: u16,
     identity: Identity,
-    config: LinkConfig,
     tuning: Arc<Tuning>,
     links: Links,
-    guards: guards::Guards,
-    rates: rates::Rates,
+    fleet: Fleet,
     /// What the queued shares were cleared under.
     rules: Rules,
+    table: LinkTable,
+    dialler: Dialler,
+    detector: FailureDetector,
+    rates: RateEstimator,
+    readiness: readiness::Readiness,
+    reporter: reporter::Reporter,
+    survey: survey::Survey,
     confirmation: confirmation::Confirmation,
-    next_card_check: Time,
-    card_published_at: Time,
-    fleet: Fleet,
-    operators: BTreeMap<OperatorId, OperatorLinks>,
-    slots: FxHashMap<Slot, SlotLink>,
-    slot_on: FxHashMap<LinkId, Slot>,
-    spares: spares::Spares,
-    seed_link: Option<LinkId>,
-    next_seed: Time,
-    next_dialling: Time,
-    dial_times: lateness::Lateness,
-    link_gained_at: Time,
-    revival: revival::Revival,
-    eager_until: Time,
-    standing: Standing,
-    watch: liveness::Watch,
-    losses: losses::Losses,
-    /// The live links, by slot.
-    ends: Vec<End>,
-    report: LinkReport,
-    /// `ends` and `report` need working out again.
-    outdated: bool,
-    changes: Changes,
+    card: card::CardKeeper,
+    guards: guards::Guards,
     /// The last word of each relay that has not let this office in since.
     refusals: BTreeMap<Slot, Refusal>,
+    changes: Changes,
     rng: fastrand::Rng,
 }
 
@@ -131,152 +108,95 @@ impl LinkManager {
         tuning: Arc<Tuning>,
         seed: u64,
     ) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
         let mut manager = Self {
             office,
             site: 0,
             identity: identity.clone(),
-            rates: rates::Rates::new(&config, &tuning.links, roster.rules().policy.jammers.into(), seed),
-            rules: roster.rules().clone(),
-            confirmation: Default::default(),
-            next_card_check: now,
-            card_published_at: now,
             fleet: Fleet::new(&roster),
-            links: Links::new(identity.public(), roster, tuning.clone()),
+            rules: roster.rules().clone(),
+            table: LinkTable::default(),
+            dialler: Dialler::new(config.links, config.uplink_kbit_s, tuning.links.clone(), rng.u64(..)),
+            detector: FailureDetector::new(tuning.links.liveness, rng.u64(..)),
+            rates: RateEstimator::new(&config, &tuning.links, roster.rules().policy.jammers.into(), rng.u64(..)),
+            readiness: Default::default(),
+            reporter: reporter::Reporter::new(config.downlink_kbit_s, rng.u64(..)),
+            survey: Default::default(),
+            confirmation: Default::default(),
+            card: Default::default(),
             guards: guards::Guards::new(identity, seed),
-            operators: BTreeMap::new(),
-            slots: FxHashMap::default(),
-            slot_on: FxHashMap::default(),
-            spares: Default::default(),
-            seed_link: None,
-            next_seed: Time::ZERO,
-            next_dialling: Time::ZERO,
-            dial_times: Default::default(),
-            link_gained_at: Time::ZERO,
-            revival: Default::default(),
-            eager_until: Time::ZERO,
-            standing: Standing::Offline,
-            watch: liveness::Watch::default(),
-            losses: losses::Losses::default(),
-            ends: Vec::new(),
-            report: LinkReport { downlink_kbit_s: config.downlink_kbit_s, ..LinkReport::default() },
-            outdated: false,
-            changes: Changes::default(),
             refusals: BTreeMap::new(),
-            rng: fastrand::Rng::with_seed(seed),
-            config,
+            changes: Changes::default(),
+            links: Links::new(identity.public(), roster, tuning.clone()),
             tuning,
+            rng,
         };
-        manager.rank();
+        manager.follow_fleet(now);
         manager.confirm_roster(now);
         manager
     }
 
-    fn rank(&mut self) {
-        self.site = self.roster().office(self.office).map_or(0, |office| site_number(&office.card.site));
-        let mut before = std::mem::take(&mut self.operators);
-        for (operator, ranked) in self.fleet.ranked(self.office, self.site) {
-            self.operators.insert(operator, OperatorLinks { ranked, ..before.remove(&operator).unwrap_or_default() });
-        }
-    }
-
     fn on_roster_changed(&mut self, now: Time) {
         self.fleet = Fleet::new(self.roster());
-        self.rank();
         self.changes.roster = true;
         if self.rules != *self.roster().rules() {
             self.rules = self.roster().rules().clone();
             self.links.drop_queued();
             self.rates.set_jammers(self.jammers());
         }
-        self.forget_former_holders();
-        self.outdated = true;
-        self.dial_soon(now);
+        self.follow_fleet(now);
     }
 
-    /// A slot's new holder starts with a clean record.
-    fn forget_former_holders(&mut self) {
-        let has_left = |slot: Slot, entry: &SlotLink| {
-            self.links.roster().relay(slot).is_none_or(|relay| relay.key != entry.holder)
-        };
-        let left: BTreeSet<Slot> =
-            self.slots.iter().filter(|(slot, entry)| has_left(**slot, entry)).map(|(slot, _)| *slot).collect();
-        for slot in left {
-            self.forget(slot);
-            self.operators.entry(slot.operator).and_modify(|operator| operator.scouted_at = Time::ZERO);
-        }
-    }
-
-    pub fn fleet(&self) -> &Fleet {
-        &self.fleet
-    }
-
-    pub fn ends(&self) -> &[End] {
-        &self.ends
-    }
-
-    pub fn report(&self) -> &LinkReport {
-        &self.report
-    }
-
-    pub fn site(&self) -> u16 {
-        self.site
-    }
-
-    /// Why relays turn this office away, if more say the same than there are jammers, and no more than that let it in.
-    pub fn refused(&self) -> Option<Refusal> {
-        let is_believed =
-            |refusal: &Refusal| self.refusals.values().filter(|said| *said == refusal).count() > self.jammers();
-        self.refusals.values().copied().find(is_believed).filter(|_| self.ends.len() <= self.jammers())
+    fn follow_fleet(&mut self, now: Time) {
+        self.site = self.roster().office(self.office).map_or(0, |office| site_number(&office.card.site));
+        let changed = self.table.follow_roster(&self.fleet, &mut self.links);
+        self.dialler.follow_roster(now, &self.fleet, self.office, self.site, &changed);
     }
 
     fn jammers(&self) -> usize {
         self.rules.policy.jammers.into()
     }
 
-    pub fn is_live(&self, slot: Slot) -> bool {
-        self.live_link(slot).is_some()
+    fn suspect(&mut self, now: Time, suspicion: Suspicion) {
+        if matches!(suspicion, Suspicion::LostShares(_) | Suspicion::MissingShares) {
+            self.reporter.on_mail_stalled(now);
+        }
+        self.detector.suspect(now, suspicion, &self.table, &mut self.links);
     }
 
-    fn live_link(&self, slot: Slot) -> Option<LinkId> {
-        self.slots.get(&slot)?.live_link()
+    fn ping(&mut self, now: Time, slot: Slot) {
+        self.suspect(now, Suspicion::Question(slot));
     }
 
-    pub fn is_known_dead(&self, slot: Slot) -> bool {
-        self.slots.get(&slot).is_some_and(|entry| entry.lost_at.is_some())
+    /// Follows a frame that has just crossed the slot's link with a ping that measures, if one is due.
+    fn measure(&mut self, now: Time, slot: Slot, direction: Direction) {
+        if self.rates.wants_probe(direction, slot)
+            && self.detector.pinged_at(slot).is_none()
+            && self.table.get(slot).is_some_and(|entry| entry.is_live() && !entry.guesses)
+            && let Some(round_trip) = self.table.least_round_trip(slot)
+        {
+            self.rates.on_probe(now, direction, slot, round_trip);
+            self.detector.probe(now, slot, self.rates.uplink().free_at().max(now), &self.table, &mut self.links);
+        }
     }
 
-    pub fn has_operator(&self, operator: OperatorId) -> bool {
-        self.operators.get(&operator).is_some_and(|links| links.live > 0)
-    }
-
-    /// The operators with no live link, and since when.
-    pub fn lost_operators(&self) -> impl Iterator<Item = (OperatorId, Time)> {
-        self.operators.iter().filter(|(_, links)| links.live == 0).map(|(id, links)| (*id, links.lost_at))
-    }
-
-    pub fn operator_status(&self) -> Vec<OperatorStatus> {
-        let status = |(&operator, links): (&OperatorId, &OperatorLinks)| OperatorStatus {
-            name: self.roster().operator_name(operator).unwrap_or_default().to_owned(),
-            relays: links.ranked.len(),
-            links_up: links.live,
-            links_down: links.ranked.iter().filter(|&&index| self.is_known_dead(Slot { operator, index })).count(),
-            bad_shares: links.bad_frames,
-        };
-        self.operators.iter().map(status).collect()
+    fn report_rates(&mut self) {
+        self.changes.links |= self.reporter.set_access_link(self.rates.downlink_kbit_s(), self.rates.loss_per_mille());
     }
 
     fn on_up(&mut self, now: Time, link: LinkId, member: Member) {
-        match self.slot_on.get(&link).copied() {
+        match self.table.slot_on(link) {
             Some(slot) if member == Member::Relay(slot) => {
-                if let Some(entry) = self.slots.get(&slot).filter(|_| !self.standing.has_settled()) {
+                if let Some(entry) = self.table.get(slot).filter(|_| !self.readiness.has_settled()) {
                     self.rates.on_handshake(now, entry.since);
-                    self.report_downlink();
+                    self.report_rates();
                 }
                 self.guard_link(now, link, slot);
+                self.detector.on_new_link(slot);
                 self.ping(now, slot);
             }
             // Whoever it is, it is in the roster and may have a newer one.
-            None if self.seed_link == Some(link) => {
+            None if self.dialler.is_seed(link) => {
                 self.stand_by_on(link);
                 self.links.ping(now, link);
             }
@@ -289,73 +209,124 @@ impl LinkManager {
 
     fn on_down(&mut self, now: Time, link: LinkId) {
         self.unguard_link(link);
-        self.seed_link.take_if(|seed| *seed == link);
-        let Some(slot) = self.slot_on.remove(&link) else { return };
-        let Some(entry) = self.slots.get_mut(&slot) else { return };
-        let (was_live, pinged_at) = (entry.is_live(), entry.ping.map(|ping| ping.sent_at));
-        entry.on_down(now, &self.tuning.links.dialling);
-        if was_live { self.on_lost(now, slot, pinged_at) } else { self.dial_soon(now) }
-    }
-
-    fn on_live(&mut self, now: Time, slot: Slot, link: LinkId) {
-        let Some(entry) = self.slots.get_mut(&slot) else { return };
-        let (tuning, has_settled) = (&self.tuning.links, self.standing.has_settled());
-        // One that waited for a cut to heal says nothing of how long the next will take.
-        if entry.state == State::Dialling(link) && (entry.lost_at.is_none() || !entry.was_live) {
-            self.dial_times.note(now, slot, now - entry.since, tuning.liveness.lateness_memory);
+        if let Some((slot, was_live)) = self.table.on_down(now, link, &self.tuning.links.dialling) {
+            self.detector.on_closed(slot, was_live);
+            self.dialler.dial_soon(now);
         }
-        if entry.state == State::Redialling(link) || self.ends.is_empty() {
-            self.revival.reopened_at = now;
-        }
-        let is_return = entry.lost_at.is_some();
-        if is_return {
-            self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
-        }
-        self.losses.relist(now, slot, entry.was_live);
-        entry.on_live(now, link);
-        self.refusals.remove(&slot);
-        (self.outdated, self.link_gained_at) = (true, now);
-        let is_awaited = is_return || !has_settled || self.is_eager(now);
-        let pause = if is_awaited { tuning.dialling.shortest_pause / 4 } else { tuning.dialling.calm_pause };
-        self.next_dialling = self.next_dialling.min(now + pause);
     }
 
     fn on_relay_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
         self.guard_frame(now, link, slot, frame);
         if let Frame::Refused(refusal) = frame {
             self.refusals.insert(slot, *refusal);
-        } else {
-            self.hear(now, link, slot, matches!(frame, Frame::Pong { .. }));
+            return;
         }
-    }
-
-    fn dial_soon(&mut self, now: Time) {
-        // Spread out, or every office of a site would turn to the same relay at once.
-        let is_calm = self.standing.has_settled() && !self.is_eager(now);
-        let spread = if is_calm { self.tuning.links.dialling.spread / 1000 * self.rng.u32(..1000) } else { Time::ZERO };
-        self.next_dialling = self.next_dialling.min(now + spread);
+        let was_offline = self.table.ends().is_empty();
+        let Some(entry) = self.table.on_heard(now, slot, link) else { return };
+        self.detector.on_heard(now);
+        let pinged_at = matches!(frame, Frame::Pong { .. }).then(|| self.detector.pinged_at(slot));
+        if !entry.is_live() && (pinged_at.flatten().is_some() || entry.round_trip.is_some()) {
+            self.dialler.on_live(now, slot, entry, was_offline);
+            self.table.on_live(now, slot, link);
+            self.readiness.on_link_gained(now);
+            self.refusals.remove(&slot);
+        }
+        match pinged_at {
+            Some(Some(pinged_at)) => {
+                let lag = self.table.note_round_trip(slot, now - pinged_at);
+                self.detector.on_pong(now, slot, lag, self.jammers());
+                self.rates.on_pong(now, slot, pinged_at, lag);
+                self.report_rates();
+            }
+            Some(None) => self.table.on_guess(now, slot, link, &mut self.links),
+            None => {}
+        }
     }
 
     /// Returns when to be called again.
     fn maintain(&mut self, now: Time) -> Time {
-        if now >= self.watch.next {
-            self.keep_watch(now);
+        let losses = self.detector.advance(now, &mut self.table, &mut self.links);
+        if !losses.is_empty() {
+            self.reporter.on_losses(&losses);
+            self.dialler.dial_soon(now);
+            self.changes.lanes_closed = true;
         }
-        self.look_for_more_losses(now);
         // While links are coming up by the hundred, once for each round of dialling is enough.
-        if self.outdated && (self.standing.has_settled() || now >= self.next_dialling) {
-            self.refresh(now);
+        if self.table.is_outdated() && (self.readiness.has_settled() || now >= self.dialler.due()) {
+            let had = self.table.ends().len();
+            self.table.refresh(now, &self.fleet, self.jammers());
+            self.changes.links |= self.reporter.set_links(&self.table);
+            self.readiness.on_refresh(now, !self.table.ends().is_empty());
+            self.dialler.on_refresh(now, had, &self.table);
         }
-        self.announce_losses(now);
-        if now >= self.next_dialling {
-            let pause = self.dial(now);
-            self.next_dialling = now + jitter(&mut self.rng, pause);
+        if now >= self.dialler.due() {
+            self.dial(now);
         }
-        self.survey(now)
+        self.announce(now).min(self.time_sites(now))
+    }
+
+    fn dial(&mut self, now: Time) {
+        let around = Surroundings {
+            table: &mut self.table,
+            links: &mut self.links,
+            detector: &self.detector,
+            uplink: self.rates.uplink(),
+            has_settled: self.readiness.has_settled(),
+        };
+        let outcome = self.dialler.dial(now, around);
+        if outcome.bytes > 0 {
+            self.rates.on_sent(now, outcome.bytes);
+        }
+        outcome.pings.into_iter().for_each(|slot| self.ping(now, slot));
+        let (short, tuning) = (outcome.shortfall, &self.tuning.links.start);
+        self.changes.back_online |= self.readiness.review(now, short, &self.table, &self.rules, tuning);
+        self.changes.links |=
+            self.reporter.set_readiness(!self.readiness.has_settled(), short.silent + short.missed > 0);
+        if self.readiness.is_linking() {
+            self.dialler.dial_by(now + tuning.lull / 2);
+        }
+    }
+
+    /// Tells the office when to send its report round. Returns when to be called again.
+    fn announce(&mut self, now: Time) -> Time {
+        if !self.readiness.has_settled() {
+            return Time::MAX;
+        }
+        let due = self.reporter.announce_at(now, &self.table, self.jammers(), &self.tuning.links.liveness);
+        if now >= due {
+            self.reporter.on_announced(now, &self.tuning.links.liveness);
+            self.changes.lost_links = true;
+        }
+        due
+    }
+
+    /// Returns when to be called again.
+    fn time_sites(&mut self, now: Time) -> Time {
+        let due = self.survey.due(self.readiness.settled_at(), &self.tuning.links.liveness.surveys);
+        if now >= due {
+            self.survey.take_slots(now, &self.table, self.jammers()).into_iter().for_each(|slot| self.ping(now, slot));
+        }
+        due
+    }
+
+    fn keep_card_true(&mut self, now: Time) {
+        if !self.is_settled() || !self.card.take_turn(now, &self.tuning.links) {
+            return;
+        }
+        let lost: Vec<(OperatorId, Time)> = self.lost_operators().collect();
+        let card = self.roster().office(self.office).and_then(|office| {
+            let is_reached = |operator| self.has_operator(operator);
+            self.card.correct(now, &office.card, self.dialler.wanted_links(), &lost, is_reached, &self.tuning.links)
+        });
+        let update = card.and_then(|card| self.roster().sign_card(&self.identity, card).ok());
+        if update.is_some_and(|update| self.submit_update(now, &update).is_ok()) {
+            self.card.on_published(now);
+        }
     }
 
     fn due(&self) -> Time {
-        if self.outdated && self.standing.has_settled() { Time::ZERO } else { self.watch.next.min(self.next_dialling) }
+        let is_outdated = self.table.is_outdated() && self.readiness.has_settled();
+        if is_outdated { Time::ZERO } else { self.detector.due().min(self.dialler.due()) }
     }
 
     pub fn take_changes(&mut self) -> Changes {

@@ -7,6 +7,8 @@ pub(crate) struct Pacer {
     kbit_s: Option<u32>,
     /// Small, since each conversation has pacers.
     ahead_us: u32,
+    /// Once full it takes no more until it is nearly empty, or a large frame could follow most of `ahead` into a short queue.
+    was_filled: bool,
     free_at: Time,
     paused_until: Time,
 }
@@ -17,6 +19,7 @@ impl Pacer {
         Self {
             kbit_s,
             ahead_us: u32::try_from(ahead.as_micros()).unwrap_or(u32::MAX),
+            was_filled: false,
             free_at: Time::ZERO,
             paused_until: Time::ZERO,
         }
@@ -36,11 +39,7 @@ impl Pacer {
 
     pub fn charge(&mut self, now: Time, bytes: usize) {
         self.free_at = self.free_at.max(now) + self.kbit_s.map_or(Time::ZERO, |rate| time_to_send(bytes, rate));
-    }
-
-    /// Corrects when the link will be free.
-    pub fn hold_until(&mut self, time: Time) {
-        self.free_at = time;
+        self.was_filled = self.free_at >= now + self.ahead();
     }
 
     /// It is full until then, though nothing more is on the link.
@@ -53,7 +52,7 @@ impl Pacer {
     }
 
     pub fn is_full(&self, now: Time) -> bool {
-        self.free_at >= now + self.ahead() || now < self.paused_until
+        now < if self.was_filled { self.refill_at() } else { self.paused_until }
     }
 
     /// When a full pacer should be fed again.
@@ -79,4 +78,9 @@ pub(crate) fn time_to_send(bytes: usize, kbit_s: u32) -> Time {
 /// What a link carries in `time`.
 pub(crate) fn bytes_in(time: Time, kbit_s: u32) -> usize {
     usize::try_from(time.as_micros() * u128::from(kbit_s) / 8000).unwrap_or(usize::MAX)
+}
+
+/// The rate of a link that carries `bytes` in `time`.
+pub(crate) fn kbit_s(bytes: u64, time: Time) -> u32 {
+    u32::try_from(u128::from(bytes) * 8_000_000 / time.as_nanos().max(1)).unwrap_or(u32::MAX)
 }

@@ -4,7 +4,7 @@ mod links;
 mod office;
 mod relay;
 
-pub use links::{Backoff, DialTuning, LinkTuning, LivenessTuning, RateTuning};
+pub use links::{Backoff, DialTuning, LinkTuning, LivenessTuning, RateTuning, SpareTuning, StartTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
 pub(crate) use relay::{GossipTuning, MeshTuning, Rate, SpacingTuning};

@@ -1,37 +1,48 @@
 //! Keeps the office's card true, since senders key their first messages on it.
 
-use super::LinkManager;
 use crate::Time;
+use crate::tuning::LinkTuning;
 use splitmesh_flow::OperatorId;
 use splitmesh_roster::Card;
 
-impl LinkManager {
-    pub(super) fn keep_card_true(&mut self, now: Time) {
-        if now < self.next_card_check || !self.is_settled() {
-            return;
+#[derive(Default)]
+pub(super) struct CardKeeper {
+    next_check: Time,
+    published_at: Time,
+}
+
+impl CardKeeper {
+    pub fn take_turn(&mut self, now: Time, tuning: &LinkTuning) -> bool {
+        let is_due = now >= self.next_check;
+        if is_due {
+            self.next_check = now + tuning.card_check;
         }
-        self.next_card_check = now + self.tuning.links.card_check;
-        let update = self.corrected_card(now).and_then(|card| self.roster().sign_card(&self.identity, card).ok());
-        if update.is_some_and(|update| self.submit_update(now, &update).is_ok()) {
-            self.card_published_at = now;
-        }
+        is_due
     }
 
-    fn corrected_card(&self, now: Time) -> Option<Card> {
-        let (card, tuning) = (&self.roster().office(self.office)?.card, &self.tuning.links);
-        let mut true_card = Card { links: self.config.links, ..card.clone() };
+    /// The card to publish, if `card` is no longer true. `lost` has the operators with no live link, and since when.
+    pub fn correct(
+        &self,
+        now: Time,
+        card: &Card,
+        links: Option<u16>,
+        lost: &[(OperatorId, Time)],
+        is_reached: impl Fn(OperatorId) -> bool,
+        tuning: &LinkTuning,
+    ) -> Option<Card> {
+        let mut true_card = Card { links, ..card.clone() };
         if let Some(blocked) = &card.blocked {
-            let lost: Vec<(OperatorId, Time)> = self.lost_operators().collect();
-            let is_new =
-                |(id, since): &&(OperatorId, Time)| !blocked.contains(id) && now >= *since + tuning.blocked_after;
-            let has_regained = blocked.iter().any(|id| self.has_operator(*id));
+            let is_new = |(id, since): &&(OperatorId, Time)| !blocked.contains(id) && now >= *since + tuning.card_check;
+            let has_regained = blocked.iter().any(|id| is_reached(*id));
             // A plan on a card survives the loss of one operator, so an outage makes no office publish.
-            if lost.iter().filter(is_new).count() >= 2
-                || has_regained && now >= self.card_published_at + tuning.card_pause
-            {
-                true_card.blocked = Some(lost.into_iter().map(|(id, _)| id).collect());
+            if lost.iter().filter(is_new).count() >= 2 || has_regained && now >= self.published_at + tuning.card_pause {
+                true_card.blocked = Some(lost.iter().map(|(id, _)| *id).collect());
             }
         }
         (true_card != *card).then_some(true_card)
+    }
+
+    pub fn on_published(&mut self, now: Time) {
+        self.published_at = now;
     }
 }

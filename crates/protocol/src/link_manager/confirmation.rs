@@ -76,7 +76,7 @@ impl LinkManager {
     pub(super) fn publish(&mut self, now: Time, update: Box<Update>) {
         let frame = Frame::Update(update);
         for slot in self.doubters() {
-            if let Some(link) = self.live_link(slot) {
+            if let Some(link) = self.table.live_link(slot) {
                 self.links.send_upkeep(link, &frame);
                 self.ping(now, slot);
             }
@@ -110,7 +110,7 @@ impl LinkManager {
         if rounds.take_if_due(now, self.tuning.links.confirmation.at_most(self.tuning.relay.mesh.upkeep_pause)) {
             let asked = witnesses_asked(self.roster());
             let slots = self.pick_live(asked, |manager, slot| !manager.links.witnesses().has_just_vouched(now, slot));
-            slots.into_iter().for_each(|slot| _ = self.ping(now, slot));
+            slots.into_iter().for_each(|slot| self.ping(now, slot));
         }
         self.confirmation.of_rules.insert(rounds).next
     }
@@ -122,7 +122,7 @@ impl LinkManager {
             return Time::MAX;
         }
         if rounds.take_if_due(now, self.tuning.links.confirmation) {
-            self.doubters().into_iter().for_each(|slot| _ = self.ping(now, slot));
+            self.doubters().into_iter().for_each(|slot| self.ping(now, slot));
         }
         self.confirmation.of_roster.insert(rounds).next
     }

@@ -1,6 +1,7 @@
 //! What an office passes through to its links: the driver's inputs and polls, frames, the roster and warnings.
 
 use super::LinkManager;
+use super::rates::Direction;
 use crate::links::{LinkCounters, LinkEvent};
 use crate::pacer::Pacer;
 use crate::wire::{Frame, cost_on_link};
@@ -31,7 +32,7 @@ impl LinkManager {
             if let Frame::Deliver { from, via, body } = frame
                 && self.serves()
             {
-                self.measure(now, slot, |manager| manager.rates.probe_downlink(now));
+                self.measure(now, slot, Direction::Down);
                 delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
             }
         }
@@ -50,12 +51,12 @@ impl LinkManager {
 
     /// Call before stepping conversations, and again after they have sent. Returns when to be called next.
     pub fn advance(&mut self, now: Time) -> Time {
-        let survey_due = self.maintain(now);
+        let links_due = self.maintain(now);
         let guards_due = self.advance_guards(now);
         self.keep_card_true(now);
         let confirmation_due = self.seek_confirmation(now);
-        self.links.space_while_busy(now, || self.report.farthest() / 2);
-        let due = self.links.advance(now).min(confirmation_due).min(guards_due).min(survey_due);
+        self.links.space_while_busy(now, || self.reporter.report().farthest() / 2);
+        let due = self.links.advance(now).min(confirmation_due).min(guards_due).min(links_due);
         let is_unfinished = !self.links.events.is_empty() || self.changes != Default::default();
         self.handle_events(now);
         if is_unfinished { now } else { due.min(self.due()).max(now) }
@@ -72,10 +73,10 @@ impl LinkManager {
     /// Sends an encoded [`Frame::Forward`] for `peer`. Returns its cost on the uplink, or 0 if `first` has no live link.
     pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
         let cost = cost_on_link(frame.len());
-        let Some(link) = self.live_link(first).filter(|_| self.serves()) else { return 0 };
+        let Some(link) = self.table.live_link(first).filter(|_| self.serves()) else { return 0 };
         self.rates.on_sent(now, cost);
         self.links.send(link, (link, peer), frame);
-        self.measure(now, first, |manager| manager.rates.probe_uplink(now));
+        self.measure(now, first, Direction::Up);
         cost
     }
 
@@ -84,7 +85,13 @@ impl LinkManager {
     }
 
     pub fn downlink_kbit_s(&self) -> Option<u32> {
-        self.report.downlink_kbit_s
+        self.rates.downlink_kbit_s()
+    }
+
+    /// How long frames wait on their way in.
+    #[allow(dead_code)]
+    pub fn downlink_queue(&self, now: Time) -> Time {
+        self.rates.downlink_queue(now)
     }
 
     pub fn roster(&self) -> &Roster {

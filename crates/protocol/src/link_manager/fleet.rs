@@ -46,6 +46,10 @@ impl Fleet {
         &self.ends
     }
 
+    pub fn by_operator(&self) -> impl Iterator<Item = &[End]> {
+        self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator)
+    }
+
     pub fn end(&self, slot: Slot) -> Option<End> {
         find_end(&self.ends, slot)
     }
@@ -62,7 +66,7 @@ impl Fleet {
             ranks.sort_unstable();
             (operator, ranks.into_iter().map(|(.., index)| index).collect::<Vec<u16>>())
         };
-        self.ends.chunk_by(|a, b| a.slot.operator == b.slot.operator).map(rank_operator).collect()
+        self.by_operator().map(rank_operator).collect()
     }
 
     /// The links that an office would have if all its relays were up.

@@ -12,8 +12,9 @@ use super::network_time::NetworkTime;
 use super::twins::Twins;
 use crate::wire::{Frame, cost_on_link};
 use crate::{LinkId, Time};
-use splitmesh_flow::{Lane, Slot};
+use splitmesh_flow::{Lane, OperatorId, Slot};
 use splitmesh_roster::{Identity, OfficeId, PublicKey};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(super) struct Guards {
@@ -21,12 +22,13 @@ pub(super) struct Guards {
     twins: Twins,
     floods: Floods,
     blame: Blame,
+    bad_frames: BTreeMap<OperatorId, u64>,
 }
 
 impl Guards {
     pub fn new(identity: &Identity, seed: u64) -> Self {
-        let (clock, floods, blame) = Default::default();
-        Self { clock, twins: Twins::new(identity, seed), floods, blame }
+        let (clock, floods, blame, bad_frames) = Default::default();
+        Self { clock, twins: Twins::new(identity, seed), floods, blame, bad_frames }
     }
 }
 
@@ -63,8 +65,8 @@ impl LinkManager {
     /// For a body that does not parse or fails its tag.
     pub fn note_bad_tag(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
         let culprit = self.guards.blame.note_bad_tag(now, self.links.roster(), from, back);
-        if let Some(operator) = culprit.and_then(|culprit| self.operators.get_mut(&culprit)) {
-            operator.bad_frames += 1;
+        if let Some(operator) = culprit {
+            *self.guards.bad_frames.entry(operator).or_default() += 1;
         }
         self.note_junk(now, Junk { from, back, bytes: cost_on_link(len) as u64, has_bad_tag: true });
     }
@@ -90,6 +92,10 @@ impl LinkManager {
     /// Whether enough relays are in reach to hold a roster update past the jammers. That can be long before mail can go.
     pub fn can_reach_roster(&self) -> bool {
         self.serves() && self.ends().len() > usize::from(self.roster().rules().policy.jammers)
+    }
+
+    pub(super) fn bad_frames(&self, operator: OperatorId) -> u64 {
+        self.guards.bad_frames.get(&operator).copied().unwrap_or(0)
     }
 
     /// False until the relays have been asked for a twin, and while one is alive.
@@ -119,8 +125,8 @@ impl LinkManager {
         let (fresh_for, jammers, served) = (links.tuning().clock.fresh_for, links.jammers(), twins.serves());
         match frame {
             Frame::Pong { clock_ms, .. } => {
-                let ping = self.slots.get(&slot).and_then(|entry| entry.ping);
-                let is_prompt = ping.is_some_and(|ping| now < ping.sent_at + links.tuning().clock.longest_round_trip);
+                let pinged_at = self.detector.pinged_at(slot);
+                let is_prompt = pinged_at.is_some_and(|at| now < at + links.tuning().clock.longest_round_trip);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
                 twins.on_heard(now, links, || clock.read(now));
             }
@@ -139,7 +145,7 @@ impl LinkManager {
     pub(super) fn advance_guards(&mut self, now: Time) -> Time {
         self.guards.floods.pardon_successors(&mut self.links);
         let served = self.serves();
-        let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng, self.standing.is_usable());
+        let due = self.guards.twins.advance(now, &mut self.links, &mut self.rng, self.readiness.is_usable());
         if !served && self.is_usable() {
             (self.changes.links, self.changes.back_online) = (true, true);
         }

@@ -1,123 +1,151 @@
 //! Measures the access link, which all of an office's links share.
 //!
-//! Now and then a ping follows a share on its link, and its pong tells when that share got through. Pongs are judged
-//! in rounds, by their median, so jammers can neither fake a queue nor hide one. A rate falls only while a queue grows,
-//! and then to what is getting through.
+//! Each direction has its own pings and its own [`controller`]. Pings cross a proxy, where the kernel's counters would
+//! describe only the near side.
 
-mod arithmetic;
+mod controller;
 mod downlink;
 mod handshakes;
-mod round;
+mod loss;
+mod probes;
 #[cfg(test)]
 mod tests;
 mod uplink;
 
-pub(super) use round::Probe;
-
 use super::LinkConfig;
 use crate::Time;
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, kbit_s};
 use crate::tuning::{LinkTuning, RateTuning};
 use downlink::Downlink;
 use handshakes::Handshakes;
-use round::{Round, Totals};
+use loss::LossMeter;
+use probes::Timing;
 use splitmesh_flow::Slot;
 use uplink::Uplink;
 
-pub(super) struct Rates {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Direction {
+    Up,
+    Down,
+}
+
+/// The bytes that had crossed the link by a time.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    at: Time,
+    up: u64,
+    down: u64,
+}
+
+pub(super) struct RateEstimator {
     tuning: RateTuning,
-    /// The pongs in a round: more than twice the jammers.
-    round_size: usize,
+    jammers: usize,
     handshakes: Handshakes,
     uplink: Uplink,
     downlink: Downlink,
-    round: Round,
+    loss: LossMeter,
+    last_frame_bytes: usize,
+    /// The older first. Traffic since then decides which direction a delay is put down to.
+    totals: [Totals; 2],
     rng: fastrand::Rng,
 }
 
-impl Rates {
+impl RateEstimator {
     pub fn new(config: &LinkConfig, tuning: &LinkTuning, jammers: usize, seed: u64) -> Self {
         Self {
             tuning: tuning.rates,
-            round_size: 2 * jammers + 1,
+            jammers,
             handshakes: Handshakes::default(),
             uplink: Uplink::new(config.uplink_kbit_s, tuning.pace_ahead),
             downlink: Downlink::new(config.downlink_kbit_s),
-            round: Round::default(),
+            loss: LossMeter::default(),
+            last_frame_bytes: 0,
+            totals: Default::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }
 
     pub fn uplink(&self) -> &Pacer {
-        &self.uplink.pacer
+        self.uplink.pacer()
     }
 
     pub fn downlink_kbit_s(&self) -> Option<u32> {
-        self.downlink.kbit_s()
+        self.downlink.controller().kbit_s()
+    }
+
+    pub fn downlink_queue(&self, now: Time) -> Time {
+        self.downlink.queue(now, &self.tuning)
+    }
+
+    pub fn loss_per_mille(&self) -> Option<u8> {
+        Some(self.loss.per_mille()).filter(|loss| *loss > 0)
+    }
+
+    pub fn set_jammers(&mut self, jammers: usize) {
+        self.jammers = jammers;
     }
 
     /// Only for the burst of handshakes at a start.
     pub fn on_handshake(&mut self, now: Time, dialled_at: Time) {
-        if let Some(bound) = self.handshakes.note(now, dialled_at, self.round_size * 3 / 2 + 1, &self.tuning) {
-            self.uplink.on_handshakes(bound, &self.tuning);
-            self.downlink.on_handshakes(now, bound, &self.tuning);
+        if let Some(bound) = self.handshakes.note(now, dialled_at, 3 * self.jammers + 2, &self.tuning) {
+            self.uplink.on_handshakes(now, bound, &self.tuning);
+            self.downlink.on_handshakes(bound, &self.tuning);
         }
     }
 
     pub fn on_sent(&mut self, now: Time, bytes: usize) {
-        self.uplink.charge(now, bytes);
-        self.uplink.pause_if_overdue(now, self.round_size, &self.tuning);
-    }
-
-    pub fn sent(&self) -> u64 {
-        self.uplink.sent
-    }
-
-    /// A ping that followed `sent` bytes has been answered.
-    pub fn on_through(&mut self, now: Time, sent: u64) {
-        self.uplink.on_through(now, sent, &self.tuning);
-        self.uplink.pause_if_overdue(now, self.round_size, &self.tuning);
-    }
-
-    pub fn set_jammers(&mut self, jammers: usize) {
-        self.round_size = 2 * jammers + 1;
+        self.last_frame_bytes = bytes;
+        self.uplink.on_sent(now, bytes, self.jammers, &self.tuning);
     }
 
     pub fn on_received(&mut self, now: Time, bytes: usize) {
         self.downlink.on_received(now, bytes, &self.tuning);
     }
 
-    /// If one is due, the probe for a ping that follows a frame just sent.
-    pub fn probe_uplink(&mut self, now: Time) -> Option<Probe> {
-        self.uplink.take_probe_turn(&self.tuning, &mut self.rng).then(|| self.probe(now))
-    }
-
-    /// If one is due, the probe for a ping that answers a frame just received.
-    pub fn probe_downlink(&mut self, now: Time) -> Option<Probe> {
-        self.downlink.take_probe_turn(&self.tuning, &mut self.rng).then(|| {
-            self.uplink.charge(now, 0);
-            self.probe(now)
-        })
-    }
-
-    fn probe(&self, now: Time) -> Probe {
-        let start = Totals { at: now, up: self.uplink.through, down: self.downlink.received };
-        Probe { sent: self.uplink.sent, idle: self.uplink.idle, leaves_at: self.uplink.pacer.free_at(), start }
-    }
-
-    /// `round_trip` is what the pong would have taken with no queue.
-    pub fn on_pong(&mut self, now: Time, slot: Slot, probe: Probe, round_trip: Time) {
-        if probe.sent < self.uplink.changed_at {
-            return;
+    /// Whether a ping should follow the frame that has just crossed the link to `slot`.
+    pub fn wants_probe(&self, direction: Direction, slot: Slot) -> bool {
+        match direction {
+            Direction::Up => self.uplink.wants_probe(slot, self.jammers),
+            Direction::Down => self.downlink.wants_probe(slot, self.jammers),
         }
-        let end = Totals { at: now, up: self.uplink.sent, down: self.downlink.received };
-        self.round.add(slot, probe, end, round_trip, self.tuning.queue_delay);
-        let Some(summary) = self.round.close(self.round_size) else { return };
+    }
+
+    /// Such a ping has been sent. `round_trip` is what its pong would take with no queue.
+    pub fn on_probe(&mut self, now: Time, direction: Direction, slot: Slot, round_trip: Time) {
+        if now >= self.totals[1].at + self.tuning.meter_time.max(round_trip) {
+            self.totals = [self.totals[1], self.totals(now)];
+        }
+        let interval = match direction {
+            Direction::Up => self.uplink.controller().bytes_between_probes(&self.tuning),
+            Direction::Down => self.downlink.controller().bytes_between_probes(&self.tuning),
+        };
+        let mean = if self.loss.wants_pings() { 0 } else { interval }.max(self.tuning.least_probe_bytes);
+        // A fixed step could keep landing on the same few relays.
+        let spacing = self.rng.u64(mean / 2..=mean * 3 / 2);
+        let timing = Timing { sent_at: now, paced: self.uplink().free_at().saturating_sub(now), round_trip };
+        if direction == Direction::Up {
+            self.uplink.on_probe(slot, timing, spacing);
+            self.loss.on_ping_behind(slot, self.last_frame_bytes);
+        } else {
+            self.downlink.on_probe(slot, timing, spacing);
+        }
+    }
+
+    fn totals(&self, now: Time) -> Totals {
+        Totals { at: now, up: self.uplink.sent(), down: self.downlink.received() }
+    }
+
+    /// For the answer to any ping, which took `lag` longer than is usual for its link.
+    pub fn on_pong(&mut self, now: Time, slot: Slot, pinged_at: Time, lag: Time) {
+        self.loss.on_pong(slot, pinged_at, lag, self.jammers);
         // A round trip crosses both directions, so a queue is laid at the door of the one that is busy.
-        let (up, down) = (summary.up_kbit_s, summary.down_kbit_s);
-        let is_uplinks = down < up / 4 || down < self.downlink.peak_kbit_s() / 2;
-        let is_downlinks = up < down / 4;
-        self.downlink.on_round(now, summary.delay, down, is_downlinks, &self.tuning);
-        self.uplink.on_round(summary, is_uplinks, &self.tuning);
+        let (from, to) = (self.totals[0], self.totals(now));
+        let [up, down] = [to.up - from.up, to.down - from.down].map(|bytes| kbit_s(bytes, to.at - from.at));
+        if self.uplink.on_pong(now, slot, pinged_at, self.jammers, &self.tuning) {
+            let is_to_blame = down < up / 4 || down < self.downlink.controller().proven_kbit_s() / 2;
+            self.uplink.review(now, is_to_blame, self.jammers, &self.tuning);
+        } else if self.downlink.on_pong(now, slot, pinged_at) {
+            self.downlink.review(now, up < down / 4, self.jammers, &self.tuning);
+        }
     }
 }

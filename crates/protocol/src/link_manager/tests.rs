@@ -39,12 +39,12 @@ fn early_pongs_bring_no_site_nearer() {
     let (digest, before) = (links(&mesh).roster().digest(), links(&mesh).report().site_delays.clone());
     run_with_early_pongs(&mut mesh, SECOND * 2, digest, |_| {});
     let slots: Vec<_> = JAMMERS.map(|relay| mesh.slot(relay)).collect();
-    slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
+    slots.into_iter().for_each(|slot| mesh.processes[0].links.ping(mesh.now, slot));
     run_with_early_pongs(&mut mesh, SECOND, digest, |links| assert_eq!(links.report().site_delays, before));
-    let is_proven = |mesh: &Mesh, relay| links(mesh).slots[&mesh.slot(relay)].proven_round_trip().is_some();
+    let is_proven = |mesh: &Mesh, relay| links(mesh).table.get(mesh.slot(relay)).unwrap().proven_round_trip().is_some();
     for _ in 0..2 {
         let slots: Vec<_> = (0..RELAYS).map(|relay| mesh.slot(relay)).collect();
-        slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
+        slots.into_iter().for_each(|slot| mesh.processes[0].links.ping(mesh.now, slot));
         run_with_early_pongs(&mut mesh, SECOND, digest, |_| {});
     }
     assert!((0..RELAYS).all(|relay| is_proven(&mesh, relay) != JAMMERS.contains(&relay)));
@@ -57,7 +57,7 @@ fn early_pongs_convict_no_honest_relay_while_the_access_link_is_full() {
     mesh.processes[0].delay = SECOND;
     run_with_early_pongs(&mut mesh, SECOND * 2, digest, |_| {});
     let slots: Vec<_> = (0..RELAYS).rev().map(|relay| mesh.slot(relay)).collect();
-    slots.into_iter().for_each(|slot| _ = mesh.processes[0].links.ping(mesh.now, slot));
+    slots.into_iter().for_each(|slot| mesh.processes[0].links.ping(mesh.now, slot));
     run_with_early_pongs(&mut mesh, SECOND * 5, digest, |links| assert_eq!(links.ends().len(), RELAYS));
 }
 

@@ -20,10 +20,8 @@ pub struct LinkTuning {
     pub spares: SpareTuning,
     /// Between rounds of pings while the relays show another roster.
     pub confirmation: Backoff,
-    /// How often the office checks that its card is true.
+    /// How often the office checks that its card is true, and how long an operator is unreachable before it is listed.
     pub card_check: Time,
-    /// The card lists an operator as blocked once it has been unreachable for this long.
-    pub blocked_after: Time,
     /// The least time between cards that only bring good news, since every card goes to every office.
     pub card_pause: Time,
 }
@@ -39,7 +37,6 @@ impl Default for LinkTuning {
             spares: SpareTuning::default(),
             confirmation: Backoff { shortest: ms(250), percent: 100, longest: seconds(60) },
             card_check: seconds(15),
-            blocked_after: seconds(15),
             card_pause: seconds(600),
         }
     }
@@ -73,37 +70,32 @@ pub struct RateTuning {
     pub handshakes_in_flight: u32,
     /// Handshakes that finish slower than this are taken to fill the link. Above it they give only a lower bound.
     pub thin_kbit_s: u32,
+    /// A downlink starts at this many times such a bound, unless that is `fast_kbit_s` or more: then it has no rate.
+    pub asymmetry: u32,
+    pub fast_kbit_s: u32,
     /// No measurement sets a rate below this.
     pub least_kbit_s: u32,
-    /// A ping follows this much sending time: until the uplink's limit has been found, afterwards, and when a declared
-    /// rate has not been contradicted. The downlink does not search.
+    /// A ping follows this much sending time: while the rate is doubling, otherwise, and while it is the declared one.
     pub searching_interval: Time,
     pub tracking_interval: Time,
     pub declared_interval: Time,
     /// The fewest bytes between such pings, which holds their cost to about 2%.
     pub least_probe_bytes: u64,
-    /// Delay that has grown by this much, or by two intervals if that is more, is a queue.
-    pub queue_delay: Time,
+    /// A queue of the office's own that is longer than this is congestion: under `fast_kbit_s`, where many modems
+    /// hold only 50 ms, and on a faster link or one whose rate is declared.
+    pub short_queue: Time,
+    pub long_queue: Time,
     /// Sending pauses while a whole round of pings is later than this, which bounds the queue after a sudden fall.
     pub longest_delay: Time,
     /// One fall divides a rate by at most this, so that a wrong one is soon made good.
     pub steepest_fall: u32,
-    /// Sending counts as continuous across gaps that add up to no more than this.
-    pub idle_slack: Time,
-    /// The first rise of a rate after a queue. Each rise that brings none doubles it, up to 100.
-    pub first_rise_percent: u32,
-    /// The same for a downlink that starts at the rate of the handshakes, which may be the uplink's.
-    pub first_downlink_rise_percent: u32,
-    /// Peers are told this share of a downlink that has a queue, so that it drains, and less while the queue is long.
-    pub drain_percent: u32,
-    pub quick_drain_percent: u32,
-    /// With this share of the reported rate arriving, it is the report that limits peers.
+    /// A link that loses packets of most frames is taken to carry this share of the rate.
+    pub loss_percent: u32,
+    /// With this share of a rate delivered, the link is keeping up with it.
     pub in_use_percent: u32,
-    /// What the downlink carries is measured over at least this much, so that frames which end together do not inflate it.
-    pub peak_bytes: u64,
-    pub peak_time: Time,
-    /// For this long the downlink's estimate stays at what it has been seen to carry.
-    pub peak_life: Time,
+    /// What the downlink carries is measured over at least this much.
+    pub meter_bytes: u64,
+    pub meter_time: Time,
 }
 
 impl Default for RateTuning {
@@ -112,23 +104,21 @@ impl Default for RateTuning {
             handshake_bytes: 1800,
             handshakes_in_flight: 4,
             thin_kbit_s: 1500,
+            asymmetry: 3,
+            fast_kbit_s: 50_000,
             least_kbit_s: 16,
             searching_interval: ms(4),
             tracking_interval: ms(30),
             declared_interval: ms(200),
             least_probe_bytes: 4096,
-            queue_delay: ms(60),
+            short_queue: ms(30),
+            long_queue: ms(120),
             longest_delay: seconds(1),
             steepest_fall: 4,
-            idle_slack: ms(10),
-            first_rise_percent: 3,
-            first_downlink_rise_percent: 25,
-            drain_percent: 90,
-            quick_drain_percent: 50,
-            in_use_percent: 95,
-            peak_bytes: 192 << 10,
-            peak_time: ms(300),
-            peak_life: seconds(60),
+            loss_percent: 70,
+            in_use_percent: 93,
+            meter_bytes: 96 << 10,
+            meter_time: ms(300),
         }
     }
 }
@@ -147,7 +137,8 @@ pub struct DialTuning {
     pub busy_parts: usize,
     /// With this many slots lost and none live, an operator is tried one slot at a time.
     pub failures_of_lost_operator: usize,
-    /// A relay that was live keeps its place for this long. Most come back, and a stand-in costs a handshake.
+    /// A relay that was live keeps its place for up to this long. Most come back, and a stand-in
+    /// costs a handshake. A link that has been silent for this long is always dialled afresh.
     pub grace: Time,
     /// Between dials of one slot that is down.
     pub retry: Backoff,
@@ -156,23 +147,24 @@ pub struct DialTuning {
     pub after_waste: Backoff,
     /// Between scouts: the dials of an operator's doubtful slots, one at a time.
     pub scouting: Backoff,
-    /// The most for an operator with no live link, and for an office with none.
-    pub longest_scouting_lost: Time,
+    /// The most for an office with no live link.
     pub longest_scouting_offline: Time,
-    /// Between scouts of an operator that has never answered, and is probably blocked here.
+    /// Between scouts of an operator that has never answered, and is probably blocked here. The longest also
+    /// holds for one that has no live link.
     pub scouting_blocked: Backoff,
     /// The office is eager while it has fewer links than this, and for this long after a message found no plan.
     pub few_links: usize,
     pub eager_for: Time,
-    /// The longest pauses of an eager office: for a slot, and between scouts.
-    pub eager_retry: Time,
-    pub eager_scouting: Time,
+    /// The longest pause of an eager office between scouts. A slot waits at most twice that.
+    pub eager_pause: Time,
     /// Between rounds of dialling. Each walks every link, so an office that has enough lets the work add up.
     pub shortest_pause: Time,
     pub calm_pause: Time,
     pub idle_pause: Time,
-    /// A settled office redials at random within this, or a whole site would turn to the same relay at once.
-    pub spread: Time,
+    /// Between dials in place of silent links, until one works.
+    pub revival_pause: Time,
+    /// If it is over this soon after it was noticed, TCP resends within as long again, so connections that outlived it are not replaced.
+    pub short_cut: Time,
     /// Between dials of an operator's lasting address for a newer roster: with no link, and with too few.
     pub seed_pause_offline: Time,
     pub seed_pause: Time,
@@ -191,17 +183,16 @@ impl Default for DialTuning {
             useful_life: seconds(10),
             after_waste: Backoff { shortest: ms(250), percent: 100, longest: seconds(600) },
             scouting: Backoff { shortest: ms(250), percent: 25, longest: seconds(60) },
-            longest_scouting_lost: seconds(20),
             longest_scouting_offline: seconds(8),
             scouting_blocked: Backoff { shortest: ms(400), percent: 100, longest: seconds(20) },
             few_links: 60,
             eager_for: seconds(30),
-            eager_retry: seconds(4),
-            eager_scouting: seconds(2),
+            eager_pause: seconds(2),
             shortest_pause: ms(20),
             calm_pause: seconds(1),
             idle_pause: seconds(20),
-            spread: seconds(2),
+            revival_pause: ms(700),
+            short_cut: seconds(9),
             seed_pause_offline: seconds(10),
             seed_pause: seconds(60),
         }
@@ -219,9 +210,8 @@ pub struct StartTuning {
     pub small_payload: usize,
     /// An office with most of its links waits this long for one more.
     pub lull: Time,
-    /// The longest waits: for a missing operator, for silent links, and for anything.
+    /// The longest waits: for a missing operator, and for anything. Silent links get twice the first.
     pub operator_wait: Time,
-    pub silent_wait: Time,
     pub longest_wait: Time,
 }
 
@@ -233,54 +223,33 @@ impl Default for StartTuning {
             small_payload: 64 << 10,
             lull: ms(500),
             operator_wait: seconds(2),
-            silent_wait: seconds(4),
             longest_wait: seconds(30),
         }
     }
 }
 
-/// Finding silent relays, and getting their links back.
+/// Finding silent relays, and telling peers of them.
 #[derive(Clone, Copy, Debug)]
 pub struct LivenessTuning {
     /// One ping, to the next operator in turn. It also compares rosters.
     pub ping_interval: Time,
-    /// A pong may take one and a half round trips, and this much more.
+    /// A pong may take one and a half round trips, and this much more. A link heard from so recently needs no ping.
     pub ping_grace: Time,
-    /// More for a link that has delivered something since it was pinged: its pong is probably in a queue.
-    pub busy_grace: Time,
-    /// How long the lateness of honest relays is remembered, and the most that is believed of a pong's: those that
-    /// a cut has held up say nothing of the next ones.
-    pub lateness_memory: Time,
+    /// If nothing at all is heard for this long after a ping that measures, a link is put in doubt.
+    pub probe_wait: Time,
+    /// Events this close together are taken to have one cause: losses, late pongs, or word from jammers alone.
+    pub memory: Time,
+    /// The most that is believed of a pong's lateness.
     pub most_lateness: Time,
-    /// How often overdue pings are judged again, and more pings are sent to compare them with.
-    pub recheck: Time,
-    pub comparison_pause: Time,
-    /// Up to this many pings of one instant count as sent together, and so are compared with each other.
-    pub batch: usize,
     /// With no word from anyone for this long after a ping, it is the office that is cut off.
     pub cut_off: Time,
-    /// With word from no more relays than there are jammers for this long, the rest are given up.
-    pub isolated: Time,
-    /// A link heard from this recently needs no probe.
-    pub recent: Time,
+    /// Between pings of every operator for missing shares, and of one link on peers' word.
     pub sweep_pause: Time,
-    /// A link's first ping queues behind handshakes, so each site is timed again this long after the office settles.
+    pub hearsay_pause: Time,
+    /// Each site is timed again this long after the office settles.
     pub surveys: [Time; 7],
-    /// Losses this close together are taken to have one cause.
-    pub one_cause: Time,
-    /// So many get every link probed. Jammers could fake as many, so that happens only once in `census_pause`.
-    pub suspicious_losses: usize,
-    pub census_pause: Time,
-    /// A peer's report has a link pinged if that has been quiet for the first, and at most once in the second.
-    pub quiet: Time,
-    pub doubt_pause: Time,
-    /// Between reports of losses, which go to every recent peer.
+    /// Between reports of losses, which go to every recent peer. One that can wait goes at about the longest.
     pub announcing: Backoff,
-    /// The bounds on how long a silent link is kept before it is dialled afresh.
-    pub shortest_silence: Time,
-    pub longest_silence: Time,
-    /// Between such dials, until one works.
-    pub revival_pause: Time,
 }
 
 impl Default for LivenessTuning {
@@ -288,26 +257,14 @@ impl Default for LivenessTuning {
         Self {
             ping_interval: seconds(3),
             ping_grace: ms(200),
-            busy_grace: seconds(1),
-            lateness_memory: seconds(10),
+            probe_wait: seconds(1),
+            memory: seconds(10),
             most_lateness: seconds(2),
-            recheck: ms(100),
-            comparison_pause: ms(400),
-            batch: 16,
             cut_off: seconds(3),
-            isolated: seconds(10),
-            recent: ms(200),
             sweep_pause: seconds(2),
+            hearsay_pause: seconds(15),
             surveys: [ms(500), seconds(2), seconds(6), seconds(15), seconds(18), seconds(90), seconds(93)],
-            one_cause: seconds(10),
-            suspicious_losses: 3,
-            census_pause: seconds(600),
-            quiet: ms(500),
-            doubt_pause: seconds(15),
             announcing: Backoff { shortest: ms(500), percent: 100, longest: seconds(30) },
-            shortest_silence: seconds(1),
-            longest_silence: seconds(40),
-            revival_pause: ms(700),
         }
     }
 }
@@ -315,12 +272,10 @@ impl Default for LivenessTuning {
 /// Links beyond the standing ones, which are opened for repairs.
 #[derive(Clone, Copy, Debug)]
 pub struct SpareTuning {
-    /// How long a demand for links lasts, and how often its failed dials are repeated.
+    /// How long a demand for links lasts.
     pub demand_life: Time,
-    pub demand_retry: Time,
-    /// The most slots in one demand, and that one peer may ask for in a demand's life.
+    /// The most slots in one demand. In a demand's life, one peer may ask for twice as many.
     pub most_demanded: usize,
-    pub most_requested: usize,
     /// After a demand, silent links are worth a handshake for this long. It is longer than a pause between repairs.
     pub need_life: Time,
     /// An unwanted link leaves the report after the first. It is closed after the second, when peers have stopped using it.
@@ -334,9 +289,7 @@ impl Default for SpareTuning {
     fn default() -> Self {
         Self {
             demand_life: seconds(120),
-            demand_retry: seconds(3),
             most_demanded: 64,
-            most_requested: 128,
             need_life: seconds(12),
             retire_after: seconds(15),
             close_after: seconds(45),

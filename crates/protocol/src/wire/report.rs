@@ -25,6 +25,9 @@ pub struct LinkReport {
     /// It has lost links that it wants, and they may come back.
     #[cbor(n(5), default)]
     pub is_short: bool,
+    /// The packets in a thousand that its access link loses, if that is enough to plan for.
+    #[n(6)]
+    pub loss_per_mille: Option<u8>,
 }
 
 impl LinkReport {
@@ -95,6 +98,7 @@ mod tests {
             downlink_kbit_s: Some(256),
             is_partial: true,
             is_short: true,
+            loss_per_mille: None,
         };
         let mut bytes = minicbor::to_vec(&report).unwrap();
         assert_eq!(minicbor::decode::<LinkReport>(&bytes).unwrap(), report);

@@ -93,8 +93,10 @@ pub(super) fn find_ledger(
         _ => vec![&reported],
     };
     let (rules, sender) = (links.roster().rules(), links.ends());
-    let plan =
-        |recipient: &Vec<End>| cx.planner.plan(&Request { rules, sender, recipient, payload_len, kbit_s, seed }).ok();
+    let loss = [links.report(), &theirs.report].map(|it| f64::from(it.loss_per_mille.unwrap_or(0)) / 1e3).iter().sum();
+    let plan = |recipient: &Vec<End>| {
+        cx.planner.plan_for_loss(&Request { rules, sender, recipient, payload_len, kbit_s, seed }, loss).ok()
+    };
     let ledger = choices.into_iter().find_map(plan);
     if ledger.is_none() && !on_card {
         cx.emit(Event::Links(LinkHint::NeedMore));

@@ -1,115 +1,148 @@
-//! The rate that peers are asked to keep to. A link that took its handshakes easily has none until it has had a
-//! queue, since what has arrived so far is only a lower bound.
+//! The rate that peers are asked to keep to. What arrives is counted here, and pings show whether it had to queue.
 
-use super::arithmetic::{Rise, kbit_s, percent_of, probe_spacing};
+use super::controller::{Controller, DOUBLE, Observation, percent_of};
 use super::handshakes::Bound;
+use super::probes::{Probes, Timing};
 use crate::Time;
+use crate::pacer::kbit_s;
 use crate::tuning::RateTuning;
+use splitmesh_flow::Slot;
+
+/// Measures arrivals over enough time and bytes that frames which end together do not inflate the rate.
+#[derive(Default)]
+struct Meter {
+    received: u64,
+    received_at: Time,
+    /// When the present measure began, and the bytes by then.
+    since: (Time, u64),
+    /// The last whole measure since arrivals paused, and when it began.
+    last: Option<(u32, Time)>,
+}
+
+impl Meter {
+    fn note(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
+        self.received += bytes as u64;
+        if now > std::mem::replace(&mut self.received_at, now) + tuning.longest_delay {
+            (self.since, self.last) = ((now, self.received), None);
+        }
+        let (since, before) = self.since;
+        if self.received - before >= tuning.meter_bytes && now >= since + tuning.meter_time {
+            let rate = kbit_s(self.received - before, now - since);
+            (self.since, self.last) = ((now, self.received), Some((rate, since)));
+        }
+    }
+}
 
 pub(super) struct Downlink {
-    declared_kbit_s: Option<u32>,
-    measured: Option<(u32, Rise)>,
-    /// The most that it has been seen to carry, and when.
-    peak: (u32, Time),
-    recent_kbit_s: u32,
-    risen_at: Time,
-    was_queued: bool,
-    pub received: u64,
-    next_probe: u64,
-    /// When the present measure of the rate began, and the bytes by then.
-    window: (Time, u64),
+    controller: Controller,
+    probes: Probes<()>,
+    meter: Meter,
+    changed_at: Time,
+    arriving_before_kbit_s: u32,
+    /// To the relays. News of a change takes at least this long to have an effect.
+    round_trip: Time,
+    /// The last round's delay, if that was this direction's, and when it ended.
+    queue: (Time, Time),
+    late_at: Time,
+    late_since: Option<Time>,
 }
 
 impl Downlink {
     pub fn new(declared_kbit_s: Option<u32>) -> Self {
+        let (controller, probes) = (Controller::new(declared_kbit_s), Probes::new(false));
         Self {
-            declared_kbit_s,
-            measured: None,
-            peak: (0, Time::ZERO),
-            recent_kbit_s: 0,
-            risen_at: Time::ZERO,
-            was_queued: false,
-            received: 0,
-            next_probe: 0,
-            window: (Time::ZERO, 0),
+            controller,
+            probes,
+            meter: Meter::default(),
+            changed_at: Time::ZERO,
+            arriving_before_kbit_s: 0,
+            round_trip: Time::ZERO,
+            queue: Default::default(),
+            late_at: Time::ZERO,
+            late_since: None,
         }
     }
 
-    pub fn kbit_s(&self) -> Option<u32> {
-        self.measured.map(|(kbit_s, _)| kbit_s).or(self.declared_kbit_s)
+    pub fn controller(&self) -> &Controller {
+        &self.controller
     }
 
-    pub fn on_handshakes(&mut self, now: Time, bound: Bound, tuning: &RateTuning) {
-        self.peak = (bound.kbit_s.max(self.peak.0), now);
-        // It may be only the uplink that is thin. But a burst into a thin downlink costs more than a slow start.
-        if self.declared_kbit_s.is_none() && !self.was_queued {
-            let rise = Rise { percent: tuning.first_downlink_rise_percent };
-            self.measured = bound.is_tight.then_some((self.peak.0.max(tuning.least_kbit_s), rise));
-        }
+    /// Zero once the last round is stale.
+    pub fn queue(&self, now: Time, tuning: &RateTuning) -> Time {
+        let (delay, at) = self.queue;
+        if now < at + delay + tuning.longest_delay * 2 { delay } else { Time::ZERO }
+    }
+
+    pub fn received(&self) -> u64 {
+        self.meter.received
+    }
+
+    /// It may be only the uplink that handshakes fill. But a burst into a thin downlink costs more than a slow start.
+    pub fn on_handshakes(&mut self, bound: Bound, tuning: &RateTuning) {
+        let proven_kbit_s = self.controller.proven_kbit_s().max(bound.kbit_s).max(tuning.least_kbit_s);
+        let kbit_s = proven_kbit_s.saturating_mul(if bound.is_tight { 1 } else { tuning.asymmetry });
+        let rise = if bound.is_tight || bound.was_congested { DOUBLE / 4 } else { DOUBLE };
+        self.controller.guess(proven_kbit_s, Some(kbit_s).filter(|kbit_s| *kbit_s < tuning.fast_kbit_s), rise);
     }
 
     pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
-        self.received += bytes as u64;
-        let (since, before) = self.window;
-        if self.received - before >= tuning.peak_bytes && now >= since + tuning.peak_time {
-            self.window = (now, self.received);
-            self.recent_kbit_s = kbit_s(self.received - before, now - since);
-            self.peak = self.peak.max((self.recent_kbit_s, now));
-        }
+        self.meter.note(now, bytes, tuning);
     }
 
-    fn interval(&self, tuning: &RateTuning) -> Time {
-        if self.measured.is_none() && self.declared_kbit_s.is_some() {
-            tuning.declared_interval
-        } else {
-            tuning.tracking_interval
-        }
+    pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
+        self.probes.is_due(self.meter.received, slot, jammers)
     }
 
-    pub fn take_probe_turn(&mut self, tuning: &RateTuning, rng: &mut fastrand::Rng) -> bool {
-        let is_due = self.received >= self.next_probe;
-        if is_due {
-            self.next_probe = self.received + probe_spacing(self.peak.0, self.interval(tuning), tuning, rng);
-        }
-        is_due
+    /// The next is due after `spacing` more bytes.
+    pub fn on_probe(&mut self, slot: Slot, timing: Timing, spacing: u64) {
+        self.round_trip = timing.round_trip;
+        self.probes.add(slot, timing, (), self.meter.received + spacing);
     }
 
-    pub fn peak_kbit_s(&self) -> u32 {
-        self.peak.0
+    /// Returns whether the ping was one of this direction's probes.
+    pub fn on_pong(&mut self, now: Time, slot: Slot, pinged_at: Time) -> bool {
+        self.probes.on_pong(now, slot, pinged_at)
     }
 
-    pub fn on_round(&mut self, now: Time, delay: Time, seen_kbit_s: u32, is_to_blame: bool, tuning: &RateTuning) {
-        let has_delay = delay > tuning.queue_delay * if self.measured.is_some() { 1 } else { 3 };
-        // A first such round may only show that this office or its host stood still for a moment.
-        let is_expected = std::mem::replace(&mut self.was_queued, has_delay && is_to_blame) || self.measured.is_some();
-        let is_in_use =
-            self.measured.is_some_and(|(kbit_s, _)| self.recent_kbit_s >= percent_of(kbit_s, tuning.in_use_percent));
-        let declared_kbit_s = self.declared_kbit_s.unwrap_or(u32::MAX);
-        if self.was_queued && is_expected {
-            // With a queue, what arrives is all that the link carries, unless peers were asked for no more. A great
-            // fall must have lasted, since the delay may be another's while peers have little to send.
-            let carried = self.recent_kbit_s;
-            let is_near = carried >= self.peak.0 / 3 * 2;
-            // The recent rate may span a pause, which the one seen during the pings does not.
-            let has_lasted = now >= self.peak.1 + tuning.peak_life && seen_kbit_s < self.peak.0 / 3 * 2;
-            if self.peak.0 == 0 {
-                self.peak = (seen_kbit_s, now);
-            } else if !is_in_use && (is_near || has_lasted) {
-                self.peak = (carried.max(self.peak.0 / 4), now);
+    /// Judges the rounds that have ended.
+    pub fn review(&mut self, now: Time, is_uplink_quiet: bool, jammers: usize, tuning: &RateTuning) {
+        while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
+            let is_late = round.delay > self.controller.most_delay(tuning);
+            self.queue = (if is_uplink_quiet { round.delay } else { Time::ZERO }, now);
+            self.late_since = self.late_since.or(Some(now)).filter(|_| is_late && self.meter.last.is_some());
+            let Some((arriving_kbit_s, measured_from)) = self.meter.last else { continue };
+            // Peers may have had little to send, so only a delay that lasts shows that this was all that would fit.
+            let has_lasted = self.late_since.is_some_and(|since| now >= since + tuning.longest_delay * 2);
+            let before = self.controller.kbit_s();
+            // After a loss, frames that were all but whole end together.
+            let is_recovering = !is_late && now < self.late_at + tuning.longest_delay + self.round_trip * 4;
+            self.late_at = if is_late { now } else { self.late_at };
+            let most = if is_recovering { self.controller.proven_kbit_s() } else { u32::MAX };
+            let delivered_kbit_s = arriving_kbit_s.min(most).min(before.unwrap_or(u32::MAX));
+            let is_in_use = before.is_some_and(|rate| arriving_kbit_s >= percent_of(rate, tuning.in_use_percent));
+            // A link that is still draining delivers as much as before, whatever the rate.
+            let is_exceeded = before.is_some_and(|rate| percent_of(arriving_kbit_s, tuning.in_use_percent) > rate)
+                || arriving_kbit_s.abs_diff(self.arriving_before_kbit_s) < arriving_kbit_s / 20;
+            // Peers take a while to hear of a change.
+            let lag = self.round_trip + round.delay;
+            let is_fresh = measured_from > self.changed_at + lag;
+            let seen = Observation {
+                at: now.saturating_sub(lag),
+                delay: round.delay,
+                delivered_kbit_s,
+                is_limit: is_in_use
+                    && is_fresh
+                    && !is_recovering
+                    && !(is_late && (is_exceeded || self.controller.is_as_declared())),
+                is_saturated: has_lasted && is_fresh || is_late && self.controller.is_on_trial(),
+                is_lossy: false,
+                is_far_below: false,
+                is_to_blame: is_uplink_quiet || delivered_kbit_s >= self.controller.proven_kbit_s() / 3 * 2,
+            };
+            self.controller.on_round(now, seen, tuning);
+            if self.controller.kbit_s() != before {
+                (self.changed_at, self.arriving_before_kbit_s) = (now, arriving_kbit_s);
             }
-            // Several senders can queue a link whose declared rate is right, and its peak may span their pauses.
-            let is_news = self.peak.0.max(seen_kbit_s) < percent_of(declared_kbit_s, tuning.drain_percent);
-            let percent =
-                if delay > tuning.longest_delay / 2 { tuning.quick_drain_percent } else { tuning.drain_percent };
-            let kbit_s = percent_of(self.peak.0, percent).max(tuning.least_kbit_s);
-            self.measured = is_news.then_some((kbit_s, Rise::cautious(tuning)));
-        } else if let Some((kbit_s, mut rise)) = self.measured {
-            // Each rise waits for a new measure, since peers take a while to hear of it.
-            let may_rise = is_in_use && delay <= tuning.queue_delay / 2 && self.window.0 > self.risen_at;
-            self.risen_at = if may_rise { now } else { self.risen_at };
-            let risen = if may_rise { rise.apply(kbit_s) } else { kbit_s };
-            let kbit_s = risen.max(percent_of(self.peak.0, tuning.drain_percent));
-            self.measured = (kbit_s < declared_kbit_s).then_some((kbit_s, rise));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A start's handshakes are the first load on the access link, and show what it carries before any mail is at stake.
 
-use super::arithmetic::kbit_s;
 use crate::Time;
+use crate::pacer::kbit_s;
 use crate::tuning::RateTuning;
 
 const MOST_NOTED: usize = 256;
@@ -14,6 +14,8 @@ pub(super) struct Bound {
     pub kbit_s: u32,
     /// It probably carries no more.
     pub is_tight: bool,
+    /// Many met a long queue or lost a packet, so one direction carries little more.
+    pub was_congested: bool,
 }
 
 /// When each ended, and how long it took.
@@ -32,12 +34,19 @@ impl Handshakes {
         let mut gaps: Vec<Time> = self.0.windows(2).map(|pair| pair[1].0 - pair[0].0).collect();
         let gap = *gaps.select_nth_unstable(self.0.len() / 3).1;
         let bunched = kbit_s(tuning.handshake_bytes as u64, gap) / BUNCHING;
+        let least = self.0.iter().map(|(_, took)| *took).min()?;
+        let held_up = self.0.iter().filter(|(_, took)| *took >= least + tuning.longest_delay).count();
+        let was_congested = held_up >= run.max(self.0.len() / 8) && quickest < tuning.fast_kbit_s / 4;
         if quickest >= tuning.thin_kbit_s || bunched > quickest {
-            return Some(Bound { kbit_s: quickest.max(bunched.min(tuning.thin_kbit_s)), is_tight: false });
+            return Some(Bound {
+                kbit_s: quickest.max(bunched.min(tuning.thin_kbit_s)),
+                is_tight: false,
+                was_congested,
+            });
         }
         // Paths of different lengths bunch a short run, so a longer one is more exact, unless it has stragglers.
         let kbit_s = self.quickest(run.max(self.0.len() / 2), tuning).unwrap_or(quickest).max(quickest / 4 * 3);
-        Some(Bound { kbit_s, is_tight: true })
+        Some(Bound { kbit_s, is_tight: true, was_congested })
     }
 
     /// Leaves out runs with few dials under way, which waited for relays or for names and not for the link.

@@ -1,171 +1,190 @@
-//! Keeps the uplink's pacer at the rate that the link really has.
+//! Paces the uplink. A ping follows some of the shares on their links, so its pong is late if the share had to queue,
+//! and also if a packet of it was lost.
 
-use super::arithmetic::{Rise, kbit_s, probe_spacing};
+use super::controller::{Controller, DOUBLE, Observation, percent_of};
 use super::handshakes::Bound;
-use super::round::Summary;
+use super::probes::{Probes, Round, Timing};
 use crate::Time;
-use crate::pacer::{Pacer, time_to_send};
+use crate::pacer::{Pacer, kbit_s, time_to_send};
 use crate::tuning::RateTuning;
+use splitmesh_flow::Slot;
 use std::collections::VecDeque;
 
-#[derive(Clone, Copy)]
-enum Knowledge {
-    /// Only handshakes have told of it, if anything has.
-    Handshakes(Rise),
-    /// It has risen, and met no queue yet.
-    Searching(Rise),
-    /// A queue has shown the limit.
-    Tracking(Rise),
-    /// It is the setting, and nothing contradicts that.
-    Declared,
+/// The uplink as a ping was sent.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    /// Bytes handed to the pacer, and how long it has stood empty, since the start. Pauses do not count.
+    sent: u64,
+    idle: Time,
+    /// When the ping gets through, if the pacer's rate is right.
+    leaves_at: Time,
 }
 
 pub(super) struct Uplink {
-    pub pacer: Pacer,
-    declared_kbit_s: Option<u32>,
-    knowledge: Knowledge,
-    /// The most that it has been seen to carry since the last queue.
-    proven_kbit_s: u32,
-    pub sent: u64,
-    /// Of those, how many a pong has shown to be through.
-    pub through: u64,
-    /// Pauses do not count.
-    pub idle: Time,
-    next_probe: u64,
-    /// The probes since the last that was answered: the bytes before each, and when it should have left.
-    unanswered: VecDeque<(u64, Time)>,
-    /// Since the last round.
+    pacer: Pacer,
+    controller: Controller,
+    probes: Probes<Mark>,
+    sent: u64,
+    idle: Time,
+    /// Where the next round is measured from, and the delay there.
+    anchor: Option<(Mark, Time)>,
+    /// The next round begins with nothing of this office's in the queue.
+    starts_empty: bool,
+    /// Since the last round. A pause keeps the queue from growing, however far the rate is above the link's.
     was_paused: bool,
-    /// Bytes sent when the rate last changed. Pings from before that say nothing of the new one.
-    pub changed_at: u64,
-    /// The round since which the link has been busy, and its delay has not been lower.
-    anchor: Option<Summary>,
+    handshake_at: Time,
+    /// How far apart pongs have come since they were last prompt. Delay that grows by less may be chance.
+    scatter: Time,
+    /// The probes since the last ping that was answered, with when each was sent.
+    unanswered: VecDeque<(Time, Mark)>,
 }
 
 impl Uplink {
     pub fn new(declared_kbit_s: Option<u32>, ahead: Time) -> Self {
         Self {
             pacer: Pacer::new(declared_kbit_s, ahead),
-            declared_kbit_s,
-            knowledge: declared_kbit_s.map_or(Knowledge::Handshakes(Rise::DOUBLE), |_| Knowledge::Declared),
-            proven_kbit_s: 0,
+            controller: Controller::new(declared_kbit_s),
+            probes: Probes::new(true),
             sent: 0,
-            through: 0,
             idle: Time::ZERO,
-            next_probe: 0,
-            was_paused: false,
-            unanswered: VecDeque::new(),
-            changed_at: 0,
             anchor: None,
+            starts_empty: true,
+            was_paused: false,
+            handshake_at: Time::ZERO,
+            scatter: Time::ZERO,
+            unanswered: VecDeque::new(),
         }
     }
 
-    pub fn on_handshakes(&mut self, bound: Bound, tuning: &RateTuning) {
-        self.proven_kbit_s = self.proven_kbit_s.max(bound.kbit_s);
-        if let Knowledge::Handshakes(rise) = &mut self.knowledge {
-            let kbit_s = if bound.is_tight { bound.kbit_s } else { bound.kbit_s.saturating_mul(2) };
-            *rise = if bound.is_tight { Rise::cautious(tuning) } else { Rise::DOUBLE };
-            self.pacer.set_rate(Some(kbit_s.max(tuning.least_kbit_s)));
-        }
+    pub fn pacer(&self) -> &Pacer {
+        &self.pacer
     }
 
-    pub fn charge(&mut self, now: Time, bytes: usize) {
-        self.idle += now.saturating_sub(self.pacer.free_at().max(self.pacer.paused_until()));
+    pub fn controller(&self) -> &Controller {
+        &self.controller
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    fn mark(&self, now: Time) -> Mark {
+        Mark { sent: self.sent, idle: self.idle, leaves_at: self.pacer.free_at().max(now) }
+    }
+
+    pub fn on_handshakes(&mut self, now: Time, bound: Bound, tuning: &RateTuning) {
+        self.handshake_at = now;
+        // A handshake's last bytes leave after it has ended.
+        let proven_kbit_s = percent_of(bound.kbit_s, 80);
+        let (kbit_s, rise) = match bound {
+            Bound { is_tight: true, .. } => (bound.kbit_s, DOUBLE / 16),
+            Bound { was_congested: true, .. } => (proven_kbit_s, DOUBLE / 8),
+            _ => (bound.kbit_s.saturating_mul(2), DOUBLE),
+        };
+        self.controller.guess(proven_kbit_s, Some(kbit_s.max(tuning.least_kbit_s)), rise);
+        self.pacer.set_rate(self.controller.kbit_s());
+    }
+
+    pub fn on_sent(&mut self, now: Time, bytes: usize, jammers: usize, tuning: &RateTuning) {
+        let idle = now.saturating_sub(self.pacer.free_at().max(self.pacer.paused_until()));
+        if idle > self.controller.most_delay(tuning) + tuning.longest_delay {
+            self.probes.forget();
+            self.starts_empty = now > self.handshake_at + tuning.longest_delay * 2;
+        }
+        self.idle += idle;
         self.sent += bytes as u64;
         self.pacer.charge(now, bytes);
+        self.pause_if_overdue(now, jammers, tuning);
     }
 
-    fn interval(&self, tuning: &RateTuning) -> Time {
-        match self.knowledge {
-            Knowledge::Handshakes(_) | Knowledge::Searching(_) => tuning.searching_interval,
-            Knowledge::Tracking(_) => tuning.tracking_interval,
-            Knowledge::Declared => tuning.declared_interval,
-        }
+    pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
+        self.probes.is_due(self.sent, slot, jammers)
     }
 
-    /// Goes by what is proven, since a rate that is far too high would hardly ever be probed.
-    pub fn take_probe_turn(&mut self, tuning: &RateTuning, rng: &mut fastrand::Rng) -> bool {
-        let kbit_s = self.proven_kbit_s.min(self.pacer.kbit_s().unwrap_or(u32::MAX));
-        let is_due = self.sent >= self.next_probe;
-        if is_due {
-            self.next_probe = self.sent + probe_spacing(kbit_s, self.interval(tuning), tuning, rng);
-            self.unanswered.push_back((self.sent, self.pacer.free_at()));
-        }
-        is_due
+    /// The next is due after `spacing` more bytes.
+    pub fn on_probe(&mut self, slot: Slot, timing: Timing, spacing: u64) {
+        let mark = self.mark(timing.sent_at);
+        // TCP's own pacing can spread a frame over that much of a round trip.
+        self.controller.set_jitter(timing.round_trip / 3);
+        self.probes.add(slot, timing, mark, self.sent + spacing);
+        self.unanswered.push_back((timing.sent_at, mark));
     }
 
-    pub fn on_through(&mut self, now: Time, sent: u64, tuning: &RateTuning) {
-        self.through = self.through.max(sent);
-        // The queue that a long hold waits for may have gone sooner.
-        let rest = self.pacer.kbit_s().map_or(Time::ZERO, |kbit_s| time_to_send((self.sent - sent) as usize, kbit_s));
-        self.pacer.hold_until(self.pacer.free_at().min(now + rest.max(tuning.longest_delay)));
-        while self.unanswered.pop_front_if(|(before, _)| *before <= sent).is_some() {}
+    /// For any ping. Returns whether it was one of this direction's probes.
+    pub fn on_pong(&mut self, now: Time, slot: Slot, pinged_at: Time, jammers: usize, tuning: &RateTuning) -> bool {
+        while self.unanswered.pop_front_if(|(sent_at, _)| *sent_at <= pinged_at).is_some() {}
+        self.pause_if_overdue(now, jammers, tuning);
+        self.probes.on_pong(now, slot, pinged_at)
     }
 
     /// Pauses once a whole round of probes is late, or more has followed them than the link is known to carry soon.
     /// A frame still goes now and then, and any answer to a later ping ends the pause.
-    pub fn pause_if_overdue(&mut self, now: Time, round_size: usize, tuning: &RateTuning) {
-        let is_overdue = self.unanswered.get(round_size - 1).is_some_and(|(before, leaves_at)| {
-            now >= *leaves_at + tuning.longest_delay
-                || time_to_send((self.sent - before) as usize, self.proven_kbit_s) > tuning.longest_delay * 2
+    fn pause_if_overdue(&mut self, now: Time, jammers: usize, tuning: &RateTuning) {
+        let longest = self.controller.most_delay(tuning) + tuning.longest_delay;
+        let is_overdue = self.unanswered.get(2 * jammers).is_some_and(|(_, mark)| {
+            now >= mark.leaves_at + longest
+                || time_to_send((self.sent - mark.sent) as usize, self.controller.proven_kbit_s()) > longest * 2
         });
         self.was_paused |= is_overdue;
-        self.pacer.pause_until(if is_overdue {
-            now + tuning.longest_delay
-        } else {
-            self.pacer.paused_until().min(now)
-        });
+        self.pacer.pause_until(if is_overdue { now + longest } else { self.pacer.paused_until().min(now) });
     }
 
-    pub fn on_round(&mut self, round: Summary, is_to_blame: bool, tuning: &RateTuning) {
-        let was_paused = std::mem::take(&mut self.was_paused);
-        let Some(anchor) = self.anchor.replace(round).filter(|anchor| round.sent > anchor.sent) else { return };
-        let span = (round.leaves_at + round.delay).saturating_sub(anchor.leaves_at + anchor.delay);
-        let carried_kbit_s = kbit_s(round.sent - anchor.sent, span);
-        let (growth, idle) = (round.delay.saturating_sub(anchor.delay), round.idle.saturating_sub(anchor.idle));
-        let queue = tuning.queue_delay.max(self.interval(tuning) * 2);
+    /// Judges the rounds that have ended.
+    pub fn review(&mut self, now: Time, is_to_blame: bool, jammers: usize, tuning: &RateTuning) {
+        while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
+            if std::mem::take(&mut self.starts_empty) {
+                self.anchor = Some(round.start);
+                if !round.is_lossy && round.delay < round.start.1 * 3 / 2 + tuning.short_queue {
+                    self.controller.note_foreign_delay(round.start.1, tuning);
+                }
+            }
+            let (before, is_clear) = (self.controller.kbit_s(), round.delay <= self.controller.most_delay(tuning));
+            // A queue grows too little in a moment to be seen.
+            if is_clear
+                && self.anchor.is_some_and(|(from, _)| round.mark.leaves_at < from.leaves_at + tuning.short_queue * 2)
+            {
+                continue;
+            }
+            if round.is_lossy {
+                self.scatter = round.delay - round.start.1;
+            } else if round.delay <= tuning.long_queue {
+                self.scatter = Time::ZERO;
+            }
+            let seen = self.observe(&round, is_to_blame, tuning);
+            self.controller.on_round(now, seen, tuning);
+            (self.anchor, self.was_paused) = (Some((round.mark, round.delay)), false);
+            if self.controller.kbit_s() != before {
+                self.pacer.set_rate(self.controller.kbit_s());
+                self.probes.forget();
+                // A queue has gone on changing since the round's pings were in it.
+                self.anchor = is_clear.then(|| (self.mark(now), round.delay));
+            }
+        }
+    }
+
+    fn observe(&self, round: &Round<Mark>, is_to_blame: bool, tuning: &RateTuning) -> Observation {
+        let Round { delay, mark, is_lossy, has_stragglers, is_early, .. } = *round;
+        let (from, delay_then) = self.anchor.unwrap_or((mark, delay));
+        let (span, idle) = (mark.leaves_at.saturating_sub(from.leaves_at), mark.idle.saturating_sub(from.idle));
+        let growth = delay.saturating_sub(delay_then + self.scatter);
         // While the pacer stood empty, only a queue can have kept the link busy.
-        let was_busy = idle <= anchor.delay + tuning.idle_slack;
-        let stayed_queued = was_paused && round.delay.min(anchor.delay) > queue;
-        self.proven_kbit_s = self.proven_kbit_s.max(carried_kbit_s);
-        if is_to_blame && was_busy && (growth > queue || stayed_queued) {
-            let least_kbit_s = self.proven_kbit_s.min(self.pacer.kbit_s().unwrap_or(u32::MAX)) / tuning.steepest_fall;
-            self.slow_to(carried_kbit_s.max(least_kbit_s).max(tuning.least_kbit_s), round, tuning);
-        } else if growth <= queue / 4 && idle * 4 <= span && self.speed_up(round.is_early) {
-            self.changed_at = self.sent;
-        } else if !growth.is_zero() && was_busy && is_to_blame {
-            self.anchor = Some(anchor);
+        let was_busy = !span.is_zero() && idle <= delay_then + tuning.short_queue / 2;
+        let carried_kbit_s = kbit_s(mark.sent.saturating_sub(from.sent), span + growth);
+        // It is close to losing most.
+        let is_marginal = has_stragglers && delay <= self.controller.most_delay(tuning);
+        let most_kbit_s = self.controller.kbit_s().unwrap_or(u32::MAX);
+        let delivered_kbit_s =
+            carried_kbit_s.min(percent_of(most_kbit_s, if is_marginal { tuning.loss_percent } else { 100 }));
+        Observation {
+            at: mark.leaves_at,
+            delay,
+            delivered_kbit_s,
+            is_limit: is_early || !span.is_zero() && idle * 4 <= span,
+            is_saturated: was_busy
+                && (is_marginal || self.was_paused || growth > (span / 50).max(tuning.short_queue / 3)),
+            is_lossy,
+            is_far_below: is_early,
+            is_to_blame,
         }
-    }
-
-    /// Also holds the pacer back until the queue has gone.
-    fn slow_to(&mut self, carried_kbit_s: u32, round: Summary, tuning: &RateTuning) {
-        let kbit_s = carried_kbit_s.min(self.pacer.kbit_s().unwrap_or(u32::MAX));
-        self.pacer.set_rate(Some(kbit_s));
-        let drained_at = round.leaves_at + round.delay + time_to_send((self.sent - round.sent) as usize, kbit_s);
-        self.pacer.hold_until(self.pacer.free_at().max(drained_at));
-        self.knowledge = Knowledge::Tracking(Rise::cautious(tuning));
-        (self.proven_kbit_s, self.changed_at, self.anchor) = (kbit_s, self.sent, None);
-    }
-
-    /// Returns whether there was room to.
-    fn speed_up(&mut self, is_far_below: bool) -> bool {
-        let Some(kbit_s) = self.pacer.kbit_s() else { return false };
-        let (Knowledge::Handshakes(mut rise) | Knowledge::Searching(mut rise) | Knowledge::Tracking(mut rise)) =
-            self.knowledge
-        else {
-            return false;
-        };
-        if is_far_below {
-            rise = Rise::DOUBLE;
-        }
-        let risen = rise.apply(kbit_s).min(self.declared_kbit_s.unwrap_or(u32::MAX));
-        self.pacer.set_rate(Some(risen));
-        self.knowledge = match self.knowledge {
-            _ if Some(risen) == self.declared_kbit_s => Knowledge::Declared,
-            Knowledge::Tracking(_) if rise.percent < Rise::DOUBLE.percent => Knowledge::Tracking(rise),
-            _ => Knowledge::Searching(rise),
-        };
-        true
     }
 }

@@ -81,6 +81,7 @@ impl<'a> Draw<'a> {
 
     pub fn report(&mut self) -> LinkReport {
         LinkReport {
+            loss_per_mille: None,
             version: self.number() as u32,
             slots: (0..5).map(|operator| (OperatorId(operator), self.bits())).collect(),
             site_delays: self.some(|draw| (draw.any(), draw.number() as u16)),

@@ -1,0 +1,89 @@
+//! Gets silent links back. TCP resends ever more rarely, so a link that was used during a cut stays silent for up to as
+//! long again, and one whose address has changed stays silent for ever.
+
+use super::Round;
+use crate::Time;
+use crate::link_manager::detector::FailureDetector;
+use crate::link_manager::table::{SlotLink, State};
+use crate::tuning::DialTuning;
+use splitmesh_flow::Slot;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Revival {
+    next_scout: Time,
+    /// A message has lately run out of lanes.
+    needed_until: Time,
+    /// When a new link last took the place of a silent one, or the office came back from having none.
+    reopened_at: Time,
+    /// The first such time since it last had no link.
+    first_reopened_at: Time,
+    /// Silent links that have lately spoken again, and when. They show that connections have outlived the cut.
+    survivors: BTreeMap<Slot, Time>,
+}
+
+impl Revival {
+    pub fn note_need(&mut self, until: Time) {
+        self.needed_until = until;
+    }
+
+    pub fn on_live(&mut self, now: Time, slot: Slot, entry: &SlotLink, was_offline: bool) {
+        if matches!(entry.state, State::Redialling(_)) || was_offline {
+            self.reopened_at = now;
+            self.first_reopened_at = if was_offline { now } else { self.first_reopened_at };
+        }
+        self.survivors.extend(matches!(entry.state, State::Silent(_)).then_some((slot, now)));
+    }
+
+    /// Returns the links to ping.
+    ///
+    /// Handshakes are dear, so they are spent only while links are needed. One silent link is then replaced now and
+    /// then, and the rest as soon as that works, unless TCP will soon bring them back.
+    #[expect(clippy::too_many_arguments)]
+    pub fn revive(
+        &mut self,
+        round: &mut Round,
+        mut silent: Vec<Slot>,
+        is_needed: bool,
+        detector: &FailureDetector,
+        jammers: usize,
+        tuning: &DialTuning,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<Slot> {
+        let now = round.now;
+        let is_urgent = (is_needed || now < self.needed_until) && !silent.is_empty();
+        let mut has_scout = is_urgent && now >= self.next_scout;
+        if has_scout {
+            self.next_scout = now + tuning.revival_pause;
+        }
+        if is_urgent {
+            round.come_back_within(self.next_scout - now);
+        }
+        rng.shuffle(&mut silent);
+        // Links that were given up with no ping are untouched, and answer the moment that the path is open.
+        let most = if round.table.ends().is_empty() { usize::from(has_scout) } else { usize::MAX };
+        let pings = silent.iter().copied().filter(|slot| detector.pinged_at(*slot).is_none()).take(most).collect();
+
+        self.survivors.retain(|_, at| now < *at + tuning.short_cut);
+        let healed_at = self.survivors.values().min().filter(|_| self.survivors.len() > jammers);
+        for slot in silent {
+            let Some(entry) = round.table.get(slot) else { continue };
+            let has_had_its_time = detector.pinged_at(slot).is_some_and(|at| now >= at + detector.patience(entry) * 2);
+            let settles_at = entry.since + tuning.revival_pause * 3 / 2;
+            let awaits_resend = healed_at.is_some_and(|at| *at > entry.since && *at < entry.since + tuning.short_cut);
+            // A path that has just opened gives the old connections a moment to show that they have outlived the cut.
+            let shown_by = self.first_reopened_at + detector.patience(entry);
+            let is_on_trial = now < shown_by && self.first_reopened_at < entry.since + tuning.short_cut;
+            let is_expendable = is_urgent && has_had_its_time && now >= settles_at && !awaits_resend && !is_on_trial;
+            let given_up_at = entry.since + round.longest_silence;
+            if now >= given_up_at || is_expendable && self.reopened_at >= settles_at {
+                round.queue.push((1, slot));
+            } else if is_expendable && std::mem::take(&mut has_scout) {
+                round.queue.push((0, slot));
+            } else {
+                round.come_back_within(if is_on_trial { shown_by } else { given_up_at } - now);
+            }
+        }
+        pings
+    }
+}

@@ -1,0 +1,88 @@
+//! Links beyond the standing ones: opened for a repair, and closed when nothing wants them.
+
+use super::{Round, Walk};
+use crate::Time;
+use crate::link_manager::table::State;
+use crate::links::Links;
+use crate::tuning::{LinkTuning, SpareTuning};
+use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_roster::OfficeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each with when it is forgotten.
+#[derive(Default)]
+pub(super) struct Spares {
+    /// Links wanted for repairs, by the peer that they are for.
+    demanded: BTreeMap<OfficeId, (Vec<Slot>, Time)>,
+    /// The slots that each peer has asked for lately.
+    requested: BTreeMap<OfficeId, (BTreeSet<Slot>, Time)>,
+}
+
+impl Spares {
+    /// Returns whether any are now wanted for it.
+    pub fn demand(
+        &mut self,
+        now: Time,
+        peer: OfficeId,
+        mut slots: Vec<Slot>,
+        is_peers_word: bool,
+        tuning: &SpareTuning,
+    ) -> bool {
+        let until = now + tuning.demand_life;
+        if is_peers_word {
+            slots.retain(|slot| {
+                let (known, _) = self.requested.entry(peer).or_insert((BTreeSet::new(), until));
+                known.contains(slot) || known.len() < tuning.most_demanded * 2 && known.insert(*slot)
+            });
+        }
+        slots.truncate(tuning.most_demanded);
+        let is_wanted = !slots.is_empty();
+        self.demanded.extend(is_wanted.then_some((peer, (slots, until))));
+        is_wanted
+    }
+
+    pub fn dial_demanded(&mut self, round: &mut Round, tuning: &LinkTuning) {
+        self.demanded.retain(|_, (_, until)| round.now < *until);
+        self.requested.retain(|_, (_, until)| round.now < *until);
+        let slots: BTreeSet<Slot> = self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
+        let mut walk = Walk::default();
+        for slot in slots {
+            round.want(slot, &mut walk, tuning);
+        }
+        if !walk.failed.is_empty() {
+            round.come_back_within(tuning.dialling.prompt);
+        }
+        let due = walk.failed.into_iter().filter(|(at, _)| *at <= round.now).map(|(_, slot)| slot);
+        round.queue.extend(walk.untried.into_iter().chain(due).map(|slot| (0, slot)));
+    }
+}
+
+/// Deals with the slots that this round has not wanted.
+pub(super) fn shed(
+    round: &mut Round,
+    links: &mut Links,
+    reopened_at: impl Fn(OperatorId) -> Time,
+    tuning: &SpareTuning,
+) {
+    let now = round.now;
+    for slot in round.table.slots_where(|_, entry| entry.wanted_at < now) {
+        let Some(entry) = round.table.get(slot) else { continue };
+        let (unwanted_for, has_link) = (now - entry.wanted_at, entry.link().is_some());
+        let is_spent = match entry.state {
+            State::Dialling(_) | State::Redialling(_) => now >= entry.since + round.patience,
+            State::Live(_) => {
+                if unwanted_for >= tuning.retire_after {
+                    round.table.retire(slot, now - tuning.retire_after);
+                }
+                false
+            }
+            State::Retired(_) | State::Silent(_) => unwanted_for >= tuning.close_after,
+            State::Down => unwanted_for >= tuning.forget_after || reopened_at(slot.operator) > entry.since,
+        };
+        if is_spent {
+            round.table.forget(slot, links);
+        } else if has_link {
+            round.come_back_within(tuning.retire_after / 3);
+        }
+    }
+}

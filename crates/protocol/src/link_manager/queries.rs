@@ -1,0 +1,120 @@
+//! What the rest of an office asks of its links, and tells them of its mail.
+
+use super::detector::Suspicion;
+use super::{Fleet, LinkManager, OperatorStatus};
+use crate::Time;
+use crate::wire::{LinkReport, Refusal};
+use splitmesh_flow::{End, OperatorId, Slot};
+use splitmesh_roster::OfficeId;
+
+impl LinkManager {
+    pub fn fleet(&self) -> &Fleet {
+        &self.fleet
+    }
+
+    /// The live links, by slot.
+    pub fn ends(&self) -> &[End] {
+        self.table.ends()
+    }
+
+    pub fn report(&self) -> &LinkReport {
+        self.reporter.report()
+    }
+
+    pub fn site(&self) -> u16 {
+        self.site
+    }
+
+    /// Until then, plans and reports would be narrower than they need be.
+    pub fn is_settled(&self) -> bool {
+        self.readiness.has_settled() && self.serves()
+    }
+
+    /// Whether control frames may go. On a thin link that is well before the office has settled.
+    pub fn is_usable(&self) -> bool {
+        self.readiness.is_usable() && self.serves()
+    }
+
+    /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.
+    pub fn is_ready_for(&self, payload_len: usize, theirs: &LinkReport) -> bool {
+        self.is_settled() && !theirs.is_partial
+            || self.is_usable() && payload_len <= self.tuning.links.start.small_payload
+    }
+
+    /// Why relays turn this office away, if more say the same than there are jammers, and no more than that let it in.
+    pub fn refused(&self) -> Option<Refusal> {
+        let is_believed =
+            |refusal: &Refusal| self.refusals.values().filter(|said| *said == refusal).count() > self.jammers();
+        self.refusals.values().copied().find(is_believed).filter(|_| self.ends().len() <= self.jammers())
+    }
+
+    pub fn is_live(&self, slot: Slot) -> bool {
+        self.table.live_link(slot).is_some()
+    }
+
+    pub fn is_known_dead(&self, slot: Slot) -> bool {
+        self.table.get(slot).is_some_and(|entry| entry.lost_at.is_some())
+    }
+
+    pub fn has_operator(&self, operator: OperatorId) -> bool {
+        self.table.operator(operator).live > 0
+    }
+
+    /// The operators with no live link, and since when.
+    pub fn lost_operators(&self) -> impl Iterator<Item = (OperatorId, Time)> {
+        self.table.lost_operators()
+    }
+
+    pub fn operator_status(&self) -> Vec<OperatorStatus> {
+        let status = |ends: &[End]| {
+            let operator = ends[0].slot.operator;
+            OperatorStatus {
+                name: self.roster().operator_name(operator).unwrap_or_default().to_owned(),
+                relays: ends.len(),
+                links_up: self.table.operator(operator).live,
+                links_down: ends.iter().filter(|end| self.is_known_dead(end.slot)).count(),
+                bad_shares: self.bad_frames(operator),
+            }
+        };
+        self.fleet.by_operator().map(status).collect()
+    }
+
+    /// Shares that went by these slots have not arrived.
+    pub fn probe(&mut self, now: Time, slots: Vec<Slot>) {
+        self.suspect(now, Suspicion::LostShares(slots));
+    }
+
+    /// Shares on their way here have not arrived.
+    pub fn sweep(&mut self, now: Time) {
+        self.suspect(now, Suspicion::MissingShares);
+    }
+
+    /// Doubts the links that `peer` should have too, and has not.
+    pub fn compare(&mut self, now: Time, peer: OfficeId, theirs: &LinkReport) {
+        let Some(office) = self.links.roster().office(peer) else { return };
+        let has_operator = |operator| theirs.slots.iter().any(|(listed, _)| *listed == operator);
+        let standing = self.fleet.standing(peer, &office.card);
+        let mut doubted = Vec::new();
+        for ends in self.table.ends_by_operator() {
+            let missing = ends.iter().map(|end| end.slot).filter(|slot| standing.has(*slot) && !theirs.has(*slot));
+            // An operator that the peer lacks altogether is usually blocked where it is. One link will tell.
+            doubted.extend(missing.take(if has_operator(ends[0].slot.operator) { usize::MAX } else { 1 }));
+        }
+        self.suspect(now, Suspicion::Hearsay(doubted));
+    }
+
+    /// Messages are waiting for more relays.
+    pub fn be_eager(&mut self, now: Time) {
+        self.dialler.be_eager(now);
+    }
+
+    /// Asks for links beyond the standing ones, in place of those last asked for on behalf of `peer`.
+    pub fn demand(&mut self, now: Time, peer: OfficeId, slots: Vec<Slot>) {
+        self.dialler.demand(now, peer, slots, false);
+    }
+
+    /// The same, on the peer's own word.
+    pub fn request(&mut self, now: Time, peer: OfficeId, slots: Vec<Slot>) {
+        self.dialler.demand(now, peer, slots, true);
+    }
+}

@@ -1,0 +1,116 @@
+//! Keeps the report that peers get, and decides when it must go to them unasked.
+//!
+//! A plan's reserve covers the loss of one operator, and peers find that loss as this office did. If every office told
+//! every peer at once, the telling would cost more than the loss. So the report goes round at once only when more is
+//! lost than that, or when the office's own mail has run into relays that fell silent, which is slow to find by idle
+//! pings. The busiest offices run into them first, and know most others. Any other loss is told at leisure.
+
+use super::detector::Loss;
+use super::table::LinkTable;
+use crate::Time;
+use crate::tuning::LivenessTuning;
+use crate::wire::LinkReport;
+use splitmesh_flow::{OperatorId, Slot};
+use std::collections::BTreeSet;
+
+pub(super) struct Reporter {
+    report: LinkReport,
+    /// Slots that peers may still take for linked.
+    unannounced: BTreeSet<Slot>,
+    /// A ping found one of those.
+    has_silence: bool,
+    mail_stalled_at: Option<Time>,
+    leisurely_at: Option<Time>,
+    announcing_since: Time,
+    next_announcement: Time,
+    rng: fastrand::Rng,
+}
+
+impl Reporter {
+    pub fn new(downlink_kbit_s: Option<u32>, seed: u64) -> Self {
+        Self {
+            report: LinkReport { downlink_kbit_s, ..LinkReport::default() },
+            unannounced: BTreeSet::new(),
+            has_silence: false,
+            mail_stalled_at: None,
+            leisurely_at: None,
+            announcing_since: Time::ZERO,
+            next_announcement: Time::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn report(&self) -> &LinkReport {
+        &self.report
+    }
+
+    /// Each of these setters returns whether the report has changed.
+    pub fn set_links(&mut self, table: &LinkTable) -> bool {
+        let slots = LinkReport::listing(table.ends().iter().map(|end| end.slot));
+        let delays = || table.site_delays().iter().take(LinkReport::MAX_SITES).map(|(site, delay)| (*site, *delay));
+        let has_moved = |(site, delay): (u16, u16)| {
+            self.report.delay_to(site).is_none_or(|reported| reported.abs_diff(delay) > 5 + reported / 8)
+        };
+        if slots == self.report.slots && !delays().any(has_moved) {
+            return false;
+        }
+        let before = std::mem::replace(&mut self.report.slots, slots);
+        let listed =
+            before.iter().flat_map(|(operator, bits)| bits.iter().map(|index| Slot { operator: *operator, index }));
+        self.unannounced.extend(listed);
+        self.unannounced.retain(|slot| !self.report.has(*slot));
+        self.report.site_delays = delays().collect();
+        self.reissue_if(true)
+    }
+
+    pub fn set_access_link(&mut self, downlink_kbit_s: Option<u32>, loss_per_mille: Option<u8>) -> bool {
+        let before = (self.report.downlink_kbit_s, self.report.loss_per_mille);
+        (self.report.downlink_kbit_s, self.report.loss_per_mille) = (downlink_kbit_s, loss_per_mille);
+        self.reissue_if(before != (downlink_kbit_s, loss_per_mille))
+    }
+
+    pub fn set_readiness(&mut self, is_partial: bool, is_short: bool) -> bool {
+        let before = (self.report.is_partial, self.report.is_short);
+        (self.report.is_partial, self.report.is_short) = (is_partial, is_short);
+        self.reissue_if(before != (is_partial, is_short))
+    }
+
+    fn reissue_if(&mut self, has_changed: bool) -> bool {
+        self.report.version += u32::from(has_changed);
+        has_changed
+    }
+
+    pub fn on_losses(&mut self, losses: &[Loss]) {
+        self.has_silence |= losses.iter().any(|loss| loss.pinged_at.is_some());
+    }
+
+    pub fn on_mail_stalled(&mut self, now: Time) {
+        self.mail_stalled_at = Some(now);
+    }
+
+    /// When the report should go round. Until more links have left it than a first wave can spare, never.
+    pub fn announce_at(&mut self, now: Time, table: &LinkTable, jammers: usize, tuning: &LivenessTuning) -> Time {
+        let is_whole = |operator: OperatorId| table.operator(operator).live == 0;
+        if self.unannounced.len() <= jammers && !self.unannounced.iter().any(|slot| is_whole(slot.operator)) {
+            (self.leisurely_at, self.has_silence) = (None, self.has_silence && !self.unannounced.is_empty());
+            return Time::MAX;
+        }
+        let operator = |slot: Option<&Slot>| slot.map(|slot| slot.operator);
+        let is_one_operator = operator(self.unannounced.first()) == operator(self.unannounced.last());
+        let has_met_it = self.has_silence && self.mail_stalled_at.is_some_and(|at| now < at + tuning.memory);
+        // Relays that close their links are found at once by all who use them.
+        let is_beyond_reserve = !is_one_operator && self.unannounced.len() * 8 > table.ends().len();
+        let longest = tuning.announcing.longest;
+        let leisurely_at = *self.leisurely_at.get_or_insert_with(|| now + longest.mul_f32(0.25 + self.rng.f32()));
+        self.next_announcement.max(if has_met_it || is_beyond_reserve { Time::ZERO } else { leisurely_at })
+    }
+
+    pub fn on_announced(&mut self, now: Time, tuning: &LivenessTuning) {
+        if now >= self.next_announcement + tuning.announcing.longest {
+            self.announcing_since = now;
+        }
+        self.next_announcement = now + tuning.announcing.pause_after(now - self.announcing_since);
+        self.unannounced.clear();
+        (self.leisurely_at, self.has_silence) = (None, false);
+    }
+}

@@ -12,7 +12,7 @@ import sys
 import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import groupby, takewhile
 from math import inf
 from pathlib import Path
@@ -104,6 +104,10 @@ class Bench:
                 sys.exit(lab.returncode)
             return Run(workload, record, machine_s)
 
+    def play_calm(self) -> Run:
+        """The same seed's traffic, with no faults but the mission's jammers and churn."""
+        return replace(self, variant=["plain", *self.variant[1:]]).play()
+
 
 def waits(bench: Bench) -> Figures:
     run = bench.play()
@@ -140,7 +144,18 @@ def around_outages(bench: Bench) -> Figures:
         spans = run.outages[run.traffic[row]["from"]] + run.outages[run.traffic[row]["to"]]
         return not any(run.due[row] < end and begin <= run.due[row] + run.floor[row] for begin, end in spans)
 
-    return run.costs() | run.over_floor(run.rows) | run.over_floor(filter(both_up, run.rows), "both_up_")
+    rows = list(filter(both_up, run.rows))
+    figures = run.costs() | run.over_floor(run.rows) | run.over_floor(rows, "both_up_")
+    return figures | {"both_up_p99_over_calm": run.wait(rows, 0.99) / bench.play_calm().wait(rows, 0.99)}
+
+
+def operator_crash(bench: Bench) -> Figures:
+    """What the crash adds to the median of the same messages, in the worst 10 s."""
+    run, calm = bench.play(), bench.play_calm()
+    starts = range(0, max(1, round(run.due[-1]) - 10_000), 1000)
+    windows = ([row for row in run.rows if start <= run.due[row] < start + 10_000] for start in starts)
+    added = max(run.wait(rows, 0.5) - calm.wait(rows, 0.5) for rows in windows)
+    return run.costs() | {"p99_over_calm": run.wait(run.rows, 0.99) / calm.wait(run.rows, 0.99), "added_p50_ms": added}
 
 
 def office_hours(bench: Bench) -> Figures:
@@ -259,6 +274,7 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
     "bulletins": (waits, "bulletins --seconds 120 --bytes 204800", LARGE),
     "large-operator": (waits, "large-operator --seconds 120", LARGE),
     "outages": (around_outages, "outages --seconds 120", LARGE),
+    "operator-crash": (operator_crash, "operator-crash --seconds 60", LARGE),
     "office-hours": (office_hours, "office-hours", f"{LARGE} --drain-s 0"),
     "urgent": (urgent, "urgent --mbit-s 8", "--drain-s 15"),
     "urgent-restart": (urgent, "urgent --mbit-s 8 --restart", "--drain-s 15"),

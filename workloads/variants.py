@@ -228,6 +228,11 @@ def outages(draft: Draft) -> None:
     draft.interrupt(("kill", "start"), ["op-07"], seconds * 3 // 5, seconds // 4)
 
 
+def operator_crash(draft: Draft) -> None:
+    """One operator's relays all crash a third of the way in, and start again after another third."""
+    draft.interrupt(("kill", "start"), ["op-07"], draft.end_ms // 3000, draft.end_ms // 3000)
+
+
 def queued_notes(draft: Draft) -> None:
     """700 notes of 4 to 6 KB fall due at once on 3 Mbit/s."""
     sender, recipient = draft.pair(3, 30)
@@ -311,7 +316,7 @@ VARIANTS: dict[str, Callable[[Draft], None]] = {
         *(plain, mass_loss, silent_tenth, power_cuts, partitions, retries, headquarters, stragglers, roll_call),
         *(hub_part, hub_ramp, bulletin, bursts, one_pair, idle, fixed_size, thin_links),
         *(field_links, long_bursts, bulletins, large_operator, outages, queued_notes, regular_files, pair_bursts),
-        *(cold_start, urgent, fan_in, cunning_jammers, office_hours),
+        *(cold_start, urgent, fan_in, cunning_jammers, office_hours, operator_crash),
     )
 }
 

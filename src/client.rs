@@ -15,10 +15,10 @@ use splitmesh_node::api::{
 };
 use splitmesh_node::folder::Folder;
 use splitmesh_node::settings::OfficeSettings;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use ureq::http::Response;
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::{Agent, Body, RequestBuilder};
@@ -161,14 +161,19 @@ impl Client {
     /// The pieces in a state of the file that `message` is a piece of.
     pub fn pieces(&self, message: &Message, state: State) -> Result<Vec<(Piece, Message)>> {
         let mut pieces = Vec::new();
-        if let Some(Piece { file, .. }) = message.piece() {
+        if let Some(file) = message.piece().map(|piece| piece.file_key()) {
             let filter = [("to", &*message.to), ("channel", &message.channel), ("state", &state.to_string())];
             self.for_each_sent(&filter, |other| {
-                pieces.extend(other.piece().filter(|piece| piece.file == file).map(|piece| (piece, other)));
+                pieces.extend(other.piece().filter(|piece| piece.file_key() == file).map(|piece| (piece, other)));
                 Ok(())
             })?;
         }
         Ok(pieces)
+    }
+
+    /// Has one id stand for all the pieces of a file.
+    pub fn bundle(&self, pieces: &[Receipt]) -> Result<Message> {
+        self.parse(&*self.post_json("files", &Ids { ids: pieces.iter().map(|piece| piece.id.clone()).collect() })?)
     }
 
     pub fn cancel(&self, id: &str) -> Result<Message> {
@@ -192,6 +197,30 @@ impl Client {
 
     pub fn content(&self, id: &str) -> Result<Vec<u8>> {
         self.read_all(self.stream(&path_of("inbox", id)?, &[])?)
+    }
+
+    /// The entries and bytes of the next `limit` messages, as one stream.
+    pub fn bodies(&self, from: InboxPlace, limit: usize) -> Result<Bodies<'_, impl BufRead + use<>>> {
+        let limit = limit.to_string();
+        let query = given([("limit", Some(&*limit)), ("after", from.after), ("channel", from.channel)]);
+        Ok(Bodies { client: self, stream: BufReader::with_capacity(64 << 10, self.stream("inbox/bodies", &query)?) })
+    }
+
+    /// Waits until no other reader of this office has the turn, at any member.
+    pub fn take_turn(&self) -> Result<Turn<'_>> {
+        let wait = LONGEST_WAIT.as_secs().to_string();
+        loop {
+            let began = Instant::now();
+            let request = self.authorised(self.agent.post(self.url_of("inbox/turns"))).query("wait_s", &wait);
+            match self.answer(request.send_empty()) {
+                Err(error) if code_of(&error) == Some(Code::Busy) && began.elapsed() >= LONGEST_WAIT => {}
+                answer => {
+                    let (mut answer, mut number) = (BufReader::new(answer?), String::new());
+                    answer.read_line(&mut number).map_err(|cause| self.unreachable(cause))?;
+                    return Ok(Turn { client: self, number: number.trim().into(), _answer: Box::new(answer) });
+                }
+            }
+        }
     }
 
     pub fn collect<'a>(&self, ids: impl IntoIterator<Item = &'a String>) -> Result<()> {
@@ -261,6 +290,39 @@ impl Client {
 
     fn unreachable(&self, cause: std::io::Error) -> Error {
         Error::Unreachable { url: self.url.clone(), dir: self.dir.clone(), cause }
+    }
+}
+
+/// It ends when it is dropped, or with the process.
+pub struct Turn<'a> {
+    client: &'a Client,
+    number: String,
+    _answer: Box<dyn Read>,
+}
+
+impl Turn<'_> {
+    /// Fails if it has passed to another reader, as when this one's member was cut off.
+    pub fn confirm(&self) -> Result<()> {
+        self.client.stream(&format!("inbox/turns/{}", self.number), &[]).map(drop)
+    }
+}
+
+pub struct Bodies<'a, R> {
+    client: &'a Client,
+    stream: R,
+}
+
+impl<R: BufRead> Bodies<'_, R> {
+    /// A message's id and bytes.
+    pub fn next(&mut self) -> Result<Option<(String, Vec<u8>)>> {
+        let mut line = Vec::new();
+        if self.stream.read_until(b'\n', &mut line).map_err(|cause| self.client.unreachable(cause))? == 0 {
+            return Ok(None);
+        }
+        let InboxEntry { id, bytes, .. } = self.client.parse(&*line)?;
+        let mut body = vec![0; bytes as usize];
+        self.stream.read_exact(&mut body).map_err(|cause| self.client.unreachable(cause))?;
+        Ok(Some((id, body)))
     }
 }
 

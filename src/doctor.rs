@@ -99,6 +99,7 @@ fn examine_office(folder: &Folder, key: PublicKey) -> Result<Vec<Finding>> {
     findings.extend(roster::spread(&roster, status.map(|status| &status.office)));
     if let Some(status) = status {
         findings.extend(office::twin(status));
+        findings.extend(office::outbox(status));
         // Why the office cannot send matters only if nothing above explains it.
         if findings.iter().all(|finding| finding.problem.is_none()) {
             findings.push(office::sending(status, &roster, settings.links));

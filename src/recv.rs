@@ -3,15 +3,15 @@
 mod files;
 mod items;
 
-use crate::client::{self, Client, LONGEST_WAIT, OfficeDir};
+use crate::client::{self, Client, LONGEST_WAIT, OfficeDir, Turn};
 use crate::output::{self, plain, say};
 use crate::{describe, exit};
 use anyhow::{Context, Result, ensure};
-use files::OutFolder;
+use files::{OutFolder, Source};
 use indicatif::{HumanBytes, ProgressBar};
-use items::{Item, Scan};
+use items::{Item, Scan, WrongDigest};
 use splitmesh_node::api::{Code, InboxEntry, Piece};
-use splitmesh_node::folder::Folder;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::os::fd::AsFd;
@@ -20,7 +20,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 const LISTED_AT_ONCE: usize = 10_000;
-const SAVED_AT_ONCE: usize = 256;
+/// A `recv` that is killed between saving and collecting repeats so many at most.
+const SAVED_AT_ONCE: usize = 4096;
+const BYTES_AT_ONCE: u64 = 128 << 20;
 const PAUSE: Duration = Duration::from_secs(1);
 /// For a damaged message to be fetched again, unless told to wait.
 const HEALING: Duration = Duration::from_secs(10);
@@ -64,8 +66,8 @@ struct Reader {
     json: bool,
     is_quiet: bool,
     channel: Option<String>,
-    /// Locked while taking messages, so that two readers of one office never take the same one.
-    turn: File,
+    /// The files that have failed their digest, which are passed over from then on.
+    unsound: BTreeSet<String>,
     scan: Scan,
     progress: ProgressBar,
     taken: u64,
@@ -134,7 +136,6 @@ impl Reader {
             _ => Mode::List,
         };
         ensure!(!(args.json && matches!(mode, Mode::Pipe)), "--json needs --peek or --out: a pipe gets the raw bytes");
-        let turn = File::open(Folder::at(&args.office.dir).token_path())?;
         // A spinner would garble what the other end of a pipe prints.
         let progress = if matches!(mode, Mode::Pipe) { ProgressBar::hidden() } else { output::spinner("") };
         let (channel, scan) = (args.channel.clone(), Scan::for_listing(args.channel.clone()));
@@ -144,7 +145,7 @@ impl Reader {
             json: args.json,
             is_quiet: false,
             channel,
-            turn,
+            unsound: BTreeSet::new(),
             scan,
             progress,
             taken: 0,
@@ -167,11 +168,16 @@ impl Reader {
         }
         let has_damage = self.scan.damaged().count() > 0;
         match self.mode {
-            _ if self.taken == 0 && self.scan.partial().count() == 0 && !has_damage => eprintln!("The inbox is empty."),
+            _ if self.taken == 0 && self.unsound.is_empty() && self.scan.partial().count() == 0 && !has_damage => {
+                eprintln!("The inbox is empty.")
+            }
             Mode::List if !is_peeking => eprintln!("Only listed. Save them with --out FOLDER, or pipe the next one."),
             _ => {}
         }
         // In a pipe, only the code can tell no message from an empty one.
+        if !self.unsound.is_empty() {
+            return ExitCode::FAILURE;
+        }
         if is_piped || has_damage { exit::NOTHING_YET.into() } else { ExitCode::SUCCESS }
     }
 
@@ -206,34 +212,43 @@ impl Reader {
             self.print(items.iter().map(|item| (item, None)))?;
             return Ok(items);
         }
-        self.turn.lock().context("cannot lock the office's inbox")?;
-        let items = self.take_in_turn();
-        self.turn.unlock()?;
-        items
-    }
-
-    fn take_in_turn(&mut self) -> Result<Vec<Item>> {
-        let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
-        // Another reader may have taken what the last scan saw.
-        self.scan = Scan::for_reading(self.channel.clone());
-        let mut items = self.scan.next(&self.client, wanted)?;
-        items.truncate(wanted);
-        match &self.mode {
-            Mode::Files(folder) => self.save(folder, items),
-            _ => items.iter().try_for_each(|item| self.pipe(item)).map(|()| items),
+        loop {
+            let turn = self.client.take_turn()?;
+            // Another reader may have taken what the last scan saw.
+            self.scan = Scan::for_reading(self.channel.clone());
+            let wanted = if matches!(self.mode, Mode::Pipe) { 1 } else { SAVED_AT_ONCE };
+            let mut items = self.scan.next(&self.client, wanted + self.unsound.len())?;
+            items.retain(|item| !self.unsound.contains(&item.entry.id));
+            items.truncate(first_batch(&items).min(wanted));
+            let Some(first) = items.first().map(|item| item.entry.id.clone()) else { return Ok(items) };
+            let taken = match &self.mode {
+                Mode::Files(folder) => self.save(folder, items, &turn),
+                _ => self.pipe(&items[0], &turn).map(|()| items),
+            };
+            if !taken.as_ref().is_err_and(|error| error.is::<WrongDigest>()) {
+                return taken;
+            }
+            let advice = "Have it sent again, and remove this one with --discard";
+            self.progress.suspend(|| eprintln!("splitmesh: {first} is passed over: {WrongDigest}. {advice}."));
+            self.unsound.insert(first);
         }
     }
 
-    fn pipe(&self, item: &Item) -> Result<()> {
-        let mut out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
-        for (index, id) in &item.parts {
-            let bytes = self.client.content(id).map_err(|error| match index {
-                0 => error,
-                // No longer the client's error, so that nobody tries again and writes the first pieces twice.
-                _ => anyhow::anyhow!("the file is cut short, and stays in the inbox: {error:#}"),
-            })?;
-            out.write_all(&bytes).context("cannot write the message, so it is kept")?;
-        }
+    fn pipe(&self, item: &Item, turn: &Turn) -> Result<()> {
+        item.check(&self.client)?;
+        let (mut out, mut has_begun) = (File::from(std::io::stdout().as_fd().try_clone_to_owned()?), false);
+        let written = item.read(&self.client, |bytes| {
+            if !has_begun {
+                turn.confirm()?;
+            }
+            has_begun = true;
+            out.write_all(bytes).context("cannot write the message, so it is kept")
+        });
+        written.map_err(|error| match has_begun && !error.is::<std::io::Error>() {
+            // No longer the client's error, so that nobody tries again and writes the first pieces twice.
+            true => anyhow::anyhow!("the file is cut short, and stays in the inbox: {error:#}"),
+            false => error,
+        })?;
         if out.metadata()?.is_file() {
             out.sync_all().context("cannot sync the message, so it is kept")?;
         }
@@ -249,17 +264,12 @@ impl Reader {
         }
     }
 
-    fn save(&self, folder: &OutFolder, mut items: Vec<Item>) -> Result<Vec<Item>> {
-        // A large file goes by itself, so that the mail before it does not wait for it.
-        match items.iter().position(|item| item.count > 1) {
-            Some(0) => {
-                items.truncate(1);
-                output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
-            }
-            Some(place) => items.truncate(place),
-            None => {}
+    fn save(&self, folder: &OutFolder, mut items: Vec<Item>, turn: &Turn) -> Result<Vec<Item>> {
+        if !items[0].is_plain_message() {
+            output::show_as_bar(&self.progress, 0, items[0].entry.bytes.into());
         }
-        let (paths, outcome) = folder.save(&items, &self.client, &self.progress);
+        let source = Source { client: &self.client, channel: self.channel.as_deref(), turn, progress: &self.progress };
+        let (paths, outcome) = folder.save(&items, &source);
         output::show_as_spinner(&self.progress);
         items.truncate(paths.len());
         if !items.is_empty() {
@@ -279,6 +289,16 @@ impl Reader {
             Ok(())
         })
     }
+}
+
+/// How many of the items go together. A file in pieces goes by itself, so that the mail before it does not wait for it.
+fn first_batch(items: &[Item]) -> usize {
+    let mut bytes = 0;
+    let fits = |item: &&Item| {
+        bytes += u64::from(item.entry.bytes);
+        item.is_plain_message() && bytes <= BYTES_AT_ONCE
+    };
+    items.iter().take_while(fits).count().max(1)
 }
 
 fn line(item: &Item, path: Option<&Path>, json: bool) -> Result<String> {

@@ -114,12 +114,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let progress = output::spinner(format!("handing {} to the office", HumanBytes(body.len() as u64)));
             let receipt = client.send(&Draft { body: &body, ..draft })?;
             drop(progress);
-            report(&client, &[receipt], &args, || output::spinner("accepted"))
+            report(&client, &receipt, &args, || output::spinner("accepted"))
         }
         Input::Large(file) => {
             let (size, transfer) = (file.size, Transfer::begin(&client, &args.office.dir, &draft, &file)?);
-            let receipts = transfer.hand_over(&client, &draft, file)?;
-            let code = report(&client, &receipts, &args, || output::bar(size, "accepted"))?;
+            let Message { id, state, .. } = transfer.hand_over(&client, &draft, file)?;
+            let code = report(&client, &Receipt { id, state }, &args, || output::bar(size, "accepted"))?;
             if code == ExitCode::SUCCESS {
                 transfer.end()?;
             }
@@ -128,27 +128,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
-/// A file in pieces goes by the id of its last.
-fn report(
-    client: &Client,
-    receipts: &[Receipt],
-    args: &Args,
-    progress: impl FnOnce() -> ProgressBar,
-) -> Result<ExitCode> {
-    let last = receipts.last().expect("every send has a receipt");
-    args.print_receipt(&last.id, last)?;
+fn report(client: &Client, receipt: &Receipt, args: &Args, progress: impl FnOnce() -> ProgressBar) -> Result<ExitCode> {
+    args.print_receipt(&receipt.id, receipt)?;
     if !args.wait {
         return Ok(ExitCode::SUCCESS);
     }
     let (started, progress) = (Instant::now(), progress());
     let is_late = || args.timeout.is_some_and(|timeout| started.elapsed() >= timeout);
-    let mut message = wait(client, &receipts[0].id, is_late, &progress)?;
-    for receipt in &receipts[1..] {
-        if message.has_arrived() {
-            progress.inc(Piece::LEN);
-            message = wait(client, &receipt.id, is_late, &progress)?;
-        }
-    }
+    let message = wait(client, &receipt.id, is_late, &progress)?;
     drop(progress);
     if args.json {
         output::json(&message)?;
@@ -172,6 +159,7 @@ fn wait(client: &Client, id: &str, is_late: impl Fn() -> bool, progress: &Progre
                 std::thread::sleep(POLL);
             }
             Ok(message) if !is_late() && !message.has_arrived() && !message.has_failed() => {
+                progress.set_position(message.pieces.map_or(0, |pieces| u64::from(pieces.arrived) * Piece::LEN));
                 progress.set_message(describe::state(&message));
             }
             outcome => return outcome,
@@ -186,7 +174,8 @@ pub fn cancel(args: CancelArgs) -> Result<ExitCode> {
     }
     let before = client.message(&args.id, Duration::ZERO)?;
     let message = client.cancel(&args.id)?;
-    // The rest of a file is of no use without this piece. The latest go first, since the earliest are moving.
+    // A `send` that stopped early has left pieces with no id for all, and the rest are of no use without this one.
+    // The latest go first, since the earliest are moving.
     for state in [State::Waiting, State::Sending, State::Held] {
         for (_, piece) in client.pieces(&before, state)?.iter().rev() {
             match client.cancel(&piece.id) {

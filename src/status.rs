@@ -6,7 +6,7 @@ use crate::member::{Credentials, Survey};
 use crate::output::{self, count, plain, say};
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanDuration};
-use splitmesh_node::api::{Message, State, Status};
+use splitmesh_node::api::{Message, PieceCounts, State, Status};
 use splitmesh_node::folder::Folder;
 use std::collections::BTreeSet;
 use std::process::ExitCode;
@@ -83,7 +83,10 @@ fn show_office_and_members(client: &Client, args: &Args) -> Result<()> {
 
 fn show_message(client: &Client, message: &Message) -> Result<()> {
     say!("{}", describe::message(message));
-    if let Some(piece) = message.piece() {
+    if let Some(PieceCounts { count, arrived }) = message.pieces {
+        let size = HumanBytes(message.bytes.into());
+        say!("It is a file of {size} in {count} pieces. {arrived} of them have been delivered.");
+    } else if let Some(piece) = message.piece() {
         let delivered: BTreeSet<_> =
             client.pieces(message, State::Delivered)?.iter().map(|each| each.0.index).collect();
         let (size, pieces, delivered) = (HumanBytes(piece.size), piece.count(), delivered.len());
@@ -139,6 +142,9 @@ fn show_office(status: &Status) -> Result<()> {
     }
     if let Some(cause) = &store.disk_refusal {
         say!("warning: a message has just been refused for lack of disk: {}", plain(cause));
+    }
+    if let Some(cause) = &store.outbox_refusal {
+        say!("warning: a message has just been refused: {}", plain(cause));
     }
     for warning in warnings {
         say!("warning: {} ({})", plain(&warning.message), count(warning.count, "time"));

@@ -22,6 +22,9 @@ pub enum Command {
         /// A channel that it may use; give this again for each [default: all]
         #[arg(long, value_name = "C")]
         channel: Vec<String>,
+        /// The most of the outbox that its mail may take, in MiB [default: half]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+        outbox_mb: Option<u64>,
     },
     /// List the tokens and their scopes
     List {
@@ -42,40 +45,41 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Create { office, name, can, channel } => {
+        Command::Create { office, name, can, channel, outbox_mb } => {
             let (can, channels) =
                 (can.into_iter().collect(), (!channel.is_empty()).then(|| channel.into_iter().collect()));
-            let token = match Keeper::of(&office)? {
-                Keeper::Files { files, _lock } => files.create(&name, Scope { can, channels })?,
-                Keeper::Members(client) => {
-                    let answer = client.post_json("tokens", &NamedToken { name, can, channels })?;
+            let token = match Records::of(&office)? {
+                Records::Files { files, _lock } => files.create(&name, Scope { can, channels, outbox_mb })?,
+                Records::Members(client) => {
+                    let answer = client.post_json("tokens", &NamedToken { name, can, channels, outbox_mb })?;
                     serde_json::from_slice::<NewToken>(&answer)?.token
                 }
             };
             say!("{token}");
         }
         Command::List { office, json } => {
-            let scoped = |NamedToken { name, can, channels }| (name, Scope { can, channels });
-            let tokens = match Keeper::of(&office)? {
-                Keeper::Files { files, _lock } => files.list()?,
-                Keeper::Members(client) => client.get::<Vec<_>>("tokens", &[])?.into_iter().map(scoped).collect(),
+            let tokens = match Records::of(&office)? {
+                Records::Files { files, _lock } => {
+                    files.list()?.into_iter().map(|(name, scope)| NamedToken::new(name, scope)).collect()
+                }
+                Records::Members(client) => client.get::<Vec<_>>("tokens", &[])?,
             };
             list(&tokens, json)?;
         }
-        Command::Revoke { office, name } => match Keeper::of(&office)? {
-            Keeper::Files { files, _lock } => files.revoke(&name)?,
-            Keeper::Members(client) => client.revoke_token(&name)?,
+        Command::Revoke { office, name } => match Records::of(&office)? {
+            Records::Files { files, _lock } => files.revoke(&name)?,
+            Records::Members(client) => client.revoke_token(&name)?,
         },
     }
     Ok(ExitCode::SUCCESS)
 }
 
-enum Keeper {
+enum Records {
     Files { files: TokenFiles, _lock: File },
     Members(Box<Client>),
 }
 
-impl Keeper {
+impl Records {
     fn of(office: &OfficeDir) -> Result<Self> {
         let folder = Folder::at(&office.dir);
         folder.token().with_context(|| format!("{} is not an office's folder", office.dir.display()))?;
@@ -88,17 +92,18 @@ impl Keeper {
     }
 }
 
-fn list(tokens: &[(String, Scope)], json: bool) -> Result<()> {
-    let width = tokens.iter().map(|(name, _)| name.len()).max().unwrap_or(0);
-    for (name, Scope { can, channels }) in tokens {
+fn list(tokens: &[NamedToken], json: bool) -> Result<()> {
+    let width = tokens.iter().map(|token| token.name.len()).max().unwrap_or(0);
+    for token @ NamedToken { name, can, channels, outbox_mb } in tokens {
         if json {
-            output::json(&serde_json::json!({ "name": name, "can": can, "channels": channels }))?;
+            output::json(token)?;
         } else {
             let can: Vec<_> = can.iter().map(Right::to_string).collect();
             let channels: Option<Vec<_>> =
                 channels.as_ref().map(|names| names.iter().map(|name| plain(name)).collect());
             let channels = channels.map_or("all channels".into(), |names| format!("channels {}", names.join(", ")));
-            say!("{name:width$}  can {} on {channels}", can.join(", "));
+            let outbox = outbox_mb.map(|mb| format!(", with {mb} MiB of the outbox")).unwrap_or_default();
+            say!("{name:width$}  can {} on {channels}{outbox}", can.join(", "));
         }
     }
     if tokens.is_empty() {

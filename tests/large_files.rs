@@ -2,7 +2,8 @@
 
 mod common;
 
-use common::{Network, Office, Process, run, seeded_bytes};
+use common::{Network, Office, Process, run, seeded_bytes, signal};
+use rustix::process::Signal;
 use std::fs;
 
 const PIECE: usize = 4 << 20;
@@ -43,7 +44,10 @@ fn send_two_pieces(network: &Network, file: &str) -> Process {
     fs::write(&settings, format!("outbox_mb_per_recipient = 9\n{original}")).unwrap();
     sender.kill();
     let cramped = sender.start();
+    // A piece that has been delivered no longer counts against that limit.
+    signal(recipient.pid, Signal::STOP);
     sender.run(&["send", "--to", &recipient.name, file]).fails_with("stopped at piece 3 of 5");
+    signal(recipient.pid, Signal::CONT);
     sender.send(recipient, b"a note", &["--wait"]);
     drop(cramped);
     fs::write(&settings, original).unwrap();
@@ -104,7 +108,7 @@ fn pieces_that_failed_are_sent_again_and_a_key_sends_a_file_once() {
     assert!(ids[0] == ids[1] && sent(sender).len() == 4 + 3);
     run(&mut sender.command(&["send", "--to", &recipient.name, "--key", "map"]), &body[1..]).fails_with("other bytes");
 
-    assert!(sender.run(&["status", &ids[0]]).ok().stdout().contains("one of 3 pieces of a file of 12.00 MiB. 0 of"));
+    assert!(sender.run(&["status", &ids[0]]).ok().stdout().contains("a file of 12.00 MiB in 3 pieces. 0 of"));
     sender.run(&["cancel", &ids[0]]).ok();
     let failed = sent(sender).iter().map(|piece| piece["state"] == "failed").collect::<Vec<_>>();
     assert_eq!(failed, [false, true, false, false, true, true, true], "all of that file, and no other");
@@ -122,4 +126,61 @@ fn a_file_that_will_never_be_whole_can_be_discarded() {
     assert!(recipient.run(&["recv", "--discard", ids[0].as_str().unwrap()]).ok().stdout().contains("1 of 4 pieces"));
     recipient.run(&["recv", "--discard", ids[1].as_str().unwrap()]).fails_with("is not in the inbox");
     assert_eq!(recipient.run(&["recv"]).ok().stdout(), "a note");
+}
+
+#[test]
+fn other_bytes_under_an_old_key_are_never_joined_with_the_old_pieces() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    let (old, new) = (seeded_bytes(4, 2 * PIECE + 1), seeded_bytes(5, 2 * PIECE + 1));
+    sender.send(recipient, &old, &["--key", "map", "--wait"]);
+    recipient.http("DELETE", &format!("/v1/inbox/{}", recipient.inbox_ids()[0]), &[], b"");
+    sender.stop();
+    fs::remove_dir_all(sender.dir.join("data")).unwrap();
+    let _sender = sender.start();
+    let id = sender.send(recipient, &new, &["--key", "map", "--wait"]);
+
+    assert!(recipient.http("GET", &format!("/v1/files/{id}"), &[], b"").body == new);
+    let left_over = recipient.http("GET", &format!("/v1/files/{}", recipient.inbox_ids()[0]), &[], b"");
+    assert_eq!(left_over.json()["error"], "incomplete");
+    assert!(fs::read(recipient.run(&["recv", "--out", &network.path("out")]).ok().stdout()).unwrap() == new);
+}
+
+#[test]
+fn no_reader_gives_out_a_file_that_fails_its_digest_and_other_mail_passes_it() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    for (index, len) in [PIECE, 1].into_iter().enumerate() {
+        let piece = format!("application/vnd.splitmesh.piece; file=1; index={index}; size={}", PIECE + 1);
+        let headers = [("Content-Type", &*format!("{piece}; sha256={}", "ab".repeat(32)))];
+        sender.http("POST", &format!("/v1/messages?to={}", recipient.name), &headers, &vec![0; len]);
+    }
+    sender.send(recipient, b"first", &[]);
+    sender.send(recipient, b"second", &["--wait"]);
+
+    let id = &recipient.inbox_ids()[1];
+    assert_eq!(recipient.get(&format!("/v1/files/{id}"))["error"], "wrong_digest");
+    assert_eq!(recipient.run(&["recv"]).ok().stdout(), "first");
+    let saved = recipient.run(&["recv", "--out", &network.path("out")]).code(1);
+    assert!(saved.stderr().contains(&format!("{id} is passed over")), "{}", saved.stderr());
+    assert!(fs::read(saved.stdout()).unwrap() == b"second" && fs::read_dir(network.path("out")).unwrap().count() == 1);
+    recipient.run(&["recv", "--discard", id]).ok();
+}
+
+#[test]
+fn a_files_state_is_that_of_all_its_pieces_also_once_they_have_settled() {
+    let network = Network::small();
+    let (sender, recipient) = network.pair();
+    recipient.stop();
+    let id = sender.send(recipient, &seeded_bytes(6, 2 * PIECE + 1), &[]);
+    let pieces: Vec<_> = sent(sender).iter().map(|piece| piece["id"].as_str().unwrap().to_owned()).collect();
+    sender.http("DELETE", &format!("/v1/messages/{}", pieces[0]), &[], b"");
+    let _recipient = recipient.start();
+    common::eventually("the others have come", || (sent(sender)[2]["state"] == "delivered").then_some(()));
+
+    let file = sender.run(&["status", &id, "--json"]).ok().json();
+    assert_eq!((&file["state"], &file["reason"]), (&"failed".into(), &"cancelled".into()), "{file}");
+    recipient.run(&["recv", "--discard", &pieces[2]]).ok();
+    common::eventually("they have settled", || (sent(sender)[2]["state"] == "collected").then_some(()));
+    assert_eq!(sender.get(&format!("/v1/messages/{id}"))["state"], "failed");
 }

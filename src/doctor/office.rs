@@ -26,6 +26,12 @@ pub fn twin(status: &Status) -> Option<Finding> {
     status.office.standing_down.then(|| Finding::bad("twin", "standing_down", detail, advice_on("standing_down")))
 }
 
+pub fn outbox(status: &Status) -> Option<Finding> {
+    let is_full = status.store.outbox_full.then(|| "the outbox is full".to_owned());
+    let detail = format!("sends are refused: {}", status.store.outbox_refusal.clone().or(is_full)?);
+    Some(Finding::bad("outbox", "outbox_full", detail, advice_on("send_refused")))
+}
+
 pub fn budget(status: &Status) -> Option<Finding> {
     let (detail, advice) = (
         describe::budget(&status.traffic)?,
@@ -107,6 +113,11 @@ fn advice_on(kind: &str) -> &'static str {
         }
         "sender_replaced" => "Ask that office to send again what came after that message.",
         "inbox_full" => "Collect that office's mail, or free some disk.",
+        "send_refused" => {
+            "`splitmesh status --state waiting` shows what fills it. Cancel some, or raise the limit that was reached."
+        }
+        "spares_released" => "Have the recipients collect their mail, or raise `outbox_mb` in settings.toml.",
+        "lease_lapsed" => "Read the worker's log for that message. If no worker can take it, run `recv --discard`.",
         "damaged" => "Check the disk's health.",
         "old_protocol" => "Have that node upgraded.",
         _ => "The log has each of them, and the operations guide explains this kind.",

@@ -1,7 +1,7 @@
 //! Saving messages under names that their senders chose.
 
 use super::items::Item;
-use crate::client::Client;
+use crate::client::{Client, InboxPlace, Turn};
 use crate::output::is_deceptive;
 use crate::parallel::{self, SYNCS_AT_ONCE};
 use anyhow::{Context, Result};
@@ -16,6 +16,19 @@ use tempfile::TempPath;
 const MAX_STEM: usize = 160;
 const MAX_EXTENSION: usize = 16;
 
+/// Requests at once, each for a run of messages.
+const STREAMS: usize = 4;
+/// More are synced with their whole file system first, which takes one write to its journal for all.
+const FEW_FILES: usize = 64;
+
+/// Where the messages to save come from.
+pub struct Source<'a> {
+    pub client: &'a Client,
+    pub channel: Option<&'a str>,
+    pub turn: &'a Turn<'a>,
+    pub progress: &'a ProgressBar,
+}
+
 pub struct OutFolder(PathBuf);
 
 impl OutFolder {
@@ -29,13 +42,15 @@ impl OutFolder {
     }
 
     /// Returns the paths of the first messages, all durable, and the error that stopped the rest.
-    pub fn save(&self, items: &[Item], client: &Client, progress: &ProgressBar) -> (Vec<PathBuf>, Result<()>) {
-        let drafts = parallel::map(items, SYNCS_AT_ONCE, |item| self.write(item, client, progress));
+    pub fn save(&self, items: &[Item], source: &Source) -> (Vec<PathBuf>, Result<()>) {
         let mut paths = Vec::new();
-        let outcome = items.iter().map(|item| &item.entry).zip(drafts).try_for_each(|(message, draft)| {
-            let path = draft.and_then(|draft| Ok(self.name(draft, message)?));
-            paths.push(path.with_context(|| self.cannot_save(message))?);
-            Ok(())
+        let outcome = self.write_all(items, source).and_then(|drafts| {
+            source.turn.confirm()?;
+            items.iter().map(|item| &item.entry).zip(drafts).try_for_each(|(message, draft)| {
+                let path = draft.and_then(|draft| Ok(self.name(draft, message)?));
+                paths.push(path.with_context(|| self.cannot_save(message))?);
+                Ok(())
+            })
         });
         match File::open(&self.0).and_then(|folder| folder.sync_all()) {
             Ok(()) => (paths, outcome),
@@ -43,12 +58,39 @@ impl OutFolder {
         }
     }
 
+    /// Each is written and synced under a hidden name, so that no other program finds half a file.
+    fn write_all(&self, items: &[Item], source: &Source) -> Result<Vec<Result<TempPath>>> {
+        let Source { client, channel, progress, .. } = *source;
+        // Opened first, since its sync reports only the errors that come after that.
+        let folder = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
+        let adjacent = |a: &Item, b: &Item| b.after.as_ref() == Some(&a.entry.cursor);
+        let runs = items.chunk_by(adjacent).flat_map(|run| run.chunks(items.len().div_ceil(STREAMS)));
+        let written = parallel::map(&runs.collect::<Vec<_>>(), STREAMS, |run| {
+            let place = InboxPlace { after: run[0].after.as_deref(), channel };
+            let mut bodies = (run.len() > 1).then(|| client.bodies(place, run.len()).ok()).flatten();
+            let write = |item: &Item| {
+                // What the stream lacks is asked for by itself, and that answer says what is wrong.
+                let next = bodies.as_mut().and_then(|bodies| bodies.next().ok()?);
+                let body = next.filter(|(id, _)| *id == item.entry.id).map(|(_, body)| body);
+                bodies.take_if(|_| body.is_none());
+                self.write(item, body, client, progress)
+            };
+            run.iter().map(write).collect::<Vec<_>>()
+        });
+        if items.len() > FEW_FILES {
+            rustix::fs::syncfs(&folder).with_context(|| format!("cannot sync {}", self.0.display()))?;
+        }
+        let drafts: Vec<_> = written.into_iter().flatten().collect();
+        let sync = |draft: &Result<TempPath>| draft.iter().try_for_each(|path| File::open(path)?.sync_all());
+        let synced = parallel::map(&drafts, SYNCS_AT_ONCE, sync);
+        Ok(drafts.into_iter().zip(synced).map(|(draft, synced)| synced.map_err(Into::into).and(draft)).collect())
+    }
+
     fn cannot_save(&self, message: &InboxEntry) -> String {
         format!("cannot save {} in {}, so it stays in the inbox", message.id, self.0.display())
     }
 
-    /// Written under a hidden name first, so that no other program finds half a file.
-    fn write(&self, item: &Item, client: &Client, progress: &ProgressBar) -> Result<TempPath> {
+    fn write(&self, item: &Item, body: Option<Vec<u8>>, client: &Client, progress: &ProgressBar) -> Result<TempPath> {
         let (mut file, mut path) =
             splitmesh_durable::draft_in(&self.0, splitmesh_durable::Access::Private)?.into_parts();
         if item.count > 1 {
@@ -57,12 +99,11 @@ impl OutFolder {
             path.persist(&name)?;
             path = TempPath::try_from_path(name)?;
         }
-        for id in item.parts.values() {
-            let bytes = client.content(id)?;
-            file.write_all(&bytes)?;
-            progress.inc(bytes.len() as u64);
+        let mut append = |bytes: &[u8]| Ok(file.write_all(bytes).map(|()| progress.inc(bytes.len() as u64))?);
+        match body {
+            Some(body) => append(&body)?,
+            None => item.read(client, append)?,
         }
-        file.sync_all()?;
         Ok(path)
     }
 

@@ -1,8 +1,8 @@
 //! The inbox as a reader wants it: the pieces of a large file are one item, which is ready once all have come.
 
 use crate::client::{Client, InboxPlace};
-use anyhow::Result;
-use splitmesh_node::api::{InboxEntry, Piece, Priority};
+use anyhow::{Result, ensure};
+use splitmesh_node::api::{FileDigest, FileKey, InboxEntry, Piece, Priority};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -18,11 +18,39 @@ pub struct Item {
     pub ids: Vec<String>,
     /// How many parts make it whole.
     pub count: u32,
+    sha256: Option<[u8; 32]>,
+    /// The cursor of the entry that was listed before its own.
+    pub after: Option<String>,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("its pieces do not make the file that its sender described")]
+pub struct WrongDigest;
 
 impl Item {
     pub fn is_whole(&self) -> bool {
         self.parts.len() == self.count as usize
+    }
+
+    pub fn is_plain_message(&self) -> bool {
+        self.ids.len() == 1 && self.sha256.is_none()
+    }
+
+    /// Gives `take` its parts in order, and fails at the end if they were not the file that was sent.
+    pub fn read(&self, client: &Client, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let mut digest = FileDigest::default();
+        for id in self.parts.values() {
+            let bytes = client.content(id)?;
+            self.sha256.iter().for_each(|_| digest.update(&bytes));
+            take(&bytes)?;
+        }
+        ensure!(self.sha256.is_none_or(|sha256| sha256 == digest.finish()), WrongDigest);
+        Ok(())
+    }
+
+    /// For a reader that cannot take back what it has written.
+    pub fn check(&self, client: &Client) -> Result<()> {
+        self.sha256.map_or(Ok(()), |_| self.read(client, |_| Ok(())))
     }
 }
 
@@ -30,8 +58,8 @@ impl Item {
 pub struct Scan {
     channel: Option<String>,
     cursor: Option<String>,
-    /// By sender, channel, file and size.
-    partial: BTreeMap<(String, String, u128, u64), Item>,
+    /// By sender, channel and file.
+    partial: BTreeMap<(String, String, FileKey), Item>,
     /// By sender, channel and priority. It is `None` for a scan that only lists.
     damaged: Option<BTreeMap<(String, String, Priority), InboxEntry>>,
 }
@@ -61,7 +89,6 @@ impl Scan {
         loop {
             let entries = client.inbox(self.place(), page, Duration::ZERO)?;
             let is_last = entries.len() < page;
-            self.cursor = entries.last().map(|entry| entry.cursor.clone()).or(self.cursor.take());
             items.extend(entries.into_iter().filter_map(|entry| self.add(entry)));
             if is_last || items.len() >= wanted {
                 return Ok(items);
@@ -76,6 +103,7 @@ impl Scan {
     }
 
     fn add(&mut self, entry: InboxEntry) -> Option<Item> {
+        let after = self.cursor.replace(entry.cursor.clone());
         if let Some(damaged) = self.damaged.as_mut().filter(|damaged| entry.damaged || !damaged.is_empty()) {
             let stream = (entry.from.clone(), entry.channel.clone(), entry.priority);
             if entry.damaged || damaged.contains_key(&stream) {
@@ -85,9 +113,9 @@ impl Scan {
         }
         let id = entry.id.clone();
         let Some(piece) = Piece::of(entry.content_type.as_deref(), entry.bytes) else {
-            return Some(Item { entry, parts: [(0, id.clone())].into(), ids: vec![id], count: 1 });
+            return Some(Item { entry, parts: [(0, id.clone())].into(), ids: vec![id], count: 1, sha256: None, after });
         };
-        let (key, count) = ((entry.from.clone(), entry.channel.clone(), piece.file, piece.size), piece.count());
+        let (key, count) = ((entry.from.clone(), entry.channel.clone(), piece.file_key()), piece.count());
         let mut entry = InboxEntry { bytes: piece.size as u32, content_type: piece.content_type, ..entry };
         let (mut parts, mut ids) = Default::default();
         if let Some(earlier) = self.partial.remove(&key) {
@@ -96,7 +124,7 @@ impl Scan {
             entry.sender_revoked |= earlier.entry.sender_revoked;
             (parts, ids) = (earlier.parts, earlier.ids);
         }
-        let mut item = Item { entry, parts, ids, count };
+        let mut item = Item { entry, parts, ids, count, sha256: piece.sha256, after };
         item.parts.insert(piece.index, id.clone());
         item.ids.push(id);
         if item.is_whole() {

@@ -1,10 +1,10 @@
 //! What `send` was given: the bytes of one message, or a file that must go in pieces.
 
 use anyhow::{Context, Result, ensure};
-use splitmesh_node::api::{Piece, Spool};
+use splitmesh_node::api::{FileDigest, Piece, Spool};
 use splitmesh_sharing::MAX_BODY;
 use std::fs::{File, Metadata};
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -15,6 +15,7 @@ pub enum Input {
 
 pub struct LargeFile {
     pub size: u64,
+    pub sha256: [u8; 32],
     pub bytes: Box<dyn Read>,
     /// For a regular file, which may change while it is read, and can be read again by a later `send`.
     pub origin: Option<(File, Version)>,
@@ -39,11 +40,13 @@ pub fn read(path: Option<&Path>, spool_dir: &Path) -> Result<Input> {
     };
     let mut stream: Box<dyn Read> = match path {
         Some(path) => {
-            let file = File::open(path).with_context(|| format!("cannot open {name}"))?;
+            let mut file = File::open(path).with_context(|| format!("cannot open {name}"))?;
             let metadata = file.metadata()?;
             if metadata.is_file() && metadata.len() > MAX_BODY as u64 {
                 let (size, origin) = (check_size(metadata.len())?, Some((file.try_clone()?, Version::of(&metadata))));
-                return Ok(Input::Large(LargeFile { size, bytes: Box::new(file), origin }));
+                let (_, sha256) = measure(&name, (&file).take(size), io::sink())?;
+                file.rewind()?;
+                return Ok(Input::Large(LargeFile { size, sha256, bytes: Box::new(file), origin }));
             }
             Box::new(file)
         }
@@ -57,11 +60,22 @@ pub fn read(path: Option<&Path>, spool_dir: &Path) -> Result<Input> {
     if head.len() <= MAX_BODY {
         return Ok(Input::Message(head));
     }
-    let progress = crate::output::spinner(format!("reading {name}"));
     let cannot_spool = || format!("cannot copy {name} into {}", spool_dir.display());
     let mut spool = Spool::create(spool_dir).with_context(cannot_spool)?;
-    let size =
-        io::copy(&mut head.chain(stream).take(Piece::LARGEST_FILE + 1), &mut spool).with_context(cannot_spool)?;
-    drop(progress);
-    Ok(Input::Large(LargeFile { size: check_size(size)?, bytes: Box::new(spool.replay()?), origin: None }))
+    let rest = head.chain(stream).take(Piece::LARGEST_FILE + 1);
+    let (size, sha256) = measure(&name, rest, &mut spool).with_context(cannot_spool)?;
+    Ok(Input::Large(LargeFile { size: check_size(size)?, sha256, bytes: Box::new(spool.replay()?), origin: None }))
+}
+
+/// The length and the digest of all that `input` has, which goes on to `copy`.
+fn measure(name: &str, mut input: impl Read, mut copy: impl Write) -> Result<(u64, [u8; 32])> {
+    let _progress = crate::output::spinner(format!("reading {name}"));
+    let (mut size, mut digest, mut bytes) = (0, FileDigest::default(), Vec::new());
+    while (&mut input).take(Piece::LEN).read_to_end(&mut bytes).with_context(|| format!("cannot read {name}"))? > 0 {
+        size += bytes.len() as u64;
+        digest.update(&bytes);
+        copy.write_all(&bytes)?;
+        bytes.clear();
+    }
+    Ok((size, digest.finish()))
 }

@@ -4,7 +4,7 @@ use super::input::{LargeFile, Version};
 use crate::client::{self, Client, Draft};
 use crate::output;
 use anyhow::{Context, Result, bail};
-use splitmesh_node::api::{Piece, Receipt, State};
+use splitmesh_node::api::{FileDigest, Message, Piece, Receipt, State};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -30,24 +30,34 @@ impl Transfer {
             (Some(key), _) => (*blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("16 of 32"), None),
             (None, None) => (fresh, None),
             (None, Some((_, version))) => {
-                let note = dir.join(format!("sending-{}", hex::encode(&hash(&format!("{version:?} {draft:?}"))[..16])));
+                let note = dir.join(format!(
+                    "sending-{}",
+                    hex::encode(&hash(&format!("{version:?} {:?} {draft:?}", file.sha256))[..16])
+                ));
                 (recall_or_record(&note, fresh)?, Some(note))
             }
         };
         Ok(Self { id: u128::from_be_bytes(id), note })
     }
 
-    /// One receipt for each piece.
-    pub fn hand_over(&self, client: &Client, draft: &Draft, mut file: LargeFile) -> Result<Vec<Receipt>> {
+    /// Returns the file as one message.
+    pub fn hand_over(&self, client: &Client, draft: &Draft, mut file: LargeFile) -> Result<Message> {
         let content_type = draft.content_type.map(str::to_owned);
-        let mut piece = Piece { file: self.id, index: 0, size: file.size, content_type };
+        // Other bytes under the same key are another file, also to a reader that looks at no digest.
+        let name = blake3::keyed_hash(&file.sha256, &self.id.to_be_bytes());
+        let name = u128::from_be_bytes(*name.as_bytes().first_chunk().expect("16 of 32"));
+        let mut piece = Piece { file: name, index: 0, size: file.size, sha256: Some(file.sha256), content_type };
         let progress = output::bar(file.size, "to the office");
-        let (mut receipts, mut body) = (Vec::<Receipt>::new(), Vec::new());
+        let (mut receipts, mut body, mut digest) = (Vec::<Receipt>::new(), Vec::new(), FileDigest::default());
         while piece.index < piece.count() {
             body.clear();
             (&mut file.bytes).take(piece.bytes()).read_to_end(&mut body).context("cannot read the file")?;
+            digest.update(&body);
+            let is_last = piece.index + 1 == piece.count();
             if let Some((origin, version)) = &file.origin
-                && (Version::of(&origin.metadata()?) != *version || body.len() as u64 != piece.bytes())
+                && (Version::of(&origin.metadata()?) != *version
+                    || body.len() as u64 != piece.bytes()
+                    || is_last && std::mem::take(&mut digest).finish() != file.sha256)
             {
                 return self.give_up(client, &receipts, "the file changed while it was being sent");
             }
@@ -60,7 +70,7 @@ impl Transfer {
         if self.note.is_some() && any(&[State::Collected]) && any(&[State::Waiting, State::Sending, State::Held]) {
             return self.give_up(client, &receipts, "the recipient has removed the pieces that it had");
         }
-        Ok(receipts)
+        patiently(true, || client.bundle(&receipts))
     }
 
     fn give_up<T>(&self, client: &Client, receipts: &[Receipt], cause: &str) -> Result<T> {
@@ -71,16 +81,12 @@ impl Transfer {
     }
 
     fn send_piece(&self, client: &Client, draft: &Draft, piece: &Piece) -> Result<Receipt> {
-        let (content_type, mut key, began) = (piece.to_string(), piece.idempotency_key(), Instant::now());
+        let (content_type, mut key) = (piece.to_string(), format!("piece:{:032x}:{}", self.id, piece.index));
         loop {
-            match client.send(&Draft { content_type: Some(&content_type), key: Some(&key), ..*draft }) {
-                Ok(failed) if failed.state == State::Failed && self.note.is_some() => {
-                    key = format!("after:{}", failed.id)
-                }
-                Err(error) if piece.index > 0 && client::may_pass(&error) && began.elapsed() < PATIENCE => {
-                    std::thread::sleep(PAUSE);
-                }
-                outcome => return outcome,
+            let draft = Draft { content_type: Some(&content_type), key: Some(&key), ..*draft };
+            match patiently(piece.index > 0, || client.send(&draft))? {
+                failed if failed.state == State::Failed && self.note.is_some() => key = format!("after:{}", failed.id),
+                receipt => return Ok(receipt),
             }
         }
     }
@@ -96,6 +102,19 @@ impl Transfer {
         match self.note.as_ref().map(std::fs::remove_file) {
             Some(Err(error)) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
+        }
+    }
+}
+
+/// Once the office has answered, a request outlasts its restart.
+fn patiently<T>(has_answered: bool, request: impl Fn() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match request() {
+            Err(error) if has_answered && client::may_pass(&error) && began.elapsed() < PATIENCE => {
+                std::thread::sleep(PAUSE);
+            }
+            outcome => return outcome,
         }
     }
 }

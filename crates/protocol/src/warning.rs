@@ -72,6 +72,12 @@ pub enum Warning {
     SealingFailed(OfficeName, String),
     #[error("message {0} is damaged in the store, and will not be sent")]
     Damaged(MessageId),
+    #[error("the outbox was full, so it erased its copies of {0} delivered messages that nobody had collected")]
+    SparesReleased(usize),
+    #[error("a send was refused, since {0}")]
+    SendRefused(String),
+    #[error("message {id} from {from} was claimed and not collected in time, and now goes alone, in attempt {attempt}")]
+    LeaseLapsed { id: MessageId, from: OfficeName, attempt: u32 },
 }
 
 impl Warning {

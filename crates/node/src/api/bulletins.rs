@@ -1,6 +1,7 @@
 //! One message for many offices. Each gets a message of its own, with its own key, and all share one stored body.
 
 use super::access::Access;
+use super::bundles::Bundle;
 use super::error::{Error, Result};
 use super::messages;
 use super::params::Query;
@@ -15,20 +16,20 @@ use axum::extract::Path;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use futures_util::future::try_join_all;
 use serde::Deserialize;
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Refusal};
+use splitmesh_protocol::store::{Admission, Content, Draft, Progress, Reason, Refusal};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::names::spelling;
 use splitmesh_sharing::MAX_BODY;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use tokio::sync::OwnedSemaphorePermit;
 
 const PAGE: usize = 500;
 
-/// One commit numbers its messages in a row, so their range names the bulletin, and nothing more is stored.
+/// One commit numbers its messages in a row, so their range names the bulletin. What a repeat adds is in its [`Bundle`].
 struct BulletinId {
     incarnation: Incarnation,
     first: u64,
@@ -40,6 +41,16 @@ impl BulletinId {
         let mut parts = text.strip_prefix("b-")?.split('-');
         let incarnation = Incarnation(u64::from_str_radix(parts.next()?, 16).ok()?);
         Some(Self { incarnation, first: parts.next()?.parse().ok()?, last: parts.next()?.parse().ok()? })
+    }
+
+    fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
+        let Self { incarnation, first, last } = *self;
+        let most = api.office.roster().next_office_id().0 as usize;
+        let filter = Filter { after: first.checked_sub(1), ..Filter::default() };
+        let mut rows =
+            api.office.reader().list_sent(filter, most.min(last.saturating_sub(first).saturating_add(1) as usize))?;
+        rows.retain(|row| row.order <= last && row.id.incarnation == incarnation);
+        Ok(rows)
     }
 }
 
@@ -58,8 +69,8 @@ pub async fn send(
 ) -> Result<impl IntoResponse> {
     let key = send::idempotency_key(&access, &headers)?;
     let blanks = blank_drafts(&api, &access, options.with_type_from(&headers)?)?;
+    send::check_not_overloaded(&api)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    access.confirm(&api)?;
     Ok((StatusCode::ACCEPTED, Json(accept(&api, blanks, key.as_deref(), body, memory).await?)))
 }
 
@@ -86,13 +97,18 @@ pub fn blank_drafts(api: &Api, access: &Access, mut options: Options) -> Result<
     Ok(drafts)
 }
 
-pub async fn accept(
+async fn accept(
     api: &Api,
-    blanks: Vec<Draft>,
+    mut blanks: Vec<Draft>,
     key: Option<&[u8]>,
     body: Vec<u8>,
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
+    let record_name = key.map(|key| format!("key/{}", blake3::hash(key).to_hex()));
+    let earlier = record_name.as_ref().map(|name| Bundle::load(api, name)).transpose()?.flatten();
+    if let Some(earlier) = &earlier {
+        narrow_repeat(&mut blanks, &earlier.rows(api)?);
+    }
     let (digest, body) = (blake3::hash(&body), Bytes::from(body));
     let fill = |blank: Draft| {
         let key = key.map(|key| [key, b"\0bulletin", &blank.to.0.to_be_bytes()].concat());
@@ -101,8 +117,35 @@ pub async fn accept(
         Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
     };
     let (admissions, left_out) = accept_where_room(api, blanks.into_iter().map(fill).collect(), memory).await?;
+    let mut messages: BTreeSet<_> = admissions.iter().map(Admission::id).collect();
+    // Once its keys have expired, the same key makes another bulletin.
+    let is_repeat = |earlier: &Bundle| earlier.messages.iter().any(|id| messages.contains(id));
+    let earlier = earlier.filter(is_repeat);
+    messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
+    let id = earlier.as_ref().map_or_else(|| id_of(api, &admissions), |earlier| Ok(earlier.id.clone()))?;
+    let bundle = Bundle { id, messages: messages.into_iter().collect() };
+    if let Some(name) = record_name.filter(|_| earlier.as_ref() != Some(&bundle)) {
+        api.office.note(vec![bundle.put(&name), bundle.put(&bundle.id)]).await.map_err(|error| {
+            Error::new(Code::OutcomeUnknown, format!("the bulletin is accepted, but not recorded: {error}"))
+        })?;
+    }
     let left_out = left_out.into_iter().map(|office| api.office.office_name(office)).collect();
-    Ok(BulletinReceipt { id: id_of(api, &admissions)?.to_string(), recipients: admissions.len(), left_out })
+    Ok(BulletinReceipt { id: bundle.id, recipients: bundle.messages.len(), left_out })
+}
+
+/// While a bulletin is under way, a repeat passes over those who have had it, whose own keys may have expired.
+/// One that has been cancelled reaches nobody new.
+fn narrow_repeat(blanks: &mut Vec<Draft>, earlier: &[SentRow]) {
+    let is_cancelled = |row: &SentRow| {
+        matches!(
+            row.progress,
+            Progress::Overdue(Reason::Cancelled) | Progress::Failed { reason: Reason::Cancelled, .. }
+        )
+    };
+    let is_settled: BTreeMap<_, _> = earlier.iter().map(|row| (row.id.to, row.progress.is_settled())).collect();
+    let is_under_way = blanks.iter().any(|blank| is_settled.get(&blank.to) == Some(&false));
+    let is_closed = earlier.iter().any(is_cancelled) && blanks.iter().any(|blank| is_settled.contains_key(&blank.to));
+    blanks.retain(|blank| is_settled.get(&blank.to).map_or(!is_closed, |is_settled| !(is_under_way && *is_settled)));
 }
 
 /// Leaves out a recipient whose share of the outbox is full, so that one office that is away cannot stop a bulletin.
@@ -127,19 +170,19 @@ pub async fn accept_where_room(
     Ok((admissions, left_out))
 }
 
-/// A repeat keeps the id of the first try, also if it reaches offices that have been enrolled since.
-fn id_of(api: &Api, admissions: &[Admission]) -> Result<BulletinId> {
+/// The range of its first messages that are numbered in a row, so that it names no others.
+fn id_of(api: &Api, admissions: &[Admission]) -> Result<String> {
     let mut accepted = Vec::new();
     for admission in admissions {
         accepted.push(match admission {
-            Admission::New(message, _) => (true, message.order, message.id.incarnation),
-            Admission::Repeat(id) => (false, messages::row(api, *id)?.order, id.incarnation),
+            Admission::New(message, _) => (message.order, message.id.incarnation),
+            Admission::Repeat(id) => (messages::row(api, *id)?.order, id.incarnation),
         });
     }
     accepted.sort_unstable();
-    let (is_new, first, incarnation) = accepted[0];
-    let first_try = accepted.iter().take_while(|each| (each.0, each.2) == (is_new, incarnation));
-    Ok(BulletinId { incarnation, first, last: first_try.last().map_or(first, |each| each.1) })
+    let (first, incarnation) = accepted[0];
+    let in_a_row = accepted.iter().zip(first..).take_while(|(each, order)| **each == (*order, incarnation)).count();
+    Ok(BulletinId { incarnation, first, last: first + in_a_row as u64 - 1 }.to_string())
 }
 
 #[derive(Deserialize)]
@@ -172,22 +215,16 @@ pub async fn report(
 
 /// Stops it for all who do not have it yet.
 pub async fn cancel(api: App, access: Access, id: Path<String>, query: Query<NoQuery>) -> Result<Json<BulletinReport>> {
-    let pending = rows(&api, &access, &id)?.into_iter().filter(|row| row.progress == Progress::Pending);
-    for outcome in try_join_all(pending.map(|row| api.office.cancel(row.id))).await? {
-        outcome.map_err(|failure| Error::refused(failure, &api.office))?;
-    }
+    messages::cancel_all(&api, &rows(&api, &access, &id)?).await?;
     report(api, access, id, query).await
 }
 
 /// Never empty.
 fn rows(api: &Api, access: &Access, text: &str) -> Result<Vec<SentRow>> {
     let unknown = || Error::new(Code::UnknownMessage, format!("this office has no record of a bulletin {text:?}"));
-    let BulletinId { incarnation, first, last } = BulletinId::parse(text).ok_or_else(unknown)?;
-    let most = api.office.roster().next_office_id().0 as usize;
-    let filter = Filter { after: first.checked_sub(1), ..Filter::default() };
-    let mut rows =
-        api.office.reader().list_sent(filter, most.min(last.saturating_sub(first).saturating_add(1) as usize))?;
-    rows.retain(|row| row.order <= last && row.id.incarnation == incarnation);
+    let range = BulletinId::parse(text).ok_or_else(unknown)?;
+    let mut rows = Bundle::load(api, &range.to_string())?.map_or_else(|| range.rows(api), |bundle| bundle.rows(api))?;
+    rows.sort_by_key(|row| row.order);
     rows.iter().try_for_each(|row| access.require_channel(row.channel.as_deref()))?;
     if rows.is_empty() { Err(unknown()) } else { Ok(rows) }
 }

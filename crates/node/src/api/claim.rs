@@ -3,10 +3,10 @@
 use super::App;
 use super::access::Access;
 use super::error::{Error, Result};
-use super::fellows::not_serving;
 use super::inbox::{self, Selection};
-use super::leases::{Lease, Queue, Table};
+use super::keeper_leases::{Lease, Queue, Table};
 use super::params::{Query, Seconds};
+use super::peers::not_serving;
 use super::types::{InboxEntry, Messages};
 use crate::store::{InboxFilter, InboxRow, Reader};
 use axum::Json;
@@ -56,7 +56,6 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
         let news = (pin!(arrivals.changed()), pin!(collections.changed()));
         let _ =
             timeout_at(next_expiry.map_or(end, |wait| end.min(Instant::now() + wait)), select(news.0, news.1)).await;
-        access.confirm(&api)?;
     }
 }
 

@@ -23,11 +23,14 @@ impl Code {
             Self::NotFound | Self::UnknownRecipient | Self::UnknownMessage => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Timeout => StatusCode::REQUEST_TIMEOUT,
-            Self::AmbiguousRecipient | Self::IdempotencyConflict | Self::DraftConflict | Self::TooLate => {
-                StatusCode::CONFLICT
-            }
+            Self::AmbiguousRecipient
+            | Self::IdempotencyConflict
+            | Self::DraftConflict
+            | Self::TooLate
+            | Self::Incomplete => StatusCode::CONFLICT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::RosterRefused => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::UnsupportedEncoding => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Self::RosterRefused | Self::WrongDigest => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Corrupt | Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Self::Busy | Self::StandingDown | Self::OutcomeUnknown | Self::DiskError => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutboxFull | Self::DiskFull => StatusCode::INSUFFICIENT_STORAGE,
@@ -109,11 +112,20 @@ impl Error {
 
 impl From<store::Error> for Error {
     fn from(error: store::Error) -> Self {
+        if matches!(error, store::Error::Unavailable(_)) {
+            return Self::new(Code::Busy, format!("{error}: try again"));
+        }
         tracing::error!(%error, "cannot read the store");
         Self::new(
             if matches!(error, store::Error::Damaged(_)) { Code::Corrupt } else { Code::Internal },
             error.to_string(),
         )
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::new(if error.is_cancelled() { Code::Busy } else { Code::Internal }, error.to_string())
     }
 }
 
@@ -126,6 +138,7 @@ impl From<Stopping> for Error {
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let challenge = (self.error == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.error.status(), challenge, Json(self)).into_response()
+        let retry = (self.error == Code::Busy).then_some([(header::RETRY_AFTER, "1")]);
+        (self.error.status(), challenge, retry, Json(self)).into_response()
     }
 }

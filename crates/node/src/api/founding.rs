@@ -42,7 +42,7 @@ pub async fn found(api: App, access: super::access::Access, body: Body) -> Resul
     {
         return Err(Error::bad_request("a member needs a fixed port, as in `hq-1.example.org:7481`"));
     }
-    let tokens_lock = super::shared_tokens::take_in(&api).await?;
+    let tokens_lock = super::tokens::manage::take_in(&api).await?;
     let group = u64::from_le_bytes(crate::store::random().map_err(|error| internal(error.into()))?);
     let seat = Seat { group, member: 1, address, listen, peers: Vec::new() };
     let seat = api.office.news.restart(Some(seat.clone())).unwrap_or(seat);

@@ -90,7 +90,7 @@ pub async fn saved(api: &Api) -> Result<Reports> {
         let restored = on_disk.insert(loaded.unwrap_or_default()).clone();
         api.office.ask(|office, _, _| office.restore_health_reports(restored)).await?;
     }
-    let heard_by_others = super::fellows::reports(api).await;
+    let heard_by_others = super::peers::reports(api).await;
     let merge = |office: &mut splitmesh_protocol::Office, _: &_, _| {
         heard_by_others.into_iter().for_each(|reports| office.restore_health_reports(reports));
         office.health_reports().clone()

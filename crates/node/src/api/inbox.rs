@@ -5,7 +5,7 @@ use super::download::{self, CHUNK};
 use super::error::{Error, Result};
 use super::listing::{self, Order, Page, Source};
 use super::params::{self, Channel, Id, Query, Seconds};
-use super::types::{Code, Ids, InboxEntry};
+use super::types::{Code, InboxEntry};
 use super::{Api, App};
 use crate::store::{self, InboxFilter, InboxRow};
 use axum::body::Body;
@@ -22,13 +22,12 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
-const MAX_ID_LIST: usize = 1 << 20;
 /// How long a request waits for a damaged message to be fetched again.
 const HEALING: Duration = Duration::from_secs(10);
 /// Where RFC 3339 ends.
 const YEAR_10000_MS: u64 = 253_402_300_800_000;
 /// The sender's content type and file name never reach a header, so a browser can only save the bytes.
-const AS_ATTACHMENT: [(HeaderName, &str); 2] =
+pub const AS_ATTACHMENT: [(HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, "attachment")];
 
 /// The part of the inbox that a request asks for and its token opens.
@@ -124,7 +123,6 @@ impl Inbox {
         let inbox = Self { api, selection, order: query.order };
         while Instant::now() < end && inbox.rows(after, 1)?.is_empty() {
             let _ = timeout_at(end, arrivals.changed()).await;
-            access.confirm(&inbox.api)?;
         }
         Ok((inbox, after))
     }
@@ -217,16 +215,27 @@ async fn load(api: &Api, id: MessageId, patience: Duration) -> Result<Option<Loa
             }
         }
         if timeout_at(end, arrivals.changed()).await.is_err() {
-            let advice = "It is being fetched again from its sender, so try later. To collect it now would lose it";
-            return Err(Error::new(Code::Corrupt, format!("{id} is damaged on this office's disk. {advice}")));
+            return Err(damaged(id));
         }
     }
 }
 
+pub async fn load_present(api: &Api, id: MessageId) -> Result<Loaded> {
+    load(api, id, HEALING).await?.ok_or_else(|| absent(id))
+}
+
+pub fn absent(id: MessageId) -> Error {
+    Error::new(Code::UnknownMessage, format!("{id} is not in the inbox: it may have been collected"))
+}
+
+pub fn damaged(id: MessageId) -> Error {
+    let advice = "It is being fetched again from its sender, so try later. To collect it now would lose it";
+    Error::new(Code::Corrupt, format!("{id} is damaged on this office's disk. {advice}"))
+}
+
 pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResponse> {
-    let absent = || Error::new(Code::UnknownMessage, format!("{id} is not in the inbox: it may have been collected"));
-    opened(&api, &access, id)?.ok_or_else(absent)?;
-    let (bytes, memory) = load(&api, id, HEALING).await?.ok_or_else(absent)?;
+    opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
+    let (bytes, memory) = load_present(&api, id).await?;
     let length = [(header::CONTENT_LENGTH, bytes.len())];
     let body = if bytes.len() <= CHUNK {
         Body::from(bytes)
@@ -240,7 +249,7 @@ pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResp
 }
 
 /// A message in the inbox, provided that the token opens its channel.
-fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxRow>> {
+pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxRow>> {
     let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
     access.require_channel(row.channel.as_deref())?;
     Ok(Some(row))
@@ -251,11 +260,7 @@ pub async fn collect(api: App, access: Access, Id(id): Id) -> Result<StatusCode>
 }
 
 pub async fn collect_many(api: App, access: Access, body: Body) -> Result<StatusCode> {
-    let (json, _memory) = api.uploads.read(body, MAX_ID_LIST).await?;
-    let list: Ids = serde_json::from_slice(&json)
-        .map_err(|error| Error::bad_request(format!("expected {{\"ids\": [ID, ...]}}: {error}")))?;
-    let parse = |id: &String| id.parse().map_err(|_| Error::bad_request(format!("{id:?} is not a message id")));
-    collect_all(&api, &access, list.ids.iter().map(parse).collect::<Result<_>>()?).await
+    collect_all(&api, &access, params::ids(&api, body).await?).await
 }
 
 pub async fn collect_all(api: &Api, access: &Access, mut ids: Vec<MessageId>) -> Result<StatusCode> {

@@ -1,14 +1,16 @@
 //! The state of messages that this office has accepted.
 
 use super::access::Access;
+use super::bundles::Bundle;
 use super::error::{Error, Result};
 use super::listing::{self, Order, Page, Source};
 use super::params::{self, Channel, Id, Query, Seconds};
 use super::types::{Code, ExposureView, Message, OperatorShares, State};
-use super::{Api, App};
+use super::{Api, App, files};
 use crate::store::{Filter, SentRow, Stage};
 use axum::Json;
 use axum::response::Response;
+use futures_util::future::{select_all, try_join_all};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::Progress;
@@ -45,7 +47,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     let mut activities = Vec::new();
     let barred = (api.is_revoked().then_some("sender_revoked")).or(api.is_standing_down().then_some("standing_down"));
     if !pending.is_empty() && barred.is_none() {
-        activities = super::fellows::activities(api, pending).await?;
+        activities = super::peers::activities(api, pending).await?;
     }
     let mut activities = activities.into_iter();
     let standing = |row: &SentRow| match row.progress {
@@ -81,6 +83,7 @@ fn message(api: &Api, row: &SentRow, (state, reason): Standing) -> Message {
         priority: row.priority,
         accepted_at: row.accepted_at,
         cursor: row.order.to_string(),
+        pieces: None,
     }
 }
 
@@ -98,7 +101,7 @@ pub fn row(api: &Api, id: MessageId) -> Result<SentRow> {
 }
 
 /// A sent message, provided that the token opens its channel.
-fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
+pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<SentRow> {
     let row = row(api, id)?;
     if row.is_parcel() {
         return Err(Error::new(
@@ -121,25 +124,58 @@ pub struct ShowQuery {
     wait_s: Seconds,
 }
 
-pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
-    let end = query.wait_s.end_of_wait();
-    let mut watch = api.office.news.watch(id);
-    while is_undecided(&opened(&api, &access, id)?) && Instant::now() < end {
-        let _ = timeout_at(end, watch.changed()).await;
-        access.confirm(&api)?;
+/// A message, or all the pieces of the file that goes by its id.
+struct Subject {
+    id: MessageId,
+    pieces: Option<Bundle>,
+}
+
+impl Subject {
+    fn open(api: &Api, access: &Access, id: MessageId) -> Result<Self> {
+        opened(api, access, id)?;
+        Ok(Self { id, pieces: Bundle::load(api, &id.to_string())? })
     }
-    view(&api, id).await.map(Json)
+
+    fn ids(&self) -> &[MessageId] {
+        self.pieces.as_ref().map_or(std::slice::from_ref(&self.id), |pieces| &pieces.messages)
+    }
+
+    /// A file of which the history has forgotten a piece has no known state.
+    fn rows(&self, api: &Api) -> Result<Vec<SentRow>> {
+        self.ids().iter().map(|id| row(api, *id)).collect()
+    }
+
+    async fn view(&self, api: &Api) -> Result<Message> {
+        let mut views = views(api, &self.rows(api)?).await?;
+        Ok(if self.pieces.is_some() { files::view_of_all(self.id, views) } else { views.remove(0) })
+    }
+}
+
+pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
+    let (subject, end) = (Subject::open(&api, &access, id)?, query.wait_s.end_of_wait());
+    let mut watches: Vec<_> = subject.ids().iter().map(|id| api.office.news.watch(*id)).collect();
+    let has_failed = |row: &SentRow| matches!(row.progress, Progress::Failed { .. });
+    let is_open = |rows: Vec<SentRow>| rows.iter().any(is_undecided) && !rows.iter().any(has_failed);
+    while Instant::now() < end && is_open(subject.rows(&api)?) {
+        let _ = timeout_at(end, select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())))).await;
+    }
+    subject.view(&api).await.map(Json)
 }
 
 pub async fn cancel(api: App, access: Access, Id(id): Id) -> Result<Json<Message>> {
-    if is_undecided(&opened(&api, &access, id)?) {
-        api.office.cancel(id).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;
+    let subject = Subject::open(&api, &access, id)?;
+    cancel_all(&api, &subject.rows(&api)?).await?;
+    let view = subject.view(&api).await?;
+    if view.has_arrived() { Err(Error::new(Code::TooLate, format!("{id} has been delivered"))) } else { Ok(Json(view)) }
+}
+
+/// The latest go first, since the earliest are moving.
+pub async fn cancel_all(api: &Api, rows: &[SentRow]) -> Result<()> {
+    let pending = rows.iter().rev().filter(|row| row.progress == Progress::Pending);
+    for outcome in try_join_all(pending.map(|row| api.office.cancel(row.id))).await? {
+        outcome.map_err(|failure| Error::refused(failure, &api.office))?;
     }
-    let view = view(&api, id).await?;
-    match view.state {
-        State::Delivered | State::Collected => Err(Error::new(Code::TooLate, format!("{id} has been delivered"))),
-        _ => Ok(Json(view)),
-    }
+    Ok(())
 }
 
 #[derive(Deserialize)]

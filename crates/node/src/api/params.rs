@@ -3,7 +3,8 @@
 use super::Api;
 use super::access::Access;
 use super::error::{Error, Result};
-use super::types::{Code, DEFAULT_CHANNEL, check_channel};
+use super::types::{Code, DEFAULT_CHANNEL, Ids, check_channel};
+use axum::body::Body;
 use axum::extract::{self, FromRequestParts};
 use axum::http::request::Parts;
 use serde::Deserialize;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+const LONGEST_ID_LIST: usize = 1 << 20;
 
 pub struct Query<T>(pub T);
 
@@ -56,6 +58,15 @@ impl Seconds {
     pub fn end_of_wait(self) -> Instant {
         Instant::now() + self.0.min(LONGEST_WAIT)
     }
+}
+
+/// The messages that a request's body names.
+pub async fn ids(api: &Api, body: Body) -> Result<Vec<MessageId>> {
+    let (json, _memory) = api.uploads.read(body, LONGEST_ID_LIST).await?;
+    let list: Ids = serde_json::from_slice(&json)
+        .map_err(|error| Error::bad_request(format!("expected {{\"ids\": [ID, ...]}}: {error}")))?;
+    let parse = |id: &String| id.parse().map_err(|_| Error::bad_request(format!("{id:?} is not a message id")));
+    list.ids.iter().map(parse).collect()
 }
 
 pub fn office(api: &Api, name: &str) -> Result<OfficeId> {

@@ -1,5 +1,6 @@
 //! A file too large for one message travels as several, which their content type ties together.
 
+use aws_lc_rs::digest;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use std::fmt;
 use std::str::FromStr;
@@ -10,13 +11,37 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Piece {
-    /// Random, and the same in all pieces of a file.
+    /// The same in all pieces of one sending of a file, and in no others.
     pub file: u128,
     pub index: u32,
     /// Of the whole file.
     pub size: u64,
+    /// Of the whole file. The pieces that version 0.3 made have none.
+    pub sha256: Option<[u8; 32]>,
     /// Of the whole file. It is left out if it does not fit.
     pub content_type: Option<String>,
+}
+
+/// With the sender and the channel, what the pieces of one file have in common.
+pub type FileKey = (u128, u64, Option<[u8; 32]>);
+
+/// Works out [`Piece::sha256`].
+pub struct FileDigest(digest::Context);
+
+impl Default for FileDigest {
+    fn default() -> Self {
+        Self(digest::Context::new(&digest::SHA256))
+    }
+}
+
+impl FileDigest {
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub fn finish(self) -> [u8; 32] {
+        self.0.finish().as_ref().try_into().expect("SHA-256 has 32 bytes")
+    }
 }
 
 impl Piece {
@@ -33,8 +58,8 @@ impl Piece {
         Self::LEN.min(self.size - u64::from(self.index) * Self::LEN)
     }
 
-    pub fn idempotency_key(&self) -> String {
-        format!("piece:{:032x}:{}", self.file, self.index)
+    pub fn file_key(&self) -> FileKey {
+        (self.file, self.size, self.sha256)
     }
 
     /// `None` for a message that is no sound piece.
@@ -45,7 +70,8 @@ impl Piece {
 
 impl fmt::Display for Piece {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let head = format!("{MEDIA_TYPE}; file={:032x}; index={}; size={}", self.file, self.index, self.size);
+        let digest = self.sha256.map(|sha256| format!("; sha256={}", hex::encode(sha256))).unwrap_or_default();
+        let head = format!("{MEDIA_TYPE}; file={:032x}; index={}; size={}{digest}", self.file, self.index, self.size);
         let own_type = self.content_type.as_ref().map(|text| format!("; type={}", utf8_percent_encode(text, ESCAPED)));
         write!(
             f,
@@ -66,6 +92,7 @@ impl FromStr for Piece {
                 file: u128::from_str_radix(value("file=")?, 16).ok()?,
                 index: value("index=")?.parse().ok()?,
                 size: value("size=")?.parse().ok()?,
+                sha256: value("sha256=").map(hex::FromHex::from_hex).transpose().ok()?,
                 content_type: value("type=").map(|text| percent_decode_str(text).decode_utf8_lossy().into_owned()),
             })
         };
@@ -79,10 +106,17 @@ mod tests {
 
     #[test]
     fn only_a_piece_that_fits_its_file_is_one() {
-        let last = Piece { file: 7, index: 2, size: 2 * Piece::LEN + 5, content_type: Some("text/csv; a=b".into()) };
+        let last = Piece {
+            file: 7,
+            index: 2,
+            size: 2 * Piece::LEN + 5,
+            sha256: Some([3; 32]),
+            content_type: Some("text/csv; a=b".into()),
+        };
         let text = last.to_string();
         assert_eq!(Piece::of(Some(&text), 5), Some(last.clone()));
         assert_eq!(Piece::of(Some(&text), 6), None);
+        assert_eq!(Piece::of(Some(&text.replace("sha256=03", "sha256=")), 5), None);
         for wrong in [Piece { index: 3, ..last.clone() }, Piece { size: u64::MAX, ..last }] {
             assert_eq!(wrong.to_string().parse::<Piece>(), Err(()));
         }

@@ -1,11 +1,12 @@
 //! Every path, and the right that it needs.
 
-use super::access::{self, Access};
+use super::access::Access;
 use super::error::{Error, Result};
+use super::tokens::manage;
 use super::types::{Code, Right};
 use super::{
-    Api, audit, backup, bulletins, claim, fellows, fleet, founding, inbox, mail, messages, roster, send, shared_tokens,
-    status,
+    Api, audit, backup, bulletins, claim, files, fleet, founding, guard, healthz, inbox, mail, messages, peers, roster,
+    send, status, turn,
 };
 use crate::metrics::CONTENT_TYPE;
 use axum::Router;
@@ -19,11 +20,12 @@ use std::sync::Arc;
 const OPENAPI: &str = include_str!("openapi.json");
 
 pub fn router(api: Arc<Api>) -> Router {
-    let at_the_keeper = from_fn_with_state(api.clone(), fellows::at_the_keeper);
+    let at_the_keeper = from_fn_with_state(api.clone(), peers::at_the_keeper);
     let sending = Router::new()
         .route("/v1/messages", post(send::one).get(messages::list))
         .route("/v1/messages/{id}", get(messages::show).delete(messages::cancel))
         .route("/v1/batch", post(send::batch))
+        .route("/v1/files", post(files::bundle))
         .route("/v1/bulletins", post(bulletins::send))
         .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
@@ -31,19 +33,22 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/inbox/bodies", get(inbox::bodies))
         .route("/v1/inbox/claim", post(claim::claim).route_layer(at_the_keeper.clone()))
         .route("/v1/inbox/{id}", get(inbox::bytes).delete(inbox::collect))
+        .route("/v1/inbox/turns", post(turn::take))
+        .route("/v1/inbox/turns/{id}", get(turn::confirm))
+        .route("/v1/files/{id}", get(files::read))
         .route("/v1/collect", post(inbox::collect_many));
     let administering = Router::new()
         .route("/v1/roster", post(roster::submit).get(roster::export))
         .route("/v1/members", post(founding::found))
-        .route("/v1/tokens", post(shared_tokens::create).route_layer(at_the_keeper.clone()).get(shared_tokens::list))
-        .route("/v1/tokens/{name}", delete(shared_tokens::revoke))
+        .route("/v1/tokens", post(manage::create).route_layer(at_the_keeper.clone()).get(manage::list))
+        .route("/v1/tokens/{name}", delete(manage::revoke))
         .route("/v1/audit", get(audit::export))
         .route("/v1/backup", get(backup::stream));
     let directory = Router::new().route("/v1/offices", get(roster::offices));
 
     let wrong_method =
         async || Error::new(Code::MethodNotAllowed, "this path takes other methods: see the Allow header");
-    let open = crate::page::router().route("/healthz", get(access::health)).method_not_allowed_fallback(wrong_method);
+    let open = crate::page::router().route("/healthz", get(healthz::answer)).method_not_allowed_fallback(wrong_method);
     Router::new()
         .merge(needing(&[Right::Send], sending))
         .merge(needing(&[Right::Read], reading))
@@ -57,7 +62,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .method_not_allowed_fallback(wrong_method)
         .fallback(async || Error::new(Code::NotFound, "no such path: /v1/openapi.json lists them all"))
-        .layer(from_fn_with_state(api.clone(), access::guard))
+        .layer(from_fn_with_state(api.clone(), guard::guard))
         .merge(open)
         .with_state(api)
 }

@@ -2,13 +2,13 @@
 
 use super::access::Access;
 use super::error::{Error, Result};
-use super::messages;
 use super::multipart::{Multipart, disposition};
 use super::params::{self, Query, Seconds};
 use super::piece::Piece;
 use super::types::{Code, Messages, Priority, Receipt, State, parse_name};
 use super::upload::Upload;
 use super::{Api, App};
+use super::{encoding, messages};
 use crate::store::{among, retry_key};
 use axum::Json;
 use axum::body::Body;
@@ -60,8 +60,8 @@ pub async fn one(
 ) -> Result<impl IntoResponse> {
     let blank = blank_draft(&api, &access, options.with_type_from(&headers)?)?;
     let key = idempotency_key(&access, &headers)?;
+    check_not_overloaded(&api)?;
     let (body, memory) = api.uploads.read(body, MAX_BODY).await?;
-    access.confirm(&api)?;
     let mut receipts = accept(&api, vec![fill(blank, key.as_deref(), body)], memory).await?;
     Ok((StatusCode::ACCEPTED, Json(receipts.pop())))
 }
@@ -75,6 +75,7 @@ pub async fn batch(
 ) -> Result<impl IntoResponse> {
     let boundary = boundary(&headers)?;
     let batch_key = idempotency_key(&access, &headers)?;
+    check_not_overloaded(&api)?;
     let (mut upload, chunks) = Upload::begin(&api.uploads, body, MAX_BATCH_BYTES).await?;
     let mut parts = Multipart::new(Box::pin(chunks), &boundary);
     // Finding a name in any spelling takes longer than the rest of a small part.
@@ -99,7 +100,6 @@ pub async fn batch(
     }
     drop(parts);
     let (bodies, memory) = upload.finish().await?;
-    access.confirm(&api)?;
     let count = blanks.len();
     let mut drafts: Vec<_> =
         blanks.into_iter().zip(bodies).map(|((blank, key), body)| fill(blank, key.as_deref(), body)).collect();
@@ -110,6 +110,7 @@ pub async fn batch(
 }
 
 fn part_options(part: &HeaderMap, defaults: Options) -> Result<Options> {
+    encoding::check_part(part)?;
     let header = |name| text(part, name);
     let priority = |name: String| parse_name(&name).map_err(|error| Error::bad_request(format!("`Priority`: {error}")));
     Ok(Options {
@@ -185,6 +186,13 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
     draft
 }
 
+/// Before the body is read, so that a refusal costs the office nothing.
+pub fn check_not_overloaded(api: &Api) -> Result<()> {
+    let busy =
+        || Error::new(Code::Busy, "the members are storing all that they can, and nothing was changed: try again");
+    if api.office.would_wait() { Err(busy()) } else { Ok(()) }
+}
+
 pub fn check_can_send(api: &Api) -> Result<()> {
     if api.is_revoked() {
         return Err(Error::new(Code::Revoked, "this office's key has been revoked, so no relay carries its mail"));
@@ -196,7 +204,6 @@ pub fn check_can_send(api: &Api) -> Result<()> {
 }
 
 pub async fn accept(api: &Api, drafts: Vec<Draft>, memory: OwnedSemaphorePermit) -> Result<Vec<Receipt>> {
-    api.office.wait_for_epoch().await;
     check_can_send(api)?;
     let admissions =
         api.office.accept(drafts, memory).await?.map_err(|refusal| Error::refused(refusal, &api.office))?;

@@ -2,18 +2,20 @@
 
 use super::budget::Budget;
 use super::connections::Connections;
-use super::health;
 use super::listener::{accept, listen};
+use super::office::Office;
 use super::routes::router;
 use super::state::Api;
 use super::tls::Certificate;
-use super::tokens::{Digest, TokenFiles};
+use super::tokens::Tokens;
+use super::{bundles, health, outbox_room};
 use crate::folder::Folder;
 use crate::runtime::Handle;
 use crate::settings::OfficeSettings;
 use crate::traffic::Traffic;
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
+use splitmesh_protocol::store::Amount;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -40,27 +42,28 @@ impl Server {
         let address = listener.local_addr()?;
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let _tasks_go_here = runtime.enter();
-        if office.group().is_some() {
-            TokenFiles::of(folder).remove_all()?;
-        }
+        let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
         let api = Arc::new(Api {
-            office,
+            tokens: Arc::new(Tokens::open(folder, &office)?),
+            office: Office::new(office, outbox),
             traffic,
             folder: folder.clone(),
-            own_token: Digest::of(&folder.token()?),
-            scoped_tokens: TokenFiles::of(folder),
             changing_tokens: Default::default(),
             uploads: Budget::new(budget, folder.data_path()),
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
             leases: Default::default(),
+            turns: Default::default(),
+            started: std::time::Instant::now(),
             backups: Arc::new(Semaphore::new(1)),
         });
         runtime.spawn(OptionFuture::from(certificate.map(Certificate::warn_before_expiry)));
         runtime.spawn(health::keep(api.clone()));
         runtime.spawn(health::report(api.clone()));
+        runtime.spawn(outbox_room::watch(api.clone()));
+        runtime.spawn(bundles::sweep(api.clone()));
         let router = router(api.clone());
-        runtime.spawn(super::fellows::answer_questions(api, router.clone()));
+        runtime.spawn(super::peers::answer_questions(api, router.clone()));
         // The links and the store need files too.
         let (most_files, _) = rlimit::Resource::NOFILE.get()?;
         let connections = Connections::new(MAX_CONNECTIONS.min(most_files / 2) as usize);

@@ -2,9 +2,9 @@
 
 use super::budget::Budget;
 use super::group::GroupStatus;
-use super::leases::Leases;
-use super::tokens::{DOCUMENT_PREFIX, Digest, Scope, TokenFile, TokenFiles};
-use crate::runtime::Handle;
+use super::keeper_leases::Leases;
+use super::office::Office;
+use super::tokens::Tokens;
 use crate::traffic::Traffic;
 use splitmesh_protocol::wire::Health;
 use splitmesh_roster::OfficeId;
@@ -14,16 +14,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::{Mutex, Semaphore};
 
 pub struct Api {
-    pub office: Handle,
+    pub office: Office,
     pub folder: crate::folder::Folder,
     pub traffic: Arc<Traffic>,
-    /// Of the file `token`.
-    pub own_token: Digest,
-    pub scoped_tokens: TokenFiles,
+    pub tokens: Arc<Tokens>,
     pub changing_tokens: tokio::sync::Mutex<()>,
     pub uploads: Budget,
     pub downloads: Budget,
     pub leases: Leases,
+    pub turns: super::turn::Turns,
+    pub started: std::time::Instant,
     /// The fleet's reports as the store has them, once they have been read.
     pub saved_reports: Mutex<Option<Reports>>,
     /// One at a time, since each takes a thread and keeps settled messages from being erased.
@@ -37,14 +37,6 @@ pub type App = axum::extract::State<Arc<Api>>;
 impl Api {
     pub fn group(&self) -> Option<GroupStatus> {
         self.office.group().map(|group| group.status().borrow().clone().into())
-    }
-
-    pub fn find_token(&self, name: &str) -> anyhow::Result<Option<(Digest, Scope)>> {
-        if self.office.group().is_none() {
-            return self.scoped_tokens.find(name);
-        }
-        let document = self.office.reader().document(&format!("{DOCUMENT_PREFIX}{name}"))?;
-        Ok(document.map(|json| serde_json::from_slice(&json)).transpose()?.map(TokenFile::into_parts))
     }
 
     pub fn is_revoked(&self) -> bool {

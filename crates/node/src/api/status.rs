@@ -10,13 +10,17 @@ use crate::traffic::TrafficStatus;
 use axum::Json;
 use splitmesh_protocol::{OfficeStatus, OperatorStatus};
 
+const OUTBOX_FULL: &str = "the outbox is full: wait for mail to be delivered, cancel some, or raise its limits";
+
 pub async fn json(api: App) -> Result<Json<Status>> {
     let mut status = gather(&api).await?;
     let disk_trouble = match &status.store.write_error {
         Some(cause) => Some(format!("this office cannot write to its disk: {cause}")),
         None => status.store.disk_full.then(|| "this office's disk is full: free some space".into()),
     };
-    let trouble = disk_trouble.or_else(|| status.group.as_ref()?.why_not());
+    let trouble = disk_trouble
+        .or_else(|| status.group.as_ref()?.why_not())
+        .or_else(|| status.store.outbox_full.then(|| OUTBOX_FULL.into()));
     if trouble.is_some() && !status.office.revoked {
         (status.office.can_send, status.office.why_not) = (false, trouble);
     }
@@ -25,6 +29,7 @@ pub async fn json(api: App) -> Result<Json<Status>> {
 
 /// What any token may know: its own scope, and whether mail can leave.
 pub async fn of_token(api: App, access: Access) -> Result<Json<TokenInfo>> {
+    let own_refusal = api.office.outbox_room.refusal_of(access.payer().account);
     let Json(Status { name: office, office: OfficeStatus { can_send, why_not, .. }, .. }) = json(api).await?;
     let rights = [Right::Send, Right::Read, Right::Metrics, Right::Admin];
     Ok(Json(TokenInfo {
@@ -32,8 +37,8 @@ pub async fn of_token(api: App, access: Access) -> Result<Json<TokenInfo>> {
         can: rights.into_iter().filter(|right| access.can(*right)).collect(),
         channels: access.channels().map(|channels| channels.iter().cloned().collect()),
         office,
-        can_send,
-        why_not,
+        can_send: can_send && own_refusal.is_none(),
+        why_not: why_not.or(own_refusal),
     }))
 }
 
@@ -49,7 +54,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
             (office.status(now), notices.roster_error().map(str::to_owned), warnings.collect())
         })
         .await?;
-    for (undelivered, oldest_waiting_s) in super::fellows::undelivered(api).await {
+    for (undelivered, oldest_waiting_s) in super::peers::undelivered(api).await {
         office.undelivered += undelivered;
         office.oldest_waiting_s = office.oldest_waiting_s.max(oldest_waiting_s);
     }
@@ -60,7 +65,7 @@ pub async fn gather(api: &Api) -> Result<Status> {
         name,
         version: env!("CARGO_PKG_VERSION").into(),
         office,
-        store: store_status(api)?,
+        store: store_status(api).await?,
         group: api.group(),
         traffic: api.traffic.status(),
         roster_error,
@@ -68,7 +73,8 @@ pub async fn gather(api: &Api) -> Result<Status> {
     })
 }
 
-fn store_status(api: &Api) -> Result<StoreStatus> {
+async fn store_status(api: &Api) -> Result<StoreStatus> {
+    let outbox_full = api.office.outbox_room.is_full(&api.office).await?;
     let reader = api.office.reader();
     let (totals, disk, history) = (reader.totals()?, reader.disk()?, reader.history_use()?);
     let stall = api.office.news.stall.borrow().clone();
@@ -85,6 +91,8 @@ fn store_status(api: &Api) -> Result<StoreStatus> {
         disk_full: !disk.can_accept(0) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
         write_error: stall.map(|stall| stall.cause),
         disk_refusal: api.office.news.disk_refusal(),
+        outbox_full,
+        outbox_refusal: api.office.outbox_room.refusal(),
     })
 }
 
@@ -166,7 +174,12 @@ fn traffic_metrics(metrics: &mut Metrics, traffic: &TrafficStatus) {
 fn store_metrics(metrics: &mut Metrics, store: &StoreStatus) {
     metrics
         .gauge("splitmesh_outbox_messages", "Accepted messages that are not settled.", store.outbox_messages)
-        .gauge("splitmesh_outbox_bytes", "Their bodies.", store.outbox_bytes)
+        .gauge("splitmesh_outbox_bytes", "Their bodies and keys, as stored.", store.outbox_bytes)
+        .gauge(
+            "splitmesh_outbox_full",
+            "1 while the outbox refuses any sends.",
+            u32::from(store.outbox_full || store.outbox_refusal.is_some()),
+        )
         .gauge("splitmesh_inbox_messages", "Delivered messages that are not collected.", store.inbox_messages)
         .gauge("splitmesh_inbox_bytes", "Their bodies.", store.inbox_bytes)
         .gauge("splitmesh_history_bytes", "Space in use in the database.", store.history_bytes)

@@ -1,20 +1,24 @@
-//! Scoped tokens. One reads `NAME.SECRET`, and the file `token-NAME.toml` holds its digest and its scope.
+//! The office's tokens. A scoped one reads `NAME.SECRET`, and only a record of its digest and scope is kept.
 //!
-//! The office reads that file at each request, so a token works, and stops working, at once.
+//! Records are read at each use, so a token works, and stops working, at once.
+
+mod files;
+pub mod manage;
+
+pub use files::TokenFiles;
 
 use super::types::{Right, check_channel};
 use crate::folder::Folder;
+use crate::runtime::Handle;
+use crate::store::Reader;
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::{constant_time, digest};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use splitmesh_durable::Access;
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::sync::Arc;
 
-/// On a member, what the file would hold is the document of this prefix and the name.
-pub(super) const DOCUMENT_PREFIX: &str = "token/";
+const DOCUMENT_PREFIX: &str = "token/";
 const LONGEST_NAME: usize = 64;
 
 /// A token's SHA-256.
@@ -26,43 +30,62 @@ impl Digest {
         Self(digest::digest(&digest::SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
     }
 
-    pub fn matches(&self, other: &Self) -> bool {
+    fn matches(&self, other: &Self) -> bool {
         constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Scope {
     pub can: BTreeSet<Right>,
     /// `None` for all.
     pub channels: Option<BTreeSet<String>>,
+    /// `None` for half of the outbox.
+    pub outbox_mb: Option<u64>,
 }
 
 /// An unknown key is refused, since a misspelt `channels` would open them all.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct TokenFile {
+struct Record {
     sha256: Digest,
+    /// Random. A token of version 0.3 has none, and owns what is filed under its bare name.
+    id: Option<String>,
     can: BTreeSet<Right>,
     channels: Option<BTreeSet<String>>,
+    outbox_mb: Option<u64>,
 }
 
-impl TokenFile {
-    pub(super) fn into_parts(self) -> (Digest, Scope) {
-        (self.sha256, Scope { can: self.can, channels: self.channels })
+impl Record {
+    /// A new token's secret, and what is kept of it.
+    fn mint(name: &str, Scope { can, channels, outbox_mb }: Scope, is_taken: bool) -> Result<(String, Self)> {
+        check_name(name)?;
+        channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
+        ensure!(outbox_mb != Some(0), "a token's part of the outbox is 1 MiB or more");
+        ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
+        let mut random = [0; 40];
+        getrandom::fill(&mut random).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
+        let (secret, id) = (format!("{name}.{}", hex::encode(&random[..32])), hex::encode(&random[32..]));
+        let record = Self { sha256: Digest::of(&secret), id: Some(id), can, channels, outbox_mb };
+        Ok((secret, record))
     }
 }
 
-/// A new token, and what is kept of it.
-pub(super) fn mint(name: &str, Scope { can, channels }: Scope, is_taken: bool) -> Result<(String, TokenFile)> {
-    check_name(name)?;
-    channels.iter().flatten().try_for_each(|channel| check_channel(channel)).map_err(anyhow::Error::msg)?;
-    ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
-    let mut secret = [0; 32];
-    getrandom::fill(&mut secret).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-    let token = format!("{name}.{}", hex::encode(secret));
-    let file = TokenFile { sha256: Digest::of(&token), can, channels };
-    Ok((token, file))
+pub struct Token {
+    pub name: String,
+    /// Its name and its id.
+    pub owner: String,
+    pub scope: Scope,
+    digest: Digest,
+    /// Its record as it was stored.
+    stored: Vec<u8>,
+}
+
+impl Token {
+    fn new(name: &str, Record { sha256, id, can, channels, outbox_mb }: Record, stored: Vec<u8>) -> Self {
+        let owner = id.map_or_else(|| name.to_owned(), |id| format!("{name}.{id}"));
+        Self { name: name.to_owned(), owner, scope: Scope { can, channels, outbox_mb }, digest: sha256, stored }
+    }
 }
 
 pub fn check_name(name: &str) -> Result<()> {
@@ -72,81 +95,78 @@ pub fn check_name(name: &str) -> Result<()> {
     Ok(())
 }
 
-pub struct TokenFiles {
-    dir: PathBuf,
+/// Where the records lie.
+enum Home {
+    /// A plain office's are outside `data`, so that an old copy of that never brings a revoked token back.
+    Files(TokenFiles),
+    /// A member's are documents, so that the log makes or revokes one on every member.
+    Replica(Arc<Mutex<Reader>>),
 }
 
-impl TokenFiles {
-    pub fn of(folder: &Folder) -> Self {
-        Self { dir: folder.path().to_owned() }
-    }
+/// All that the API knows of tokens, it asks here.
+pub struct Tokens {
+    /// Of the file `token`.
+    own: Digest,
+    home: Home,
+}
 
-    /// Returns the token, which is stored nowhere.
-    pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
-        let path = self.path(name)?;
-        let (token, file) = mint(name, scope, path.exists())?;
-        let text = toml::to_string(&file)?;
-        splitmesh_durable::create(&path, Access::Private, |file| file.write_all(text.as_bytes()))
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(token)
-    }
-
-    pub fn revoke(&self, name: &str) -> Result<()> {
-        match std::fs::remove_file(self.path(name)?) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
-            removed => removed
-                .and_then(|()| File::open(&self.dir)?.sync_all())
-                .with_context(|| format!("cannot revoke {name}")),
-        }
-    }
-
-    /// Held while the files are changed, and by an office from when it takes them into its store until it is a member.
-    pub fn lock(&self) -> Result<File> {
-        let path = Folder::at(&self.dir).token_path();
-        let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
-        Ok(file)
-    }
-
-    /// For a member, whose tokens are in its store.
-    pub fn remove_all(&self) -> Result<()> {
-        self.names()?.iter().try_for_each(|name| self.revoke(name))
-    }
-
-    /// By name.
-    pub fn list(&self) -> Result<Vec<(String, Scope)>> {
-        Ok(self.read_all()?.into_iter().map(|(name, file)| (name, file.into_parts().1)).collect())
-    }
-
-    pub(super) fn find(&self, name: &str) -> Result<Option<(Digest, Scope)>> {
-        Ok(self.read(name)?.map(TokenFile::into_parts))
-    }
-
-    pub(super) fn read_all(&self) -> Result<Vec<(String, TokenFile)>> {
-        let read = |name: String| self.read(&name).map(|file| Some((name, file?))).transpose();
-        self.names()?.into_iter().filter_map(read).collect()
-    }
-
-    fn names(&self) -> Result<BTreeSet<String>> {
-        let mut names = BTreeSet::new();
-        for entry in std::fs::read_dir(&self.dir).with_context(|| format!("cannot read {}", self.dir.display()))? {
-            let file = entry?.file_name();
-            let name = file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(".toml"));
-            names.extend(name.filter(|name| check_name(name).is_ok()).map(str::to_owned));
-        }
-        Ok(names)
-    }
-
-    fn read(&self, name: &str) -> Result<Option<TokenFile>> {
-        let Ok(path) = self.path(name) else { return Ok(None) };
-        let text = match std::fs::read_to_string(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+impl Tokens {
+    pub(super) fn open(folder: &Folder, office: &Handle) -> Result<Self> {
+        let files = TokenFiles::of(folder);
+        let home = match office.group() {
+            None => Home::Files(files),
+            Some(_) => files.remove_all().map(|()| Home::Replica(office.shared_reader()))?,
         };
-        toml::from_str(&text).map(Some).with_context(|| format!("{} is damaged: revoke that token", path.display()))
+        Ok(Self { own: Digest::of(&folder.token()?), home })
     }
 
-    fn path(&self, name: &str) -> Result<PathBuf> {
-        check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
+    pub fn is_own(&self, secret: &str) -> bool {
+        Digest::of(secret).matches(&self.own)
+    }
+
+    /// The scoped token that `secret` is.
+    pub fn find(&self, secret: &str) -> Option<Token> {
+        let digest = Digest::of(secret);
+        self.named_or_logged(secret.split_once('.')?.0).filter(|token| token.digest.matches(&digest))
+    }
+
+    pub fn still_has(&self, token: &Token) -> bool {
+        self.stored(&token.name).is_ok_and(|stored| stored.as_ref() == Some(&token.stored))
+    }
+
+    /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.
+    pub fn is_revoked(&self, owner: &str) -> bool {
+        let name = owner.split_once('.').map_or(owner, |(name, _)| name);
+        self.named(name).is_ok_and(|token| token.is_none_or(|token| token.owner != owner))
+    }
+
+    /// What proves the office to the holder of a token. A name that no token has gets a key of its own, like any other.
+    pub fn proof_key(&self, name: Option<&str>) -> Digest {
+        let Some(name) = name else { return self.own };
+        let decoy = Digest(blake3::keyed_hash(&self.own.0, name.as_bytes()).into());
+        self.named(name).ok().flatten().map_or(decoy, |token| token.digest)
+    }
+
+    /// A stranger must not learn from an error that the name exists.
+    fn named_or_logged(&self, name: &str) -> Option<Token> {
+        self.named(name)
+            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "cannot check a token"))
+            .ok()?
+    }
+
+    fn named(&self, name: &str) -> Result<Option<Token>> {
+        if let Home::Files(files) = &self.home {
+            return files.named(name);
+        }
+        let parse = |stored: Vec<u8>| Ok(Token::new(name, serde_json::from_slice(&stored)?, stored));
+        let token: Result<_, serde_json::Error> = self.stored(name)?.map(parse).transpose();
+        token.with_context(|| format!("the record of {name} is damaged: revoke that token"))
+    }
+
+    fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match &self.home {
+            Home::Files(files) => files.stored(name),
+            Home::Replica(reader) => Ok(reader.lock().document(&format!("{DOCUMENT_PREFIX}{name}"))?),
+        }
     }
 }

@@ -65,6 +65,16 @@ pub struct Message {
     /// Unix seconds.
     pub accepted_at: u64,
     pub cursor: String,
+    /// If the id stands for a whole file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pieces: Option<PieceCounts>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PieceCounts {
+    pub count: u32,
+    /// Those that are delivered or collected.
+    pub arrived: u32,
 }
 
 impl Message {
@@ -144,7 +154,7 @@ pub struct InboxEntry {
     pub redelivered: bool,
 }
 
-/// The body of `POST /v1/collect`.
+/// The body of a request that names messages.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Ids {
@@ -172,6 +182,8 @@ pub struct NamedToken {
     pub name: String,
     pub can: std::collections::BTreeSet<Right>,
     pub channels: Option<std::collections::BTreeSet<String>>,
+    /// `None` for half of the outbox.
+    pub outbox_mb: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -211,6 +223,10 @@ pub struct StoreStatus {
     pub write_error: Option<String>,
     /// Why a message was refused in the last minute, unless one has been accepted since.
     pub disk_refusal: Option<String>,
+    /// It is at a limit, and has no spares left to give way.
+    pub outbox_full: bool,
+    /// Why a send was refused for a limit of the outbox in the last minute, unless its token has had one accepted since.
+    pub outbox_refusal: Option<String>,
 }
 
 /// One kind of warning since the start, such as a rollback, with the latest of them.
@@ -306,7 +322,10 @@ pub enum Code {
     IdempotencyConflict,
     DraftConflict,
     TooLate,
+    Incomplete,
     TooLarge,
+    UnsupportedEncoding,
+    WrongDigest,
     RosterRefused,
     Corrupt,
     Internal,

@@ -34,6 +34,8 @@ async function fetchInto(file, sink) {
   underWay.add(first);
   notify(topic, "working", text, bar);
   try {
+    const { check } = file;
+    if (check) await persist(() => request(check));
     for (const path of file.pieces) {
       const before = bar.value;
       await writer.write(

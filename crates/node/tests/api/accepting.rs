@@ -110,3 +110,24 @@ fn a_part_with_no_headers_or_no_body_is_a_message_like_any_other() {
     office.batch("?to=office-1", &batch).json(202);
     assert_eq!(office.list("/v1/messages").iter().map(|each| &each["bytes"]).collect::<Vec<_>>(), [0, 1, 2, 3, 4]);
 }
+
+#[test]
+fn encoded_bytes_are_refused_with_the_cause() {
+    let office = Network::start(0).office(0);
+    for path in ["/v1/messages?to=office-1", "/v1/bulletins", "/v1/batch"] {
+        let cause =
+            office.post(path, &[("Content-Encoding", "identity, GZIP")], b"x").error(415, "unsupported_encoding");
+        assert!(cause.contains("Content-Encoding: GZIP"), "{cause}");
+    }
+    let batch = |header: &str| {
+        office.batch("?to=office-1", &multipart([(String::new(), vec![]), (format!("{header}\r\n"), b"eA==".into())]))
+    };
+    for header in
+        ["Content-Transfer-Encoding: base64", "Content-Transfer-Encoding: quoted-printable", "Content-Encoding: br"]
+    {
+        let cause = batch(header).error(415, "unsupported_encoding");
+        assert!(cause.starts_with("part 2") && cause.contains(header), "{cause}");
+    }
+    assert!(office.list("/v1/messages").is_empty());
+    batch("Content-Transfer-Encoding: Binary").json(202);
+}

@@ -77,3 +77,24 @@ fn an_office_with_a_full_outbox_is_left_out_by_name() {
     assert_eq!((&receipt["recipients"], &receipt["left_out"]), (&json!(1), &json!(["office-1"])));
     office.post("/v1/bulletins", &[], b"").error(507, "outbox_full");
 }
+
+#[test]
+fn a_repeat_that_reaches_a_left_out_office_keeps_one_id_which_names_only_its_own_mail() {
+    let settings = OfficeSettings { outbox_messages_per_recipient: Some(2), ..OfficeSettings::default() };
+    let mut office = Network::start(0).office_with(0, settings);
+    let in_the_way = [(); 2].map(|()| office.send("office-1", b""));
+    let repeat = |office: &Office| office.post("/v1/bulletins", &[("Idempotency-Key", "curfew")], b"a").json(202);
+    let first = repeat(&office);
+    assert_eq!(first["left_out"], json!(["office-1"]));
+    office.delete(&format!("/v1/messages/{}", in_the_way[0])).json(200);
+    let ordinary = office.send("office-2", b"no part of it");
+    for _ in 0..2 {
+        assert_eq!(repeat(&office), json!({"id": first["id"], "recipients": 2, "left_out": []}));
+    }
+
+    let cancelled = office.delete(&format!("/v1/bulletins/{}", text(&first["id"]))).json(200);
+    assert_eq!(cancelled["counts"], json!({"failed": 2}));
+    assert_eq!(crate::harness::ids(&office.list("/v1/messages?state=waiting")), [&*in_the_way[1], &*ordinary]);
+    office.restart();
+    assert_eq!(report(&office, &first), cancelled);
+}

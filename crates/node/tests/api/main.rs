@@ -9,6 +9,8 @@ mod channels;
 mod crowding;
 mod delivering;
 mod keeping;
+mod outbox;
+mod revoking;
 mod scopes;
 mod surface;
 mod workers;

@@ -71,7 +71,9 @@ impl Client {
             request = request.header(*name, *value);
         }
         let (head, mut body) = self.agent.run(request.body(body).unwrap()).unwrap().into_parts();
-        let body = body.with_config().limit(u64::MAX).read_to_vec().unwrap();
+        // A turn's answer stays open for as long as its client does.
+        let is_endless = path == "/v1/inbox/turns" && head.status == 200;
+        let body = if is_endless { Vec::new() } else { body.with_config().limit(u64::MAX).read_to_vec().unwrap() };
         let answer = Answer { status: head.status.as_u16(), headers: head.headers, body };
         check_against_description(method, path, &answer);
         answer

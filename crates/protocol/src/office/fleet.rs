@@ -1,8 +1,8 @@
 //! An office's part in the view of the fleet. Its driver decides when to report.
 
 use super::state::Office;
-use crate::Time;
 use crate::wire::Health;
+use crate::{Time, Warning};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeMap;
 
@@ -12,6 +12,11 @@ impl Office {
         if !self.links.is_standing_down() && self.hand.keeper_since().is_some() {
             self.counters.sent_bytes.control += self.health.send(now, &mut self.links, health) as u64;
         }
+    }
+
+    /// For what its driver finds, so that all warnings are counted and logged alike.
+    pub fn warn(&mut self, warning: Warning) {
+        self.links.warn(warning);
     }
 
     /// The time since 1970 by which reports are dated, once enough relays have told it.

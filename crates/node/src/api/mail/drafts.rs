@@ -34,7 +34,7 @@ pub async fn save(State(mail): MailApp, access: Access, Named(id): Named<String>
     }
     to_the_end(async move {
         let (_writing, office) = (mail.writing.lock().await, &mail.api.office);
-        let owner = access.name().map(str::to_owned);
+        let owner = access.owner().map(str::to_owned);
         let mut known_recipients = Default::default();
         if let Some(old) = Stored::load(office, &id)? {
             let is_same_editor = old.version.editor == version.editor;

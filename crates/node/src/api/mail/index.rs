@@ -219,7 +219,7 @@ impl Index {
         read: impl FnMut(&Row) -> Result<T>,
     ) -> Result<Vec<T>> {
         let channels = access.channels().map(|channels| serde_json::json!(channels).to_string());
-        let (reads, sends, owner) = (access.can(Right::Read), access.can(Right::Send), access.name());
+        let (reads, sends, owner) = (access.can(Right::Read), access.can(Right::Send), access.owner());
         let rights = named_params! { ":channels": channels, ":reads": reads, ":sends": sends, ":owner": owner };
         self.all(sql, &*[rights, values].concat(), read)
     }

@@ -90,7 +90,7 @@ pub struct Version {
 /// A draft, or the copy of a sent letter.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stored {
-    /// The name of the token that wrote it. `None` for the file `token`.
+    /// The `owner` of the token that wrote it. `None` for the file `token`.
     pub owner: Option<String>,
     pub letter: Letter,
     pub version: Version,
@@ -154,6 +154,9 @@ pub struct Dispatch {
     /// `None` where a bulletin passed an office over.
     pub messages: Vec<Option<MessageId>>,
     pub total: usize,
+    /// The SHA-256 of each file that goes in pieces, by its id. Version 0.3 sent none.
+    #[serde(default)]
+    pub digests: std::collections::BTreeMap<String, [u8; 32]>,
 }
 
 impl Document for Dispatch {

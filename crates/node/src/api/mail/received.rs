@@ -37,7 +37,9 @@ impl Received {
     pub fn item_id(&self) -> String {
         let group = match (self.envelope.part, &self.piece) {
             (Some(part), _) => format!("letter {}", part.letter),
-            (None, Some(piece)) => format!("file {} {}", piece.file, piece.size),
+            (None, Some(piece)) => {
+                format!("file {} {}{}", piece.file, piece.size, piece.sha256.map(hex::encode).unwrap_or_default())
+            }
             (None, None) => return self.row.message.id.to_string(),
         };
         let all = format!("{} {group} {:?}", self.row.message.id.from.0, self.row.channel);
@@ -70,7 +72,8 @@ impl Received {
         let content_type = piece.as_ref().map_or(&envelope.content_type, |piece| &piece.content_type).clone();
         let bytes = piece.as_ref().map_or(row.message.body_len.into(), |piece| piece.size);
         let file = File { id: row.message.id.to_string(), name: envelope.filename.clone(), content_type, bytes };
-        Attachment { file, whole: false, bytes_here: 0, pieces: Vec::new() }
+        let check = piece.as_ref().and_then(|piece| piece.sha256).map(|_| format!("files/{}?check_only=true", file.id));
+        Attachment { file, whole: false, bytes_here: 0, pieces: Vec::new(), check }
     }
 }
 
@@ -116,8 +119,8 @@ fn attachments(messages: &[Received]) -> Vec<Attachment> {
     let (mut files, mut places, mut seen) = (Vec::<Attachment>::new(), BTreeMap::new(), BTreeSet::new());
     for message in messages {
         let place = match &message.piece {
-            Some(piece) if !seen.insert((piece.file, piece.size, piece.index)) => continue,
-            Some(piece) => *places.entry((piece.file, piece.size)).or_insert(files.len()),
+            Some(piece) if !seen.insert((piece.file_key(), piece.index)) => continue,
+            Some(piece) => *places.entry(piece.file_key()).or_insert(files.len()),
             None => files.len(),
         };
         if place == files.len() {

@@ -3,12 +3,11 @@
 use super::letter::{CHUNK, Dispatch, Document, File, Stored, Version, check_id, now_ms};
 use super::marks::{Removed, SentAgain};
 use super::state::{Mail, MailApp, Named, conflict, to_the_end};
-use crate::api::Piece;
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
 use crate::api::send::{Options, blank_draft, check_can_send};
 use crate::api::types::Code;
-use crate::api::{bulletins, params};
+use crate::api::{FileDigest, Piece, bulletins, params};
 use crate::store::retry_key;
 use axum::body::Body;
 use axum::extract::State;
@@ -17,7 +16,7 @@ use bytes::Bytes;
 use splitmesh_protocol::store::{Admission, Draft};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{MAX_BODY, Part, Priority};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,6 +30,8 @@ struct Slice<'a> {
     part: u16,
     file: Option<&'a File>,
     content_type: Option<String>,
+    /// Without its digest.
+    piece: Option<Piece>,
     bytes: Range<u64>,
 }
 
@@ -52,16 +53,16 @@ impl<'a> Plan<'a> {
         let (letter, mut slices) = (&stored.letter, Vec::new());
         if !letter.text.is_empty() || letter.files.is_empty() {
             let (content_type, bytes) = (Some("text/plain; charset=utf-8".into()), 0..letter.text.len() as u64);
-            slices.push(Slice { part: 0, file: None, content_type, bytes });
+            slices.push(Slice { part: 0, file: None, content_type, piece: None, bytes });
         }
         for (part, file) in (slices.len() as u16..).zip(&letter.files) {
             let (content_type, size) = (file.content_type.clone(), file.bytes);
             if size <= MAX_BODY as u64 {
-                slices.push(Slice { part, file: Some(file), content_type, bytes: 0..size });
+                slices.push(Slice { part, file: Some(file), content_type, piece: None, bytes: 0..size });
                 continue;
             }
             // A file that is sent again must not be joined with the pieces of its first try.
-            let first = Piece { file: check_id(id)? ^ check_id(&file.id)?, index: 0, size, content_type };
+            let first = Piece { file: check_id(id)? ^ check_id(&file.id)?, index: 0, size, sha256: None, content_type };
             slices.extend((0..first.count()).map(|index| {
                 let (piece, start) = (Piece { index, ..first.clone() }, u64::from(index) * Piece::LEN);
                 Slice {
@@ -69,6 +70,7 @@ impl<'a> Plan<'a> {
                     file: Some(file),
                     content_type: Some(piece.to_string()),
                     bytes: start..start + piece.bytes(),
+                    piece: Some(piece),
                 }
             }));
         }
@@ -130,6 +132,19 @@ impl<'a> Plan<'a> {
         (body.len() as u64 == slice.len()).then(|| body.into()).ok_or_else(not_whole)
     }
 
+    async fn digests(&self, mail: &Mail) -> Result<BTreeMap<String, [u8; 32]>> {
+        let mut digests = BTreeMap::new();
+        for file in self.stored.letter.files.iter().filter(|file| file.bytes > MAX_BODY as u64) {
+            let mut digest = FileDigest::default();
+            for index in 0..file.chunks() {
+                digest.update(&self.stored.chunk(&mail.api.office, file, index)?.ok_or_else(not_whole)?);
+                tokio::task::yield_now().await;
+            }
+            digests.insert(file.id.clone(), digest.finish());
+        }
+        Ok(digests)
+    }
+
     /// The slices from `first` on that fit in one commit, and their bytes.
     fn batch(&self, first: usize) -> (Range<usize>, u64) {
         // A letter that cannot go whole gains nothing from large commits, which take memory.
@@ -146,11 +161,19 @@ impl<'a> Plan<'a> {
 
     async fn accept_batch(&self, mail: &Mail, access: &Access, dispatch: &mut Dispatch) -> Result<()> {
         let recipients = self.recipients(mail)?;
+        if dispatch.messages.is_empty() {
+            dispatch.digests = self.digests(mail).await?;
+        }
         let (numbers, bytes) = self.batch(dispatch.messages.len() / recipients.len());
         let (memory, mut drafts) = (mail.api.uploads.reserve(bytes as usize).await?, Vec::new());
         for number in numbers {
-            let mut blank = self.blank(mail, access, &self.slices[number])?;
-            blank.content.body = self.body(mail, &self.slices[number])?;
+            let slice = &self.slices[number];
+            let mut blank = self.blank(mail, access, slice)?;
+            blank.content.body = self.body(mail, slice)?;
+            if let Some((piece, file)) = slice.piece.clone().zip(slice.file) {
+                let sha256 = dispatch.digests.get(&file.id).copied();
+                blank.content.envelope.content_type = Some(Piece { sha256, ..piece }.to_string());
+            }
             // A letter no longer changes once it is dispatched, so the keys need not cover its bytes.
             let key = |to: OfficeId| {
                 retry_key(&access.own_key(format!("letter:{}:{number}:{}", self.id, to.0).as_bytes()), &[])
@@ -213,7 +236,12 @@ async fn dispatch(
     writing: tokio::sync::MutexGuard<'_, ()>,
 ) -> Result<()> {
     let (id, is_first_try) = (plan.id, earlier.is_none());
-    let mut dispatch = earlier.unwrap_or(Dispatch { at_ms: now_ms(), messages: Vec::new(), total: plan.total() });
+    let mut dispatch = earlier.unwrap_or(Dispatch {
+        at_ms: now_ms(),
+        messages: Vec::new(),
+        total: plan.total(),
+        digests: BTreeMap::new(),
+    });
     if is_first_try {
         mail.write_letter(id, vec![dispatch.put(id), Removed::delete(id)]).await?;
     }

@@ -79,7 +79,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
         erased_at_ms: sent_at_ms.map(|ms| ms + KEEP_SENT_MS),
         ..Item::default()
     };
-    if stored.owner.as_deref() == access.name() {
+    if stored.owner.as_deref() == access.owner() {
         item.kind = if dispatch.is_some() { Kind::Sent } else { Kind::Draft };
         (item.subject, item.text) = (letter.subject.clone(), letter.text.clone());
         (item.version, item.replaces) = (Some(stored.version.clone()), letter.replaces.clone());
@@ -91,6 +91,7 @@ pub fn letter(mail: &Mail, access: &Access, id: &str, collected: &[MessageId]) -
                 whole,
                 bytes_here: if whole { file.bytes } else { 0 },
                 pieces,
+                check: None,
             });
         }
     }

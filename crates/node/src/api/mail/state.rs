@@ -97,7 +97,7 @@ impl Mail {
     pub fn own_letter(&self, access: &Access, id: &str) -> Result<Stored> {
         access.require(Right::Send)?;
         let stored = Stored::load_renamed(&self.api.office, id)?;
-        stored.filter(|stored| stored.owner.as_deref() == access.name()).ok_or_else(unknown)
+        stored.filter(|stored| stored.owner.as_deref() == access.owner()).ok_or_else(unknown)
     }
 
     pub async fn read_json<T: DeserializeOwned>(&self, body: Body) -> Result<T> {
@@ -108,13 +108,7 @@ impl Mail {
 
 /// Finishes `work` even if the client goes away, so that the store and the index never part.
 pub async fn to_the_end<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
-    tokio::spawn(work).await?
-}
-
-impl From<tokio::task::JoinError> for Error {
-    fn from(error: tokio::task::JoinError) -> Self {
-        Self::new(if error.is_cancelled() { Code::Busy } else { Code::Internal }, error.to_string())
-    }
+    tokio::spawn(crate::api::guard::for_same_caller(work)).await?
 }
 
 pub fn unknown() -> Error {

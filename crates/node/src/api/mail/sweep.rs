@@ -4,6 +4,7 @@ use super::letter::{Dispatch, Document, FILE_PREFIX, KEEP_SENT_MS, Stored, now_m
 use super::marks::{Dismissed, Read, Removed, SentAgain, UNDO_MS};
 use super::received::Received;
 use super::state::Mail;
+use crate::api::Api;
 use crate::api::error::{Error, Result};
 use crate::api::types::Code;
 use crate::runtime::Handle;
@@ -45,7 +46,7 @@ struct Due {
 /// Returns when to sweep again.
 async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
     let _writing = mail.writing.lock().await;
-    let due = mail.aside(|_, office| find_due(office)).await?;
+    let due = mail.aside(|mail, office| find_due(&mail.api, office)).await?;
     if !due.items.is_empty() {
         erase(mail, due.items, due.messages).await?;
     }
@@ -62,7 +63,7 @@ fn each<'a, D: Document>(office: &'a Handle, names: &'a [String]) -> impl Iterat
     loaded.filter(|loaded| !loaded.as_ref().is_err_and(|error| error.error == Code::Corrupt))
 }
 
-fn find_due(office: &Handle) -> Result<Due> {
+fn find_due(api: &Api, office: &Handle) -> Result<Due> {
     let (names, now) = (office.reader().document_names("")?, now_ms());
     let mut due = Due { next_ms: now + UNDO_MS, ..Due::default() };
     for found in each::<Removed>(office, &names) {
@@ -81,6 +82,13 @@ fn find_due(office: &Handle) -> Result<Due> {
         if dispatch.at_ms + KEEP_SENT_MS <= now {
             due.items.push(id.to_owned());
             due.documents.push(Dispatch::delete(id));
+        }
+    }
+    // Nobody can open a revoked token's drafts, or erase them.
+    for found in each::<Stored>(office, &names) {
+        let (id, Stored { owner, saved_at_ms, .. }) = found?;
+        if saved_at_ms + KEEP_SENT_MS <= now && owner.is_some_and(|owner| api.tokens.is_revoked(&owner)) {
+            due.items.push(id.to_owned());
         }
     }
     for found in each::<Dismissed>(office, &names) {

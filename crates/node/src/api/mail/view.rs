@@ -66,6 +66,8 @@ pub struct Attachment {
     pub bytes_here: u64,
     /// Paths below `/v1/`, whose answers make up the file.
     pub pieces: Vec<String>,
+    /// A path that fails unless those make the file that was sent.
+    pub check: Option<String>,
 }
 
 /// What has become of an item for a recipient, or for all with the same fate: the worst of its messages.

@@ -151,6 +151,7 @@ export default {
     too_late: "It is too late to cancel: the message has been delivered.",
     too_large: "That is too much for one message. Send less at a time, or to fewer offices.",
     forbidden: "Your link does not allow that, or does not allow that channel.",
+    wrong_digest: "Its pieces do not make the file that was sent. Ask the sender to send it again.",
     corrupt: "Part of this message is damaged on this computer's disk.",
     standing_down: "Another copy of this office is running, so this one sends nothing. Tell whoever looks after it.",
     file_incomplete: "A file is not fully attached. Leave it out, and attach it again.",

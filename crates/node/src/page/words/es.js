@@ -148,6 +148,7 @@ export default {
     too_late: "Es tarde para cancelar: el mensaje ya se entregó.",
     too_large: "Es demasiado para un solo mensaje. Envíe menos cada vez, o a menos oficinas.",
     forbidden: "Su enlace no permite esa acción, o no permite ese canal.",
+    wrong_digest: "Sus partes no forman el archivo que se envió. Pida al remitente que lo envíe de nuevo.",
     corrupt: "Parte de este mensaje está dañada en el disco de este equipo.",
     standing_down: "Hay otra copia de esta oficina en marcha, así que esta no envía nada. Avise a quien la administra.",
     file_incomplete: "Un archivo no está adjuntado del todo. Quítelo y adjúntelo de nuevo.",

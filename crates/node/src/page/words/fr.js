@@ -150,6 +150,7 @@ export default {
     too_late: "Il est trop tard pour annuler : le message a été remis.",
     too_large: "C’est trop pour un seul message. Envoyez moins à la fois, ou à moins de bureaux.",
     forbidden: "Votre lien ne permet pas cette action, ou pas ce canal.",
+    wrong_digest: "Ses morceaux ne forment pas le fichier envoyé. Demandez à l’expéditeur de le renvoyer.",
     corrupt: "Une partie de ce message est endommagée sur le disque de cet ordinateur.",
     standing_down:
       "Une autre copie de ce bureau est en marche : celle-ci n’envoie rien. Prévenez la personne qui la gère.",

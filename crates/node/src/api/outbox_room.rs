@@ -1,0 +1,221 @@
+//! Makes room in a full outbox by having spares give way, and knows why sends are being refused.
+//!
+//! A spare is the copy of a message that its recipient has, and has yet to collect.
+
+use super::Api;
+use super::error::{Error, Result};
+use super::office::Office;
+use crate::runtime::Failure;
+use crate::store::{self, Reader};
+use parking_lot::Mutex;
+use splitmesh_protocol::store::{Account, Admission, Amount, Command, Draft, Header, Outgoing, Refusal};
+use splitmesh_protocol::{MessageId, Warning};
+use splitmesh_sharing::MAX_BODY;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// Spares give way for this fraction of a limit at a time, since each search reads all that have given way before.
+const STEPS: u64 = 64;
+const MOST_IN_A_COMMIT: usize = 10_000;
+/// After a search that found nothing, so that refused sends cost little.
+const SEARCH_PAUSE: Duration = Duration::from_secs(1);
+const WATCH_EVERY: Duration = Duration::from_secs(10);
+/// Only its sender's next try shows that a refusal still holds.
+const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+
+pub struct OutboxRoom {
+    limits: Amount,
+    /// When each search last found nothing. Held during a search.
+    in_vain: tokio::sync::Mutex<BTreeMap<Search, Instant>>,
+    /// The last of each account that has had nothing accepted since.
+    refusals: Mutex<BTreeMap<Account, Refused>>,
+    last_to_send: Mutex<Account>,
+}
+
+struct Refused {
+    at: Instant,
+    refusal: Refusal,
+    cause: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Search {
+    /// Its spares go first.
+    account: Account,
+    takes_from_others: bool,
+    /// Otherwise it is rows that are short, and a spare is forgotten with its row.
+    by_bytes: bool,
+}
+
+impl OutboxRoom {
+    pub fn new(limits: Amount) -> Self {
+        Self { limits, in_vain: Default::default(), refusals: Mutex::default(), last_to_send: Mutex::default() }
+    }
+
+    /// Whether any spare has given way, so that the drafts are worth another try.
+    pub async fn make_room_for(&self, office: &Office, drafts: &[Draft], refusal: &Refusal) -> Result<bool> {
+        let (header, limits, payer) = (office.reader().totals()?.header, self.limits, drafts[0].payer);
+        let own_bodies = drafts.iter().filter(|draft| !draft.payer.repeats_body);
+        let (messages, bytes) = (drafts.len() as u64, own_bodies.map(|draft| draft.content.body.len() as u64).sum());
+        let (takes_from_others, by_bytes, limit) = match *refusal {
+            Refusal::OutboxFull if header.outbox_messages + messages > limits.messages => {
+                (true, false, limits.messages)
+            }
+            Refusal::OutboxFull => (true, true, limits.bytes),
+            Refusal::NoRoom(_) => (true, true, header.outbox_bytes),
+            Refusal::AccountFull { by_bytes: true } => (false, true, payer.limit_bytes.unwrap_or(limits.bytes / 2)),
+            Refusal::AccountFull { by_bytes: false } => (false, false, limits.messages.div_ceil(2)),
+            Refusal::KeyConflict(_) | Refusal::RecipientFull(_) | Refusal::TooManyChannels(_) => return Ok(false),
+        };
+        let (search, needed) =
+            (Search { account: payer.account, takes_from_others, by_bytes }, if by_bytes { bytes } else { messages });
+        // No spare is given up for what could never fit.
+        Ok(needed <= limit && self.release(office, search, needed.max(limit / STEPS)).await?)
+    }
+
+    async fn release(&self, office: &Office, search: Search, wanted: u64) -> Result<bool> {
+        let ids = self.find(office, search, wanted).await?;
+        let (count, command) = (ids.len(), Command::Release { ids, forgets: !search.by_bytes });
+        // If even this cannot be stored, the refusal that asked for it says why.
+        let is_done = count > 0 && office.apply(command).await?.is_ok();
+        if is_done {
+            office.warn(Warning::SparesReleased(count)).await;
+        }
+        Ok(is_done)
+    }
+
+    async fn find(&self, office: &Office, search: Search, wanted: u64) -> Result<Vec<MessageId>> {
+        let mut in_vain = self.in_vain.lock().await;
+        in_vain.retain(|_, at| at.elapsed() < SEARCH_PAUSE);
+        if in_vain.contains_key(&search) {
+            return Ok(Vec::new());
+        }
+        let (reader, began) = (office.reader().another()?, Instant::now());
+        let ids = tokio::task::spawn_blocking(move || choose(&reader, search, wanted)).await??;
+        // A quick search can be made again at once, and then misses no spare that has just come.
+        if ids.is_empty() && began.elapsed() > SEARCH_PAUSE / 100 {
+            in_vain.insert(search, Instant::now());
+        }
+        Ok(ids)
+    }
+
+    pub async fn note_outcome(
+        &self,
+        office: &Office,
+        account: Account,
+        outcome: &std::result::Result<Vec<Admission>, Failure>,
+    ) {
+        match outcome {
+            Ok(admissions) if admissions.iter().any(|admission| matches!(admission, Admission::New(..))) => {
+                self.refusals.lock().remove(&account);
+                *self.last_to_send.lock() = account;
+            }
+            Err(Failure::Refused(Refusal::KeyConflict(_) | Refusal::NoRoom(_))) => {}
+            Err(Failure::Refused(refusal)) => {
+                let cause = Error::refused(Failure::Refused(refusal.clone()), office).message;
+                let refused = Refused { at: Instant::now(), refusal: refusal.clone(), cause: cause.clone() };
+                let earlier = self.refusals.lock().insert(account, refused);
+                if earlier.is_none_or(|earlier| earlier.at.elapsed() >= REFUSAL_LIFE) {
+                    office.warn(Warning::SendRefused(cause)).await;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn latest_refusal(&self, counts: impl Fn(Account, &Refusal) -> bool) -> Option<String> {
+        let mut refusals = self.refusals.lock();
+        refusals.retain(|_, refused| refused.at.elapsed() < REFUSAL_LIFE);
+        let counted = refusals.iter().filter(|(account, refused)| counts(**account, &refused.refusal));
+        counted.max_by_key(|(_, refused)| refused.at).map(|(_, refused)| refused.cause.clone())
+    }
+
+    /// Why any send was refused in the last minute, unless its token has had one accepted since.
+    pub fn refusal(&self) -> Option<String> {
+        self.latest_refusal(|_, _| true)
+    }
+
+    /// The same, for one that was refused because this account is full.
+    pub fn refusal_of(&self, wanted: Account) -> Option<String> {
+        self.latest_refusal(|account, refusal| account == wanted && matches!(refusal, Refusal::AccountFull { .. }))
+    }
+
+    /// Whether the outbox as a whole refuses mail, and has no spares left to give way.
+    pub async fn is_full(&self, office: &Office) -> Result<bool> {
+        if self.latest_refusal(|_, refusal| *refusal == Refusal::OutboxFull).is_some() {
+            return Ok(true);
+        }
+        let header = office.reader().totals()?.header;
+        let Some((search, _)) = self.shortage(&header) else { return Ok(false) };
+        Ok(self.find(office, search, 1).await?.is_empty())
+    }
+
+    /// How to look for spares, and how much to ask of them, if the outbox is at one of its limits.
+    fn shortage(&self, header: &Header) -> Option<(Search, u64)> {
+        let Amount { messages, bytes } = self.limits;
+        if header.outbox_messages >= messages {
+            return Some((self.search_all(false), messages / STEPS));
+        }
+        let headroom = (MAX_BODY as u64).min(bytes / STEPS);
+        (header.outbox_bytes + headroom > bytes).then(|| (self.search_all(true), bytes / STEPS))
+    }
+
+    fn search_all(&self, by_bytes: bool) -> Search {
+        Search { account: *self.last_to_send.lock(), takes_from_others: true, by_bytes }
+    }
+}
+
+/// Keys, deliveries and a mailbox's parcels need room too, and no client asks for that.
+pub async fn watch(api: Arc<Api>) {
+    loop {
+        sleep(WATCH_EVERY).await;
+        while relieve(&api.office).await.unwrap_or(false) {}
+    }
+}
+
+async fn relieve(office: &Office) -> Result<bool> {
+    let (room, header) = (&office.outbox_room, office.reader().totals()?.header);
+    let is_disk_short = header.outbox_bytes > 0 && office.reader().disk()?.inbox_room() < MAX_BODY as u64;
+    let for_the_disk = is_disk_short.then(|| (room.search_all(true), header.outbox_bytes / STEPS));
+    let Some((search, wanted)) = room.shortage(&header).or(for_the_disk) else { return Ok(false) };
+    room.release(office, search, wanted).await
+}
+
+/// The oldest spares of the account that free `wanted`, or else the oldest of the others.
+fn choose(reader: &Reader, search: Search, wanted: u64) -> store::Result<Vec<MessageId>> {
+    let (mut own, mut others) = (Choice::default(), Choice::default());
+    reader.visit_spares(|spare| match spare.charge.account == search.account {
+        _ if search.by_bytes && !spare.has_content() => ControlFlow::Continue(()),
+        true => own.offer(spare, search.by_bytes, wanted),
+        false => {
+            let _ = search.takes_from_others.then(|| others.offer(spare, search.by_bytes, wanted));
+            ControlFlow::Continue(())
+        }
+    })?;
+    Ok(if own.ids.is_empty() { others.ids } else { own.ids })
+}
+
+#[derive(Default)]
+struct Choice {
+    ids: Vec<MessageId>,
+    freed: u64,
+    last_shared_body: Option<u64>,
+}
+
+impl Choice {
+    /// A shared body is freed only with its last sharer, so they all go together.
+    fn offer(&mut self, spare: &Outgoing, by_bytes: bool, wanted: u64) -> ControlFlow<()> {
+        let shares_last_body = by_bytes && spare.charge.shared_body.is_some_and(|it| Some(it) == self.last_shared_body);
+        if self.ids.len() == MOST_IN_A_COMMIT || self.freed >= wanted.max(1) && !shares_last_body {
+            return ControlFlow::Break(());
+        }
+        let body_len = if shares_last_body { 0 } else { spare.body_len };
+        self.freed += if by_bytes { u64::from(body_len) + u64::from(spare.charge.key_len) } else { 1 };
+        self.last_shared_body = spare.charge.shared_body;
+        self.ids.push(spare.id);
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,90 @@
+//! A plain office's token records: a file `token-NAME.toml` for each. They can be changed while it is stopped.
+
+use super::{Record, Scope, Token, check_name};
+use crate::folder::Folder;
+use anyhow::{Context, Result, anyhow};
+use splitmesh_durable::Access;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
+
+pub struct TokenFiles {
+    dir: PathBuf,
+}
+
+impl TokenFiles {
+    pub fn of(folder: &Folder) -> Self {
+        Self { dir: folder.path().to_owned() }
+    }
+
+    /// Returns the token, which is stored nowhere.
+    pub fn create(&self, name: &str, scope: Scope) -> Result<String> {
+        let path = self.path(name)?;
+        let (secret, record) = Record::mint(name, scope, path.exists())?;
+        let text = toml::to_string(&record)?;
+        splitmesh_durable::create(&path, Access::Private, |file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(secret)
+    }
+
+    pub fn revoke(&self, name: &str) -> Result<()> {
+        match std::fs::remove_file(self.path(name)?) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
+            removed => removed
+                .and_then(|()| File::open(&self.dir)?.sync_all())
+                .with_context(|| format!("cannot revoke {name}")),
+        }
+    }
+
+    /// Held while the files are changed, and by an office from when it takes them into its store until it is a member.
+    pub fn lock(&self) -> Result<File> {
+        let path = Folder::at(&self.dir).token_path();
+        let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+        Ok(file)
+    }
+
+    /// By name.
+    pub fn list(&self) -> Result<Vec<(String, Scope)>> {
+        let tokens = self.names()?.into_iter().filter_map(|name| self.named(&name).transpose());
+        tokens.map(|token| token.map(|token| (token.name, token.scope))).collect()
+    }
+
+    pub(super) fn remove_all(&self) -> Result<()> {
+        self.names()?.iter().try_for_each(|name| self.revoke(name))
+    }
+
+    pub(super) fn named(&self, name: &str) -> Result<Option<Token>> {
+        Ok(self.record(name)?.map(|(record, stored)| Token::new(name, record, stored)))
+    }
+
+    /// With the file's bytes.
+    pub(super) fn record(&self, name: &str) -> Result<Option<(Record, Vec<u8>)>> {
+        let Some(stored) = self.stored(name)? else { return Ok(None) };
+        let damaged = || format!("token-{name}.toml in {} is damaged: revoke that token", self.dir.display());
+        Ok(Some((toml::from_slice(&stored).with_context(damaged)?, stored)))
+    }
+
+    pub(super) fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let Ok(path) = self.path(name) else { return Ok(None) };
+        match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => bytes.map(Some).with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    pub(super) fn names(&self) -> Result<BTreeSet<String>> {
+        let mut names = BTreeSet::new();
+        for entry in std::fs::read_dir(&self.dir).with_context(|| format!("cannot read {}", self.dir.display()))? {
+            let file = entry?.file_name();
+            let name = file.to_str().and_then(|file| file.strip_prefix("token-")?.strip_suffix(".toml"));
+            names.extend(name.filter(|name| check_name(name).is_ok()).map(str::to_owned));
+        }
+        Ok(names)
+    }
+
+    fn path(&self, name: &str) -> Result<PathBuf> {
+        check_name(name).map(|()| self.dir.join(format!("token-{name}.toml")))
+    }
+}

@@ -1,0 +1,87 @@
+//! `/v1/tokens`: making, listing and revoking the tokens of an office of several members.
+
+use super::{DOCUMENT_PREFIX, Record, Scope, TokenFiles, check_name};
+use crate::api::access::Access;
+use crate::api::error::{Error, Result};
+use crate::api::types::{Code, NamedToken, NewToken};
+use crate::api::{Api, App};
+use crate::store::DocumentEdit;
+use axum::Json;
+use axum::body::Body;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use std::fs::File;
+use tokio::task::spawn_blocking;
+
+const LONGEST_BODY: usize = 64 << 10;
+
+/// For an office that is about to found a group: its token files take the place of any such documents.
+/// Nobody changes those files while the lock that this gives is held.
+pub async fn take_in(api: &Api) -> Result<File> {
+    let files = TokenFiles::of(&api.folder);
+    let (lock, files) = spawn_blocking(move || (files.lock(), files)).await?;
+    let lock = lock.map_err(internal)?;
+    let stale = api.office.reader().document_names(DOCUMENT_PREFIX)?;
+    let mut edits: Vec<_> = stale.into_iter().map(|name| (name, None)).collect();
+    for name in files.names().map_err(internal)? {
+        edits.extend(files.record(&name).map_err(internal)?.map(|(record, _)| edit(&name, Some(&record))));
+    }
+    api.office.note(edits).await.map(|()| lock)
+}
+
+pub async fn list(api: App, access: Access) -> Result<Json<Vec<NamedToken>>> {
+    admit(&api, &access)?;
+    let (names, mut tokens) = (api.office.reader().document_names(DOCUMENT_PREFIX)?, Vec::new());
+    for name in names {
+        let token = api.tokens.named(&name[DOCUMENT_PREFIX.len()..]).map_err(internal)?;
+        tokens.extend(token.map(|token| NamedToken::new(token.name, token.scope)));
+    }
+    Ok(Json(tokens))
+}
+
+pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToken>> {
+    admit(&api, &access)?;
+    let (json, _memory) = api.uploads.read(body, LONGEST_BODY).await?;
+    let NamedToken { name, can, channels, outbox_mb } =
+        serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
+    let _one_at_a_time = api.changing_tokens.lock().await;
+    let is_taken = api.tokens.stored(&name).map_err(internal)?.is_some();
+    let (token, record) = Record::mint(&name, Scope { can, channels, outbox_mb }, is_taken)
+        .map_err(|error| Error::bad_request(error.to_string()))?;
+    api.office.note(vec![edit(&name, Some(&record))]).await.map(|()| Json(NewToken { token }))
+}
+
+pub async fn revoke(api: App, access: Access, Path(name): Path<String>) -> Result<StatusCode> {
+    admit(&api, &access)?;
+    check_name(&name).map_err(|error| Error::bad_request(error.to_string()))?;
+    // One that cannot be read must still be revocable.
+    if matches!(api.tokens.stored(&name), Ok(None)) {
+        return Err(Error::new(Code::NotFound, format!("there is no token named {name}")));
+    }
+    api.office.note(vec![edit(&name, None)]).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+impl NamedToken {
+    pub fn new(name: String, Scope { can, channels, outbox_mb }: Scope) -> Self {
+        Self { name, can, channels, outbox_mb }
+    }
+}
+
+fn admit(api: &Api, access: &Access) -> Result<()> {
+    match (access.name(), api.office.group()) {
+        (Some(_), _) => Err(Error::new(Code::Forbidden, "only the file `token` manages other tokens")),
+        (None, None) => {
+            Err(Error::bad_request("this office is no member, and keeps its tokens in files: use `splitmesh token`"))
+        }
+        (None, Some(_)) => Ok(()),
+    }
+}
+
+fn edit(name: &str, record: Option<&Record>) -> DocumentEdit {
+    let json = record.map(|record| serde_json::to_vec(record).expect("plain data always encodes"));
+    (format!("{DOCUMENT_PREFIX}{name}"), json)
+}
+
+fn internal(error: anyhow::Error) -> Error {
+    Error::new(Code::Internal, format!("{error:#}"))
+}

@@ -1,0 +1,92 @@
+//! The outbox's limits: what they count, who gives way, and what the office says when it refuses.
+
+use crate::harness::{Client, Network, Office, SAFE_FLEET, eventually, noise, text};
+use serde_json::Value;
+use splitmesh_node::api::{Right, Scope};
+use splitmesh_node::settings::OfficeSettings;
+
+const MIB: usize = 1 << 20;
+
+fn with_outbox(network: &Network, outbox_mb: u64, outbox_messages: u64) -> Office {
+    let outbox_messages_per_recipient = Some(outbox_messages);
+    network.office_with(
+        0,
+        OfficeSettings { outbox_mb, outbox_messages, outbox_messages_per_recipient, ..Default::default() },
+    )
+}
+
+fn deliver(office: &Office, client: &Client, len: usize) -> String {
+    let id = text(&client.post("/v1/messages?to=office-1&filename=f", &[], &noise(1, len)).json(202)["id"]);
+    office.await_state(&id, "delivered");
+    id
+}
+
+/// Its labels are erased with its body.
+fn is_kept(office: &Office, id: &str) -> bool {
+    office.message(id)["filename"] == "f"
+}
+
+fn status(office: &Office) -> Value {
+    office.get("/v1/status").json(200)
+}
+
+#[test]
+fn a_bulletins_body_counts_once() {
+    let office = with_outbox(&Network::start(0), 3, 100);
+    office.post("/v1/bulletins", &[], &noise(1, 2 * MIB)).json(202);
+    assert_eq!(status(&office)["store"]["outbox_bytes"], 2 * MIB);
+}
+
+#[test]
+fn spares_give_way_the_filling_tokens_own_and_oldest_first_and_a_later_loss_is_reported() {
+    let network = Network::start(SAFE_FLEET);
+    let (office, mut recipient) = (with_outbox(&network, 4, 100), network.office(1));
+    let others = deliver(&office, &office.scoped("hr", &[Right::Send], &[]), 1000);
+    let own: Vec<_> = (0..12).map(|_| deliver(&office, &office, MIB / 4)).collect();
+    assert!(is_kept(&office, &others) && !is_kept(&office, &own[0]) && is_kept(&office, &own[11]));
+    let status = status(&office);
+    assert!(status["can_send"] == true && status["warnings"].to_string().contains("spares_released"), "{status}");
+
+    recipient.stop();
+    std::fs::remove_dir_all(recipient.data()).unwrap();
+    recipient.start().unwrap();
+    let last = deliver(&office, &office, 0);
+    assert_eq!(office.message(&own[0])["reason"], "lost_by_recipient");
+    let inbox = crate::harness::ids(&recipient.list("/v1/inbox"));
+    assert!(inbox[0] == others && inbox.ends_with(&[own[11].clone(), last]), "{inbox:?}");
+}
+
+#[test]
+fn mail_that_nobody_collects_does_not_use_up_the_count_of_messages() {
+    let network = Network::start(SAFE_FLEET);
+    let (office, recipient) = (with_outbox(&network, 100, 3), network.office(1));
+    let sent: Vec<_> = (0..8).map(|_| deliver(&office, &office, 10)).collect();
+    assert_eq!(crate::harness::ids(&recipient.list("/v1/inbox")), sent);
+    assert!(status(&office)["store"]["outbox_messages"] == 3 && office.message(&sent[0])["state"] == "delivered");
+}
+
+#[test]
+fn one_token_cannot_fill_the_outbox_and_every_refusal_shows() {
+    let network = Network::start(SAFE_FLEET);
+    let office = with_outbox(&network, 6, 100);
+    eventually("it can send", || status(&office)["can_send"] == true);
+    let fill = |client: &Client| {
+        let answers = std::iter::repeat_with(|| client.post("/v1/messages?to=office-2", &[], &noise(1, MIB)).status);
+        answers.take_while(|status| *status != 507).count()
+    };
+    let small = Scope { can: [Right::Send].into(), channels: None, outbox_mb: Some(1) };
+    let small = Client::new(office.address, office.tokens().create("small", small).unwrap());
+    let usual = office.scoped("usual", &[Right::Send], &[]);
+    assert_eq!((fill(&small), fill(&usual)), (1, 3));
+    assert_eq!(usual.get("/v1/token").json(200)["can_send"], false);
+    let for_others = status(&office);
+    assert!(for_others["can_send"] == true && text(&for_others["store"]["outbox_refusal"]).contains("token's part"));
+
+    assert_eq!(fill(&office), 2);
+    let full = status(&office);
+    assert!(full["can_send"] == false && text(&full["why_not"]).contains("outbox is full"), "{full}");
+    assert!(String::from_utf8(office.get("/metrics").bytes(200)).unwrap().contains("splitmesh_outbox_full 1"));
+    office.delete(&format!("/v1/messages/{}", text(&office.list("/v1/messages")[0]["id"]))).json(200);
+    office.send("office-2", b"room again");
+    assert_eq!(status(&office)["can_send"], true);
+}

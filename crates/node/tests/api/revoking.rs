@@ -1,0 +1,121 @@
+//! A revoked token does nothing more, and a later one of its name inherits nothing.
+
+use crate::harness::{Client, Network, Office, SAFE_FLEET, multipart, noise, text};
+use serde_json::json;
+use splitmesh_node::api::Right::{Read, Send};
+use std::io::{BufRead, BufReader, Read as _, Write};
+use std::net::TcpStream;
+
+const LETTER: &str = "/v1/mail/0123456789abcdef0123456789abcdef";
+
+fn request(client: &Client, line: &str, headers: &str) -> BufReader<TcpStream> {
+    let mut stream = TcpStream::connect(client.address).unwrap();
+    write!(stream, "{line} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {}\r\n{headers}\r\n", client.token).unwrap();
+    BufReader::new(stream)
+}
+
+fn head(stream: &mut BufReader<TcpStream>) -> String {
+    stream.lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect::<Vec<_>>().join("\n")
+}
+
+/// Revokes the token when the office has admitted the request and awaits its body. Gives the answer's head.
+fn revoked_in_mid_request(office: &Office, line: &str, body: &[u8]) -> String {
+    let client = office.scoped("leaver", &[Send, Read], &[]);
+    let mut stream = request(&client, line, &format!("Content-Length: {}\r\nExpect: 100-continue\r\n", body.len()));
+    assert!(head(&mut stream).contains(" 100 "));
+    office.tokens().revoke("leaver").unwrap();
+    stream.get_mut().write_all(body).unwrap();
+    head(&mut stream)
+}
+
+fn draft() -> Vec<u8> {
+    let letter =
+        json!({"to": ["office-1"], "subject": "", "text": "private", "urgent": false, "bulletin": false, "files": []});
+    json!({"letter": letter, "version": {"editor": "a", "count": 1}}).to_string().into()
+}
+
+#[test]
+fn a_write_that_a_token_began_before_it_was_revoked_takes_no_effect() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, office) = (network.office(1), network.office(0));
+    let id = sender.send("office-0", b"for those who stay");
+    office.await_inbox(1);
+    for (line, body) in [
+        ("POST /v1/collect", json!({ "ids": [id] }).to_string().into_bytes()),
+        ("POST /v1/messages?to=office-1", b"late".into()),
+        ("POST /v1/bulletins", b"late".into()),
+        (&format!("PUT {LETTER}"), draft()),
+    ] {
+        let answer = revoked_in_mid_request(&office, line, &body);
+        assert!(answer.contains(" 401 "), "{line}: {answer}");
+    }
+    assert!(office.list("/v1/inbox").len() == 1 && office.list("/v1/messages").is_empty());
+}
+
+#[test]
+fn a_stream_of_bodies_breaks_off_when_its_token_is_revoked() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, office) = (network.office(1), network.office(0));
+    // Far more than the sockets hold.
+    let parts = (0..6).map(|n| ("To: office-0\r\n", noise(n, 4 << 20)));
+    sender.batch("", &multipart(parts.chain([("To: office-0\r\n", b"the last word".into())]))).json(202);
+    office.await_inbox(7);
+    let mut stream = request(&office.scoped("leaver", &[Read], &[]), "GET /v1/inbox/bodies", "Connection: close\r\n");
+    assert!(head(&mut stream).contains(" 200 "));
+    office.tokens().revoke("leaver").unwrap();
+    let mut rest = Vec::new();
+    let _ = stream.read_to_end(&mut rest);
+    assert!(memchr::memmem::find(&rest, b"the last word").is_none() && !rest.ends_with(b"0\r\n\r\n"));
+}
+
+#[test]
+fn a_new_token_of_an_old_name_inherits_no_draft_and_no_idempotency_key() {
+    let office = Network::start(0).office(0);
+    let send = |client: &Client, body: &[u8]| {
+        text(&client.post("/v1/messages?to=office-1", &[("Idempotency-Key", "1")], body).json(202)["id"])
+    };
+    let status_of = |client: &Client, method: &str, body: &[u8]| {
+        let mut stream = request(client, &format!("{method} {LETTER}"), &format!("Content-Length: {}\r\n", body.len()));
+        stream.get_mut().write_all(body).unwrap();
+        head(&mut stream)[9..12].to_owned()
+    };
+    let first = office.scoped("desk", &[Send], &[]);
+    let id = send(&first, b"a");
+    assert_eq!([status_of(&first, "PUT", &draft()), status_of(&first, "GET", b"")], ["204", "200"]);
+    office.tokens().revoke("desk").unwrap();
+    let second = office.scoped("desk", &[Send], &[]);
+    assert_eq!(status_of(&second, "GET", b""), "404");
+    assert_ne!(send(&second, b"a"), id);
+}
+
+#[test]
+fn a_token_of_the_last_release_keeps_what_it_owns() {
+    let office = Network::start(0).office(0);
+    let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, b"desk.secret");
+    let record = format!("sha256 = \"{}\"\ncan = [\"send\"]\n", hex::encode(digest));
+    std::fs::write(office.dir.path().join("token-desk.toml"), record).unwrap();
+    let send = |client: &Client| client.post("/v1/messages?to=office-1", &[("Idempotency-Key", "1")], b"").json(202);
+    let old = Client::new(office.address, "desk.secret".into());
+    let receipt = send(&old);
+    assert_eq!(send(&old)["id"], receipt["id"]);
+    office.tokens().revoke("desk").unwrap();
+    assert_ne!(send(&office.scoped("desk", &[Send], &[]))["id"], receipt["id"]);
+}
+
+#[test]
+fn healthz_answers_alike_for_names_that_exist_and_names_that_do_not() {
+    let office = Network::start(0).office(0);
+    office.scoped("payroll", &[Send], &[]);
+    let mut stream = BufReader::new(TcpStream::connect(office.address).unwrap());
+    let mut proof = |query: &str| {
+        write!(stream.get_mut(), "HEAD /healthz?challenge=1{query} HTTP/1.1\r\nHost: x\r\n\r\n").unwrap();
+        head(&mut stream).lines().find(|line| line.starts_with("splitmesh-proof")).unwrap().to_owned()
+    };
+    let queries = ["", "&token=payroll", "&token=nobody", "&token=neither"];
+    let proofs = queries.map(&mut proof);
+    assert_eq!(std::collections::BTreeSet::from_iter(&proofs).len(), 4);
+    assert_eq!(queries.map(&mut proof), proofs);
+
+    std::fs::write(office.dir.path().join("token-payroll.toml"), "damaged").unwrap();
+    Client::new(office.address, "payroll.guess".into()).get("/v1/token").error(401, "unauthorized");
+}

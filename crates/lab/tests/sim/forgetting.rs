@@ -151,3 +151,13 @@ fn mail_that_is_never_collected_does_not_hide_what_became_of_the_rest() {
     sim.run_for(minutes(40));
     assert_eq!(sim.progress(last), Some(Progress::Collected));
 }
+
+#[test]
+fn news_of_more_queues_than_a_receipt_holds_follows_in_the_next() {
+    let mut sim = recipient_away(64, 4096);
+    sim.configure(RECIPIENT, |config| Arc::make_mut(&mut config.tuning).office.queues_per_sealed_receipt = 8);
+    let rows = send_on(&mut sim, 0..30);
+    await_held(&mut sim, &rows);
+    day(&mut sim);
+    assert_all_delivered(&mut sim, seconds(1));
+}

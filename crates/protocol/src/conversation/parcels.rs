@@ -77,6 +77,7 @@ impl Conversation {
         let next = if mailbox == address.from { address.to } else { mailbox };
         let parcel = parcel_for(cx, next, Priority::Urgent, keys.for_parcels().seal_receipt(address, &receipt));
         cx.apply(Command::Deposit(cx.peer, vec![(parcel, None)]));
-        deposit_at
+        // Another may be due.
+        cx.now
     }
 }

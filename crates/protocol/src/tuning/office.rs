@@ -158,6 +158,8 @@ pub struct OfficeTuning {
     /// A sender can provoke them, so after a burst it gets one in this long.
     pub sealed_receipt_gap: Time,
     pub sealed_receipt_burst: u32,
+    /// What does not fit follows in the next.
+    pub queues_per_sealed_receipt: usize,
     /// A sender that was heard so lately gets its receipt directly.
     pub direct_receipts_within: Time,
     /// An office counts as fetching from its mailbox for this long after it comes online, or has a share from it.
@@ -181,7 +183,7 @@ pub struct OfficeTuning {
     /// For one sender. Past the first, those that it has settled are forgotten, and at the second any with no uncollected mail.
     pub cursors_kept: usize,
     pub most_cursors: usize,
-    /// In an offer or a receipt, within the wire's limits. What does not fit follows in the next.
+    /// In an offer or an ack, within the wire's limits. What does not fit follows in the next.
     pub queues_per_frame: usize,
     pub ranges_per_frame: usize,
     /// An offer costs its sender next to nothing, so after this many changes to cursors it waits for the disk.
@@ -294,6 +296,7 @@ impl Default for OfficeTuning {
             sealed_receipt_delays: [ms(500), seconds(60)],
             sealed_receipt_gap: seconds(30),
             sealed_receipt_burst: 4,
+            queues_per_sealed_receipt: Control::MAX_QUEUES,
             direct_receipts_within: seconds(30),
             fetching: seconds(3),
             longest_wait_for_mailbox: seconds(120),

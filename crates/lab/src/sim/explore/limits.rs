@@ -13,6 +13,7 @@ const LIMITS: &[(&str, Shrink)] = &[
     ("cursors_kept", |it, random| it.office.cursors_kept = random.usize(4..12)),
     ("queues_per_frame", |it, random| it.office.queues_per_frame = random.usize(3..8)),
     ("ranges_per_frame", |it, random| it.office.ranges_per_frame = random.usize(2..8)),
+    ("queues_per_sealed_receipt", |it, random| it.office.queues_per_sealed_receipt = random.usize(12..32)),
     ("tombstones", |it, random| it.office.tombstones = random.usize(1..3)),
     ("unsynced_skips", |it, random| it.office.unsynced_skips = random.usize(1..3)),
     ("quota_for_receipts", |it, random| it.office.quota_for_receipts = random.u64(6..16) << 10),

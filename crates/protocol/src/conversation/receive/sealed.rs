@@ -5,7 +5,7 @@ use super::{Receiver, incoming_id};
 use crate::conversation::context::Context;
 use crate::order::{Due, Release};
 use crate::store::{Content, Era, Incoming, inbox_disk_for};
-use crate::wire::{Docket, Item, Receipt};
+use crate::wire::{Control, Docket, Item, Receipt};
 use crate::{Incarnation, Time, Warning};
 use splitmesh_roster::OfficeId;
 
@@ -46,7 +46,7 @@ impl Receiver {
         self.apply_tombstones(cx, came_by);
         let untold = self.untold(cx, came_by);
         docket.asks.iter().for_each(|(incarnation, from)| untold.ask((docket.stream, *incarnation), *from, cx.tuning));
-        if outcome.is_none() && untold.refused.len() < cx.tuning.queues_per_frame {
+        if outcome.is_none() && untold.refused.len() < Control::MAX_QUEUES {
             untold.refused.insert(docket.stream, docket.round);
         }
         untold.is_awaited |= is_inquiry;
@@ -131,10 +131,25 @@ impl Receiver {
         }
         let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
         let goes_directly = is_in_touch && self.offer.is_some();
-        let untold = sealed.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        let mut untold = sealed.untold.take().filter(|untold| untold.is_awaited || !goes_directly).ok_or(Time::MAX)?;
         sealed.paid_at = sealed.paid_at.max(cx.now) + gap;
-        let queues = self.cursors.tell(untold.asked.into_iter(), cx.tuning.ranges_per_frame);
+        let (refused, most) = (std::mem::take(&mut untold.refused), cx.tuning.queues_per_sealed_receipt);
+        // A refusal counts only once in a round, so its streams are told of in the same receipt.
+        let mut asked: Vec<_> = std::mem::take(&mut untold.asked).into_iter().collect();
+        asked.sort_by_key(|((stream, _), _)| !refused.contains_key(stream));
+        let (mut queues, mut room) = (Vec::new(), most * Control::MAX_RANGES / Control::MAX_QUEUES);
+        for (key, from) in asked {
+            let mut rest = Some(from);
+            if queues.len() < most && room > 0 {
+                let told;
+                (told, rest) = self.cursors.tell(key, from, &mut room);
+                queues.push(told);
+            }
+            untold.asked.extend(rest.map(|from| (key, from)));
+        }
         let vouches = untold.knew.map(|knew| (knew, knew == cx.incarnation() || cx.lineage.vouches_for(knew)));
-        Ok((Receipt { store, queues, refused: untold.refused.into_iter().collect(), vouches }, untold.came_by))
+        let came_by = untold.came_by;
+        sealed.untold = Some(untold).filter(|untold| !untold.asked.is_empty());
+        Ok((Receipt { store, queues, refused: refused.into_iter().collect(), vouches }, came_by))
     }
 }

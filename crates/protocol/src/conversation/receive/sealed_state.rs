@@ -31,7 +31,7 @@ pub(super) struct Untold {
 
 impl Untold {
     pub fn ask(&mut self, key: (Stream, Incarnation), from: u64, tuning: &OfficeTuning) {
-        if self.asked.len() < tuning.queues_per_frame || self.asked.contains_key(&key) {
+        if self.asked.len() < tuning.most_cursors || self.asked.contains_key(&key) {
             self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
         }
     }

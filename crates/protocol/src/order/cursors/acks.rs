@@ -12,20 +12,19 @@ const REPEATED: u64 = 32;
 const NONE_LIVING: Incarnation = Incarnation(0);
 
 impl Cursors {
-    /// What became of each queue's positions from the given one on, as far as a receipt has room.
-    pub fn tell(&self, asked: impl Iterator<Item = (QueueKey, u64)>, mut room: usize) -> Vec<QueueAck> {
-        let tell = |(key, from)| {
-            let mut told = self.bare_ack(key, NONE_LIVING);
-            self.describe(key, from..u64::MAX, &mut room, &mut told);
-            told
-        };
-        asked.map(tell).collect()
+    /// What became of a queue's positions from the given one on, for a sealed receipt, and where its `room` ran out.
+    pub fn tell(&self, key: QueueKey, from: u64, room: &mut usize) -> (QueueAck, Option<u64>) {
+        let mut told = self.bare_ack(key, NONE_LIVING);
+        let cut = self.describe(key, from..u64::MAX, room, &mut told);
+        (told, cut)
     }
 
     /// Answers all that an offer asks, as far as one frame has room.
     pub fn answer(&mut self, offer: &[QueueOffer], living: Incarnation, tuning: &OfficeTuning) -> Vec<QueueAck> {
         let (mut room, mut audit_room) = (tuning.ranges_per_frame, tuning.ranges_per_frame);
         let mut answer = |offered: &QueueOffer| {
+            // Each gets a range, so that ragged queues cannot keep the later ones from ever being told of.
+            (room, audit_room) = (room.max(1), audit_room.max(1));
             let key = (offered.stream, offered.ended.unwrap_or(living));
             let mut ack = self.bare_ack(key, living);
             let cut = self.describe(key, offered.ask_from..u64::MAX, &mut room, &mut ack);

@@ -5,7 +5,7 @@ use anyhow::Result;
 pub fn parse(relays: usize, traffic: &str, faults: &str) -> Result<Workload> {
     let dir = tempfile::tempdir()?;
     let relays: String = (0..relays).map(|i| format!("r{i},op{},north,100\n", i % 12)).collect();
-    let offices = "a,north,10,80,20,,,\nb,south,0.256,8,300,,,\nc,south,5,5,5,op0 op1,1,hq\nhq,north,1,1,1,,3,\n";
+    let offices = "a,north,10,80,20,,,,\nb,south,0.256,8,300,,,,\nc,south,5,5,5,op0 op1,1,hq,\nhq,north,1,1,1,,3,,1\n";
     for (name, header, rows) in [
         ("regions", &read::REGIONS[..], "north,north,4\nnorth,south,50\nsouth,south,4\n"),
         ("relays", &read::RELAYS, &relays),

@@ -1,8 +1,12 @@
 //! An office of several members, as its administrator and its applications see it.
 
 mod common;
+#[path = "members/copies.rs"]
+mod copies;
 #[path = "members/differing.rs"]
 mod differing;
+#[path = "members/upgrading.rs"]
+mod upgrading;
 
 use common::{Network, Office, Process, eventually, free_address, http, seeded_bytes, signal};
 use rustix::process::Signal;
@@ -23,7 +27,10 @@ struct Group {
 
 impl Group {
     fn up() -> Self {
-        let network = Network::with(&["--offices", "2", "--relays", "48", "--members", "3"]);
+        Self::of(Network::with(&["--offices", "2", "--relays", "48", "--members", "3"]))
+    }
+
+    fn of(network: Network) -> Self {
         let (members, field) = (network.offices[0].members(), network.offices[1].clone());
         let group = Self { restarted: [None, None, None], members, field, network };
         wait_until_serving(&group.members[0], 3);
@@ -44,6 +51,15 @@ impl Group {
 
     fn start(&mut self, place: usize) {
         self.restarted[place] = Some(self.members[place].spawn());
+    }
+
+    /// As soon as the office says that it can bear that, a member dies and comes back with an empty disk.
+    fn lose_disk(&mut self, place: usize) {
+        eventually("one more can fail", || (list(&self.members[place])["failures_to_spare"] == 1).then_some(()));
+        self.stop(place, Signal::KILL);
+        fs::remove_dir_all(self.members[place].dir.join("data")).unwrap();
+        self.start(place);
+        wait_until_serving(&self.members[place], 3);
     }
 }
 
@@ -325,11 +341,10 @@ fn a_paused_leader_is_passed_over_and_all_come_back_unaided_after_dying_together
 
 /// Bytes under `dir` that are not zero. Mail is encrypted, so only its bulk shows.
 fn stored_bytes(dir: &Path) -> usize {
-    let of = |path: &Path| match path.is_dir() {
-        true => stored_bytes(path),
-        false => fs::read(path).unwrap_or_default().iter().filter(|&&byte| byte != 0).count(),
-    };
-    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| of(&entry.path())).sum()
+    match fs::read_dir(dir) {
+        Ok(entries) => entries.flatten().map(|entry| stored_bytes(&entry.path())).sum(),
+        Err(_) => fs::read(dir).unwrap_or_default().iter().filter(|&&byte| byte != 0).count(),
+    }
 }
 
 #[test]
@@ -340,17 +355,19 @@ fn erased_mail_is_on_no_members_disk_once_it_is_back() {
     let stored = |member: &Office| stored_bytes(&member.dir.join("data"));
     field.send(&members[0], &seeded_bytes(1, SIZE), &["--wait"]);
     members[1].send(&field, &seeded_bytes(2, SIZE), &["--wait"]);
-    eventually("every member has both", || members.iter().all(|member| stored(member) > SIZE * 19 / 10).then_some(()));
+    let all_stored = || members.iter().map(stored).sum::<usize>();
+    eventually("two members have each", || (all_stored() > SIZE * 39 / 10).then_some(()));
 
-    group.stop(2, Signal::KILL);
+    let away = (0..3).max_by_key(|place| stored(&members[*place])).unwrap();
+    group.stop(away, Signal::KILL);
     assert!(field.run(&["recv"]).ok().0.stdout == seeded_bytes(2, SIZE));
     let id = insist(&members, "GET", "/v1/inbox", &[], b"").json()["messages"][0]["id"].as_str().unwrap().to_owned();
     assert_eq!(insist(&members, "DELETE", &format!("/v1/inbox/{id}"), &[], b"").status, 204);
     eventually("the live members have erased both", || {
-        members[..2].iter().all(|it| stored(it) < SIZE / 2).then_some(())
+        (0..3).all(|place| place == away || stored(&members[place]) < SIZE / 2).then_some(())
     });
-    group.start(2);
-    eventually("the one that was away has too", || (stored(&members[2]) < SIZE / 2).then_some(()));
+    group.start(away);
+    eventually("the one that was away has too", || (stored(&members[away]) < SIZE / 2).then_some(()));
 }
 
 #[test]

@@ -137,23 +137,12 @@ fn a_deadline_passes_while_the_sender_is_switched_off() {
     assert_eq!((&failure["reason"], &failure["maybe_delivered"]), (&"deadline".into(), &Value::Null));
 }
 
-/// Starts an office whose data lie on a disk of `megabytes`, which only its own process can see.
-fn start_on_a_small_disk(office: &Office, megabytes: u32) -> Process {
-    let script = format!(
-        r#"cd "$1" && mv data data.old && mkdir data && mount -t tmpfs -o size={megabytes}m,mode=700 disk data &&
-        cp -a data.old/. data && exec "$0" office --dir "$1""#
-    );
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_splitmesh")]);
-    office.start_with(command.arg(&office.dir))
-}
-
 #[test]
 fn one_sender_cannot_fill_the_disk_of_an_office_that_does_not_collect() {
     let network = Network::up(3, 72);
     let [full, greedy, modest] = &network.offices[..] else { unreachable!() };
     full.stop();
-    let _running = start_on_a_small_disk(full, 64);
+    let _running = full.start_on_a_small_disk(64, 0);
     let files: Vec<_> = (0..80).map(|seed| greedy.send(full, &seeded_bytes(seed, 1 << 20), &[])).collect();
     assert!(full.wait_for_warning("inbox_full").contains(&greedy.name));
     let last = files.last().unwrap();

@@ -168,6 +168,12 @@ impl Survey {
             };
             concerns.push(Concern { name: "member_down", is_problem: false, detail, advice: declare_dead(*id) });
         }
+        for MemberStatus { id, .. } in self.members.iter().map(|row| &row.status).filter(|it| it.disk_full) {
+            let detail =
+                format!("member {id} is short of disk, so the others hold new mail and carry its conversations");
+            let advice = "Free some space on it. It takes its part again by itself.".to_owned();
+            concerns.push(Concern { name: "member_disk_full", is_problem: false, detail, advice });
+        }
         if self.serving && self.own().is_none() && self.find(self.own).is_err() {
             let (detail, advice) =
                 (format!("this folder's member {} has been removed", self.own), "Erase the folder.".into());
@@ -175,7 +181,8 @@ impl Survey {
         }
         if self.serving && self.failures_to_spare == 0 {
             let detail = "no member can be spared".to_owned();
-            let advice = "Restart or upgrade none until at least three serve.".to_owned();
+            let advice = "Restart or upgrade none until at least three serve, and have checked and made their copies."
+                .to_owned();
             concerns.push(Concern { name: "no_failure_to_spare", is_problem: false, detail, advice });
         }
         concerns

@@ -288,6 +288,17 @@ impl Office {
         self.start_with(&mut self.command(&["office"]))
     }
 
+    /// Its data then lie on a disk that only its own process can see, where another file takes `taken_mb`.
+    pub fn start_on_a_small_disk(&self, megabytes: u32, taken_mb: u32) -> Process {
+        let script = format!(
+            r#"cd "$1" && mv data data.old && mkdir data && mount -t tmpfs -o size={megabytes}m,mode=700 disk data &&
+            cp -a data.old/. data && head -c {taken_mb}M /dev/zero >data/other && exec "$0" office --dir "$1""#
+        );
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_splitmesh")]);
+        self.start_with(command.arg(&self.dir))
+    }
+
     pub fn start_with(&self, command: &mut Command) -> Process {
         let process = Process::spawn(command.stderr(Stdio::null()));
         eventually("the office answers", || http("GET", &format!("{}/healthz", self.api), &[], b""));
@@ -330,7 +341,10 @@ impl Network {
     }
 
     pub fn with(options: &[&str]) -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        Self::in_folder(tempfile::tempdir().unwrap(), options)
+    }
+
+    pub fn in_folder(dir: TempDir, options: &[&str]) -> Self {
         let (up, nodes) = Self::start(dir.path(), options);
         Self { offices: nodes.offices, relays: nodes.relays, up, dir }
     }

@@ -1,20 +1,25 @@
 //! One member of an office. Its store is a replica, and this takes the place of the committer.
 //!
 //! ```text
-//! driver, handle ──requests──▶ proposer ──▶ the group's log ──▶ applier ──changes, hands──▶ driver
-//!                                                fetcher ──copies──▶ │
+//! driver, handle ──requests──▶ proposer ──sealed──▶ writing ──entries──▶ the log ──▶ applier ──▶ gate ──▶ driver
+//!                                          mending ──▶ │ puts                                     │ placements
+//!                                                      └──▶ holding, here and at other members ◀──┘
 //! ```
 
 mod announcement;
 mod applier;
 mod entries;
-mod fetcher;
 mod fitness;
 mod gate;
+mod holding;
+mod mending;
 mod proposal;
 mod proposer;
 mod replica;
 mod running;
 mod shared;
+mod syncing;
+mod transfers;
+mod writing;
 
 pub use running::{Member, found};

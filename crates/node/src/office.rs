@@ -101,8 +101,8 @@ impl Process {
                 "unless the disk is at fault, move that folder aside: the member then gets a copy from the others";
             anyhow::Error::new(error).context(format!("cannot use the store in {} ({advice})", data.display()))
         };
-        let (store, own_id) = (Store::open_replica(&data, owner, limits(settings)).map_err(explain)?, seat.member);
-        store.add_writers(settings.threads / 2)?;
+        let own_id = seat.member;
+        let store = Store::open_replica(&data, owner, own_id, limits(settings)).map_err(explain)?;
         let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };

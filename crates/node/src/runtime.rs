@@ -20,7 +20,7 @@ mod workers;
 
 pub use committer::Committer;
 pub use driver::Driver;
-pub use fellows::{Fellows, Question, Standing, Topic};
+pub use fellows::{Fellows, Question, Standing};
 pub use handle::{Handle, Stopping};
 pub use heap::fit_heap_to;
 pub use loader::Loader;

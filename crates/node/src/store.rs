@@ -10,10 +10,10 @@
 
 mod backup;
 mod bodies;
+mod body_disk;
 mod cipher;
 mod commit;
 mod commit_count;
-mod copies;
 mod database;
 mod disk;
 mod documents;
@@ -24,6 +24,7 @@ mod history;
 mod keys;
 mod leases;
 mod outbox_reading;
+mod placed;
 mod prune;
 mod reader;
 mod rebuild;
@@ -34,6 +35,7 @@ mod replica;
 mod rows;
 mod shared_bodies;
 mod spares;
+mod syncer;
 mod tables;
 mod upgrade;
 mod write_behind;
@@ -42,24 +44,31 @@ mod write_behind;
 mod tests;
 
 pub use backup::{Backups, restore, verify_backup};
+pub use bodies::Pins;
+pub use body_disk::BodyDisk;
 pub use cipher::DiskKey;
 pub(crate) use cipher::{ValueKey, random};
 pub use commit::Commit;
-pub use copies::{Copy, Holding, Item};
 pub use disk::Disk;
 pub use documents::DocumentEdit;
 pub use error::{Error, Result};
 pub use filter::Filter;
 pub use keys::{among, retry_key};
+pub use placed::{
+    Adoption, Copies, Item, Locator, Opened, Page, Part, Peers, Placements, Sealer, Slot, Staged, Staging, Survey,
+    stand_in_for, stand_ins, wait_for,
+};
 pub use reader::{HistoryUse, InboxFilter, Reader};
 pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
+pub use syncer::Syncer;
 
 use crate::net::Clock;
-use bodies::Bodies;
+use bodies::{Bodies, BodyFile};
 use commit_count::CommitCount;
 use database::Database;
+use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{self, Backlog, Load, Loaded, OutboxUsage};
 use splitmesh_roster::OfficeId;
@@ -79,14 +88,28 @@ pub struct Limits {
     pub history_bytes: u64,
 }
 
+enum Role {
+    Plain {
+        incarnation: Incarnation,
+        bodies: Box<Bodies>,
+    },
+    /// Its incarnation and running time come from the log, and other threads write its file of bodies.
+    Replica {
+        member: MemberId,
+        placements: Placements,
+    },
+}
+
 pub struct Store {
     dir: PathBuf,
-    /// `None` for a member's, whose incarnation and running time come from the log.
-    incarnation: Option<Incarnation>,
+    role: Role,
     limits: Limits,
     clock: Clock,
     db: Database,
-    bodies: Bodies,
+    file: BodyFile,
+    pins: Pins,
+    /// Empty for a plain office.
+    members: Members,
     commit_count: CommitCount,
     totals: Totals,
     backlogs: BTreeMap<OfficeId, Backlog>,
@@ -110,7 +133,12 @@ impl Store {
     }
 
     fn is_replica(&self) -> bool {
-        self.incarnation.is_none()
+        matches!(self.role, Role::Replica { .. })
+    }
+
+    /// `None` for a member's.
+    fn bodies(&mut self) -> Option<&mut Bodies> {
+        if let Role::Plain { bodies, .. } = &mut self.role { Some(bodies) } else { None }
     }
 
     pub fn owner(&self) -> OfficeId {
@@ -122,12 +150,13 @@ impl Store {
     }
 
     pub fn disk(&self) -> Result<Disk> {
-        Ok(self.bodies.file().disk(self.totals.space)?)
+        Ok(self.file.disk(self.totals.space)?)
     }
 
     /// One thread encrypts and writes large commits' content, until more are added.
     pub fn add_writers(&self, count: u16) -> Result<()> {
-        Ok((0..count).try_for_each(|_| self.bodies.add_writer())?)
+        let Role::Plain { bodies, .. } = &self.role else { return Ok(()) };
+        Ok((0..count).try_for_each(|_| bodies.add_writer())?)
     }
 
     pub fn reader(&self) -> Result<Reader> {
@@ -135,15 +164,15 @@ impl Store {
     }
 
     pub fn backups(&self) -> Backups {
-        Backups::new(self.dir.clone(), self.db.cipher.clone(), self.bodies.pins())
+        Backups::new(self.dir.clone(), self.db.cipher.clone(), self.pins.clone())
     }
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
-        outbox_reading::load(&self.db, self.bodies.file(), request)
+        outbox_reading::load(&self.db, &self.file, request)
     }
 
     pub fn is_checkpoint_due(&self) -> bool {
-        self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
+        !self.is_replica() && self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
     }
 
     /// Copies the log into the database, so that the next commit starts it afresh.
@@ -154,11 +183,11 @@ impl Store {
     }
 
     pub fn has_bytes_to_erase(&self) -> bool {
-        self.bodies.has_bytes_to_erase()
+        matches!(&self.role, Role::Plain { bodies, .. } if bodies.has_bytes_to_erase())
     }
 
     /// Zeroes some of the space that has lain unused since the last call, and says if more is due at once.
     pub fn erase(&mut self) -> Result<bool> {
-        Ok(self.bodies.erase()?)
+        Ok(self.bodies().map_or(Ok(false), Bodies::erase)?)
     }
 }

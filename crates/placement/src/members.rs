@@ -143,8 +143,19 @@ impl Members {
         self.members.entry(id).and_modify(|member| member.is_full = is_full);
     }
 
+    /// Whether they differ in nothing but the counts that every entry moves.
+    pub fn stand_as(&self, other: &Self) -> bool {
+        let standing = |(id, it): (&MemberId, &Member)| (*id, Member { next_turn: 0, ..it.clone() });
+        (self.incarnation, self.view) == (other.incarnation, other.view)
+            && self.members.iter().map(standing).eq(other.members.iter().map(standing))
+    }
+
+    pub fn next_address(&self) -> Address {
+        FIRST_ADDRESS + self.bytes_addressed
+    }
+
     pub(crate) fn take_address(&mut self, len: u64) -> Address {
-        let address = FIRST_ADDRESS + self.bytes_addressed;
+        let address = self.next_address();
         self.bytes_addressed += len.max(1);
         address
     }

@@ -197,6 +197,11 @@ impl Writer {
         }
     }
 
+    /// Whether a job has yet to be proposed.
+    pub fn is_placing(&self) -> bool {
+        !self.placing.is_empty()
+    }
+
     /// When the blob that has waited longest for a holder's window began to.
     pub fn waiting_since(&self) -> Option<Duration> {
         self.lines.values().filter_map(Line::waiting_since).min()

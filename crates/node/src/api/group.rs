@@ -44,6 +44,8 @@ pub struct MemberStatus {
     pub serving: bool,
     /// It is removed once what it holds has been copied away.
     pub leaving: bool,
+    /// It is short of disk, so the others hold new mail and carry its conversations.
+    pub disk_full: bool,
     /// Entries of the log that it has yet to apply.
     pub lag: Option<u64>,
     pub silent_s: Option<u64>,
@@ -79,6 +81,7 @@ impl From<group::Status> for GroupStatus {
             },
             serving: member.is_serving,
             leaving: member.is_leaving,
+            disk_full: member.is_disk_full,
             lag: member.lag,
             silent_s: member.silence.map(|silence| silence.as_secs()),
         };
@@ -128,6 +131,12 @@ impl GroupStatus {
                 self.times_outvoted,
             )
             .gauges("splitmesh_member_serving", "1 if it serves.", "member", each(|it| Some(it.serving.into())))
+            .gauges(
+                "splitmesh_member_disk_full",
+                "1 if it is short of disk.",
+                "member",
+                each(|it| Some(it.disk_full.into())),
+            )
             .gauges(
                 "splitmesh_member_leader",
                 "1 if it leads.",

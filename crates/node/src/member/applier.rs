@@ -1,18 +1,21 @@
 //! A member's store thread. It applies the log, and tells the office and its clients what came of it.
 
 use super::announcement::Announcement;
-use super::entries::{self, Effects};
-use super::shared::Shared;
+use super::entries::{self, Effects, Replica};
+use super::mending::Nudge;
+use super::shared::{Checkpoints, Placement, Shared};
+use super::syncing::Syncing;
 use crate::net::Waker;
 use crate::runtime::{Event, Mailbox, News, Stall, Standing, Upkeep};
-use crate::store::{Copy, DiskKey, Error, Item, Reader, Replication, Result, Store};
-use parking_lot::Mutex;
+use crate::store::{Copies, DiskKey, Error, Opened, Part, Replication, Result, Store, Survey, wait_for};
 use splitmesh_group::{Delivery, Digest, Progress};
-use splitmesh_protocol::store::{Load, Stored};
-use splitmesh_protocol::{Hand, Incarnation, MessageId};
+use splitmesh_protocol::store::{Change, Stored};
+use splitmesh_protocol::{Hand, Incarnation};
+use std::io;
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
@@ -24,18 +27,13 @@ pub enum Work {
         progress: Box<Progress>,
         done: oneshot::Sender<Vec<Digest>>,
     },
-    Load(Load),
-    /// Copies from a member that had applied so many entries.
-    Fill {
-        position: u64,
-        copies: Vec<(Item, Copy)>,
-        done: oneshot::Sender<()>,
-    },
     /// A snapshot has been received.
     Reopen(oneshot::Sender<()>),
     /// Asks what a new office needs.
     Describe(oneshot::Sender<Stored>),
     Attach(Audience),
+    /// The database could not be synced.
+    Fail(io::Error),
     Stop,
 }
 
@@ -44,18 +42,14 @@ pub struct Audience {
     pub incarnation: Incarnation,
     pub driver: Mailbox,
     pub news: Arc<News>,
-    pub reader: Arc<Mutex<Reader>>,
 }
 
 pub struct Applier {
     store: Store,
-    /// The hash of the office's key.
-    key: u64,
+    replica: Replica,
     shared: Arc<Shared>,
     upkeep: Upkeep,
     replication: Replication,
-    /// The position of the last entry whose content may be absent.
-    hollow_at: u64,
     is_in_view: bool,
     audience: Option<Audience>,
     /// As the office last heard it, or is about to.
@@ -67,29 +61,28 @@ pub struct Applier {
 }
 
 impl Applier {
-    pub fn new(store: Store, key: u64, shared: Arc<Shared>, process: Waker) -> Result<Self> {
+    pub fn new(store: Store, replica: Replica, shared: Arc<Shared>, process: Waker) -> Result<Self> {
         let (replication, upkeep) = (store.replication()?.unwrap_or_default(), Upkeep::new(&store));
-        let (hollow_at, (is_in_view, audience, hand, batch)) = (replication.position, Default::default());
-        Ok(Self { store, key, shared, upkeep, replication, hollow_at, is_in_view, audience, hand, batch, process })
+        let (is_in_view, audience, hand, batch) = Default::default();
+        Ok(Self { store, replica, shared, upkeep, replication, is_in_view, audience, hand, batch, process })
     }
 
     /// Fails on damage to a row. The member cannot go on without it, and the others can.
-    pub fn run(mut self, work: &Receiver<Work>, disk_key: &DiskKey) -> Result<()> {
+    pub fn run(mut self, (to_self, work): (Sender<Work>, Receiver<Work>), disk_key: &DiskKey) -> Result<()> {
+        let start_syncing =
+            |it: &Self| Result::Ok(Syncing::start(it.store.syncer()?, it.shared.clone(), to_self.clone())?);
+        let mut syncing = start_syncing(&self)?;
         loop {
-            self.measure_disk();
+            let room = self.upkeep.new_inbox_room(&self.store);
+            self.post(room.map(Event::InboxRoom));
             match work.recv_timeout(self.upkeep.due_at(&self.store).saturating_duration_since(Instant::now())) {
                 Ok(Work::Apply { batch, progress, done }) => drop(done.send(self.apply(&batch, &progress)?)),
-                Ok(Work::Load(load)) => self.load(load),
-                Ok(Work::Fill { position, copies, done }) => {
-                    if let Err(error) = self.fill(position, copies) {
-                        tracing::warn!(%error, "cannot store another member's copies yet");
-                    } else {
-                        let _ = done.send(());
-                    }
-                }
                 Ok(Work::Reopen(done)) => {
-                    self.store = self.store.reopen(disk_key)?;
-                    self.adopt_snapshot()?;
+                    drop(syncing);
+                    let survey;
+                    (self.store, survey) = self.store.reopen(self.replica.member, disk_key)?;
+                    self.adopt_snapshot(survey)?;
+                    syncing = start_syncing(&self)?;
                     let _ = done.send(());
                 }
                 Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|applier| applier.store.stored())?)),
@@ -97,6 +90,7 @@ impl Applier {
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
                     self.announce(Effects::default())?;
                 }
+                Ok(Work::Fail(error)) => return Err(error.into()),
                 Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {}
             }
@@ -104,14 +98,6 @@ impl Applier {
         }
         self.upkeep.finish(&mut self.store);
         Ok(())
-    }
-
-    fn measure_disk(&mut self) {
-        if let Ok(disk) = self.store.disk() {
-            *self.shared.disk.lock() = disk;
-        }
-        let room = self.upkeep.new_inbox_room(&self.store);
-        self.post(room.map(Event::InboxRoom));
     }
 
     fn post(&self, events: impl IntoIterator<Item = Event>) {
@@ -150,18 +136,55 @@ impl Applier {
     }
 
     fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
-        let before = self.replication.clone();
+        let (before, members_before) = (self.replication.clone(), self.store.members().clone());
         let mut effects =
-            self.persist(|applier| entries::apply(&mut applier.store, applier.key, before.clone(), (batch, progress)))?;
-        (self.replication, self.batch) = (std::mem::take(&mut effects.replication), progress.batch);
-        *self.shared.checkpoint.lock() = Some(self.replication.checkpoint.clone());
+            self.persist(|it| entries::apply(&mut it.store, it.replica, before.clone(), (batch, progress)))?;
+        (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
+        self.shared.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
-        if effects.is_hollow {
-            self.hollow_at = self.replication.position;
-            self.shared.note_hollow();
-        }
-        let digests = std::mem::take(&mut effects.digests);
+        self.read_parcels(&mut effects);
+        let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
+        self.pass_on_placements(&mut effects, have_members_changed);
+        let digests = take(&mut effects.digests);
         self.announce(effects).map(|()| digests)
+    }
+
+    /// Their holders erase them once the batch is matched. One that is lost here is like one that a crash loses.
+    fn read_parcels(&self, effects: &mut Effects) {
+        if effects.parcels.is_empty() {
+            return;
+        }
+        let copies: Option<Copies> = self.shared.readers.lock().first().and_then(|it| it.lock().copies().cloned());
+        let read = copies.map(|copies| wait_for(copies.read(&effects.parcels, Part::Whole))).unwrap_or_default();
+        let mut read = read.into_iter().map(|read| read.and_then(Opened::into_content).ok());
+        effects.changes.retain_mut(|(_, change)| match change {
+            Change::Parcel { content, .. } => read.next().flatten().map(|real| *content = real).is_some(),
+            _ => true,
+        });
+    }
+
+    fn pass_on_placements(&self, effects: &mut Effects, have_members_changed: bool) {
+        let (placements, outcomes, shared) =
+            (take(&mut effects.placements), take(&mut effects.outcomes), self.shared.clone());
+        let members = have_members_changed.then(|| (self.store.members().clone(), self.is_in_view));
+        shared.mail_entries.fetch_add(effects.mail_entries, Relaxed);
+        self.shared.placement_gate.hold(self.batch, move |is_matched| {
+            if !is_matched {
+                return;
+            }
+            let mut placement = shared.placement.lock();
+            placements.events.iter().for_each(|event| placement.census.on_event(event));
+            if let Some(members) = members.clone() {
+                (placement.members, placement.is_in_view) = members;
+                let _ = shared.nudges.try_send(Nudge::Look);
+            }
+            drop(placement);
+            shared.holding.on_logged(placements, members.clone());
+            shared.writing.drive(|writer, now| {
+                members.into_iter().for_each(|(members, is_in_view)| writer.on_members(now, &members, is_in_view));
+                outcomes.into_iter().for_each(|(job, outcome)| writer.on_outcome(now, job, outcome));
+            });
+        });
     }
 
     /// Outside the view nothing may ever be matched. The office then hears only that it holds nothing, and at once.
@@ -219,46 +242,21 @@ impl Applier {
         Ok(Some(Event::Hand(hand, stored.into())))
     }
 
-    /// A damaged message is asked for again later, unless no member has a good copy.
-    fn load(&mut self, request: Load) {
-        let (from, to, incarnation) = (self.store.owner(), request.queue.peer, request.queue.incarnation);
-        let may_heal = |&(_, seq): &(u64, u64)| {
-            let id = MessageId { from, to, incarnation, seq };
-            self.shared.note_damage(&[Item::Outgoing(id), Item::Key(id)])
-        };
-        let loaded =
-            self.store.load(&request).inspect_err(|error| tracing::warn!(%error, "cannot read from the outbox yet"));
-        let loaded =
-            loaded.ok().filter(|loaded| loaded.damaged.iter().filter(|damaged| may_heal(damaged)).count() == 0);
-        let Some(driver) = self.audience.as_ref().map(|audience| audience.driver.clone()) else { return };
-        let tell = move |is_matched| driver.post([Event::Loaded(request, loaded.filter(|_| is_matched))]);
-        if self.is_in_view { self.shared.gate.hold(self.batch, tell) } else { tell(false) }
-    }
-
-    fn fill(&mut self, position: u64, copies: Vec<(Item, Copy)>) -> Result<()> {
-        let mut commit = self.store.begin()?;
-        for (item, copy) in copies {
-            // A member that is further behind may have an older version of a document.
-            if position >= self.hollow_at || !matches!(item, Item::Document(_)) {
-                commit.fill(item, copy)?;
-            }
-        }
-        commit.finish()?;
-        self.audience.iter().for_each(|audience| audience.news.inbox.send_replace(()));
-        Ok(())
-    }
-
-    fn adopt_snapshot(&mut self) -> Result<()> {
-        let replication = self.store.replication()?;
-        *self.shared.checkpoint.lock() = replication.as_ref().map(|replication| replication.checkpoint.clone());
-        *self.shared.backups.lock() = self.store.backups();
-        for reader in self.audience.iter().map(|audience| &*audience.reader).chain([&self.shared.reader]) {
-            reader.lock().replace_with(self.store.reader()?);
+    fn adopt_snapshot(&mut self, Survey { named, census, has_unadopted }: Survey) -> Result<()> {
+        let (shared, members) = (&self.shared, self.store.members());
+        shared.placement_gate.turn_back();
+        *shared.checkpoints.lock() = Checkpoints::of(&self.store)?;
+        *shared.placement.lock() = Placement { members: members.clone(), census, is_in_view: false };
+        *shared.bodies.lock() = self.store.file_of_bodies();
+        shared.has_unadopted.store(has_unadopted, Relaxed);
+        shared.holding.reopen(self.store.dir(), named)?;
+        shared.writing.drive(|writer, now| writer.on_members(now, members, false));
+        shared.backups.lock().replace_with(self.store.backups());
+        for reader in &*shared.readers.lock() {
+            reader.lock().replace_with(shared.backups.lock().reader(0)?);
         }
         (self.replication, self.upkeep, self.is_in_view) =
-            (replication.unwrap_or_default(), Upkeep::new(&self.store), false);
-        self.hollow_at = self.replication.position;
-        self.shared.note_hollow();
+            (self.store.replication()?.unwrap_or_default(), Upkeep::new(&self.store), false);
         self.announce(Effects::default())
     }
 }

@@ -10,6 +10,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub async fn run(proposer: Proposer, driver: Mailbox) {
     let member = proposer.shared.member;
     while let Some(is_fit) = driver.ask(|office, _, _| office.is_fit()).await {
+        let is_fit = is_fit && proposer.shared.placement.lock().can_own_conversations(member);
         let standing = proposer.shared.standing.borrow().clone();
         let owners = standing.deal.owners();
         // The last owner keeps all, so there is nothing to say.

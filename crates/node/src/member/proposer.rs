@@ -1,26 +1,24 @@
-//! Turns the office's commands and its clients' requests into proposals.
+//! Seals the content of the office's commands and its clients' requests, and hands them to the writer.
 
-use super::applier::Work;
 use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
-use crate::runtime::{Client, Failure, Request, Wish};
-use crate::store::Item;
-use bytes::Bytes;
-use splitmesh_group::{Group, ProposeError};
-use splitmesh_protocol::store::{Command, Limits, Refusal, Verdict};
+use crate::runtime::{Client, Failure, Loader, Request, Wish};
+use crate::store::{Sealer, Staging};
+use splitmesh_placement::{Job, Kind};
+use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict};
+use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
-/// One proposal takes no more of the office's commands once it has this much, so that the next can be on its way.
-const PARCEL_BYTES: usize = 2 << 20;
+/// One entry takes no more of the office's commands once it has this much, so that the next can be on its way.
+const ENTRY_BYTES: usize = 1 << 20;
 /// A key that has no room would hold up for ever the very commands that make room, so those then go ahead of it. That a
 /// message was collected is true whatever came before, and applying it again in its turn changes nothing.
-const STUCK_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Proposer {
-    pub group: Group,
     pub shared: Arc<Shared>,
-    pub applier: mpsc::Sender<Work>,
     pub limits: Limits,
     pub runtime: tokio::runtime::Handle,
 }
@@ -36,7 +34,8 @@ struct Chain {
 }
 
 impl Proposer {
-    pub fn run(&self, requests: &mpsc::Receiver<Vec<Request>>) {
+    /// Fails only if the system's random source does.
+    pub fn run(&self, requests: &mpsc::Receiver<Vec<Request>>, sealer: &Sealer, loader: &Loader) -> io::Result<()> {
         let mut chain = Chain::default();
         while let Ok(first) = requests.recv() {
             for request in first.into_iter().chain(requests.try_iter().flatten()) {
@@ -44,84 +43,90 @@ impl Proposer {
                     Request::Apply(command) => {
                         (chain.bytes, chain.count) = (chain.bytes + command.content_len(), chain.count + 1);
                         chain.commands.push(command);
-                        if chain.bytes >= PARCEL_BYTES {
-                            self.propose_commands(&mut chain);
+                        if chain.bytes >= ENTRY_BYTES {
+                            self.propose_commands(&mut chain, sealer)?;
                         }
                     }
                     Request::Deal(number) => {
-                        self.propose_commands(&mut chain);
+                        self.propose_commands(&mut chain, sealer)?;
                         chain.deal = number;
                     }
-                    Request::Load(load) => drop(self.applier.send(Work::Load(load))),
-                    Request::Client(client) => self.propose_for(client),
-                    Request::Damaged(id) if self.shared.note_damage(&[Item::Incoming(id)]) => {}
-                    Request::Damaged(id) => self.mark_damaged(id),
-                    Request::Stop { .. } => return self.propose_commands(&mut chain),
+                    Request::Load(load) => loader.submit(load),
+                    Request::Client(client) => self.propose_for(client, sealer),
+                    Request::Damaged(id) => {
+                        let wish = Wish::Apply(Command::MarkDamaged(id).into());
+                        self.propose_aside(Action::Client { wish, has_room: true });
+                    }
+                    Request::Stop { .. } => return self.propose_commands(&mut chain, sealer),
                 }
             }
-            self.propose_commands(&mut chain);
+            self.propose_commands(&mut chain, sealer)?;
         }
+        Ok(())
     }
 
-    /// If it fails, the member has left the view, and the office has dropped all that rests on it.
-    fn propose_commands(&self, chain: &mut Chain) {
+    /// A body is best held by the member that holds the conversation in which it goes on.
+    fn stage(&self, staging: &mut Staging, command: &mut Command) -> io::Result<Vec<Option<Content>>> {
+        let peers = match &*command {
+            Command::Accept(drafts) => drafts.iter().map(|draft| draft.to).collect(),
+            Command::Deposit(_, parcels) => parcels.iter().map(|(draft, _)| draft.to).collect(),
+            Command::TakeParcel { handling: Handling::Forward(draft, _), .. } => vec![draft.to],
+            Command::TakeParcel { handling: Handling::HandOver(from, _), .. } => vec![*from],
+            _ => Vec::new(),
+        };
+        let standing = self.shared.standing.borrow();
+        let readers: Vec<_> = peers.into_iter().map(|peer| standing.deal.owner_of(peer)).collect();
+        drop(standing);
+        staging.add_command(command, readers.into_iter())
+    }
+
+    fn propose_commands(&self, chain: &mut Chain, sealer: &Sealer) -> io::Result<()> {
         if chain.commands.is_empty() {
-            return;
+            return Ok(());
         }
-        let (deal, commands) = (chain.deal, std::mem::take(&mut chain.commands));
+        let (deal, mut commands, mut staging) = (chain.deal, std::mem::take(&mut chain.commands), sealer.staging());
+        let mut contents = Vec::new();
         chain.bytes = 0;
+        for command in &mut commands {
+            contents.extend(self.stage(&mut staging, command)?);
+        }
         let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
-        let mut proposal = Proposal::new(self.limits, Action::Commands { deal, commands });
-        let ticket = self.shared.ticket(Some(Proposed::Office(chain.count)));
-        let (outcome, proposer) = (self.group.propose(ticket, proposal.entry(), proposal.parcel(), true), self.clone());
-        self.runtime.spawn(async move {
-            let mut outcome = std::pin::pin!(outcome);
-            let outcome = match tokio::time::timeout(STUCK_AFTER, &mut outcome).await {
-                Ok(outcome) => outcome,
-                Err(_) => {
-                    if !settlements.is_empty() {
-                        proposer.propose_aside(Action::Commands { deal, commands: settlements });
-                    }
-                    outcome.await
+        let entry = Proposal::new(self.limits, Action::Commands { deal, commands }, staging.slots).encode();
+        let ticket = self.shared.ticket(Some(Proposed::Office { commands: chain.count, contents }));
+        self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes });
+        if !settlements.is_empty() {
+            let proposer = self.clone();
+            self.runtime.spawn(async move {
+                tokio::time::sleep(STUCK_AFTER).await;
+                if proposer.shared.proposed.lock().contains_key(&ticket) {
+                    proposer.propose_aside(Action::Commands { deal, commands: settlements });
                 }
-            };
-            outcome.map_err(|_| drop(proposer.shared.proposed.lock().remove(&ticket)))
-        });
+            });
+        }
+        Ok(())
     }
 
-    fn propose_for(&self, Client { wish, memory, reply }: Client) {
-        let mut proposal = Proposal::new(self.limits, Action::Client { wish, no_room: None });
-        let (ticket, parcel) = (self.shared.ticket(Some(Proposed::Client { reply, memory })), proposal.parcel());
-        let disk = *self.shared.disk.lock();
-        let has_room = parcel.is_empty() || disk.can_accept(parcel.len() as u64);
-        let first = has_room.then(|| self.group.propose(ticket, proposal.entry(), parcel, false));
-        let Self { group, shared, .. } = self.clone();
-        self.runtime.spawn(async move {
-            let mut outcome = if let Some(first) = first { first.await } else { Err(ProposeError::NoRoom) };
-            let cause = if has_room { ProposeError::NoRoom.to_string() } else { disk.describe_lack() };
-            if let (Err(ProposeError::NoRoom), Action::Client { no_room, .. }) = (outcome, &mut proposal.action) {
-                *no_room = Some(cause.clone());
-                outcome = group.propose(ticket, proposal.entry(), Bytes::new(), false).await;
-            }
-            let failure = match outcome {
-                Ok(()) => return,
-                Err(ProposeError::NoRoom) => Failure::Refused(Refusal::NoRoom(cause)),
-                Err(error) => Failure::NotServing { may_have_effect: error == ProposeError::Unknown },
-            };
-            if let Some(Proposed::Client { reply: Some(reply), .. }) = shared.proposed.lock().remove(&ticket) {
-                let _ = reply.send(Err(failure));
-            }
-        });
+    fn propose_for(&self, Client { mut wish, memory, reply }: Client, sealer: &Sealer) {
+        let mut staging = sealer.staging();
+        let contents = match &mut wish {
+            Wish::Apply(command) => self.stage(&mut staging, command),
+            Wish::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
+            Wish::Note { .. } => Ok(Vec::new()),
+        };
+        let contents = match contents {
+            Ok(contents) => contents,
+            Err(error) => return drop(reply.map(|reply| reply.send(Err(Failure::Disk(error.to_string()))))),
+        };
+        let proposal = Proposal::new(self.limits, Action::Client { wish, has_room: true }, staging.slots);
+        let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
+        let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
+        self.shared.writing.submit(Job { ticket, kind: Kind::Request, entry, writes: staging.writes });
     }
 
-    pub fn mark_damaged(&self, id: splitmesh_protocol::MessageId) {
-        self.propose_aside(Action::Client { wish: Wish::Apply(Command::MarkDamaged(id).into()), no_room: None });
-    }
-
-    /// For what nobody waits on, and is proposed again if it is lost.
+    /// For what has no content, nobody waits on, and is proposed again if it is lost.
     pub fn propose_aside(&self, action: Action) {
-        let entry = Proposal::new(self.limits, action).entry();
-        drop(self.group.propose(self.shared.ticket(None), entry, Bytes::new(), false));
+        let (ticket, entry) = (self.shared.ticket(None), Proposal::new(self.limits, action, Vec::new()).encode());
+        self.shared.writing.submit(Job { ticket, kind: Kind::Request, entry, writes: Vec::new() });
     }
 }

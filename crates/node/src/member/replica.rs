@@ -1,9 +1,8 @@
 //! The store, as the group's log sees it.
 
 use super::applier::Work;
-use super::fetcher;
-use super::shared::Shared;
-use crate::runtime::Topic;
+use super::shared::{Placement, Shared};
+use super::transfers;
 use crate::store::Store;
 use bytes::Bytes;
 use splitmesh_group::{Delivery, Digest, Holdings, MemberId, Progress, Replica, Transfer};
@@ -21,7 +20,7 @@ pub struct StoreReplica {
 
 impl Replica for StoreReplica {
     fn checkpoint(&self) -> Option<Vec<u8>> {
-        self.shared.checkpoint.lock().clone()
+        self.shared.checkpoints.lock().durable.clone()
     }
 
     async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
@@ -35,30 +34,31 @@ impl Replica for StoreReplica {
     }
 
     fn confirm(&self, batch: u64) {
+        self.shared.placement_gate.open_up_to(batch);
         self.shared.gate.open_up_to(batch);
     }
 
-    /// Every member holds every body.
     fn holdings(&self) -> Holdings {
-        Holdings::default()
+        let Placement { members, census, .. } = &*self.shared.placement.lock();
+        let splitmesh_placement::Holdings { fewest_copies, fewest_made, needed } = census.holdings(members);
+        Holdings { fewest_copies, fewest_made, needed, full: members.ids().filter(|id| members.is_full(*id)).collect() }
     }
 
-    async fn answer_transfer(&self, _from: MemberId, _request: Transfer) -> Transfer {
-        Transfer::default()
+    fn answer_transfer(&self, from: MemberId, request: Transfer) -> impl Future<Output = Transfer> + Send {
+        transfers::answer(&self.shared, from, request)
     }
 
     fn is_whole(&self) -> bool {
-        let wants = self.shared.wants.lock();
-        wants.filled == wants.hollowed && !self.shared.is_disk_failing.load(Relaxed)
+        !self.shared.is_disk_failing.load(Relaxed)
     }
 
-    fn has_room(&self, bytes: usize) -> bool {
-        self.shared.disk.lock().can_take_parcel(bytes as u64)
+    fn has_room(&self, _: usize) -> bool {
+        true
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
         let backups = self.shared.backups.lock().clone();
-        backups.write(out).map_err(io::Error::other)
+        backups.write_snapshot(out).map_err(io::Error::other)
     }
 
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
@@ -70,15 +70,8 @@ impl Replica for StoreReplica {
 
     /// An empty answer means that there is none.
     async fn answer(&self, _from: MemberId, question: Bytes) -> Bytes {
-        match Topic::of(question) {
-            Some((Topic::Copies, question)) => fetcher::answer(self.shared.clone(), question).await,
-            Some((Topic::Api, question)) => {
-                let (reply, answer) = oneshot::channel();
-                let _ = self.shared.questions.send((question, reply));
-                answer.await.ok()
-            }
-            None => None,
-        }
-        .unwrap_or_default()
+        let (reply, answer) = oneshot::channel();
+        let _ = self.shared.questions.send((question, reply));
+        answer.await.unwrap_or_default()
     }
 }

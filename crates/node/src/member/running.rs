@@ -1,14 +1,17 @@
 //! Starts and stops a member's threads.
 
 use super::applier::{Applier, Audience, Work};
+use super::entries::Replica;
+use super::fitness;
+use super::mending::{Mender, Nudge};
 use super::proposer::Proposer;
 use super::replica::StoreReplica;
 use super::shared::Shared;
-use super::{fetcher, fitness};
+use super::transfers::Transfers;
 use crate::folder::Folder;
 use crate::net::{Transport, member_connector};
-use crate::runtime::{Fellows, Mailbox, News, Request};
-use crate::store::{self, Backups, DiskKey, Limits, Reader, Store};
+use crate::runtime::{Fellows, Loader, Mailbox, News, Request};
+use crate::store::{self, Backups, DiskKey, Limits, Reader, Store, Survey};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
 use splitmesh_group::{Config, Group, Phase, Seat};
@@ -16,12 +19,15 @@ use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Era, Stored};
 use splitmesh_roster::Identity;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// Further suspicions are dropped. The next read of a damaged copy raises its own again.
+const MOST_NUDGES: usize = 16;
 
 fn config(folder: &Folder, identity: &Identity, seat: Seat) -> Result<Config> {
     let disk_key = blake3::derive_key("splitmesh 3 group", &DiskKey::of(identity).0);
@@ -44,12 +50,23 @@ pub fn found(folder: &Folder, identity: &Identity, seat: Seat, running_time: Dur
     folder.create_seat(&config.seat)
 }
 
+/// One that a snapshot replaces.
+fn new_reader(shared: &Shared) -> store::Result<Arc<Mutex<Reader>>> {
+    let mut readers = shared.readers.lock();
+    let reader = Arc::new(Mutex::new(shared.backups.lock().reader(0)?));
+    readers.push(reader.clone());
+    Ok(reader)
+}
+
 pub struct Member {
+    group: Group,
     proposer: Proposer,
+    to_applier: mpsc::Sender<Work>,
     fellows: Option<Fellows>,
     data: PathBuf,
     history_bytes: u64,
     applier: JoinHandle<store::Result<()>>,
+    mender: JoinHandle<()>,
     /// Its tasks end when it is dropped.
     runtime: tokio::runtime::Runtime,
 }
@@ -59,41 +76,51 @@ impl Member {
         folder: &Folder,
         identity: &Identity,
         seat: Seat,
-        (store, limits): (Store, Limits),
+        ((store, survey), limits): ((Store, Survey), Limits),
         transport: &impl Transport,
     ) -> Result<Self> {
         let (process, wrap) = (transport.waker(), transport.wrap_member_sockets());
-        let (to_api, questions) = tokio::sync::mpsc::unbounded_channel();
-        let (shared, (to_applier, work)) = (Shared::new(seat.member, &store, to_api)?, mpsc::channel());
-        let applier = Applier::new(store, Era::key_hash(identity.public()), shared.clone(), process.clone())?;
-        let (disk_key, stopper) = (DiskKey::of(identity), process.clone());
-        let applier = thread::Builder::new().name("store".into()).spawn(move || {
-            let outcome = applier.run(&work, &disk_key);
-            stopper.stop();
-            outcome
-        })?;
-        let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), applier: to_applier.clone() };
-        let group = Group::start(Config { wrap, ..config(folder, identity, seat)? }, Arc::new(replica))?;
-        let fellows = Fellows::new(shared.member, group.clone(), shared.standing.subscribe(), questions);
+        let ((to_api, questions), (nudges, nudged)) =
+            (tokio::sync::mpsc::unbounded_channel(), mpsc::sync_channel(MOST_NUDGES));
+        let (member, (to_applier, work)) = (seat.member, mpsc::channel());
+        let (shared, key) = (Shared::new(member, (&store, survey), to_api, nudges)?, Era::key_hash(identity.public()));
+        let applier = Applier::new(store, Replica { member, key }, shared.clone(), process.clone())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("member")
             .enable_time()
             .build()?;
-        let proposer =
-            Proposer { group, shared, applier: to_applier, limits: limits.outbox, runtime: runtime.handle().clone() };
-        runtime.spawn(fetcher::run(proposer.clone()));
-        let mut status = proposer.group.status();
+        let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), applier: to_applier.clone() };
+        let group = Group::start(Config { wrap, ..config(folder, identity, seat)? }, Arc::new(replica))?;
+
+        let transfers = Transfers { group: group.clone(), shared: shared.clone(), runtime: runtime.handle().clone() };
+        shared.writing.connect(Some(transfers.clone()));
+        let backups = shared.backups.lock().clone().as_member(member, Arc::new(transfers));
+        *shared.backups.lock() = backups;
+        let mender = Mender::new(shared.clone(), new_reader(&shared)?, limits.outbox);
+        let mender = thread::Builder::new().name("mending".into()).spawn(move || mender.run(&nudged))?;
+        let (disk_key, stopper, work) = (DiskKey::of(identity), process.clone(), (to_applier.clone(), work));
+        let applier = thread::Builder::new().name("store".into()).spawn(move || {
+            let outcome = applier.run(work, &disk_key);
+            stopper.stop();
+            outcome
+        })?;
+        let (timed, mut status) = (shared.clone(), group.status());
+        runtime.spawn(async move { timed.writing.keep_time().await });
         runtime.spawn(async move {
             let _ = status.wait_for(|status| matches!(status.phase, Phase::Removed | Phase::Refused(_))).await;
             process.stop();
         });
+        let (standing, is_overloaded) = (shared.standing.subscribe(), shared.writing.is_overloaded.clone());
         Ok(Self {
-            proposer,
-            fellows: Some(fellows),
+            fellows: Some(Fellows::new(member, group.clone(), standing, is_overloaded, questions)),
+            group,
+            proposer: Proposer { shared, limits: limits.outbox, runtime: runtime.handle().clone() },
+            to_applier,
             data: folder.data_path(),
             history_bytes: limits.history_bytes,
             applier,
+            mender,
             runtime,
         })
     }
@@ -107,7 +134,7 @@ impl Member {
             transport.wait(LOOK_EVERY, &mut Vec::new())?;
         }
         let (reply, stored) = oneshot::channel();
-        let _ = self.proposer.applier.send(Work::Describe(reply));
+        let _ = self.to_applier.send(Work::Describe(reply));
         Ok(stored.blocking_recv().ok())
     }
 
@@ -124,20 +151,35 @@ impl Member {
         driver: Mailbox,
         requests: mpsc::Receiver<Vec<Request>>,
     ) -> Result<JoinHandle<()>> {
-        let _ =
-            self.proposer.applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), news, reader }));
-        self.runtime.spawn(fitness::run(self.proposer.clone(), driver));
-        let proposer = self.proposer.clone();
-        Ok(thread::Builder::new().name("proposer".into()).spawn(move || proposer.run(&requests))?)
+        let (proposer, shared) = (self.proposer.clone(), &self.proposer.shared);
+        shared.readers.lock().push(reader);
+        let sealer = shared.backups.lock().sealer();
+        let loader = Loader::sharing(new_reader(shared)?, driver.clone())?;
+        let _ = self.to_applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), news }));
+        self.runtime.spawn(fitness::run(proposer.clone(), driver.clone()));
+        let propose = move || {
+            if let Err(error) = proposer.run(&requests, &sealer, &loader) {
+                tracing::error!(%error, "cannot encrypt mail, so this member stops");
+                driver.stop();
+            }
+        };
+        Ok(thread::Builder::new().name("proposer".into()).spawn(propose)?)
     }
 
     /// Fails with the reason, if the member could not go on.
     pub fn stop(self) -> Result<store::Result<()>> {
-        let Self { proposer: Proposer { group, applier: to_applier, .. }, data, applier, runtime, .. } = self;
+        let Self { group, proposer: Proposer { shared, .. }, to_applier, data, applier, mender, runtime, .. } = self;
         let phase = group.status().borrow().phase.clone();
+        shared.is_stopping.store(true, Relaxed);
+        let _ = shared.nudges.try_send(Nudge::Look);
+        shared.writing.finish();
         group.stop();
+        shared.writing.connect(None);
         let _ = to_applier.send(Work::Stop);
         let applied = applier.join().map_err(|_| anyhow!("the store's thread panicked"))?;
+        mender.join().map_err(|_| anyhow!("the thread that mends copies panicked"))?;
+        shared.holding.stop();
+        shared.readers.lock().clear();
         drop(runtime);
         match phase {
             Phase::Refused(reason) => bail!(reason),

@@ -1,71 +1,121 @@
 //! What a member's threads share.
 
 use super::gate::Gate;
-use crate::runtime::{Answer, Question, Standing};
-use crate::store::{Backups, Disk, Item, Reader, Result, Store};
+use super::holding::Holding;
+use super::mending::Nudge;
+use super::proposal::Proposal;
+use super::writing::Writing;
+use crate::runtime::{Answer, Failure, Question, Standing};
+use crate::store::{Backups, Reader, Result, Store, Survey};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
-use std::collections::{BTreeSet, HashMap};
+use splitmesh_placement::{Census, Members};
+use splitmesh_protocol::store::Content;
+use std::collections::HashMap;
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use std::sync::mpsc::{Sender, SyncSender};
+use tokio::sync::{mpsc, oneshot, watch};
 
 pub struct Shared {
     pub member: MemberId,
-    /// As it is stored.
-    pub checkpoint: Mutex<Option<Vec<u8>>>,
-    pub disk: Mutex<Disk>,
+    pub checkpoints: Mutex<Checkpoints>,
     pub is_disk_failing: AtomicBool,
-    /// For fetching and for answering, which must not hold up the API's.
-    pub reader: Mutex<Reader>,
+    pub is_stopping: AtomicBool,
     pub backups: Mutex<Backups>,
-    pub wants: Mutex<Wants>,
-    pub has_new_wants: Notify,
+    /// All that are in use, since a snapshot replaces what they read.
+    pub readers: Mutex<Vec<Arc<Mutex<Reader>>>>,
+    /// The file of bodies, for other members to read.
+    pub bodies: Mutex<Arc<File>>,
+    pub holding: Holding,
+    pub writing: Writing,
+    pub placement: Mutex<Placement>,
+    pub has_unadopted: AtomicBool,
+    /// Counts the entries that have brought new content.
+    pub mail_entries: AtomicU64,
+    pub nudges: SyncSender<Nudge>,
     /// By ticket, until the applier or a failure takes it.
     pub proposed: Mutex<HashMap<u64, Proposed>>,
     tickets: AtomicU64,
     pub gate: Gate,
+    /// The holder must hear of every batch, also of those that are matched while this process is outside the view.
+    pub placement_gate: Gate,
     /// As the office has heard it.
     pub durable_commands: AtomicU64,
     pub standing: watch::Sender<Standing>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
 
-/// Who waits for an entry.
+/// The log's record of where the store stands.
+pub struct Checkpoints {
+    pub applied: Option<Vec<u8>>,
+    pub durable: Option<Vec<u8>>,
+}
+
+/// As of the last batch that a majority has matched.
+pub struct Placement {
+    pub members: Members,
+    pub census: Census,
+    pub is_in_view: bool,
+}
+
+/// Who waits for an entry. `contents` has the body behind each of its stand-ins.
 pub enum Proposed {
     /// With it, so many of the office's commands are durable.
-    Office(u64),
+    Office {
+        commands: u64,
+        contents: Vec<Option<Content>>,
+    },
     Client {
         reply: Option<oneshot::Sender<Answer>>,
         memory: Box<dyn Send>,
+        contents: Vec<Option<Content>>,
+        without_room: Option<Box<Proposal>>,
     },
+    Mending(Sender<()>),
 }
 
-/// The content that is to be fetched from the other members.
-pub struct Wants {
-    /// Rises whenever content may have been stored as absent. The second is as far as all of it has been fetched.
-    pub hollowed: u64,
-    pub filled: u64,
-    pub damaged: BTreeSet<Item>,
-    /// No member has a good copy.
-    pub lost: BTreeSet<Item>,
+impl Placement {
+    /// A member holds what it takes delivery of, so one that is full or leaving gives its conversations up.
+    pub fn can_own_conversations(&self, member: MemberId) -> bool {
+        !self.members.is_full(member) && !self.members.is_leaving(member)
+    }
+}
+
+impl Checkpoints {
+    pub fn of(store: &Store) -> Result<Self> {
+        let stored = store.replication()?.map(|replication| replication.checkpoint);
+        Ok(Self { applied: stored.clone(), durable: stored })
+    }
 }
 
 impl Shared {
-    pub fn new(member: MemberId, store: &Store, questions: mpsc::UnboundedSender<Question>) -> Result<Arc<Self>> {
+    pub fn new(
+        member: MemberId,
+        (store, survey): (&Store, Survey),
+        questions: mpsc::UnboundedSender<Question>,
+        nudges: SyncSender<Nudge>,
+    ) -> Result<Arc<Self>> {
+        let Survey { named, census, has_unadopted } = survey;
         Ok(Arc::new(Self {
             member,
-            checkpoint: Mutex::new(store.replication()?.map(|replication| replication.checkpoint)),
-            disk: Mutex::new(store.disk()?),
+            checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
-            reader: Mutex::new(store.reader()?),
+            is_stopping: AtomicBool::new(false),
             backups: Mutex::new(store.backups()),
-            // The last process may have stopped before it had fetched all.
-            wants: Mutex::new(Wants { hollowed: 1, filled: 0, damaged: BTreeSet::new(), lost: BTreeSet::new() }),
-            has_new_wants: Notify::new(),
+            readers: Mutex::default(),
+            bodies: Mutex::new(store.file_of_bodies()),
+            holding: Holding::start(member, store.dir(), named, store.pins())?,
+            writing: Writing::new(member),
+            placement: Mutex::new(Placement { members: store.members().clone(), census, is_in_view: false }),
+            has_unadopted: AtomicBool::new(has_unadopted),
+            mail_entries: AtomicU64::new(0),
+            nudges,
             proposed: Mutex::default(),
             tickets: AtomicU64::new(0),
             gate: Gate::default(),
+            placement_gate: Gate::default(),
             durable_commands: AtomicU64::new(0),
             standing: watch::Sender::default(),
             questions,
@@ -78,19 +128,12 @@ impl Shared {
         ticket
     }
 
-    pub fn note_hollow(&self) {
-        self.wants.lock().hollowed += 1;
-        self.has_new_wants.notify_one();
-    }
-
-    /// Returns whether another member may have a good copy of each.
-    pub fn note_damage(&self, items: &[Item]) -> bool {
-        let mut wants = self.wants.lock();
-        let may_heal = !items.iter().any(|item| wants.lost.contains(item));
-        if may_heal {
-            wants.damaged.extend(items.iter().cloned());
-            self.has_new_wants.notify_one();
+    /// The office is not told: its commands fail only when this process leaves the view, and it then drops all that
+    /// rests on them.
+    pub fn fail(&self, ticket: u64, failure: Failure) {
+        let proposed = self.proposed.lock().remove(&ticket);
+        if let Some(Proposed::Client { reply: Some(reply), .. }) = proposed {
+            let _ = reply.send(Err(failure));
         }
-        may_heal
     }
 }

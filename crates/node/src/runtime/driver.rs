@@ -19,7 +19,7 @@ pub struct Driver {
     notices: Notices,
     accountant: Accountant,
     committer: mpsc::Sender<Vec<Request>>,
-    /// A member has none, since its applier knows what the others can heal.
+    /// A member keeps its own, since a snapshot can replace its store.
     loader: Option<Loader>,
     workers: Option<Workers>,
     news: Arc<News>,

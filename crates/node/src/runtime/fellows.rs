@@ -6,27 +6,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_group::{Group, MemberId};
 use splitmesh_protocol::Deal;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// A question for the API, and where its answer goes.
 pub type Question = (Bytes, oneshot::Sender<Bytes>);
-
-/// The first byte of a question, which says what is to answer it.
-#[derive(Clone, Copy)]
-pub enum Topic {
-    Copies,
-    Api,
-}
-
-impl Topic {
-    pub fn question(self, question: &(impl Serialize + ?Sized)) -> Bytes {
-        postcard::to_extend(question, vec![self as u8]).expect("a question is plain data").into()
-    }
-
-    pub fn of(question: Bytes) -> Option<(Self, Bytes)> {
-        Some((*[Self::Copies, Self::Api].get(usize::from(*question.first()?))?, question.slice(1..)))
-    }
-}
 
 /// Where this member stands, by the entries that it has applied.
 #[derive(Clone, Default, PartialEq)]
@@ -40,7 +25,7 @@ pub struct Fellows {
     pub own_id: MemberId,
     pub group: Group,
     pub standing: watch::Receiver<Standing>,
-    pub is_overloaded: std::sync::atomic::AtomicBool,
+    pub is_overloaded: Arc<AtomicBool>,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
 }
 
@@ -49,9 +34,10 @@ impl Fellows {
         own_id: MemberId,
         group: Group,
         standing: watch::Receiver<Standing>,
+        is_overloaded: Arc<AtomicBool>,
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
-        Self { own_id, group, standing, is_overloaded: Default::default(), questions: Mutex::new(Some(questions)) }
+        Self { own_id, group, standing, is_overloaded, questions: Mutex::new(Some(questions)) }
     }
 
     /// Only the first call gets them.
@@ -69,7 +55,7 @@ impl Fellows {
         let mut standing = self.standing.clone();
         let is_gone = |standing: &Standing| !standing.is_in_view || !standing.deal.owners().contains(&member);
         let gone = std::pin::pin!(async { drop(standing.wait_for(is_gone).await) });
-        let answer = std::pin::pin!(self.group.ask(member, Topic::Api.question(question)));
+        let answer = std::pin::pin!(self.group.ask(member, postcard::to_stdvec(question).ok()?.into()));
         let futures_util::future::Either::Left((answer, _)) = futures_util::future::select(answer, gone).await else {
             return None;
         };

@@ -2,9 +2,10 @@
 
 use super::mailbox::{Event, Mailbox};
 use crate::store::Reader;
+use parking_lot::Mutex;
 use splitmesh_protocol::store::Load;
 use std::io;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 /// Dropping it waits for the thread, which has the store open.
@@ -12,9 +13,14 @@ pub struct Loader(Option<(mpsc::Sender<Load>, JoinHandle<()>)>);
 
 impl Loader {
     pub fn start(reader: Reader, driver: Mailbox) -> io::Result<Self> {
+        Self::sharing(Arc::new(Mutex::new(reader)), driver)
+    }
+
+    /// For a member, whose store a snapshot can replace.
+    pub fn sharing(reader: Arc<Mutex<Reader>>, driver: Mailbox) -> io::Result<Self> {
         let ((loads, requests), mut has_failed) = (mpsc::channel(), false);
         let load = move |request: Load| {
-            let loaded = reader.load(&request);
+            let loaded = reader.lock().load(&request);
             if let Err(error) = &loaded
                 && !has_failed
             {

@@ -4,11 +4,13 @@
 use super::bodies::{self, Pins};
 use super::cipher::{Cipher, DiskKey, encode};
 use super::database::{self, Database, NewDatabase, Schema, for_each};
+use super::placed::{Copies, Gathering, Peers, Sealer};
 use super::recover::{FIRST_STORE_MARK, read_live_rows};
 use super::{Error, Result, rebuild, rekey, upgrade};
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
+use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::Standing;
 use splitmesh_roster::{NetworkId, OfficeId};
 use std::fs;
@@ -50,11 +52,27 @@ pub struct Backups {
     dir: PathBuf,
     cipher: Arc<Cipher>,
     pins: Pins,
+    /// For a member.
+    peers: Option<(MemberId, Arc<dyn Peers>)>,
 }
 
 impl Backups {
     pub(super) fn new(dir: PathBuf, cipher: Arc<Cipher>, pins: Pins) -> Self {
-        Self { dir, cipher, pins }
+        Self { dir, cipher, pins, peers: None }
+    }
+
+    /// From here on its readers and backups have all that the members hold.
+    pub fn as_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Self {
+        Self { peers: Some((member, peers)), ..self }
+    }
+
+    /// Goes over to the store that `fresh` backs up.
+    pub fn replace_with(&mut self, fresh: Self) {
+        *self = Self { peers: self.peers.take(), ..fresh };
+    }
+
+    pub fn sealer(&self) -> Sealer {
+        Sealer(self.cipher.clone())
     }
 
     /// Whether only a holder of the office's key can have made it. Formats 1 and 2 were not encrypted.
@@ -63,21 +81,42 @@ impl Backups {
     }
 
     pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
-        super::Reader::open(&self.dir, self.cipher.clone(), history_limit)
+        let reader = super::Reader::open(&self.dir, self.cipher.clone(), history_limit)?;
+        let Some((member, peers)) = self.peers.clone() else { return Ok(reader) };
+        reader.as_member(member, peers)
     }
 
-    pub fn write(&self, mut out: impl Write) -> Result<()> {
+    /// A member gathers the content from all, and its backup is that of a member which holds everything.
+    pub fn write(&self, out: impl Write) -> Result<()> {
+        let _pins = self.peers.as_ref().map(|(_, peers)| peers.pin()).transpose()?;
+        self.write_with(out, self.reader(0)?.copies())
+    }
+
+    /// For another member. It leaves the catalog as it is, and what that lists with its holders.
+    pub fn write_snapshot(&self, out: impl Write) -> Result<()> {
+        self.write_with(out, None)
+    }
+
+    fn write_with(&self, mut out: impl Write, gather_from: Option<&Copies>) -> Result<()> {
         // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
         let _pin = self.pins.read();
         let db = Database::open(&self.dir, self.cipher.clone())?;
         db.execute_batch("BEGIN")?;
         let mut in_use = Vec::new();
-        read_live_rows(&db, &db.totals()?, |bytes| in_use.push(bytes))?;
+        read_live_rows(&db, &db.totals()?, |bytes| in_use.extend(Some(bytes).filter(|it| !bodies::is_placed(it))))?;
+        let mut gathering = Gathering::after(in_use.iter().map(|bytes| bytes.end).max().unwrap_or(0), &db)?;
         out.write_all(MAGIC)?;
         out.write_all(&database::FORMAT.to_be_bytes())?;
         let mut stream = EntryWriter { out, digest: new_digest(database::FORMAT) };
         for (table, name) in database::SCHEMA.tables.iter().enumerate() {
-            stream.table(&db, table, name)?;
+            match gather_from.filter(|_| *name == "copies") {
+                Some(copies) => db.visit_blobs(|blob| {
+                    let (address, row) = (blob.address as i64, db.cipher.seal(&gathering.add(blob, copies)?));
+                    Ok(stream
+                        .entry(&Entry::Row { table, columns: vec![Column::Integer(address), Column::Blob(&row)] })?)
+                })?,
+                None => stream.table(&db, table, name)?,
+            }
         }
         drop(db);
 
@@ -92,6 +131,12 @@ impl Backups {
                 file.read_exact_at(&mut chunk, offset)?;
                 stream.entry(&Entry::Content { offset, bytes: &chunk })?;
             }
+        }
+        if let Some(copies) = gather_from {
+            gathering.read(copies, |start, sealed| {
+                let mut chunks = (start..).step_by(CHUNK as usize).zip(sealed.chunks(CHUNK as usize));
+                Ok(chunks.try_for_each(|(offset, bytes)| stream.entry(&Entry::Content { offset, bytes }))?)
+            })?;
         }
         stream.entry(&Entry::End(stream.digest.finalize().into()))?;
         Ok(stream.out.flush()?)
@@ -154,8 +199,9 @@ pub fn restore(
         }
         totals.header.standing = Standing::Old;
         db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
+        let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
         new.finish(db.into_connection())?;
-        recovery_key.map_or(Ok(()), |recovery_key| rekey(dir, (owner, key), recovery_key))
+        if needs_rebuilding { rekey(dir, (owner, key), recovery_key.unwrap_or(key)) } else { Ok(()) }
     });
     restored.inspect_err(|_| {
         // A released backup is not encrypted.

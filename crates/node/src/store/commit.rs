@@ -1,10 +1,12 @@
 //! Any number of commands that become durable together, or not at all.
 
-use super::bodies::space;
+use super::bodies::{blocks, space};
+use super::placed::Staged;
 use super::repeated_bodies::RepeatedBodies;
 use super::rows::{Record, RecordKey, Totals};
-use super::{Error, Result, Store};
+use super::{Error, Result, Role, Store};
 use rusqlite::Params;
+use splitmesh_placement::{Event, Members};
 use splitmesh_protocol::store::{self, Backlog, Change, Command, Context, Cursor, OutboxUsage};
 use splitmesh_protocol::{Incarnation, MessageId, QueueId, Time};
 use splitmesh_roster::OfficeId;
@@ -18,8 +20,10 @@ pub struct Commit<'a> {
     pub(super) store: &'a mut Store,
     pub(super) totals: Totals,
     pub(super) now: Time,
-    /// The content that it is given is not the real one, and is stored as absent.
-    pub(super) is_hollow: bool,
+    /// For a member: who holds copies, what it has changed in the catalog, and the content of the entry in hand.
+    pub(super) members: Members,
+    pub(super) events: Vec<Event>,
+    pub(super) staged: Staged,
     /// Why it takes no new messages or documents, if it takes none.
     pub(super) stall: Option<String>,
     /// Bytes of the file of bodies.
@@ -65,10 +69,18 @@ impl Store {
             commit.finish()
         });
         match overwritten {
-            Ok(_) => doubt.written.into_iter().for_each(|bytes| self.bodies.release(bytes)),
+            Ok(_) => self.release(doubt.written),
             Err(_) => self.doubt = Some(doubt),
         }
         self.doubt.as_ref().map(|doubt| &*doubt.cause)
+    }
+
+    /// Call only once no durable row names the bytes. A member's holder sees to that by itself.
+    fn release(&mut self, freed: Vec<Range<u64>>) {
+        match &mut self.role {
+            Role::Plain { bodies, .. } => freed.into_iter().for_each(|bytes| bodies.release(bytes)),
+            Role::Replica { placements, .. } => placements.freed.extend(freed.into_iter().map(blocks)),
+        }
     }
 
     pub(super) fn begin_as_is(&mut self) -> Result<Commit<'_>> {
@@ -79,7 +91,9 @@ impl Store {
         Ok(Commit {
             totals: self.totals,
             now: self.now(),
-            is_hollow: false,
+            members: self.members.clone(),
+            events: Vec::new(),
+            staged: Staged::default(),
             changes_before: self.db.total_changes(),
             store: self,
             stall: None,
@@ -102,12 +116,14 @@ impl Commit<'_> {
     pub fn apply(&mut self, command: &Command) -> Result<Vec<Change>> {
         if matches!(command, Command::Start { .. }) {
             self.put_record(RecordKey::Replication, None)?;
+            self.put_record(RecordKey::Members, None)?;
         }
         self.apply_in(self.context(), command)
     }
 
     pub(super) fn apply_in(&mut self, context: Context, command: &Command) -> Result<Vec<Change>> {
-        self.repeated_bodies = if self.is_hollow { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
+        self.repeated_bodies =
+            if self.store.is_replica() { RepeatedBodies::default() } else { RepeatedBodies::of(command) };
         store::apply(self, &context, command).inspect(|changes| self.note_answers(changes))
     }
 
@@ -115,7 +131,7 @@ impl Commit<'_> {
         let logged = self.totals.header.start.map_or(Incarnation(0), |start| start.incarnation);
         Context {
             office: self.totals.owner.1,
-            incarnation: self.store.incarnation.unwrap_or(logged),
+            incarnation: if let Role::Plain { incarnation, .. } = self.store.role { incarnation } else { logged },
             now: self.now,
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             limits: self.store.limits.outbox,
@@ -149,10 +165,18 @@ impl Commit<'_> {
                 self.store.packing.add_complete(span);
             }
         }
+        if let Role::Replica { member, .. } = self.store.role {
+            self.settle_placements(member)?;
+        }
         self.make_durable()?;
 
         self.written.clear();
-        self.store.commit_count.note(self.totals.commits);
+        match &mut self.store.role {
+            Role::Plain { .. } => self.store.commit_count.note(self.totals.commits),
+            // It may lose its last commits in a power cut, and then takes them from the log again.
+            Role::Replica { placements, .. } => placements.events.append(&mut self.events),
+        }
+        self.store.members = mem::take(&mut self.members);
         self.store.totals = self.totals;
         self.store.backlogs.extend(mem::take(&mut self.backlogs));
         if let Some(usage) = self.usage.take() {
@@ -165,14 +189,14 @@ impl Commit<'_> {
                 self.store.sharers.insert(offset, sharers)
             };
         }
-        self.freed.drain(..).for_each(|bytes| self.store.bodies.release(bytes));
+        self.store.release(mem::take(&mut self.freed));
         Ok(mem::take(&mut self.progressed))
     }
 
     fn make_durable(&mut self) -> Result<()> {
         // Content first, so that no durable row ever names bytes that are not.
-        if !self.written.is_empty() {
-            self.store.bodies.sync()?;
+        if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
+            bodies.sync()?;
         }
         self.totals.commits += 1;
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
@@ -216,9 +240,9 @@ impl Drop for Commit<'_> {
             // If this fails, the next commit tries again.
             let _ = self.execute("ROLLBACK", []);
         }
-        if !self.written.is_empty() {
-            self.store.bodies.abandon_writes();
+        if let Some(bodies) = self.store.bodies().filter(|_| !self.written.is_empty()) {
+            bodies.abandon_writes();
         }
-        self.written.drain(..).for_each(|bytes| self.store.bodies.release(bytes));
+        self.store.release(mem::take(&mut self.written));
     }
 }

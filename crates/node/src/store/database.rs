@@ -44,8 +44,9 @@ pub const SCHEMA: Schema = Schema {
         "runs",
         "expiries",
         "forgotten_early",
+        "copies",
     ],
-    sql: &[LIVE_TABLES, HISTORY_TABLES],
+    sql: &[LIVE_TABLES, HISTORY_TABLES, CATALOG_TABLE],
 };
 
 const LIVE_TABLES: &str = "
@@ -63,6 +64,9 @@ const LIVE_TABLES: &str = "
     CREATE TABLE records (key INTEGER PRIMARY KEY, row BLOB);
     CREATE TABLE documents (name INTEGER PRIMARY KEY, row BLOB);
 ";
+
+/// Empty but for a member's store.
+pub const CATALOG_TABLE: &str = "CREATE TABLE IF NOT EXISTS copies (address INTEGER PRIMARY KEY, row BLOB);";
 
 /// As in format 2.
 pub const HISTORY_TABLES: &str = "
@@ -83,6 +87,10 @@ const CACHE_KIB: i32 = 384;
 const PAGE_BYTES: u32 = 1024;
 /// SQLite's own checkpoint holds up the commit that sets it off, so the store makes its own well before.
 const MOST_LOG_PAGES: u32 = 4096;
+
+/// A member's commits wait for no sync, so another thread copies its log as it grows, and it is emptied less often.
+const MEMBERS_LOG_PAGES: u32 = 64 << 10;
+const MEMBERS_CACHE_KIB: i32 = 16 << 10;
 
 /// A connection, and the cipher of its rows.
 pub struct Database {
@@ -113,6 +121,14 @@ impl Database {
         let cipher = Arc::new(Cipher::generate()?);
         connection.execute("INSERT INTO keyring VALUES (?)", [cipher.keyring(key)])?;
         Ok(Self { connection, cipher })
+    }
+
+    /// The group's log can bring back what a power cut takes from it.
+    pub fn commit_without_syncing(&self) -> Result<()> {
+        self.pragma_update(None, "synchronous", "NORMAL")?;
+        self.pragma_update(None, "cache_size", -MEMBERS_CACHE_KIB)?;
+        self.pragma_update(None, "wal_autocheckpoint", MEMBERS_LOG_PAGES)?;
+        Ok(self.pragma_update(None, "journal_size_limit", MEMBERS_LOG_PAGES * PAGE_BYTES * 5 / 4)?)
     }
 
     pub fn into_connection(self) -> Connection {

@@ -35,11 +35,6 @@ impl Disk {
         format!("only {} KiB of the disk are free", self.free >> 10)
     }
 
-    /// For a member, which holds each message twice for a moment.
-    pub fn can_take_parcel(self, bytes: u64) -> bool {
-        bytes < self.room_for_bodies() && self.free + self.reusable >= 2 * bytes + self.reserve * 3 / 4
-    }
-
     /// Leaves the office a reserve's worth for its own messages.
     pub fn inbox_room(self) -> u64 {
         (self.free + self.reusable).saturating_sub(2 * self.reserve)

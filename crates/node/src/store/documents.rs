@@ -11,7 +11,7 @@ use splitmesh_protocol::store::{Refusal, Tables};
 use std::ops::Range;
 
 /// A mark is not worth a block of its own. Anything longer could be someone's words, which must be erased.
-const LONGEST_IN_ROW: usize = 24;
+pub const LONGEST_IN_ROW: usize = 24;
 
 /// `None` deletes.
 pub type DocumentEdit = (String, Option<Vec<u8>>);
@@ -71,21 +71,32 @@ impl Commit<'_> {
             return Ok(Some(Refusal::NoRoom(cause)));
         }
         for (name, bytes) in edits {
-            if let Some(old) = self.store.db.document(name)? {
-                self.execute("DELETE FROM documents WHERE name = ?", [name_column(&self.store.db.cipher, name)])?;
-                self.freed.extend(old.stored_bytes());
-                self.totals.documents -= 1;
-            }
             let place = match bytes {
-                None => continue,
-                Some(bytes) if bytes.len() <= LONGEST_IN_ROW && !self.is_hollow => Place::InRow(bytes.clone()),
-                Some(bytes) => Place::InBodies(self.write_bytes(bytes.clone().into())?),
+                None => None,
+                Some(bytes) if bytes.len() <= LONGEST_IN_ROW => Some(Place::InRow(bytes.clone())),
+                Some(bytes) => Some(Place::InBodies(self.write_bytes(bytes.clone().into())?)),
             };
-            let document = Document { name: name.clone(), place };
-
-            self.store.db.insert(&document)?;
-            self.totals.documents += 1;
+            self.put_document(name, place)?;
         }
         Ok(None)
+    }
+
+    /// Notes hold nobody's words. So they need no room, and lie in their rows, where every member has them.
+    pub fn edit_notes(&mut self, edits: &[DocumentEdit]) -> Result<()> {
+        edits.iter().try_for_each(|(name, bytes)| self.put_document(name, bytes.clone().map(Place::InRow)))
+    }
+
+    /// `None` deletes.
+    pub(super) fn put_document(&mut self, name: &str, place: Option<Place>) -> Result<()> {
+        if let Some(old) = self.store.db.document(name)? {
+            self.execute("DELETE FROM documents WHERE name = ?", [name_column(&self.store.db.cipher, name)])?;
+            self.freed.extend(old.stored_bytes());
+            self.totals.documents -= 1;
+        }
+        if let Some(place) = place {
+            self.store.db.insert(&Document { name: name.into(), place })?;
+            self.totals.documents += 1;
+        }
+        Ok(())
     }
 }

@@ -11,6 +11,7 @@ impl Commit<'_> {
     /// Of the commands since the last call, and of the header as they left it. It is keyed by the header's secret.
     pub fn digest(&mut self) -> u64 {
         self.note_effect(&{ self.totals.header });
+        self.note_effect(&self.members.next_address());
         let effects = self.effects.finalize();
         self.effects.reset();
         let secret = [&self.totals.header.stream_key.0[..], effects.as_bytes()].concat();

@@ -7,8 +7,9 @@ use super::disk::Disk;
 use super::documents::Document;
 use super::history::{self, SPAN, Settled};
 use super::rows::{Filed, InboxRow, LedgerRow, OutboxRow, SentRow, Totals, as_column};
-use super::{Error, Filter, Result, outbox_reading};
+use super::{Copies, Error, Filter, Locator, Peers, Result, outbox_reading};
 use rusqlite::{OptionalExtension, params};
+use splitmesh_placement::MemberId;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Content, Load, Loaded};
 use splitmesh_roster::OfficeId;
@@ -76,6 +77,16 @@ impl Reader {
         Self { on_damage: Box::new(on_damage), ..self }
     }
 
+    /// From here on it reads content wherever the members hold it.
+    pub(super) fn as_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Result<Self> {
+        Ok(Self { bodies: self.bodies.as_member(&self.dir, member, Some(peers))?, ..self })
+    }
+
+    /// `None` for a plain office.
+    pub fn copies(&self) -> Option<&Copies> {
+        self.bodies.copies()
+    }
+
     /// Goes over to the store that `fresh` reads.
     pub fn replace_with(&mut self, fresh: Self) {
         (self.db, self.bodies, self.last_unpacked) = (fresh.db, fresh.bodies, fresh.last_unpacked);
@@ -83,7 +94,11 @@ impl Reader {
 
     /// Has a connection of its own.
     pub fn another(&self) -> Result<Self> {
-        Self::open(&self.dir, self.db.cipher.clone(), self.history_limit)
+        let reader = Self::open(&self.dir, self.db.cipher.clone(), self.history_limit)?;
+        match self.copies().and_then(|copies| Some((copies.member(), copies.peers.clone()?))) {
+            Some((member, peers)) => reader.as_member(member, peers),
+            None => Ok(reader),
+        }
     }
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {
@@ -222,7 +237,7 @@ impl Reader {
 
     /// `None` if the message has been collected since `row` was read.
     pub fn envelope(&self, row: &InboxRow) -> Result<Option<Envelope>> {
-        self.read_inbox(row, |content| self.bodies.read_envelope(row.message.id, content))
+        self.read_inbox(row, &|content| self.bodies.read_envelope(row.message.id, content))
     }
 
     /// `None` if the message has been collected since `row` was read.
@@ -232,29 +247,48 @@ impl Reader {
 
     /// `None` if the message has been collected since `row` was read.
     pub fn content(&self, row: &InboxRow) -> Result<Option<Content>> {
-        self.read_inbox(row, |content| self.bodies.read_content(row.message.id, content))
+        self.read_inbox(row, &|content| self.bodies.read_content(row.message.id, content))
+    }
+
+    /// `None` unless the members hold its content.
+    pub fn locate(&self, row: &InboxRow) -> Option<Locator> {
+        Some(row.content.body())
+            .filter(|body| body.is_placed())
+            .and_then(|body| self.db.locate(body.bytes().start).ok())
+    }
+
+    fn read_inbox<T>(&self, row: &InboxRow, read: &dyn Fn(StoredContent) -> Result<T>) -> Result<Option<T>> {
+        read(row.content)
+            .map(Some)
+            .or_else(|error| self.after_failed_read(row, error, |row| self.read_inbox(row, read)))
     }
 
     /// Freed space is reused at once, which looks like damage to a read that raced with collecting or healing.
-    fn read_inbox<T>(&self, row: &InboxRow, read: impl Fn(StoredContent) -> Result<T>) -> Result<Option<T>> {
-        let damage = match read(row.content) {
-            Err(damage @ Error::Damaged(_)) => damage,
-            read => return read.map(Some),
-        };
+    pub fn after_failed_read<T>(
+        &self,
+        row: &InboxRow,
+        error: Error,
+        read_again: impl FnOnce(&InboxRow) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        if !matches!(error, Error::Damaged(_) | Error::Unavailable(_)) {
+            return Err(error);
+        }
         let Some(current) = self.in_inbox(row.message.id)? else { return Ok(None) };
         if current.content != row.content {
-            return self.read_inbox(&current, read);
+            return read_again(&current);
         }
-        if !current.message.damaged {
+        if matches!(error, Error::Damaged(_)) && !current.message.damaged {
             (self.on_damage)(row.message.id);
         }
-        Err(damage)
+        Err(error)
     }
 
     pub fn document(&self, name: &str) -> Result<Option<Vec<u8>>> {
         let Some(document) = self.db.document(name)? else { return Ok(None) };
         match document.read(&self.bodies) {
-            Err(Error::Damaged(_)) if self.db.document(name)?.as_ref() != Some(&document) => self.document(name),
+            Err(Error::Damaged(_) | Error::Unavailable(_)) if self.db.document(name)?.as_ref() != Some(&document) => {
+                self.document(name)
+            }
             read => read.map(Some),
         }
     }

@@ -1,16 +1,17 @@
 //! Starting from what is on disk. Nothing is changed until all of it has been checked.
 
-use super::bodies::{self, Bodies, Extent};
+use super::bodies::{self, Bodies, BodyFile, Extent};
 use super::cipher::DiskKey;
 use super::commit_count::{self, CommitCount};
 use super::database::{self, Database, NewDatabase, blob, misfiled};
 use super::documents::Document;
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Totals};
-use super::{Error, Limits, Result, Store, rebuild, upgrade};
+use super::{Error, Limits, Result, Role, Store, Survey, rebuild, rekey, upgrade};
 use crate::net::Clock;
 use rangemap::RangeSet;
 use rusqlite::Row;
 use rusqlite::types::ValueRef;
+use splitmesh_placement::MemberId;
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Standing, Stored};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -29,40 +30,75 @@ impl Store {
         incarnation: Incarnation,
         limits: Limits,
     ) -> Result<(Self, Stored)> {
-        Self::open_as(dir, owner, Some(incarnation), limits)
+        let mut db = Self::connect(dir, owner)?;
+        if db.has_blobs()? {
+            drop(db);
+            rekey(dir, owner, owner.1)?;
+            db = Self::connect(dir, owner)?;
+        }
+        let plain = |db: &Database, used: RangeSet<u64>, _| {
+            Ok(Role::Plain { incarnation, bodies: Bodies::open(dir, db.cipher.clone(), &used)?.into() })
+        };
+        Self::recover(dir, db, limits, plain)
     }
 
-    pub(super) fn open_as(
+    pub fn open_replica(
         dir: &Path,
-        (owner, key): ((NetworkId, OfficeId), &DiskKey),
-        incarnation: Option<Incarnation>,
+        owner: ((NetworkId, OfficeId), &DiskKey),
+        member: MemberId,
         limits: Limits,
-    ) -> Result<(Self, Stored)> {
+    ) -> Result<(Self, Survey)> {
+        let mut survey = Survey::default();
+        let replica = |db: &Database, used, placed| {
+            survey = Survey::take(db, member, used, placed)?;
+            Ok(Role::Replica { member, placements: Default::default() })
+        };
+        let (mut store, _) = Self::recover(dir, Self::connect(dir, owner)?, limits, replica)?;
+        // A snapshot has the figure of the member that gave it.
+        store.totals.space = survey.named.iter().map(|blocks| blocks.end - blocks.start).sum();
+        store.members = store.db.members()?.unwrap_or_default().1;
+        store.db.commit_without_syncing()?;
+        Ok((store, survey))
+    }
+
+    fn connect(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey)) -> Result<Database> {
         rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
         let db = Database::unlock(upgrade::connect(dir, owner, key, Standing::First)?, key)?;
         upgrade::format_3::upgrade(&db, Some(dir))?;
+        if db.totals()?.owner == owner { Ok(db) } else { Err(Error::Foreign) }
+    }
+
+    /// `role` is given the blocks that rows name in the file, and how many blobs they name in the catalog.
+    fn recover(
+        dir: &Path,
+        db: Database,
+        limits: Limits,
+        role: impl FnOnce(&Database, RangeSet<u64>, u64) -> Result<Role>,
+    ) -> Result<(Self, Stored)> {
         let mut totals = db.totals()?;
-        if totals.owner != owner {
-            return Err(Error::Foreign);
-        }
+        let commit_count = CommitCount::open(dir, totals.commits)?;
+        let (mut used, mut placed) = (RangeSet::new(), 0);
+        let in_use = |bytes| if bodies::is_placed(&bytes) { placed += 1 } else { used.insert(bodies::blocks(bytes)) };
+        let (mut stored, sharers) = read_live_rows(&db, &totals, in_use)?;
+        let role = role(&db, used, placed)?;
         let file = database::file_id(dir)?;
         let is_copy = totals.file.replace(file).is_some_and(|written_in| written_in != file);
         // A member's store may be behind the others', so one that goes on alone is old too.
-        if incarnation.is_some() && (is_copy || db.replication()?.is_some()) {
+        if matches!(role, Role::Plain { .. }) && (is_copy || db.replication()?.is_some()) {
             totals.header.standing = Standing::Old;
+            stored.header.standing = Standing::Old;
         }
-        let commit_count = CommitCount::open(dir, totals.commits)?;
-        let mut used = RangeSet::new();
-        let (mut stored, sharers) = read_live_rows(&db, &totals, |bytes| used.insert(bodies::blocks(bytes)))?;
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         database::make_log_durable(dir)?;
         let store = Self {
             dir: dir.to_owned(),
-            incarnation,
+            pins: if let Role::Plain { bodies, .. } = &role { bodies.pins() } else { Default::default() },
+            role,
+            members: Default::default(),
             limits,
             clock: Clock::starting_at(totals.running_time),
-            bodies: Bodies::open(dir, db.cipher.clone(), &used)?,
+            file: BodyFile::open(dir, db.cipher.clone())?,
             db,
             commit_count,
             totals,

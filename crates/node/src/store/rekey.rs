@@ -16,7 +16,10 @@ use splitmesh_roster::{NetworkId, OfficeId};
 use std::collections::BTreeMap;
 use std::path::Path;
 
-/// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does.
+const ONLY_A_PART: &str = "this is one member's store, and other members hold some of its mail: put its `member.toml` \
+                           back, or restore a backup of the office";
+
+/// Makes the store in `dir`, which `recovery_key` opens, one that only `key` does. A member's becomes a plain one.
 pub fn rekey(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey), recovery_key: &DiskKey) -> Result<()> {
     rebuild::resume(dir)?;
     let old = Database::unlock(database::connect(dir)?, recovery_key)?;
@@ -27,7 +30,12 @@ pub fn rekey(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey), recove
     }
     CommitCount::open(dir, totals.commits)?;
     read_live_rows(&old, &totals, drop)?;
-    let bodies = BodyFile::open(dir, old.cipher.clone())?;
+    let member = old.members()?.unwrap_or_default().0;
+    old.visit_blobs(|blob| match blob.copies.is_empty() || blob.offset_at(member).is_some() {
+        true => Ok(()),
+        false => Err(Error::Backup(ONLY_A_PART.into())),
+    })?;
+    let bodies = BodyFile::open(dir, old.cipher.clone())?.as_member(dir, member, None)?;
     rebuild::rebuild(dir, key, totals, move |new| {
         copy_sent(&old, &bodies, new)?;
         scan(&old, totals.header.inbox_messages, |row: InboxRow| {

@@ -4,16 +4,36 @@
 use super::database::{blob, for_each};
 use super::rows::{Filed, InboxRow, OutboxRow, Record, Replication};
 
-use super::{Commit, DiskKey, Limits, Result, Store, backup, rebuild};
+use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, backup, bodies, rebuild};
+use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{self, Change, Command, Context, Stored};
 use splitmesh_protocol::{Incarnation, Time};
-use splitmesh_roster::{NetworkId, OfficeId};
+use std::fs::File;
 use std::io::Read;
 use std::path::Path;
+use std::sync::Arc;
 
 impl Store {
-    pub fn open_replica(dir: &Path, owner: ((NetworkId, OfficeId), &DiskKey), limits: Limits) -> Result<Self> {
-        Ok(Self::open_as(dir, owner, None, limits)?.0)
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    pub fn pins(&self) -> Pins {
+        self.pins.clone()
+    }
+
+    pub fn file_of_bodies(&self) -> Arc<File> {
+        self.file.file.clone()
+    }
+
+    /// What the commits since the last call have changed.
+    pub fn take_placements(&mut self) -> Placements {
+        let Role::Replica { placements, .. } = &mut self.role else { return Placements::default() };
+        Placements { bytes_in_use: self.totals.space, ..std::mem::take(placements) }
     }
 
     /// `None` before the log's first entry.
@@ -22,19 +42,24 @@ impl Store {
     }
 
     /// Puts a snapshot beside the store in `dir`. It takes that one's place at the next opening.
+    ///
+    /// The file of bodies stays, unless the snapshot has content that is yet to be adopted.
     pub fn receive_snapshot(dir: &Path, snapshot: impl Read) -> Result<()> {
         rebuild::resume(dir)?;
         let (new, db) = backup::fill(snapshot, &dir.join(rebuild::FOLDER))?;
+        let bodies = dir.join(rebuild::FOLDER).join(bodies::FILE);
+        if bodies.metadata()?.len() == 0 {
+            std::fs::remove_file(bodies)?;
+        }
         new.finish(db)
     }
 
     /// Opens the snapshot that has been received. Its readers must be reopened.
-    pub fn reopen(self, key: &DiskKey) -> Result<Self> {
-        let (dir, owner, limits, pins) = (self.dir.clone(), self.totals.owner, self.limits, self.bodies.pins());
+    pub fn reopen(self, member: MemberId, key: &DiskKey) -> Result<(Self, Survey)> {
+        let (dir, owner, limits, pins) = (self.dir.clone(), self.totals.owner, self.limits, self.pins());
         drop(self);
-        let mut store = Self::open_replica(&dir, (owner, key), limits)?;
-        store.bodies.share_pins(pins);
-        Ok(store)
+        let (store, survey) = Self::open_replica(&dir, (owner, key), member, limits)?;
+        Ok((Self { pins, ..store }, survey))
     }
 
     /// Overwrites and removes every file under the folder of a closed store, the log's too.
@@ -66,8 +91,8 @@ impl Store {
 
 impl Commit<'_> {
     /// `now` is the log's running time.
-    pub fn begin_entry(&mut self, now: Time, is_hollow: bool) {
-        (self.now, self.is_hollow) = (now, is_hollow);
+    pub fn begin_entry(&mut self, now: Time) {
+        self.now = now;
     }
 
     /// Does nothing if that incarnation is the living one.
@@ -91,7 +116,9 @@ impl Commit<'_> {
         let was = |to| self.store.backlogs.get(to).map(|backlog| &backlog.numbering);
         let changed = self.backlogs.iter().filter(|(to, backlog)| was(to) != Some(&backlog.numbering));
         let numberings = changed.map(|(to, backlog)| Record::Numbering(*to, backlog.numbering.clone()));
-        for record in numberings.chain([Record::Replication(replication)]).collect::<Vec<_>>() {
+        let Role::Replica { member, .. } = self.store.role else { return Ok(()) };
+        let members = (self.members != self.store.members).then(|| Record::Members(member, self.members.clone()));
+        for record in numberings.chain(members).chain([Record::Replication(replication)]).collect::<Vec<_>>() {
             self.put_record(record.key(), Some(record))?;
         }
         Ok(())

@@ -7,6 +7,7 @@ use super::{Error, Result};
 use rusqlite::types::Value;
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{Exposure, Ledger};
+use splitmesh_placement::{MemberId, Members};
 use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Lease, LeaseKey, Numbering, Outgoing, Progress,
     Start, Stored, Watermark,
@@ -267,6 +268,8 @@ pub enum Record {
     Replication(Replication),
     Lease(LeaseKey, Lease),
     Watermark(OfficeId, Watermark),
+    /// With the member whose store this is.
+    Members(MemberId, Members),
 }
 
 /// Where a member's store stands in its office's log.
@@ -290,6 +293,7 @@ pub enum RecordKey {
     Replication,
     Lease(LeaseKey),
     Watermark(OfficeId),
+    Members,
 }
 
 impl Record {
@@ -300,6 +304,7 @@ impl Record {
             Self::Start(start) => RecordKey::Start(start.number),
             Self::Numbering(to, _) => RecordKey::Numbering(*to),
             Self::Replication(_) => RecordKey::Replication,
+            Self::Members(..) => RecordKey::Members,
             Self::Watermark(peer, _) => RecordKey::Watermark(*peer),
             Self::Lease(key, _) => RecordKey::Lease(key.clone()),
         }
@@ -312,7 +317,7 @@ impl Record {
             Self::Watermark(peer, watermark) => drop(stored.watermarks.insert(peer, watermark)),
             Self::Start(start) => stored.starts.push(start),
             Self::Numbering(to, numbering) => stored.backlogs.entry(to).or_default().numbering = numbering,
-            Self::Replication(_) | Self::Lease(..) => {}
+            Self::Replication(_) | Self::Members(..) | Self::Lease(..) => {}
         }
     }
 }
@@ -407,6 +412,12 @@ impl Database {
     pub fn replication(&self) -> Result<Option<Replication>> {
         let Some(Record::Replication(replication)) = self.record(RecordKey::Replication)? else { return Ok(None) };
         Ok(Some(replication))
+    }
+
+    /// With the member whose store this is.
+    pub fn members(&self) -> Result<Option<(MemberId, Members)>> {
+        let Some(Record::Members(member, members)) = self.record(RecordKey::Members)? else { return Ok(None) };
+        Ok(Some((member, members)))
     }
 
     /// Every row of one table.

@@ -8,15 +8,9 @@ use bytes::Bytes;
 impl Commit<'_> {
     /// `None` if no other draft has this body.
     pub(super) fn share_body(&mut self, body: &Bytes) -> Result<Option<Extent>> {
-        let Some(written) = self.repeated_bodies.written.get_mut(&address(body)) else { return Ok(None) };
-        let extent = match *written {
-            Some(extent) => extent,
-            None => {
-                let extent = *written.insert(self.store.bodies.write(body)?);
-                self.written.push(extent.bytes());
-                extent
-            }
-        };
+        let Some(&written) = self.repeated_bodies.written.get(&address(body)) else { return Ok(None) };
+        let extent = written.map_or_else(|| self.write_bytes(body.clone()), Ok)?;
+        self.repeated_bodies.written.insert(address(body), Some(extent));
         *self.sharers_of(extent) += 1;
         Ok(Some(extent))
     }
@@ -28,7 +22,7 @@ impl Commit<'_> {
         }
     }
 
-    fn sharers_of(&mut self, body: Extent) -> &mut u64 {
+    pub(super) fn sharers_of(&mut self, body: Extent) -> &mut u64 {
         let offset = body.bytes().start;
         self.sharers.entry(offset).or_insert_with(|| self.store.sharers.get(&offset).copied().unwrap_or(0))
     }

@@ -16,24 +16,31 @@ use splitmesh_roster::OfficeId;
 use std::ops::{Range, RangeInclusive};
 
 impl Commit<'_> {
-    pub(super) fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
-        if self.is_hollow {
-            return self.write_bytes(Bytes::new()).map(StoredContent::absent);
-        }
-        let stored = self.store.bodies.write_content(content)?;
+    /// A member is given a stand-in here and in the next, for what has been written ahead of the entry.
+    fn write_content(&mut self, content: &Content) -> Result<StoredContent> {
+        let Some(bodies) = self.store.bodies() else { return Ok(self.place_stand_in(content, false)?.0) };
+        let stored = bodies.write_content(content)?;
         self.written.push(stored.bytes());
         Ok(stored)
     }
 
     pub(super) fn write_bytes(&mut self, bytes: Bytes) -> Result<Extent> {
-        // An absent one has a block of its own, so that it is freed like any other.
-        let stored = if self.is_hollow {
-            self.store.bodies.write(&Bytes::new())?.absent()
-        } else {
-            self.store.bodies.write(&bytes)?
-        };
+        let Some(bodies) = self.store.bodies() else { return self.place_bytes(&bytes) };
+        let stored = bodies.write(&bytes)?;
         self.written.push(stored.bytes());
         Ok(stored)
+    }
+
+    /// Gives the draft's own content, and its body if other drafts have the same.
+    fn write_draft(&mut self, content: &Content) -> Result<(StoredContent, Option<Extent>)> {
+        if self.store.is_replica() {
+            return self.place_stand_in(content, true);
+        }
+        let (shared_body, mut own) = (self.share_body(&content.body)?, content.clone());
+        if shared_body.is_some() {
+            own.body.clear();
+        }
+        Ok((self.write_content(&own)?, shared_body))
     }
 
     /// For a change that none of its columns shows.
@@ -65,7 +72,7 @@ impl Tables for Commit<'_> {
         if self.stall.is_some() || self.store.is_replica() {
             return Ok(self.stall.clone());
         }
-        let disk = self.store.bodies.file().disk(self.totals.space + space(&self.written))?;
+        let disk = self.store.file.disk(self.totals.space + space(&self.written))?;
         Ok((!disk.can_accept(bytes)).then(|| disk.describe_lack()))
     }
 
@@ -75,11 +82,8 @@ impl Tables for Commit<'_> {
 
     fn insert_outgoing(&mut self, message: &Outgoing, draft: &Draft) -> Result<()> {
         self.note_outgoing(message);
-        let (shared_body, mut own) = (self.share_body(&draft.content.body)?, draft.content.clone());
-        if shared_body.is_some() {
-            own.body.clear();
-        }
-        let (content, channel) = (self.write_content(&own)?, own.envelope.channel);
+        let ((content, shared_body), channel) =
+            (self.write_draft(&draft.content)?, draft.content.envelope.channel.clone());
         self.store.db.insert(&OutboxRow {
             message: *message,
             channel,

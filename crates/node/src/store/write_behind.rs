@@ -9,8 +9,6 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{io, mem, thread};
 
-/// Messages never share a block, so a torn write harms no neighbour.
-pub const BLOCK: u64 = 4096;
 /// A commit with less than this wakes no other thread.
 const BATCH_BYTES: u64 = 256 << 10;
 const MOST_BATCHES: usize = 32;

@@ -10,6 +10,12 @@ use splitmesh_flow::Ledger;
 use splitmesh_sharing::{Envelope, Key, MAX_BODY, Shape};
 use std::sync::{Arc, LazyLock};
 
+/// `routing` with the other's secret fields: those that tell of the content, and so may not enter a log.
+pub fn with_secrets(routing: Envelope, secrets: &Envelope) -> Envelope {
+    let Envelope { filename, content_type, subject, part, piece, .. } = secrets.clone();
+    Envelope { filename, content_type, subject, part, piece, ..routing }
+}
+
 pub(super) mod content {
     use super::*;
 
@@ -17,8 +23,7 @@ pub(super) mod content {
     static ZEROS: LazyLock<Bytes> = LazyLock::new(|| vec![0; 2 * MAX_BODY].into());
 
     pub fn serialize<S: Serializer>(Content { envelope, body }: &Content, serializer: S) -> Result<S::Ok, S::Error> {
-        let routing =
-            Envelope { filename: None, content_type: None, subject: None, part: None, piece: None, ..envelope.clone() };
+        let routing = with_secrets(envelope.clone(), &Envelope::default());
         (routing.encode().map_err(ser::Error::custom)?, body.len()).serialize(serializer)
     }
 

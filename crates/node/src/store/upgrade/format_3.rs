@@ -106,6 +106,7 @@ pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
     let totals =
         rows::Totals { header, commits, owner, file, running_time, records: records + watermarks, documents, space };
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
+    db.execute_batch(database::CATALOG_TABLE)?;
     db.pragma_update(None, "user_version", database::FORMAT)?;
     Ok(db.execute_batch("RELEASE upgrade")?)
 }

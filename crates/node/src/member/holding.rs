@@ -1,0 +1,220 @@
+//! The threads that keep this member's copies: one writes and erases them, and one syncs what it has written.
+
+use crate::store::{BodyDisk, Pins, Placements};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use splitmesh_placement::{Holder, MemberId, Members, Put, Refusal};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
+
+/// Space comes free with each sync of the database. Under load, a round as long as that lets new mail overwrite it.
+const ERASE_ROUND: Duration = super::syncing::SYNC_EVERY;
+/// How long another member's backup holds back erasing, unless it asks again.
+pub const PIN_LIFE: Duration = Duration::from_secs(60);
+
+pub type Stored = Result<Vec<u64>, Refusal>;
+
+enum Work {
+    Put(Put, Vec<Bytes>, oneshot::Sender<Stored>),
+    /// With the members if they have changed, and whether this process is in the view.
+    Logged(Placements, Option<(Members, bool)>),
+    BeforeSync,
+    AfterSync,
+    /// A snapshot has replaced the database, which names these blocks.
+    Reopen(RangeSet<u64>, BodyDisk, mpsc::Sender<Written>),
+    Stop,
+}
+
+#[derive(Default)]
+struct Signals {
+    awaits_sync: AtomicBool,
+    /// A failed sync may have dropped any write that was made before it.
+    failed_syncs: AtomicU64,
+    bytes_in_use: AtomicU64,
+    pinned_until: Mutex<BTreeMap<MemberId, Instant>>,
+}
+
+pub struct Holding {
+    work: mpsc::Sender<Work>,
+    signals: Arc<Signals>,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Holding {
+    pub fn start(me: MemberId, dir: &Path, named: RangeSet<u64>, pins: Pins) -> io::Result<Self> {
+        let ((work, to_do), signals) = (mpsc::channel(), Arc::<Signals>::default());
+        let (disk, to_sync) = open(dir, &signals)?;
+        let holder = Holder::new(me, named);
+        let thread =
+            Thread { me, holder, disk, to_sync, pins, signals: signals.clone(), erase_at: None, has_warned: false };
+        let thread = thread::Builder::new().name("bodies".into()).spawn(move || thread.run(&to_do))?;
+        Ok(Self { work, signals, thread: Mutex::new(Some(thread)) })
+    }
+
+    /// Begins at once, and ends when the bytes are synced.
+    pub fn put(&self, put: Put, blobs: Vec<Bytes>) -> impl Future<Output = Stored> + Send + use<> {
+        let (reply, stored) = oneshot::channel();
+        self.send(Work::Put(put, blobs, reply));
+        async { stored.await.unwrap_or(Err(Refusal::Unable)) }
+    }
+
+    pub fn on_logged(&self, placements: Placements, members: Option<(Members, bool)>) {
+        self.signals.bytes_in_use.store(placements.bytes_in_use, SeqCst);
+        self.send(Work::Logged(placements, members));
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        self.signals.awaits_sync.load(SeqCst)
+    }
+
+    /// Space that was freed before `sync` began is reused once it has ended well.
+    pub fn around_sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.send(Work::BeforeSync);
+        sync().inspect(|()| self.send(Work::AfterSync))
+    }
+
+    pub fn pin_for(&self, member: MemberId, life: Duration) {
+        self.signals.pinned_until.lock().insert(member, Instant::now() + life);
+    }
+
+    pub fn reopen(&self, dir: &Path, named: RangeSet<u64>) -> io::Result<()> {
+        open(dir, &self.signals).map(|(disk, to_sync)| self.send(Work::Reopen(named, disk, to_sync)))
+    }
+
+    /// Returns once all that is free has been zeroed.
+    pub fn stop(&self) {
+        self.send(Work::Stop);
+        let _ = self.thread.lock().take().map(JoinHandle::join);
+    }
+
+    fn send(&self, work: Work) {
+        // Once the thread has stopped, a put's reply is dropped, and that refuses it.
+        let _ = self.work.send(work);
+    }
+}
+
+/// A put that has been written, and how many syncs had failed before that.
+type Written = (Vec<u64>, oneshot::Sender<Stored>, u64);
+
+/// The thread that syncs has a descriptor of its own, since Linux reports a failure once on each.
+fn open(dir: &Path, signals: &Arc<Signals>) -> io::Result<(BodyDisk, mpsc::Sender<Written>)> {
+    let (own, signals, (to_sync, written)) = (BodyDisk::open(dir)?, signals.clone(), mpsc::channel::<Written>());
+    // What this member verifies may have been copied back a moment ago, and lie only in the kernel's memory.
+    own.file().sync_data()?;
+    let sync = move || {
+        while let Ok(first) = written.recv() {
+            let batch: Vec<_> = std::iter::once(first).chain(written.try_iter()).collect();
+            if let Err(error) = own.file().sync_data() {
+                tracing::warn!(%error, "cannot sync the file of bodies, so other members hold new mail");
+                signals.failed_syncs.fetch_add(1, SeqCst);
+            }
+            let failed = signals.failed_syncs.load(SeqCst);
+            for (offsets, reply, failed_before) in batch {
+                let _ = reply.send(if failed == failed_before { Ok(offsets) } else { Err(Refusal::Unable) });
+            }
+        }
+    };
+    thread::Builder::new().name("bodies-sync".into()).spawn(sync)?;
+    Ok((BodyDisk::open(dir)?, to_sync))
+}
+
+struct Thread {
+    me: MemberId,
+    holder: Holder,
+    disk: BodyDisk,
+    to_sync: mpsc::Sender<Written>,
+    pins: Pins,
+    signals: Arc<Signals>,
+    erase_at: Option<Instant>,
+    has_warned: bool,
+}
+
+impl Thread {
+    fn run(mut self, work: &mpsc::Receiver<Work>) {
+        loop {
+            let patience = self.erase_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+            match work.recv_timeout(patience) {
+                Ok(Work::Stop) | Err(RecvTimeoutError::Disconnected) => break,
+                Ok(work) => self.take(work),
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            self.signals.awaits_sync.store(self.holder.awaits_sync(), SeqCst);
+            let is_round_due = self.erase_at.take_if(|at| *at <= Instant::now()).is_some();
+            if is_round_due && self.erase() {
+                self.erase_at = Some(Instant::now());
+            } else if self.holder.space().is_some_and(|space| space.has_bytes_to_erase()) {
+                self.erase_at.get_or_insert(Instant::now() + ERASE_ROUND);
+            }
+        }
+        // Two rounds cover all that has been freed.
+        (0..2).for_each(|_| while self.erase() {});
+    }
+
+    fn take(&mut self, work: Work) {
+        match work {
+            Work::Put(put, blobs, reply) => {
+                let failed_before = self.signals.failed_syncs.load(SeqCst);
+                match self.write(&put, &blobs) {
+                    Ok(offsets) => drop(self.to_sync.send((offsets, reply, failed_before))),
+                    Err(refusal) => drop(reply.send(Err(refusal))),
+                }
+            }
+            Work::Logged(Placements { events, freed, .. }, members) => {
+                events.iter().for_each(|event| self.holder.on_event(event));
+                freed.into_iter().for_each(|blocks| self.holder.free(blocks));
+                if let Some((members, is_in_view)) = members {
+                    self.holder.on_members(&members, is_in_view, self.disk.file_len());
+                }
+            }
+            Work::BeforeSync => self.holder.before_sync(),
+            Work::AfterSync if self.is_pinned() => {}
+            Work::AfterSync => self.holder.after_sync(),
+            Work::Reopen(named, disk, to_sync) => {
+                (self.holder, self.disk, self.to_sync) = (Holder::new(self.me, named), disk, to_sync);
+            }
+            Work::Stop => {}
+        }
+    }
+
+    fn is_pinned(&self) -> bool {
+        self.pins.is_locked() || self.signals.pinned_until.lock().values().any(|until| *until > Instant::now())
+    }
+
+    fn write(&mut self, put: &Put, blobs: &[Bytes]) -> Stored {
+        let (bytes, in_use) =
+            (blobs.iter().map(|blob| blob.len() as u64).sum(), self.signals.bytes_in_use.load(SeqCst));
+        if put.is_new_mail && !self.disk.measure(in_use).is_ok_and(|disk| disk.can_accept(bytes)) {
+            return Err(Refusal::NoRoom);
+        }
+        let offsets = self.holder.allocate(put)?;
+        self.disk.measure_room_afresh();
+        let written = offsets.iter().zip(blobs).try_for_each(|(offset, blob)| self.disk.write_blocks(*offset, blob));
+        let Err(error) = written.map_err(crate::store::Error::from) else {
+            self.has_warned = false;
+            self.disk.start_writing();
+            return Ok(offsets);
+        };
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(%error, "cannot write to the file of bodies, so other members hold new mail");
+        }
+        self.holder.undo(put);
+        self.disk.forget_failed_writes();
+        Err(if error.is_lack_of_room() { Refusal::NoRoom } else { Refusal::Unable })
+    }
+
+    /// Does one step of a round, and says whether the round has more.
+    fn erase(&mut self) -> bool {
+        let Some(space) = self.holder.space() else { return false };
+        let step = self.disk.zero_some(space).and_then(|_| self.disk.end_round_if_done(space));
+        self.disk.start_writing();
+        step.inspect_err(|error| tracing::warn!(%error, "cannot erase settled messages yet")).unwrap_or(false)
+    }
+}

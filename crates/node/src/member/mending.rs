@@ -1,0 +1,178 @@
+//! The thread that looks after the copies: it verifies this member's, repairs those that are too few, adopts content
+//! from before the store was a member's, and says when the disk is full.
+
+use super::proposal::{Action, Proposal};
+use super::shared::{Proposed, Shared};
+use crate::store::{Adoption, Page, Reader, Result, Slot};
+use parking_lot::Mutex;
+use splitmesh_placement::{Address, Job, Kind, Members, Repairer, Report, Scrubber, Session, Step, Write};
+use splitmesh_protocol::store::Limits;
+use splitmesh_sharing::MAX_BODY;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+const LOOK_FOR_STOP: Duration = Duration::from_millis(50);
+/// While there is mail, copying rests this many times as long as it takes, and so has a tenth of the link.
+const REST_FACTOR: u32 = 9;
+/// A member counts as full once its inbox has no room for this, and no longer once it has room for twice as much.
+const LEAST_INBOX_ROOM: u64 = 2 * MAX_BODY as u64;
+/// Content that this member cannot read is given up once all members serve, and none has adopted any for this long.
+const ADOPTION_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Ends a pause.
+pub enum Nudge {
+    Suspect(Address),
+    /// The members have changed, or this one is stopping.
+    Look,
+}
+
+/// One walk over the rows that may need adopting.
+#[derive(Default)]
+struct Pass {
+    /// In the first, each member takes only its part of the pages.
+    number: u32,
+    page: Page,
+    pages_seen: usize,
+    is_clean: bool,
+    unreadable: usize,
+    /// What the last pass could not read, and since when that has been so.
+    stuck: Option<(usize, Instant)>,
+}
+
+pub struct Mender {
+    shared: Arc<Shared>,
+    reader: Arc<Mutex<Reader>>,
+    limits: Limits,
+    repairer: Repairer,
+    scrubber: Scrubber,
+    pass: Pass,
+    started: Instant,
+    copies_again_at: Instant,
+}
+
+impl Mender {
+    pub fn new(shared: Arc<Shared>, reader: Arc<Mutex<Reader>>, limits: Limits) -> Self {
+        let (repairer, scrubber, now) = (Repairer::new(shared.member), Scrubber::new(shared.member), Instant::now());
+        Self { shared, reader, limits, repairer, scrubber, pass: Pass::default(), started: now, copies_again_at: now }
+    }
+
+    pub fn run(mut self, nudges: &Receiver<Nudge>) {
+        while !self.shared.is_stopping.load(Relaxed) {
+            let pause = self.take_steps().unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot look after this member's copies yet");
+                self.scrubber.start_over();
+                IDLE_PAUSE
+            });
+            match nudges.recv_timeout(pause) {
+                Ok(Nudge::Suspect(address)) => self.scrubber.suspect(address),
+                Ok(Nudge::Look) | Err(_) => {}
+            }
+        }
+    }
+
+    /// Says how long to pause.
+    fn take_steps(&mut self) -> Result<Duration> {
+        let (members, is_in_view) = {
+            let placement = self.shared.placement.lock();
+            (placement.members.clone(), placement.is_in_view)
+        };
+        let Some(session) = members.session_of(self.shared.member).filter(|_| is_in_view) else {
+            return Ok(IDLE_PAUSE);
+        };
+        self.report_room(&members)?;
+        let has_more_to_verify = self.scrub(session, &members)?;
+        let rest = self.copies_again_at.saturating_duration_since(Instant::now());
+        let has_more_to_copy = !rest.is_zero() || self.repair(&members)? || self.adopt(&members)?;
+        Ok(match (has_more_to_verify, has_more_to_copy) {
+            (true, _) => Duration::ZERO,
+            (false, true) => self.copies_again_at.saturating_duration_since(Instant::now()),
+            (false, false) => IDLE_PAUSE,
+        })
+    }
+
+    fn report_room(&mut self, members: &Members) -> Result<()> {
+        let (room, was_full) = (self.reader.lock().disk()?.inbox_room(), members.is_full(self.shared.member));
+        let is_full = room < LEAST_INBOX_ROOM * if was_full { 2 } else { 1 };
+        if is_full != was_full {
+            self.propose(Action::Report(Report::Full(is_full)), Vec::new(), Vec::new());
+        }
+        Ok(())
+    }
+
+    /// This and the next two take one step, and say whether there is more to do.
+    fn scrub(&mut self, session: Session, members: &Members) -> Result<bool> {
+        let step = self.scrubber.step(session, members, &mut *self.reader.lock())?;
+        let Step::Report(report, _) = step else { return Ok(matches!(step, Step::Again)) };
+        if let Report::Damaged(damaged) = &report {
+            tracing::warn!(copies = damaged.len(), "this member's disk lacks copies, which the others will make again");
+        }
+        let is_applied = self.propose(Action::Report(report), Vec::new(), Vec::new());
+        if !is_applied {
+            self.scrubber.start_over();
+        }
+        Ok(is_applied)
+    }
+
+    fn repair(&mut self, members: &Members) -> Result<bool> {
+        let census = self.shared.placement.lock().census.clone();
+        let step = self.repairer.step(self.started.elapsed(), members, &census, &mut *self.reader.lock())?;
+        let Step::Report(report, writes) = step else { return Ok(matches!(step, Step::Again)) };
+        Ok(self.propose(Action::Report(report), Vec::new(), writes))
+    }
+
+    fn adopt(&mut self, members: &Members) -> Result<bool> {
+        if !self.shared.has_unadopted.load(Relaxed) {
+            return Ok(false);
+        }
+        let serving: Vec<_> = members.sessions().map(|session| session.member).collect();
+        let pass = &mut self.pass;
+        let is_hopeless = pass.stuck.is_some_and(|(_, since)| since.elapsed() > ADOPTION_PATIENCE);
+        let reader = self.reader.lock();
+        let Adoption { items, staging, unreadable, next, .. } =
+            reader.adopt(pass.page, is_hopeless && serving.len() == members.ids().count())?;
+        let (slots, mut writes) = (staging.slots, staging.writes);
+        drop(reader);
+        let is_own_part = pass.number > 0 || serving[pass.pages_seen % serving.len()] == self.shared.member;
+        (pass.pages_seen, pass.unreadable) = (pass.pages_seen + 1, pass.unreadable + unreadable);
+        pass.is_clean &= items.is_empty() && unreadable == 0;
+        writes
+            .iter_mut()
+            .filter(|write| !write.bytes.is_empty())
+            .for_each(|write| write.missing = members.copies_wanted());
+        if is_own_part && !items.is_empty() && !self.propose(Action::Adopt(items), slots, writes) {
+            return Ok(false);
+        }
+        let pass = &mut self.pass;
+        let Some(next) = next else {
+            self.shared.has_unadopted.store(!pass.is_clean, Relaxed);
+            let stuck = pass.stuck.filter(|(before, _)| *before == pass.unreadable);
+            let stuck = stuck.or((pass.unreadable > 0).then(|| (pass.unreadable, Instant::now())));
+            *pass = Pass { number: pass.number + 1, is_clean: true, stuck, ..Pass::default() };
+            return Ok(false);
+        };
+        pass.page = next;
+        Ok(true)
+    }
+
+    /// Waits for the outcome, and says whether it was applied.
+    fn propose(&mut self, action: Action, slots: Vec<Slot>, writes: Vec<Write>) -> bool {
+        let (entry, (done, outcome)) = (Proposal::new(self.limits, action, slots).encode(), mpsc::channel());
+        let (began, mail_before, is_copying) =
+            (Instant::now(), self.shared.mail_entries.load(Relaxed), !writes.is_empty());
+        let ticket = self.shared.ticket(Some(Proposed::Mending(done)));
+        self.shared.writing.submit(Job { ticket, kind: Kind::Repair, entry, writes });
+        let is_applied = loop {
+            match outcome.recv_timeout(LOOK_FOR_STOP) {
+                Err(RecvTimeoutError::Timeout) if !self.shared.is_stopping.load(Relaxed) => {}
+                outcome => break outcome.is_ok(),
+            }
+        };
+        if is_copying && self.shared.mail_entries.load(Relaxed) > mail_before {
+            self.copies_again_at = Instant::now() + began.elapsed() * REST_FACTOR;
+        }
+        is_applied
+    }
+}

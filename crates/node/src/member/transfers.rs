@@ -1,0 +1,131 @@
+//! What members ask each other about copies, at both ends.
+
+use super::holding::{PIN_LIFE, Stored};
+use super::mending::Nudge;
+use super::shared::Shared;
+use crate::store::{self, Peers, wait_for};
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all, ready};
+use serde::{Deserialize, Serialize};
+use splitmesh_group::{Group, MemberId, Transfer};
+use splitmesh_placement::{Address, Location, Put, Refusal};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+/// Reads have a connection of their own, so that none waits behind a window of puts.
+const PUTS: u8 = 0;
+const READS: u8 = 1;
+
+/// It is sent by position, so new variants go at the end.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Put(Put),
+    Read(Vec<Range<u64>>),
+    Suspect(Address),
+    /// Erase nothing for this long.
+    Pin(Duration),
+}
+
+fn head(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("it is plain data").into()
+}
+
+/// The asking end.
+#[derive(Clone)]
+pub struct Transfers {
+    pub group: Group,
+    pub shared: Arc<Shared>,
+    pub runtime: Handle,
+}
+
+impl Transfers {
+    /// Begins at once.
+    pub fn put(&self, put: Put, mut blobs: Vec<Bytes>) -> BoxFuture<'static, Stored> {
+        let holder = put.holder.member;
+        if holder == self.shared.member {
+            return self.shared.holding.put(put, blobs).boxed();
+        }
+        let content = if blobs.len() == 1 { blobs.remove(0) } else { blobs.concat().into() };
+        let answer = self.group.transfer(holder, PUTS, Transfer { head: head(&Request::Put(put)), content });
+        let stored = |answer: Transfer| postcard::from_bytes(&answer.head).ok();
+        answer.map(move |answer| answer.ok().and_then(stored).unwrap_or(Err(Refusal::Unable))).boxed()
+    }
+
+    /// Begins at once. `None` if the member does not answer.
+    fn ask(&self, member: MemberId, request: &Request) -> BoxFuture<'static, Option<Bytes>> {
+        let request = Transfer { head: head(request), content: Bytes::new() };
+        if member == self.shared.member {
+            return answer(&self.shared, member, request).map(|answer| Some(answer.content)).boxed();
+        }
+        self.group.transfer(member, READS, request).map(|answer| Some(answer.ok()?.content)).boxed()
+    }
+
+    async fn pin_all(&self, life: Duration) {
+        let members: Vec<_> = self.shared.placement.lock().members.ids().collect();
+        join_all(members.into_iter().map(|member| self.ask(member, &Request::Pin(life)))).await;
+    }
+}
+
+impl Peers for Transfers {
+    fn sort_sources(&self, copies: &mut Vec<Location>) {
+        self.shared.placement.lock().members.sort_sources(copies, self.shared.member);
+    }
+
+    fn read(&self, member: MemberId, ranges: Vec<Range<u64>>) -> BoxFuture<'static, Option<Bytes>> {
+        self.ask(member, &Request::Read(ranges))
+    }
+
+    fn suspect(&self, member: MemberId, address: Address) {
+        drop(self.ask(member, &Request::Suspect(address)));
+    }
+
+    fn pin(&self) -> store::Result<Box<dyn Send>> {
+        wait_for(self.pin_all(PIN_LIFE));
+        let ((guard, mut dropped), transfers) = (oneshot::channel::<()>(), self.clone());
+        self.runtime.spawn(async move {
+            while tokio::time::timeout(PIN_LIFE / 4, &mut dropped).await.is_err() {
+                transfers.pin_all(PIN_LIFE).await;
+            }
+            transfers.pin_all(Duration::ZERO).await;
+        });
+        // A holder may have erased what was collected just before, and this replica must not list that.
+        wait_for(self.group.barrier()).map_err(|_| store::Error::Unavailable("the office's mail".into()))?;
+        Ok(Box::new(guard))
+    }
+}
+
+/// The answering end. What must keep its order takes its place before this returns.
+pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> BoxFuture<'static, Transfer> {
+    match postcard::from_bytes(&request.head) {
+        Ok(Request::Put(put)) if put.blobs.iter().map(|(_, len)| len).sum::<u64>() == request.content.len() as u64 => {
+            let blobs = put.blobs.iter().map(|(_, len)| request.content.split_to(*len as usize)).collect();
+            let stored = shared.holding.put(put, blobs);
+            return stored.map(|stored| Transfer { head: head(&stored), content: Bytes::new() }).boxed();
+        }
+        Ok(Request::Read(ranges)) => {
+            let file = shared.bodies.lock().clone();
+            let reading = tokio::task::spawn_blocking(move || read(&file, &ranges));
+            return reading.map(|read| Transfer { head: Bytes::new(), content: read.unwrap_or_default() }).boxed();
+        }
+        Ok(Request::Suspect(address)) => drop(shared.nudges.try_send(Nudge::Suspect(address))),
+        Ok(Request::Pin(life)) => shared.holding.pin_for(from, life),
+        Ok(Request::Put(_)) | Err(_) => {}
+    }
+    ready(Transfer::default()).boxed()
+}
+
+/// What cannot be read stays zeros, which the asker finds to be damage.
+fn read(file: &std::fs::File, ranges: &[Range<u64>]) -> Bytes {
+    let len = |range: &Range<u64>| (range.end - range.start) as usize;
+    let (mut bytes, mut at) = (vec![0; ranges.iter().map(len).sum()], 0);
+    for range in ranges {
+        let _ = file.read_exact_at(&mut bytes[at..at + len(range)], range.start);
+        at += len(range);
+    }
+    bytes.into()
+}

@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""Makes network.tar.gz with the binary of version 0.3.0: make.py SPLITMESH SCRATCH.
+
+Member 3 is stopped early and so is behind. The others are killed. Each body is its file name, repeated.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+binary, scratch = sys.argv[1], Path(sys.argv[2])
+network = subprocess.Popen([binary, "up", "--dir", scratch, "--offices", "3", "--relays", "48", "--members", "3"])
+while not (scratch / "nodes.json").exists():
+    time.sleep(0.2)
+hub, field, absent = json.loads((scratch / "nodes.json").read_text())["offices"]
+
+
+def post(office: dict[str, Any], path: str, name: str) -> str:
+    headers = {"Authorization": f"Bearer {office['token']}", "Idempotency-Key": name}
+    request = urllib.request.Request(f"{office['api']}{path}filename={name}", name.encode() * 100, headers)
+    with urllib.request.urlopen(request) as answer:
+        return str(json.load(answer)["id"])
+
+
+def exchange(number: int) -> None:
+    for sender, recipient, name in (field, hub, f"in-{number}"), (hub, field, f"out-{number}"):
+        sent = post(sender, f"/v1/messages?to={recipient['name']}&", name)
+        headers = {"Authorization": f"Bearer {sender['token']}"}
+        urllib.request.urlopen(urllib.request.Request(f"{sender['api']}/v1/messages/{sent}?wait_s=60", None, headers))
+    post(hub, f"/v1/messages?to={absent['name']}&", f"waiting-{number}")
+
+
+os.kill(absent["pid"], signal.SIGTERM)
+time.sleep(3)
+exchange(0)
+os.kill(hub["members"][2]["pid"], signal.SIGTERM)
+time.sleep(3)
+exchange(1)
+post(hub, "/v1/bulletins?", "bulletin")
+token = subprocess.check_output([binary, "token", "create", "reader", "--can", "read", "--dir", hub["dir"]])
+(scratch / "reader.token").write_bytes(token.strip())
+time.sleep(3)
+for member in hub["members"][:2]:
+    os.kill(member["pid"], signal.SIGKILL)
+network.terminate()
+network.wait()
+fixture = Path(__file__).parent / "network.tar.gz"
+subprocess.run(["tar", "-czf", fixture, "--owner=0", "--group=0", "--exclude=logs", "-C", scratch, "."], check=True)

@@ -1,0 +1,63 @@
+//! The folders that members of version 0.3.0 left. `released/make.py` says what is in them.
+
+use super::*;
+use std::process::Command;
+
+const IN_NAMESPACE: &str = "SPLITMESH_TEST_IN_NAMESPACE";
+
+/// The fixture has fixed ports, so the test runs itself again on a loopback network of its own.
+fn run_again_in_a_namespace() {
+    let name = std::thread::current().name().unwrap().to_owned();
+    let mut command = Command::new("unshare");
+    command.args([
+        "--map-root-user",
+        "--net",
+        "sh",
+        "-c",
+        r#"PATH="$PATH:/usr/sbin" ip link set lo up && exec "$@""#,
+        "sh",
+    ]);
+    let ran = command.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(IN_NAMESPACE, "1").output();
+    assert!(common::Ran(ran.unwrap()).ok().stdout().contains("1 passed"));
+}
+
+#[track_caller]
+fn assert_files(office: &Office, names: &[&str]) {
+    let office = std::slice::from_ref(office);
+    let listed = || insist(office, "GET", "/v1/inbox", &[], b"").json()["messages"].as_array().cloned();
+    let inbox = eventually("all the mail has come", || listed().filter(|inbox| inbox.len() >= names.len()));
+    assert_eq!(Vec::from_iter(inbox.iter().map(|entry| entry["filename"].as_str().unwrap())), names);
+    for (entry, name) in inbox.iter().zip(names) {
+        let path = format!("/v1/inbox/{}", entry["id"].as_str().unwrap());
+        assert!(insist(office, "GET", &path, &[], b"").body == name.repeat(100).into_bytes(), "{name} differs");
+    }
+}
+
+#[test]
+#[ignore = "the log of version 0.3.0 is not cut yet"]
+fn members_of_the_last_release_open_whole_and_can_then_lose_a_disk() {
+    if std::env::var_os(IN_NAMESPACE).is_none() {
+        return run_again_in_a_namespace();
+    }
+    let (dir, fixture) = (tempfile::tempdir().unwrap(), "tests/members/released/network.tar.gz");
+    let mut unpack = Command::new("tar");
+    unpack.arg("-xzf").arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture)).arg("-C").arg(dir.path());
+    common::run(&mut unpack, b"").ok();
+    let token = fs::read_to_string(dir.path().join("reader.token")).unwrap();
+    let mut group = Group::of(Network::in_folder(dir, &[]));
+    let (members, field, absent) = (group.members.clone(), group.field.clone(), group.network.offices[2].clone());
+    members
+        .iter()
+        .for_each(|member| assert_files(&Office { token: token.clone(), ..member.clone() }, &["in-0", "in-1"]));
+    assert_files(&absent, &["waiting-0", "waiting-1", "bulletin"]);
+    let repeat = [("Idempotency-Key", "out-1")];
+    let repeated = insist(&members, "POST", "/v1/messages?to=office-2&filename=out-1", &repeat, &b"out-1".repeat(100));
+    assert_eq!(repeated.json()["id"], field.inbox_ids()[1]);
+
+    group.lose_disk(0);
+    field.kill();
+    fs::remove_dir_all(field.dir.join("data")).unwrap();
+    let _field = field.start();
+    assert_files(&field, &["out-0", "out-1", "bulletin"]);
+    assert_files(&members[0], &["in-0", "in-1"]);
+}

@@ -95,7 +95,7 @@ impl Member {
 
         let transfers = Transfers { group: group.clone(), shared: shared.clone(), runtime: runtime.handle().clone() };
         shared.writing.connect(Some(transfers.clone()));
-        let backups = shared.backups.lock().clone().as_member(member, Arc::new(transfers));
+        let backups = shared.backups.lock().clone().for_member(member, Arc::new(transfers));
         *shared.backups.lock() = backups;
         let mender = Mender::new(shared.clone(), new_reader(&shared)?, limits.outbox);
         let mender = thread::Builder::new().name("mending".into()).spawn(move || mender.run(&nudged))?;

@@ -62,7 +62,7 @@ impl Backups {
     }
 
     /// From here on its readers and backups have all that the members hold.
-    pub fn as_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Self {
+    pub fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Self {
         Self { peers: Some((member, peers)), ..self }
     }
 
@@ -83,7 +83,7 @@ impl Backups {
     pub fn reader(&self, history_limit: u64) -> Result<super::Reader> {
         let reader = super::Reader::open(&self.dir, self.cipher.clone(), history_limit)?;
         let Some((member, peers)) = self.peers.clone() else { return Ok(reader) };
-        reader.as_member(member, peers)
+        reader.for_member(member, peers)
     }
 
     /// A member gathers the content from all, and its backup is that of a member which holds everything.

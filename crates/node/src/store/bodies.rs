@@ -177,7 +177,7 @@ impl BodyFile {
     }
 
     /// From here on it reads placed content too: with `peers` wherever that is, and else from this member's copies.
-    pub fn as_member(self, dir: &Path, me: MemberId, peers: Option<Arc<dyn Peers>>) -> Result<Self> {
+    pub fn for_member(self, dir: &Path, me: MemberId, peers: Option<Arc<dyn Peers>>) -> Result<Self> {
         Ok(Self { placed: Some((Copies::new(me, &self, peers), Database::open(dir, self.cipher.clone())?)), ..self })
     }
 

@@ -78,8 +78,8 @@ impl Reader {
     }
 
     /// From here on it reads content wherever the members hold it.
-    pub(super) fn as_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Result<Self> {
-        Ok(Self { bodies: self.bodies.as_member(&self.dir, member, Some(peers))?, ..self })
+    pub(super) fn for_member(self, member: MemberId, peers: Arc<dyn Peers>) -> Result<Self> {
+        Ok(Self { bodies: self.bodies.for_member(&self.dir, member, Some(peers))?, ..self })
     }
 
     /// `None` for a plain office.
@@ -96,7 +96,7 @@ impl Reader {
     pub fn another(&self) -> Result<Self> {
         let reader = Self::open(&self.dir, self.db.cipher.clone(), self.history_limit)?;
         match self.copies().and_then(|copies| Some((copies.member(), copies.peers.clone()?))) {
-            Some((member, peers)) => reader.as_member(member, peers),
+            Some((member, peers)) => reader.for_member(member, peers),
             None => Ok(reader),
         }
     }

@@ -35,7 +35,7 @@ pub fn rekey(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey), recove
         true => Ok(()),
         false => Err(Error::Backup(ONLY_A_PART.into())),
     })?;
-    let bodies = BodyFile::open(dir, old.cipher.clone())?.as_member(dir, member, None)?;
+    let bodies = BodyFile::open(dir, old.cipher.clone())?.for_member(dir, member, None)?;
     rebuild::rebuild(dir, key, totals, move |new| {
         copy_sent(&old, &bodies, new)?;
         scan(&old, totals.header.inbox_messages, |row: InboxRow| {

@@ -254,12 +254,16 @@ impl Bodies {
     pub fn open(dir: &Path, cipher: Arc<Cipher>, used: &RangeSet<u64>) -> io::Result<Self> {
         let disk = BodyDisk::open(dir)?;
         Ok(Self {
-            writes: WriteBehind::start(disk.file().try_clone()?, cipher)?,
+            writes: WriteBehind::start(disk.file().clone(), cipher)?,
             space: Space::new(used, disk.file_len()),
             disk,
             freed_while_pinned: Vec::new(),
             pins: Pins::default(),
         })
+    }
+
+    pub fn file(&self, cipher: Arc<Cipher>) -> BodyFile {
+        BodyFile { file: self.disk.file().clone(), cipher, placed: None }
     }
 
     pub fn add_writer(&self) -> io::Result<()> {

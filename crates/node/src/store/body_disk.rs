@@ -7,13 +7,14 @@ use std::fs::File;
 use std::io::{self, IoSlice, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 /// Writes wait while this much is zeroed.
 const ERASE_STEP: u64 = 1 << 20;
 static ZEROS: [u8; 16 * BLOCK as usize] = [0; _];
 
 pub struct BodyDisk {
-    file: File,
+    file: Arc<File>,
     /// With the writes that are still on their way.
     len: u64,
     /// The disk has been seen to have room for a file this long.
@@ -23,10 +24,10 @@ pub struct BodyDisk {
 impl BodyDisk {
     pub fn open(dir: &Path) -> io::Result<Self> {
         let file = database::open_private(&dir.join(bodies::FILE))?;
-        Ok(Self { len: file.metadata()?.len(), file, allowed_len: 0 })
+        Ok(Self { len: file.metadata()?.len(), file: file.into(), allowed_len: 0 })
     }
 
-    pub fn file(&self) -> &File {
+    pub fn file(&self) -> &Arc<File> {
         &self.file
     }
 
@@ -43,7 +44,7 @@ impl BodyDisk {
     pub fn grow_to(&mut self, end: u64) -> io::Result<()> {
         if end > self.len.max(self.allowed_len) {
             // Writes that are still on their way have yet to take their share of the free disk.
-            let written_len = (&self.file).seek(SeekFrom::End(0))?;
+            let written_len = (&*self.file).seek(SeekFrom::End(0))?;
             self.allowed_len = written_len + self.measure(self.len)?.room_for_bodies();
         }
         if end > self.len.max(self.allowed_len) {

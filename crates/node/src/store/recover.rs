@@ -91,14 +91,18 @@ impl Store {
         }
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         database::make_log_durable(dir)?;
+        let (file, pins) = match &role {
+            Role::Plain { bodies, .. } => (bodies.file(db.cipher.clone()), bodies.pins()),
+            Role::Replica { .. } => (BodyFile::open(dir, db.cipher.clone())?, Default::default()),
+        };
         let store = Self {
             dir: dir.to_owned(),
-            pins: if let Role::Plain { bodies, .. } = &role { bodies.pins() } else { Default::default() },
+            pins,
             role,
             members: Default::default(),
             limits,
             clock: Clock::starting_at(totals.running_time),
-            file: BodyFile::open(dir, db.cipher.clone())?,
+            file,
             db,
             commit_count,
             totals,

@@ -23,7 +23,7 @@ pub struct Write {
 }
 
 struct Target {
-    file: File,
+    file: Arc<File>,
     cipher: Arc<Cipher>,
 }
 
@@ -54,7 +54,7 @@ pub struct WriteBehind {
 
 impl WriteBehind {
     /// With one thread. Threads end when this is dropped.
-    pub fn start(file: File, cipher: Arc<Cipher>) -> io::Result<Self> {
+    pub fn start(file: Arc<File>, cipher: Arc<Cipher>) -> io::Result<Self> {
         let this = Self {
             target: Arc::new(Target { file, cipher }),
             filling: Vec::new(),

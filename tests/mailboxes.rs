@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Network, Office, Process, eventually, seeded_bytes, splitmesh};
+use common::{Network, Office, Process, eventually, http, seeded_bytes, splitmesh};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -181,6 +181,9 @@ fn an_office_of_several_members_is_a_mailbox_and_writes_through_one() {
     wait_for_inbox(served, 1);
     assert_eq!(collect(served, &through_hq), b"through");
     let _mailbox = its_mailbox.start();
+    eventually("the first member serves again", || {
+        http("GET", &format!("{}/healthz", hq.api), &[], b"").filter(|answer| answer.status == 200)
+    });
     eventually("headquarters has its receipt", || {
         ["delivered", "collected"]
             .contains(&hq.get(&format!("/v1/messages/{from_hq}"))["state"].as_str()?)

@@ -34,7 +34,6 @@ fn assert_files(office: &Office, names: &[&str]) {
 }
 
 #[test]
-#[ignore = "the log of version 0.3.0 is not cut yet"]
 fn members_of_the_last_release_open_whole_and_can_then_lose_a_disk() {
     if std::env::var_os(IN_NAMESPACE).is_none() {
         return run_again_in_a_namespace();

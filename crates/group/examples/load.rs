@@ -1,4 +1,4 @@
-//! `load MEMBERS PER_SECOND PARCEL_BYTES SECONDS` runs a whole group in this process, with its files in `TMPDIR`.
+//! `load MEMBERS PER_SECOND ENTRY_BYTES SECONDS` runs a whole group in this process, with its files in `TMPDIR`.
 //!
 //! The members take turns to propose at a fixed rate, and then the leader is killed. The replicas store nothing, so
 //! the times are those of the group alone.
@@ -17,9 +17,9 @@ fn processor_time() -> Duration {
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let arguments: Vec<usize> = std::env::args().skip(1).map(|number| number.parse().unwrap()).collect();
-    let [count, rate, size, seconds] = arguments[..] else { panic!("load MEMBERS PER_SECOND PARCEL_BYTES SECONDS") };
+    let [count, rate, size, seconds] = arguments[..] else { panic!("load MEMBERS PER_SECOND ENTRY_BYTES SECONDS") };
     let mut machines = rig::grow(count).await;
-    let (body, parcel) = (Bytes::from(vec![1; 200]), Bytes::from(vec![2; size]));
+    let body = Bytes::from(vec![1; size]);
     let before = machines[0].serves_among(count).await;
 
     let (start, processor, mut proposals) = (Instant::now(), processor_time(), Vec::new());
@@ -28,8 +28,7 @@ async fn main() {
         if due > Instant::now() {
             tokio::time::sleep_until(due.into()).await;
         }
-        let (proposed, outcome) =
-            (Instant::now(), machines[number % count].group().propose(0, body.clone(), parcel.clone(), false));
+        let (proposed, outcome) = (Instant::now(), machines[number % count].group().propose(0, body.clone()));
         proposals.push(tokio::spawn(async move { outcome.await.map(|()| proposed.elapsed()) }));
     }
     tokio::time::sleep_until((start + Duration::from_secs(seconds as u64)).into()).await;

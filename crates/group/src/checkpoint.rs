@@ -50,9 +50,7 @@ pub enum Effect {
     Proposal {
         id: ProposalId,
         body: Bytes,
-        parcel_len: usize,
     },
-    Withdrawn(ProposalId),
     /// The view has changed.
     View,
 }
@@ -110,12 +108,6 @@ impl Checkpoint {
         let place = self.places.get(&session.member)?;
         (session.era == self.era() && place.since == session.view && place.process.is_some())
             .then_some(place.next_sequence)
-    }
-
-    /// Whether the proposal has been delivered, or never will be.
-    pub fn has_passed(&self, id: ProposalId) -> bool {
-        let has_begun = (id.session.era, id.session.view) <= (self.era(), self.view);
-        has_begun && self.next_sequence(id.session).is_none_or(|next| id.sequence < next)
     }
 
     pub fn apply(&mut self, entry: Entry) -> Vec<Effect> {
@@ -183,10 +175,7 @@ impl Checkpoint {
             if sequence == place.next_sequence || place.process.is_none() {
                 place.next_sequence += 1;
                 let id = ProposalId { session, sequence };
-                effects.push(match item {
-                    Item::Proposal { body, parcel_len } => Effect::Proposal { id, body, parcel_len },
-                    Item::Withdrawn => Effect::Withdrawn(id),
-                });
+                effects.push(Effect::Proposal { id, body: item.body });
             }
         }
     }

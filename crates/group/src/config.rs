@@ -1,5 +1,6 @@
 //! What a member is started with.
 
+use crate::status::{Phase, Status};
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -27,15 +28,28 @@ pub struct Seat {
     /// Where to find the group while this disk knows no membership.
     #[serde(default)]
     pub peers: Vec<String>,
+    /// Whether the group had other members when this one last ran. It outlasts a disk from when there were none.
+    #[serde(default)]
+    pub has_company: bool,
+}
+
+impl Seat {
+    /// The seat to store in place of this one, if the members have changed.
+    pub fn after(&self, status: &Status) -> Option<Self> {
+        let others = status.members.iter().filter(|member| member.id != self.member);
+        let has_company = others.clone().any(|member| !member.is_leaving);
+        let seat = Self { has_company, peers: others.map(|member| member.address.clone()).collect(), ..self.clone() };
+        (status.phase == Phase::Serving && seat != *self).then_some(seat)
+    }
 }
 
 #[derive(Clone)]
 pub struct Config {
     pub seat: Seat,
-    /// Holds the log and the spool, and nothing else.
+    /// Holds the log, and nothing else.
     pub dir: PathBuf,
     pub connector: Connector,
-    /// Encrypts the log and the spool.
+    /// Encrypts the log.
     pub disk_key: [u8; 32],
     /// Lets a lab stand between the member and each of its sockets.
     pub wrap: Option<Wrap>,

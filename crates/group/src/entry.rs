@@ -104,7 +104,7 @@ pub struct Session {
     pub member: MemberId,
 }
 
-/// Names a proposal, and its parcel.
+/// Names a proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct ProposalId {
     #[n(0)]
@@ -177,23 +177,15 @@ pub enum Command {
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
-pub enum Item {
-    /// Keeps the sequence of a proposal that found no room, and tells the spools to erase its parcel.
-    #[n(0)]
-    Withdrawn,
-    #[n(1)]
-    Proposal {
-        #[cbor(n(0), with = "crate::codec::byte_string")]
-        body: Bytes,
-        #[n(1)]
-        parcel_len: usize,
-    },
+pub struct Item {
+    #[cbor(n(0), with = "crate::codec::byte_string")]
+    pub body: Bytes,
 }
 
 impl Item {
     /// Roughly the bytes that it takes in memory.
     pub fn weight(&self) -> usize {
-        size_of::<Self>() + if let Self::Proposal { body, .. } = self { body.len() } else { 0 }
+        size_of::<Self>() + self.body.len()
     }
 }
 

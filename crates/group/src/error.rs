@@ -7,7 +7,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("cannot listen for the other members on {0}: {1}")]
     Listen(String, io::Error),
-    #[error("the group's log or spool: {0}")]
+    #[error("the group's log: {0}")]
     Disk(#[from] io::Error),
     #[error("member {0} does not answer")]
     Unreachable(MemberId),
@@ -19,9 +19,6 @@ pub enum Error {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
-    /// It took no effect.
-    #[error("too few members have room for it")]
-    NoRoom,
     /// It took no effect.
     #[error("this member is not serving")]
     NotServing,

@@ -81,25 +81,25 @@ impl Group {
             runtime.block_on(life);
             drop((runtime, content));
         })?;
-        let process = launch.recv().expect("launching does not panic")?;
+        let process = match launch.recv().expect("launching does not panic") {
+            Ok(process) => process,
+            Err(error) => {
+                // The address is free again once the thread has ended.
+                _ = thread.join();
+                return Err(error.into());
+            }
+        };
         content_runtime.spawn(member::serve(process.clone(), content_connections));
         Ok(Self(Arc::new(Running { process, log_runtime, content_runtime, thread: Mutex::new(Some((stop, thread))) })))
     }
 
     /// Takes its place in this process's order at the call, whether or not the future is ever polled.
     ///
-    /// The future gives `Ok` once the local replica has applied it, and a majority has matched that.
-    /// A chained proposal waits for room, and fails only
-    /// if this process leaves the view, which fails all its later ones too. While it waits, unchained ones pass it.
-    pub fn propose(
-        &self,
-        ticket: u64,
-        body: Bytes,
-        parcel: Bytes,
-        is_chained: bool,
-    ) -> impl Future<Output = Result<(), ProposeError>> + Send + use<> {
+    /// The future gives `Ok` once the local replica has applied it, and a majority has matched that. It fails only if
+    /// this process leaves the view, which fails all its later ones too.
+    pub fn propose(&self, ticket: u64, body: Bytes) -> impl Future<Output = Result<(), ProposeError>> + Send + use<> {
         let (outcome, wait) = oneshot::channel();
-        self.0.process.outbox.propose(ticket, body, parcel, is_chained, outcome);
+        self.0.process.outbox.propose(ticket, body, outcome);
         async { wait.await.unwrap_or(Err(ProposeError::Unknown)) }
     }
 

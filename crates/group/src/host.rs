@@ -42,7 +42,7 @@ pub trait Disk: Send + Sync {
     /// As much of `range` as the file has.
     fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>>;
 
-    /// Writes and syncs. At offset 0 it creates a missing file. The buffer comes back, to be used again.
+    /// Writes and syncs. At offset 0 it creates a missing file, and it may add zeros at the end. The buffer comes back, to be used again.
     fn write(&self, name: &str, offset: u64, bytes: Vec<u8>) -> BoxFuture<'static, io::Result<Vec<u8>>>;
 
     fn remove(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;

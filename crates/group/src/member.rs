@@ -4,7 +4,6 @@ mod applier;
 mod barrier;
 mod election;
 mod failover;
-mod fetch;
 mod following;
 mod health;
 mod leading;
@@ -46,13 +45,8 @@ pub async fn launch(parts: Parts, accepted: mpsc::UnboundedReceiver<Connection>)
     spawn(barrier::run(process.clone(), inboxes.barriers));
     spawn(sequencer::run(process.clone(), inboxes.submissions));
     spawn(proposer::run(process.clone()));
-    spawn(spool(process.clone()));
     spawn(take_part(process.clone()));
     Ok(process)
-}
-
-async fn spool(process: Arc<Process>) {
-    process.spool.run().await;
 }
 
 /// Until the member is removed or refused. It then only answers for its status.

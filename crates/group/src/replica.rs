@@ -20,8 +20,6 @@ pub enum Delivery {
         ticket: Option<u64>,
         now: Duration,
         body: Bytes,
-        /// `None` makes the entry hollow: it had a parcel, which is no longer to be had.
-        parcel: Option<Bytes>,
     },
     View {
         view: View,
@@ -118,7 +116,7 @@ pub trait Replica: Send + Sync + 'static {
     fn checkpoint(&self) -> Option<Vec<u8>>;
 
     /// Applies all of `batch` together with [`Progress::checkpoint`], and returns a digest for each delivery.
-    /// It retries by itself.
+    /// It retries by itself, and need not sync: the log is replayed after a power cut.
     ///
     /// Nobody may hear of the batch, and nothing that it frees may be erased, before [`Self::confirm`]. Only a view in
     /// which this process does not serve takes effect at once.
@@ -127,10 +125,8 @@ pub trait Replica: Send + Sync + 'static {
     /// A majority has matched the batches up to this one, but for those from before an `install`. It must not block.
     fn confirm(&self, batch: u64);
 
-    /// False after a hollow entry or an install, until the replica has fetched what it lacks, and while its disk fails.
+    /// False while its disk fails.
     fn is_whole(&self) -> bool;
-
-    fn has_room(&self, bytes: usize) -> bool;
 
     /// It must not block.
     fn holdings(&self) -> Holdings;
@@ -156,7 +152,6 @@ pub(crate) trait AnyReplica: Send + Sync {
     fn confirm(&self, batch: u64);
     fn holdings(&self) -> Holdings;
     fn is_whole(&self) -> bool;
-    fn has_room(&self, bytes: usize) -> bool;
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
     fn answer(&self, from: MemberId, question: Bytes) -> BoxFuture<'_, Bytes>;
@@ -184,10 +179,6 @@ impl<R: Replica> AnyReplica for Boxing<R> {
 
     fn is_whole(&self) -> bool {
         self.0.is_whole()
-    }
-
-    fn has_room(&self, bytes: usize) -> bool {
-        self.0.has_room(bytes)
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {

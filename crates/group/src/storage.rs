@@ -1,7 +1,6 @@
-//! What a member keeps on its disk: the log, and the spool of parcels.
+//! What a member keeps on its disk: the log.
 
 mod archive;
 pub mod log;
 pub mod segment;
-pub mod spool;
 pub mod wal;

@@ -18,11 +18,9 @@ pub struct Tuning {
     pub longest_campaign: u32,
     /// Ticks for which a serving member may have no leader, make no progress, or not be whole.
     pub grace: u32,
-    /// The least time between two writes to the log. One after a longer pause goes at once.
-    pub round: Duration,
     /// Before a refused or failed request is made again.
     pub retry: Duration,
-    /// Between offers of a parcel that too few have taken. It doubles from `retry`.
+    /// Before something that takes longer is looked at again.
     pub longest_retry: Duration,
     /// For an answer to a small request.
     pub control_patience: Duration,
@@ -37,27 +35,16 @@ pub struct Tuning {
     pub stop_patience: Duration,
     /// For a change of members.
     pub admin_patience: Duration,
-    /// For a parcel to come unasked, and for one member to answer before the next is asked.
-    pub parcel_patience: Duration,
-    /// How long a spool file takes new parcels.
-    pub segment_time: Duration,
-    /// How long the spool keeps an applied parcel for members that lack it.
-    pub parcel_linger: Duration,
     /// Ticks between purges of the log.
     pub purge_every: u32,
     /// The most that the log holds in memory of what is applied, and the most of what is not.
     pub log_bytes: usize,
     /// The most that it keeps for a member that is away.
     pub absence_bytes: usize,
-    /// Unapplied parcels that a member holds before it refuses more.
-    pub spool_bytes: usize,
-    /// Parcels under way to one member. One that has twice this to apply slows the proposers.
-    pub window_bytes: usize,
     /// The size at which a message or a batch is closed.
     pub batch_bytes: usize,
     pub submits_in_flight: usize,
     pub longest_body: usize,
-    pub longest_parcel: usize,
     pub most_members: usize,
     /// Entries after which a replica remembers its digest, for members that are behind it.
     pub digests_kept: usize,
@@ -71,7 +58,6 @@ impl Default for Tuning {
             lease: Duration::from_millis(600),
             longest_campaign: 32,
             grace: 25,
-            round: Duration::from_millis(2),
             retry: Duration::from_millis(25),
             longest_retry: Duration::from_secs(1),
             control_patience: Duration::from_secs(2),
@@ -81,18 +67,12 @@ impl Default for Tuning {
             barrier_patience: Duration::from_secs(4),
             stop_patience: Duration::from_secs(1),
             admin_patience: Duration::from_secs(15),
-            parcel_patience: Duration::from_millis(100),
-            segment_time: Duration::from_millis(600),
-            parcel_linger: Duration::from_millis(800),
             purge_every: 25,
             log_bytes: 32 * MIB,
             absence_bytes: 512 * MIB,
-            spool_bytes: 256 * MIB,
-            window_bytes: 32 * MIB,
             batch_bytes: 2 * MIB,
             submits_in_flight: 4,
             longest_body: 256 * MIB,
-            longest_parcel: 2047 * MIB,
             most_members: 16,
             digests_kept: 1 << 16,
         }

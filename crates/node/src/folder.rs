@@ -81,6 +81,12 @@ impl Folder {
         create_private(&self.seat_path(), &toml::to_string(seat)?)
     }
 
+    pub fn replace_seat(&self, seat: &Seat) -> Result<()> {
+        let (path, text) = (self.seat_path(), toml::to_string(seat)?);
+        splitmesh_durable::replace(&path, Access::Private, text.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
     pub fn remove_seat(&self) -> Result<()> {
         let removed = fs::remove_file(self.seat_path()).and_then(|()| File::open(&self.path)?.sync_all());
         removed.with_context(|| format!("cannot remove {}", self.seat_path().display()))

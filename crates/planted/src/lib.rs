@@ -38,8 +38,8 @@ pub enum Bug {
     OldCopyCounted,
     /// A member that has restarted votes on the strength of its own disk.
     VoteFromOldDisk,
-    /// A proposal is logged when only its proposer holds the parcel.
-    ConfirmOnOneCopy,
+    /// A member purges entries that its replica has applied and not synced.
+    PurgeUnsynced,
     /// A member confirms what it has applied without comparing it with the others.
     ConfirmUnmatched,
     /// A member hands out a copy of a database that no majority has matched.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
 
-pub const MAX_MEMBERS: usize = 12;
+pub const MAX_MEMBERS: usize = 16;
 const SHARDS: usize = u64::BITS as usize;
 
 pub(crate) fn shard_of(peer: OfficeId) -> usize {

@@ -1,8 +1,8 @@
-//! Feeds the replica: committed entries with their parcels, views, and snapshots.
+//! Feeds the replica: committed entries, views, and snapshots.
 
 use super::matching::{self, Dispute};
 use super::process::{Process, stored_checkpoint};
-use super::{fetch, report, snapshot};
+use super::{report, snapshot};
 use crate::checkpoint::{Checkpoint, Effect};
 use crate::config::MemberId;
 use crate::entry::{LogId, ProposalId, Session, next_index};
@@ -18,7 +18,6 @@ use tokio::time::sleep;
 struct Plan {
     entries: Vec<LogId>,
     steps: Vec<(LogId, Duration, Step)>,
-    parcels: Vec<ProposalId>,
     checkpoint: Checkpoint,
 }
 
@@ -26,9 +25,7 @@ enum Step {
     Proposal {
         id: ProposalId,
         body: Bytes,
-        has_parcel: bool,
     },
-    Withdrawn(ProposalId),
     /// With this process's session in it.
     View(View, Option<Session>),
 }
@@ -50,12 +47,12 @@ pub async fn run(process: Arc<Process>) {
 
 impl Plan {
     fn after(process: &Process) -> Self {
-        let (entries, steps, parcels) = Default::default();
-        Self { entries, steps, parcels, checkpoint: (*process.applied()).clone() }
+        let (entries, steps) = Default::default();
+        Self { entries, steps, checkpoint: (*process.applied()).clone() }
     }
 }
 
-/// Waits for committed entries, and for their parcels. It can be dropped at any time.
+/// Waits for committed entries. It can be dropped at any time.
 async fn prepare(process: &Process) -> Plan {
     let (mut plan, mut commits) = (Plan::after(process), process.committed.subscribe());
     let start = next_index(plan.checkpoint.applied);
@@ -74,18 +71,12 @@ async fn prepare(process: &Process) -> Plan {
         }
         _ = commits.changed().await;
     };
-    let mut parcel_bytes = 0;
     for entry in entries {
         let source = entry.id;
         plan.entries.push(source);
         for effect in plan.checkpoint.apply(entry) {
             let step = match effect {
-                Effect::Proposal { id, body, parcel_len } => {
-                    parcel_bytes += parcel_len;
-                    plan.parcels.extend((parcel_len > 0).then_some(id));
-                    Step::Proposal { id, body, has_parcel: parcel_len > 0 }
-                }
-                Effect::Withdrawn(id) => Step::Withdrawn(id),
+                Effect::Proposal { id, body } => Step::Proposal { id, body },
                 Effect::View => {
                     let own = plan.checkpoint.session_of(process.me).filter(|&(_, serving)| serving == process.id);
                     Step::View(plan.checkpoint.view(false), own.map(|(session, _)| session))
@@ -93,45 +84,33 @@ async fn prepare(process: &Process) -> Plan {
             };
             plan.steps.push((source, plan.checkpoint.now, step));
         }
-        if parcel_bytes >= process.tuning.window_bytes {
-            break;
-        }
     }
-    let is_latest = plan.checkpoint.applied >= *process.committed.borrow();
-    fetch::gather(process, &plan.parcels, is_latest).await;
     plan
 }
 
 async fn deliver(process: &Process, plan: Plan) {
     let (outbox, before, era) = (&process.outbox, process.applied(), process.log.vote().ballot.term.era);
-    let is_hollow = plan.parcels.iter().any(|&id| process.spool.waiting(id).is_none());
     // The leader of a new era may commit old entries in place of some that were confirmed, and lost.
     let is_outdated = outbox.session().is_some_and(|session| session.era != era);
-    if is_hollow {
-        outbox.give_up("it has missed a parcel");
-    } else if is_outdated {
+    if is_outdated {
         outbox.give_up("a new incarnation is beginning");
     }
     let mut batch = Batch { view: before.view(*process.is_own.borrow()), now: before.now, deliveries: Vec::new() };
     let number = process.matching.begin_batch(plan.checkpoint.applied);
     for (source, now, step) in plan.steps {
         match step {
-            Step::Proposal { id, body, has_parcel } => {
+            Step::Proposal { id, body } => {
                 let ticket = outbox.take(id, number);
                 if ticket.is_none() {
                     batch.note_leaving(process);
                 }
-                let parcel = if has_parcel { process.spool.waiting(id) } else { Some(Bytes::new()) };
-                batch
-                    .deliveries
-                    .push((Some(source), Delivery::Entry { from: id.session.member, ticket, now, body, parcel }));
+                batch.deliveries.push((Some(source), Delivery::Entry { from: id.session.member, ticket, now, body }));
             }
-            Step::Withdrawn(id) => drop(outbox.take(id, number)),
             Step::View(view, own) => {
                 if outbox.session() != own {
                     outbox.end(ProposeError::NotServing);
                 }
-                let is_sound = !is_hollow && process.replica.is_whole();
+                let is_sound = process.replica.is_whole();
                 if let Some(new) = own.filter(|own| own.view == view.number && own.era == era && is_sound) {
                     outbox.begin(new);
                 }
@@ -208,11 +187,9 @@ fn adopt_snapshot(process: &Process) {
 
 fn publish(process: &Process, checkpoint: Checkpoint) {
     process.advance_clock(checkpoint.now);
-    process.log.forget_founding();
     if checkpoint.has_removed(process.me) {
         process.end_as(Phase::Removed);
     }
     process.applied.send_replace(Arc::new(checkpoint));
     process.matching.advanced.notify_waiters();
-    process.spool.release();
 }

@@ -1,7 +1,7 @@
 //! Raft's requests, as they come in, and the checks that stand before it.
 
 use super::process::Process;
-use crate::entry::{LogId, Membership, Vote, next_index};
+use crate::entry::{Entry, LogId, Membership, Vote, next_index};
 use crate::net::wire::{RaftRequest, Reply};
 use crate::raft::Raft;
 use crate::raft::types::snapshot_meta;
@@ -16,6 +16,10 @@ pub async fn answer(process: &Process, request: RaftRequest) -> Option<Reply> {
         RaftRequest::Append { vote, previous, entries, committed } => {
             if let Some(objection) = object_to(process, vote) {
                 return Some(objection);
+            }
+            if let Some(index) = conflict_under_membership(process, previous, &entries) {
+                process.rewind.send_replace(Some(index));
+                return None;
             }
             let unapplied = next_index(process.applied().applied)..next_index(*process.committed.borrow());
             (entries.is_empty() || process.log.weight_of(unapplied) <= process.tuning.log_bytes).then_some(())?;
@@ -67,6 +71,14 @@ pub async fn answer(process: &Process, request: RaftRequest) -> Option<Reply> {
             Some(Reply::Done)
         }
     }
+}
+
+/// Raft takes a membership for committed once another follows it, and would never cut it. A new era may have lost both.
+fn conflict_under_membership(process: &Process, previous: Option<LogId>, entries: &[Entry]) -> Option<u64> {
+    let taken_for_committed = process.log.memberships.borrow().iter().nth_back(1)?.id?;
+    let ids = previous.into_iter().chain(entries.iter().map(|entry| entry.id));
+    let mut ids = ids.take_while(|id| id.index <= taken_for_committed.index);
+    ids.find(|&id| process.log.contains(id) == Some(false)).map(|id| id.index)
 }
 
 fn last_committed(process: &Process) -> Option<LogId> {

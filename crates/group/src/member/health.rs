@@ -124,7 +124,7 @@ impl Health {
         let ailments = [
             (!self.has_quorum, "it cannot reach a majority"),
             (self.leaderless >= self.tuning.grace, "it has no leader"),
-            (self.broken >= self.tuning.grace, "its disk fails, or it lacks content"),
+            (self.broken >= self.tuning.grace, "its disk fails"),
             (self.applying.ticks >= self.tuning.grace, "it has stopped applying the log"),
             (self.matching.ticks >= self.tuning.grace, "no majority has matched what it has applied"),
             (self.is_disputed, "its database differs from another member's"),

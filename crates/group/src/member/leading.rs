@@ -41,7 +41,7 @@ impl Leader {
         }
         _ = raft.trigger().heartbeat().await;
         for session in self.lapsed(process, ticks) {
-            spawn(submit(process, Command::Leave(session), None).map(drop));
+            spawn(submit(process, Command::Leave(session)).map(drop));
         }
         if !is_fit && ticks >= self.next_handover && reconfigure::hand_over(process, raft).await {
             self.next_handover = ticks + u64::from(process.tuning.grace);

@@ -196,9 +196,10 @@ fn note_stalemate(process: &Process, tally: &Tally, entry: LogId) {
         );
     }
     let dead = process.standing.lock().declared_dead.clone();
+    // A leader that most voters cannot follow without a copy has committed nothing, so the rest get no further either.
+    let is_log_stuck = process.committed.borrow().map(|id| id.leader) != process.log.leader();
     let cannot_contest = |voter: &MemberId| match tally.heard.get(voter) {
-        // This member can get no further until the copy is taken, as when most disks have been lost.
-        Some(Testimony::Forgotten) => *process.committed.borrow() <= Some(entry),
+        Some(Testimony::Forgotten | Testimony::NotYet) => is_log_stuck && process.leading().is_some(),
         Some(&testimony) => [Testimony::Digest(tally.own), Testimony::Lacking].contains(&testimony),
         None => dead.contains(voter),
     };

@@ -36,7 +36,7 @@ async fn enter(process: &Arc<Process>) -> Option<()> {
     let applied = process.applied();
     is_eligible(process).then_some(())?;
     let command = Command::Enter { member: process.me, process: process.id, era: applied.era(), seen: applied.view };
-    submit(process, command, None).await.then_some(())
+    submit(process, command).await.then_some(())
 }
 
 /// Lets what was proposed finish, leaves the view, and hands over the lead. It gives up on any step that takes long.
@@ -46,12 +46,12 @@ pub async fn leave(process: &Arc<Process>) {
     let leaving = async {
         let drained = async {
             while !process.outbox.is_empty() {
-                sleep(process.tuning.round).await;
+                sleep(process.tuning.retry).await;
             }
         };
         _ = timeout(patience / 2, drained).await;
         while let Some(session) = process.outbox.session() {
-            if submit(process, Command::Leave(session), None).await {
+            if submit(process, Command::Leave(session)).await {
                 break;
             }
             sleep(retry).await;

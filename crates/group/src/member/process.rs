@@ -17,7 +17,6 @@ use crate::replica::AnyReplica;
 use crate::status::{Phase, Status};
 use crate::storage::log::Log;
 use crate::storage::segment::Segments;
-use crate::storage::spool::Spool;
 use crate::storage::wal::{Base, Change, Wal};
 use crate::tuning::Tuning;
 
@@ -32,6 +31,7 @@ use tokio::time::Instant;
 
 const LOG: &str = ".log";
 const ARCHIVE: &str = ".archive";
+/// Version 0.3 kept bodies in such files until they were applied.
 const SPOOL: &str = ".spool";
 
 pub struct Parts {
@@ -55,7 +55,6 @@ pub struct Process {
     pub dialler: Dialler,
     pub peers: Arc<Peers>,
     pub log: Arc<Log>,
-    pub spool: Spool,
     pub outbox: Outbox,
     pub matching: Matching,
     pub health: Mutex<Health>,
@@ -71,6 +70,8 @@ pub struct Process {
     pub is_own: watch::Sender<bool>,
     /// From whom to pull a snapshot, and the entry that it must reach.
     pub wanted_snapshot: watch::Sender<Option<(MemberId, LogId)>>,
+    /// From where the log is to be cut while Raft is stopped.
+    pub rewind: watch::Sender<Option<u64>>,
     /// Removed or refused, for good.
     pub fate: watch::Sender<Option<Phase>>,
     pub status: watch::Sender<Status>,
@@ -103,7 +104,6 @@ pub struct Standing {
 
 pub struct Submission {
     pub command: Command,
-    pub membership: Option<LogId>,
     pub committed: oneshot::Sender<bool>,
 }
 
@@ -154,7 +154,7 @@ impl Process {
         let matching = Matching::default();
         matching.start_from(checkpoint.applied, checkpoint.digest);
         let applied = watch::Sender::new(Arc::new(checkpoint));
-        let spool = Spool::open(segments(SPOOL), applied.subscribe(), tuning.clone()).await?;
+        segments(SPOOL).erase_all().await?;
 
         let (me, id) = (seat.member, machine.random_u64());
         let speaker = Some(Speaker { member: me, process: id, address: seat.address.clone() });
@@ -173,6 +173,7 @@ impl Process {
             committed: watch::Sender::default(),
             is_own: watch::Sender::default(),
             wanted_snapshot: watch::Sender::default(),
+            rewind: watch::Sender::default(),
             fate: watch::Sender::default(),
             status: watch::Sender::default(),
             reporting: Mutex::default(),
@@ -187,7 +188,6 @@ impl Process {
             machine,
             dialler,
             log,
-            spool,
             applied,
             submissions,
             barriers,
@@ -221,6 +221,11 @@ impl Process {
 
     pub fn is_silent(&self, member: MemberId) -> bool {
         self.health.lock().is_silent(member)
+    }
+
+    /// Whether it has founded the group, and has yet to apply its first entry.
+    pub fn is_founding(&self) -> bool {
+        self.log.founding().is_some_and(|founding| founding.applied == self.applied().applied)
     }
 
     pub fn is_stopping(&self) -> bool {

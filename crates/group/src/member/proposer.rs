@@ -1,18 +1,10 @@
-//! Takes proposals from the outbox: first their parcels to a majority, then the proposals to the leader.
+//! Takes proposals from the outbox to the leader.
 
-use super::outbox::ToSpread;
 use super::process::Process;
 use super::sequencer::submit;
-use crate::config::MemberId;
-use crate::entry::{Membership, ProposalId, Session};
-use crate::net::peers::Lane;
-use crate::net::wire::{Reply, Request};
-use bytes::Bytes;
-use futures_util::future::Either;
-use futures_util::stream::{FuturesOrdered, FuturesUnordered};
-use futures_util::{FutureExt, StreamExt};
-use splitmesh_planted::{Bug, is_planted};
-use std::collections::BTreeSet;
+use crate::entry::{ProposalId, Session};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -22,148 +14,9 @@ pub async fn run(process: Arc<Process>) {
         let session = *sessions.borrow_and_update();
         let serve = async {
             let Some(session) = session else { return std::future::pending().await };
-            tokio::join!(biased; spread_for_ever(&process, session), submit_for_ever(&process, session), unpark(&process))
+            submit_for_ever(&process, session).await
         };
-        tokio::select! { biased; _ = sessions.changed() => {}, _ = serve => {} }
-    }
-}
-
-async fn unpark(process: &Process) {
-    loop {
-        process.outbox.has_parked.notified().await;
-        sleep(process.tuning.tick).await;
-        process.outbox.offer_parked();
-    }
-}
-
-/// Takes a parcel from its proposer.
-pub fn receive(process: &Process, id: ProposalId, parcel: Bytes) -> impl Future<Output = Reply> + Send {
-    let is_serving = || process.outbox.session().is_some();
-    let stored = if !process.spool.needs(id) {
-        Err(Reply::Done)
-    } else if !process.replica.has_room(parcel.len()) {
-        Err(Reply::NoRoom)
-    } else if process.spool.waiting_bytes() > process.tuning.spool_bytes && (is_behind(process) || !is_serving()) {
-        Err(Reply::Unable)
-    } else {
-        process.spool.hold(id, parcel.clone());
-        Ok(process.spool.store(id, parcel))
-    };
-    process.spool.note_push(id);
-    async move {
-        let reply = match stored {
-            Ok(stored) => {
-                stored.await.map_or(Reply::Unable, |is_stored| if is_stored { Reply::Done } else { Reply::NoRoom })
-            }
-            Err(at_once) => at_once,
-        };
-        // A late answer fills the proposer's window, and so slows it to this replica's pace.
-        while is_swamped(process) && is_serving() {
-            sleep(process.tuning.retry).await;
-        }
-        reply
-    }
-}
-
-/// Only a replica that is behind pushes back. Any other may be waiting for the very parcel that it holds up.
-fn is_behind(process: &Process) -> bool {
-    process.applied().applied < *process.committed.borrow()
-}
-
-fn is_swamped(process: &Process) -> bool {
-    process.spool.waiting_bytes() > 2 * process.tuning.window_bytes && is_behind(process)
-}
-
-/// Starts over when the voters change, or when one restarts and so may have lost what it took.
-async fn spread_for_ever(process: &Process, session: Session) {
-    let (mut memberships, mut meetings) = (process.log.memberships.subscribe(), process.peers.meetings.subscribe());
-    loop {
-        let membership = process.membership();
-        process.outbox.spread_anew(membership.id);
-        let new_members =
-            async { while memberships.changed().await.is_ok() && process.membership().id == membership.id {} };
-        tokio::select! {
-            biased;
-            () = new_members => {}
-            _ = meetings.changed() => {}
-            () = spread_in_order(process, session, &membership) => {}
-        }
-    }
-}
-
-async fn spread_in_order(process: &Process, session: Session, membership: &Membership) {
-    let (mut next, mut bytes, mut spreading) = (ProposalId { session, sequence: 0 }, 0, FuturesOrdered::new());
-    loop {
-        // The slowest member that serves sets the pace. It would otherwise fall out of the view.
-        let is_held_up = is_swamped(process)
-            || process.applied().sessions().any(|(session, _)| is_backed_up(process, session.member));
-        tokio::select! {
-            biased;
-            Some((id, len, has_room)) = spreading.next() => {
-                bytes -= len;
-                process.outbox.note_spread(id, has_room);
-            }
-            job = process.outbox.next_to_spread(next), if !is_held_up && bytes < process.tuning.window_bytes => {
-                let (id, len) = (job.id, job.parcel.len());
-                next.sequence = id.sequence + 1;
-                bytes += len;
-                spreading.push_back(spread(process, membership, job).map(move |has_room| (id, len, has_room)));
-            }
-            () = sleep(process.tuning.retry), if is_held_up => {}
-        }
-    }
-}
-
-fn is_backed_up(process: &Process, member: MemberId) -> bool {
-    process.peers.backlog(member, Lane::Push) > process.tuning.window_bytes
-}
-
-/// Returns true once a majority holds the parcel, or false if it is to be withdrawn for lack of room.
-async fn spread(process: &Process, membership: &Membership, job: ToSpread) -> bool {
-    let ToSpread { id, parcel, may_withdraw } = job;
-    if parcel.is_empty() {
-        return true;
-    }
-    if may_withdraw && !process.replica.has_room(parcel.len()) {
-        return false;
-    }
-    process.spool.hold(id, parcel.clone());
-    let push = |member| match member == process.me {
-        true => Either::Left(receive(process, id, parcel.clone())),
-        false => {
-            let call = process.peers.call(member, Lane::Push, &Request::Push(id), parcel.clone());
-            Either::Right(call.map(|reply| reply.map_or(Reply::Unable, |(reply, _)| reply)))
-        }
-    };
-    let (mut holders, mut pause) = (BTreeSet::new(), process.tuning.retry);
-    loop {
-        let applied = process.applied();
-        let mut asked: BTreeSet<MemberId> = membership.addresses.keys().copied().collect();
-        asked.retain(|&member| {
-            let is_behind = applied.session_of(member).is_none() && is_backed_up(process, member);
-            !holders.contains(&member) && !process.is_silent(member) && !is_behind
-        });
-        let mut pushes: FuturesUnordered<_> = asked.iter().map(|&to| push(to).map(move |reply| (to, reply))).collect();
-        let mut lacks_room = false;
-        while let Some((member, reply)) = pushes.next().await {
-            asked.remove(&member);
-            match reply {
-                Reply::Done => _ = holders.insert(member),
-                Reply::NoRoom => lacks_room = true,
-                _ => {}
-            }
-            if membership.is_quorum(|member| holders.contains(&member))
-                || is_planted(Bug::ConfirmOnOneCopy) && holders.contains(&process.me)
-            {
-                return true;
-            }
-            let has_hope = membership.is_quorum(|member| holders.contains(&member) || asked.contains(&member));
-            if may_withdraw && lacks_room && !has_hope {
-                return false;
-            }
-        }
-        sleep(pause).await;
-        pause = process.tuning.longest_retry.min(pause * 2);
+        tokio::select! { biased; _ = sessions.changed() => {}, () = serve => {} }
     }
 }
 
@@ -179,8 +32,8 @@ async fn submit_for_ever(process: &Arc<Process>, session: Session) {
                     true => {}
                     false => break,
                 },
-                (command, membership) = process.outbox.next_to_submit(&mut next), if has_room => {
-                    submitted.push(submit(process, command, membership));
+                command = process.outbox.next_to_submit(&mut next), if has_room => {
+                    submitted.push(submit(process, command));
                 }
             }
         }

@@ -30,7 +30,7 @@ pub fn advance(process: &Arc<Process>, raft: &Raft, absent: &BTreeSet<MemberId>)
         match step {
             Step::Change(wanted) => _ = change(&process, &raft, &membership, wanted).await,
             Step::HandOver => _ = hand_over(&process, &raft).await,
-            Step::Log(command) => _ = timeout(process.tuning.disk_patience / 2, submit(&process, command, None)).await,
+            Step::Log(command) => _ = timeout(process.tuning.disk_patience / 2, submit(&process, command)).await,
         }
         drop(turn);
     });

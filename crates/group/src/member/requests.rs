@@ -2,19 +2,23 @@
 
 use super::process::Process;
 use super::reconfigure::{change, settled};
+use super::retention::durable;
 use super::sequencer::submit;
+use crate::checkpoint::Checkpoint;
 use crate::config::MemberId;
-use crate::entry::{Command, is_majority};
+use crate::entry::{Command, is_majority, next_index};
 use crate::net::wire::Reply;
 use crate::roll::MOST_TOLERATED;
 use openraft::{BasicNode, ChangeMembers};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Adding the address of a member that has yet to join gives the same id, so a lost reply does no harm.
 pub async fn add(process: &Process, address: String) -> Option<Reply> {
     let _turn = process.changing.lock().await;
+    // Until the founder's replica has synced, an emptied one could not be told from it.
+    process.log.founding().is_none().then_some(())?;
     let (raft, membership, applied) = (process.leading()?, settled(process)?, process.applied());
     let holder = membership.addresses.iter().find(|(_, taken)| **taken == address).map(|(&id, _)| id);
     let id = match holder {
@@ -41,20 +45,32 @@ pub async fn remove(process: &Arc<Process>, member: MemberId) -> Option<Reply> {
     process.leading().and(settled(process))?;
     let (applied, is_dead) = (process.applied(), process.is_silent(member));
     if applied.has_removed(member) {
-        return Some(Reply::Done);
+        return Some(when_synced(process, &applied).await);
     }
     if let Some(objection) = object_to_removal(process, member) {
         return Some(Reply::Refused(objection));
     }
     if !applied.roll.is_leaving(member) || is_dead && !applied.roll.is_dead(member) {
-        submit(process, Command::Retire { member, is_dead }, None).await.then_some(())?;
+        submit(process, Command::Retire { member, is_dead }).await.then_some(())?;
     }
     let mut checkpoints = process.applied.subscribe();
     let removal = checkpoints.wait_for(|checkpoint| checkpoint.has_removed(member));
-    match timeout(process.tuning.longest_retry, removal).await.is_ok() {
-        true => Some(Reply::Done),
+    let is_removed = timeout(process.tuning.longest_retry, removal).await.is_ok();
+    match is_removed {
+        true => Some(when_synced(process, &process.applied()).await),
         false => process.replica.holdings().needed.contains(&member).then_some(Reply::UnderWay),
     }
+}
+
+/// After a power cut the others would otherwise wait for a member that has already erased itself.
+async fn when_synced(process: &Process, checkpoint: &Checkpoint) -> Reply {
+    for _ in 0..process.tuning.silence {
+        if durable(process) >= next_index(checkpoint.membership.id) {
+            return Reply::Done;
+        }
+        sleep(process.tuning.tick).await;
+    }
+    Reply::Unable
 }
 
 pub fn object_to_removal(process: &Process, member: MemberId) -> Option<String> {
@@ -80,5 +96,5 @@ pub async fn tolerate(process: &Arc<Process>, losses: u8) -> Option<Reply> {
         let why = format!("to tolerate {losses} takes {needed} members that have joined, and there are {staying}");
         return Some(Reply::Refused(why));
     }
-    submit(process, Command::Tolerate(losses), None).await.then_some(Reply::Done)
+    submit(process, Command::Tolerate(losses)).await.then_some(Reply::Done)
 }

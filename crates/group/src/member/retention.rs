@@ -3,6 +3,7 @@
 use super::process::{Process, stored_checkpoint};
 use crate::entry::{Membership, next_index};
 use crate::raft::Raft;
+use splitmesh_planted::{Bug, is_planted};
 use std::sync::Arc;
 use tokio::time::sleep;
 
@@ -10,14 +11,18 @@ use tokio::time::sleep;
 const PARTS_OF_DISK: usize = 4;
 
 /// The index after the last entry that this member's replica would keep in a power cut.
-fn durable(process: &Process) -> u64 {
+pub fn durable(process: &Process) -> u64 {
     let checkpoint = stored_checkpoint(&*process.replica, process.seat.group).ok().flatten();
-    next_index(checkpoint.and_then(|checkpoint| checkpoint.applied))
+    let durable = checkpoint.and_then(|checkpoint| checkpoint.applied);
+    next_index(if is_planted(Bug::PurgeUnsynced) { process.applied().applied } else { durable })
 }
 
 /// Keeps what any member has yet to apply, within limits, and what this one has yet to sync.
 pub async fn purge(process: &Process, raft: &Raft, membership: &Membership) {
     let (tuning, log) = (&process.tuning, &process.log);
+    if log.founding().is_some() && durable(process) > 0 {
+        log.forget_founding();
+    }
     let step = process.health.lock().ticks % u64::from(tuning.purge_every);
     if step > 1 {
         return;

@@ -1,7 +1,7 @@
 //! The way into the log: commands go to the leader, which stamps them and logs them in the order of their arrival.
 
 use super::process::{Process, Submission};
-use crate::entry::{Ballot, Command, LogId, Stamped};
+use crate::entry::{Ballot, Command, Stamped};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request};
 use crate::task::spawn;
@@ -9,18 +9,14 @@ use futures_util::future::Either;
 use futures_util::{FutureExt, StreamExt, stream};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 /// Sends at once. The future says whether the command is known to be committed.
-pub fn submit(
-    process: &Arc<Process>,
-    command: Command,
-    membership: Option<LogId>,
-) -> impl Future<Output = bool> + Send + use<> {
+pub fn submit(process: &Arc<Process>, command: Command) -> impl Future<Output = bool> + Send + use<> {
     let (process, leader) = (process.clone(), process.log.leader());
     let sent = leader.map(|leader| match leader.member == process.me {
-        true => Either::Left(receive(&process, command, membership).map(Some)),
-        false => Either::Right(process.peers.tell(leader.member, Lane::Log, &Request::Submit(command, membership))),
+        true => Either::Left(receive(&process, command).map(Some)),
+        false => Either::Right(process.peers.tell(leader.member, Lane::Log, &Request::Submit(command))),
     });
     async move {
         let Some((leader, sent)) = leader.zip(sent) else { return false };
@@ -34,32 +30,30 @@ pub async fn while_led_by<T>(process: &Process, leader: Ballot, call: impl Futur
     tokio::select! { biased; reply = call => reply, _ = votes.wait_for(|vote| vote.ballot != leader) => None }
 }
 
-pub fn receive(process: &Process, command: Command, membership: Option<LogId>) -> impl Future<Output = Reply> + use<> {
+pub fn receive(process: &Process, command: Command) -> impl Future<Output = Reply> + use<> {
     let (committed, wait) = oneshot::channel();
-    _ = process.submissions.send(Submission { command, membership, committed });
+    _ = process.submissions.send(Submission { command, committed });
     async { if wait.await == Ok(true) { Reply::Done } else { Reply::Unable } }
 }
 
-/// Logs in rounds. Each costs every member a sync of its log and one of its replica, however much it holds.
+/// Logs in rounds, since each costs every member a sync however much it holds. A round begins once the last is committed.
 pub async fn run(process: Arc<Process>, mut submissions: mpsc::UnboundedReceiver<Submission>) {
     let mut round = Vec::new();
     while submissions.recv_many(&mut round, usize::MAX).await > 0 {
-        let (next_round, now, latest) = (sleep(process.tuning.round), process.now(), process.membership().id);
-        let allowed = round.drain(..).filter(|submission| match submission.command {
-            Command::Propose { .. } => submission.membership == latest,
-            // It would be dropped again at the next tick.
-            Command::Enter { member, .. } => !process.is_silent(member),
-            _ => true,
-        });
+        let now = process.now();
+        // A silent member would be dropped again at the next tick.
+        round.retain(|it| !matches!(it.command, Command::Enter { member, .. } if process.is_silent(member)));
         let (commands, waiters): (Vec<_>, Vec<_>) =
-            allowed.map(|Submission { command, committed, .. }| (Stamped { now, command }, committed)).unzip();
+            round.drain(..).map(|Submission { command, committed }| (Stamped { now, command }, committed)).unzip();
         if let Some(raft) = process.leading().filter(|_| !commands.is_empty())
             && let Ok(results) = raft.client_write_many(commands, Default::default()).await
         {
-            spawn(results.zip(stream::iter(waiters)).for_each(async |(result, committed)| {
+            let (done, is_done) = oneshot::channel();
+            let answers = results.zip(stream::iter(waiters)).for_each(async |(result, committed)| {
                 _ = committed.send(matches!(result, Ok(Ok(_))));
-            }));
+            });
+            spawn(answers.map(|()| _ = done.send(())));
+            _ = timeout(process.tuning.tick, is_done).await;
         }
-        next_round.await;
     }
 }

@@ -2,7 +2,7 @@
 
 use super::process::Process;
 use super::snapshot::{self, Outflow};
-use super::{barrier, fetch, following, matching, proposer, report, requests, sequencer, start};
+use super::{barrier, following, matching, report, requests, sequencer, start};
 use crate::codec::decode;
 use crate::host::Connection;
 use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
@@ -84,11 +84,9 @@ fn answer_member<'a>(
         Request::Poll => later(start::answer(process, caller)),
         _ if process.peers.process(caller.member).is_some_and(|met| met != caller.process) => at_once(Reply::Unable),
         Request::Raft(request) => later(following::answer(process, request)),
-        Request::Submit(command, membership) => later(sequencer::receive(process, command, membership)),
+        Request::Submit(command) => later(sequencer::receive(process, command)),
         Request::ReadIndex => later(barrier::confirm_lead(process).map(|index| index.map(Reply::ReadIndex))),
         Request::Match(entry) => later(matching::testify(process, entry)),
-        Request::Push(id) => later(proposer::receive(process, id, blob)),
-        Request::Fetch(ids) => fetch::answer(process, ids).boxed(),
         Request::Ask => process.replica.answer(caller.member, blob).map(|answer| (Reply::Done, answer)).boxed(),
         Request::Transfer(head) => {
             let answer = process.replica.answer_transfer(caller.member, Transfer { head, content: blob });

@@ -59,9 +59,8 @@ async fn until_silent(process: &Process, source: MemberId) {
 
 pub async fn open(process: &Process, outflow: &Outflow, last: LogId) -> Reply {
     let has_applied = timeout(process.tuning.disk_patience, process.has_applied(last)).await.is_ok();
-    // The taker will erase its spool, which may hold the last copy of what this replica lacks.
     let is_sound = process.replica.is_whole() && process.matching.dispute().is_none();
-    if !has_applied || process.log.founding().is_some() || !is_sound {
+    if !has_applied || !is_sound {
         return Reply::Unable;
     }
     let replica = process.replica.clone();

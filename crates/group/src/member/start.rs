@@ -24,8 +24,8 @@ use tokio::time::sleep;
 
 pub async fn run(process: &Arc<Process>) {
     look_for_twin(process).await;
-    // The disk of a lone voter may date from before the others joined. If so, they will call.
-    if process.log.founding().is_none() && process.membership().is_quorum(|member| member == process.me) {
+    // A lone voter's whole folder may date from before the others joined. If so, they will call.
+    if !process.is_founding() && process.membership().is_quorum(|member| member == process.me) {
         sleep(process.tuning.tick * 2).await;
     }
     let mut poller = Poller { process, links: BTreeMap::new() };
@@ -75,12 +75,18 @@ async fn run_raft(process: &Process) -> String {
                 }
             }
         };
+        process.rewind.send_replace(None);
+        let rewinding = async { *process.rewind.subscribe().wait_for(Option::is_some).await.ok()? };
         let mut metrics = raft.server_metrics();
         let has_stopped = async { while metrics.changed().await.is_ok() {} };
         tokio::select! {
             biased;
             () = has_stopped => return format!("Raft has failed: {:?}", raft.metrics().borrow_watched().running_state),
             () = is_left_behind => stop_raft(process).await,
+            Some(index) = rewinding => {
+                stop_raft(process).await;
+                process.log.truncate(index);
+            }
         }
     }
 }
@@ -138,6 +144,9 @@ impl Poller<'_> {
         let has_answered = |member: &MemberId| answers.iter().any(|answer| answer.member == *member);
         process.standing.lock().declared_dead.extend(declared.filter(|member| !has_answered(member)));
         let verdict = judge(process.me, &answers, &process.standing.lock().declared_dead);
+        let knows_nobody = || memberships(&answers).iter().all(|known| known.addresses.len() == 1);
+        let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty();
+        let verdict = if expects_company && knows_nobody() { Err(Vec::new()) } else { verdict };
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
         process.standing.lock().waiting_for = waiting_for;
         Some((verdict.ok().filter(|_| process.fate.borrow().is_none())?, answers))

@@ -26,7 +26,7 @@ impl Operator {
         let Reply::Added(member, peers) = self.ask_leader(Request::Add(address.into())).await? else {
             return Err(Error::Refused("the leader's answer made no sense".into()));
         };
-        Ok(Seat { group: self.seat.group, member, address: address.into(), listen: None, peers })
+        Ok(Seat { group: self.seat.group, member, address: address.into(), listen: None, peers, has_company: true })
     }
 
     pub async fn remove(&self, member: MemberId) -> Result<()> {
@@ -81,7 +81,9 @@ impl Operator {
             let found = self.survey().await?;
             // Members that have restarted would otherwise wait for the absentee for ever, and elect nobody to remove it.
             if let Request::Remove(member) = request
-                && found.get(&member).is_none_or(|(_, status)| matches!(status.phase, Phase::Refused(_)))
+                && found
+                    .get(&member)
+                    .is_none_or(|(_, status)| matches!(status.phase, Phase::Refused(_) | Phase::Removed))
             {
                 let declaration = Request::DeclareDead(member);
                 join_all(found.values().map(|(address, _)| self.call(address, &declaration))).await;

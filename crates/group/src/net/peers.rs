@@ -19,8 +19,6 @@ use tokio::sync::{mpsc, watch};
 pub enum Lane {
     Control,
     Log,
-    Push,
-    Fetch,
     Ask,
     Transfer(u8),
 }
@@ -87,8 +85,7 @@ impl Peers {
         {
             let (traffic, patience) = match lane {
                 Lane::Control => (Traffic::Log, tuning.control_patience),
-                Lane::Log | Lane::Push => (Traffic::Log, tuning.disk_patience),
-                Lane::Fetch => (Traffic::Log, FOR_EVER),
+                Lane::Log => (Traffic::Log, tuning.disk_patience),
                 Lane::Ask | Lane::Transfer(_) => (Traffic::Content, FOR_EVER),
             };
             let mut link = self.dial((address, traffic), Some(member), patience);
@@ -120,10 +117,6 @@ impl Peers {
             member.is_none_or(|member| member == speaker.member)
                 && peers.upgrade().is_some_and(|peers| peers.meet(&speaker, meetings))
         })
-    }
-
-    pub fn backlog(&self, member: MemberId, lane: Lane) -> usize {
-        self.known.lock().links.get(&(member, lane)).map_or(0, Link::backlog)
     }
 
     /// Whether a call to the member is open that only its silence would end.

@@ -2,7 +2,7 @@
 
 use crate::codec::encode;
 use crate::config::MemberId;
-use crate::entry::{Ballot, Command, Entry, LogId, Membership, ProposalId, Vote};
+use crate::entry::{Ballot, Command, Entry, LogId, Membership, Vote};
 use crate::host::Frame;
 use crate::replica::Digest;
 use bytes::Bytes;
@@ -43,15 +43,10 @@ pub enum Request {
     Poll,
     #[n(2)]
     Raft(#[n(0)] RaftRequest),
-    /// Void unless the leader has this membership, under which the parcels were counted.
     #[n(3)]
-    Submit(#[n(0)] Command, #[n(1)] Option<LogId>),
+    Submit(#[n(0)] Command),
     #[n(4)]
     ReadIndex,
-    #[n(5)]
-    Push(#[n(0)] ProposalId),
-    #[n(6)]
-    Fetch(#[n(0)] Vec<ProposalId>),
     #[n(7)]
     Ask,
     /// Starts a snapshot that holds this entry, on this connection.
@@ -171,11 +166,6 @@ pub enum Reply {
     Vouch(#[n(0)] LogId),
     #[n(12)]
     ReadIndex(#[n(0)] LogId),
-    #[n(13)]
-    NoRoom,
-    /// For the first few of the parcels asked for. Those that are held follow each other in the blob.
-    #[n(14)]
-    Fetched(#[n(0)] Vec<Holding>),
     /// The new member's id, and the addresses of the others.
     #[n(15)]
     Added(#[n(0)] MemberId, #[n(1)] Vec<String>),
@@ -202,18 +192,6 @@ pub enum Testimony {
     /// Its replica is past the entry.
     #[n(3)]
     Forgotten,
-}
-
-#[derive(Clone, Copy, Debug, Encode, Decode)]
-pub enum Holding {
-    /// Its length.
-    #[n(0)]
-    Held(#[n(0)] usize),
-    /// Its entry was applied here, and it is erased.
-    #[n(1)]
-    Passed,
-    #[n(2)]
-    Lacking,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

@@ -50,8 +50,8 @@ impl Client {
         let (peers, request) = (&self.clients.peers, Request::Raft(request));
         let reply = peers.tell(self.member, lane, &request).await?;
         let Reply::Vouch(entry) = reply else { return Some(reply) };
-        // If its place is purged, a snapshot will replace all that the follower has.
-        let is_held = self.clients.log.contains(entry).unwrap_or(true);
+        // If its place is purged, a later snapshot will replace all that the follower has.
+        let is_held = self.clients.log.contains(entry).unwrap_or(Some(entry) <= self.clients.log.purged());
         (self.clients.log.vote() == vote).then_some(())?;
         self.send(lane, RaftRequest::Vouch { vote, entry, is_held }).await?;
         peers.tell(self.member, lane, &request).await

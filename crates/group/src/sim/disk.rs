@@ -1,7 +1,7 @@
 //! One machine's disk: the group's files, and the replica's store.
 
-use super::pause;
 use super::store::Store;
+use super::{chance, pause};
 use crate::host::Disk;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -26,8 +26,9 @@ pub struct File {
 
 pub struct Drive {
     pub image: Image,
-    /// For new parcels. Without it, a reserve is left until the disk is full.
-    pub has_room: bool,
+    /// What a power cut may leave of `image.store`, if that is not all synced.
+    pub synced_store: Option<Store>,
+    pub never_syncs_store: bool,
     pub is_full: bool,
     /// What the replica takes for each entry.
     pub entry_time: Duration,
@@ -41,7 +42,8 @@ impl SimDisk {
     pub fn new(image: Image, sync_millis: RangeInclusive<u64>) -> Self {
         Self(Arc::new(Mutex::new(Drive {
             image,
-            has_room: true,
+            synced_store: None,
+            never_syncs_store: false,
             is_full: false,
             entry_time: Duration::ZERO,
             sync_millis,
@@ -50,7 +52,11 @@ impl SimDisk {
 
     /// Each file keeps some part of what was not synced.
     pub fn lose_power(&self) {
-        for file in self.0.lock().image.files.values_mut() {
+        let drive = &mut *self.0.lock();
+        if let Some(synced) = drive.synced_store.take().filter(|_| chance(80)) {
+            drive.image.store = Store { has_flipped_bit: drive.image.store.has_flipped_bit, ..synced };
+        }
+        for file in drive.image.files.values_mut() {
             let kept = if fastrand::bool() { file.synced } else { fastrand::usize(file.synced..=file.bytes.len()) };
             file.bytes.truncate(kept);
             file.synced = kept;
@@ -86,7 +92,7 @@ impl Disk for SimDisk {
     }
 
     fn free_bytes(&self) -> u64 {
-        if self.0.lock().has_room { 4_000_000 } else { 0 }
+        if self.0.lock().is_full { 0 } else { 4_000_000 }
     }
 
     fn read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Vec<u8>>> {

@@ -29,7 +29,7 @@ enum Fault {
     CutPaths,
     Firewall,
     Reset,
-    SlowParcels,
+    SlowSnapshots,
     FillDisk,
     SlowDisk,
     Backup,
@@ -65,7 +65,7 @@ const FAULTS: [Fault; 30] = [
     CutPaths,
     Firewall,
     Reset,
-    SlowParcels,
+    SlowSnapshots,
     FillDisk,
     SlowDisk,
     Backup,
@@ -146,7 +146,7 @@ impl Nemesis {
                 world.net.cuts.send_modify(|cuts| cuts.dials.clear());
             }
             Reset => self.reset(site),
-            SlowParcels => {
+            SlowSnapshots => {
                 world.net.delays.lock().1 = 900;
                 a_while().await;
                 world.net.delays.lock().1 = 2;
@@ -154,16 +154,12 @@ impl Nemesis {
             FillDisk | SlowDisk => {
                 let disk = world.computer(site).disk.clone();
                 match fault {
-                    FillDisk => {
-                        world.oracle.lock().has_lacked_room = true;
-                        let mut drive = disk.0.lock();
-                        (drive.has_room, drive.is_full) = (false, fastrand::bool());
-                    }
+                    FillDisk => disk.0.lock().is_full = true,
                     _ => disk.0.lock().sync_millis = 100..=*fastrand::choice(&[300, 1500, 12_000]).unwrap(),
                 }
                 a_while().await;
                 let mut drive = disk.0.lock();
-                (drive.has_room, drive.is_full, drive.sync_millis) = (true, false, world.sync_millis.clone());
+                (drive.is_full, drive.sync_millis) = (false, world.sync_millis.clone());
             }
             Backup => members.iter().for_each(|&site| self.back_up(site)),
             Wipe | RollBack if self.can_lose(site) => {

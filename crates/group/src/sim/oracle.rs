@@ -10,8 +10,7 @@ pub type Stay = (MemberId, u64, u32);
 
 pub struct Proposal {
     pub stay: Stay,
-    pub is_chained: bool,
-    /// The last chained one of the same stay, which must be delivered first.
+    /// The last one of the same stay, which must be delivered first.
     pub after: Option<Tag>,
     pub outcome: Option<Result<(), ProposeError>>,
 }
@@ -22,8 +21,6 @@ pub struct Oracle {
     pub is_lossy: bool,
     /// Whether that has happened.
     pub has_lost_majority: bool,
-    /// Chained proposals may since have been overtaken.
-    pub has_lacked_room: bool,
     pub proposals: Vec<Proposal>,
     /// A digest of the history up to each position.
     digests: BTreeMap<(u64, usize), u64>,
@@ -51,16 +48,14 @@ impl Oracle {
 
     /// `store` is about to take the proposal on.
     pub fn note_entry(&mut self, store: &Store, tag: Tag, from: MemberId) {
-        let Proposal { stay: (member, incarnation, entered), is_chained, after, .. } = self.proposals[tag as usize];
+        let Proposal { stay: (member, incarnation, entered), after, .. } = self.proposals[tag as usize];
         assert!(!store.positions.contains_key(&tag), "{tag} is repeated");
         assert!(
             member == from && incarnation == store.incarnation && store.serving.contains(&(member, entered)),
             "{tag} is delivered from a deposed process"
         );
-        let may_be_late = is_chained && self.has_lacked_room;
-        assert!(may_be_late || store.latest.get(&from) < Some(&tag), "{tag} is out of its proposer's order");
-        let after = after.filter(|_| is_chained || !self.has_lacked_room);
-        assert!(after.is_none_or(|after| store.positions.contains_key(&after)), "{tag} skips the chained {after:?}");
+        assert!(store.latest.get(&from) < Some(&tag), "{tag} is out of its proposer's order");
+        assert!(after.is_none_or(|after| store.positions.contains_key(&after)), "{tag} skips {after:?}");
         self.delivered.insert(tag, incarnation);
     }
 
@@ -69,7 +64,6 @@ impl Oracle {
         if outcome.is_ok() {
             let position = *store.positions.get(&tag).unwrap_or_else(|| panic!("{tag} is confirmed, but not stored"));
             assert!(store.is_right_up_to(position), "{tag} is confirmed with a wrong outcome");
-            assert!(!store.missing.contains(&tag), "{tag} is confirmed without its parcel");
             let scope = self.scope(self.proposals[tag as usize].stay.1);
             let longest = self.confirmed.entry(scope).or_default();
             *longest = position.max(*longest);
@@ -95,7 +89,7 @@ impl Oracle {
                 Some(Ok(())) if is_promised => {
                     assert!(store.positions.contains_key(&tag), "{tag} was confirmed, and is lost");
                 }
-                Some(Err(ProposeError::NoRoom | ProposeError::NotServing)) if is_promised => {
+                Some(Err(ProposeError::NotServing)) if is_promised => {
                     assert!(!self.delivered.contains_key(&tag), "{tag} was refused, and took effect");
                 }
                 _ => {}

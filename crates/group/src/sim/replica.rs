@@ -16,10 +16,6 @@ use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::watch;
 
-pub fn parcel_of(tag: Tag) -> Bytes {
-    tag.to_le_bytes().repeat(tag as usize % 5 * 9).into()
-}
-
 /// What one process has been told.
 #[derive(Default)]
 pub struct Told {
@@ -45,6 +41,22 @@ impl Toy {
         work(&mut self.disk.0.lock().image.store)
     }
 
+    pub async fn sync_for_ever(self: Arc<Self>) {
+        loop {
+            pause(200..=1500).await;
+            let store = self.with_store(|store| store.clone());
+            self.disk.sync().await;
+            let mut drive = self.disk.0.lock();
+            let is_all = drive.image.store.checkpoint == store.checkpoint;
+            if !drive.is_full
+                && !drive.never_syncs_store
+                && drive.synced_store.as_ref().is_some_and(|synced| synced.len <= store.len)
+            {
+                drive.synced_store = (!is_all).then_some(store);
+            }
+        }
+    }
+
     fn can_write(&self) -> bool {
         !self.disk.0.lock().is_full
     }
@@ -52,18 +64,15 @@ impl Toy {
     fn take_on(&self, store: &mut Store, delivery: Delivery) {
         let (mut told, mut oracle) = (self.told.lock(), self.oracle.lock());
         let (event, now) = match delivery {
-            Delivery::Entry { from, ticket, now, body, parcel } => {
-                let tag = Tag::from_le_bytes(body[..].try_into().unwrap());
+            Delivery::Entry { from, ticket, now, body } => {
+                let tag = Tag::from_le_bytes(body[..8].try_into().unwrap());
                 oracle.note_entry(store, tag, from);
                 let is_own = told.stay == Some(oracle.proposals[tag as usize].stay);
                 assert_eq!(ticket, is_own.then_some(tag), "a wrong ticket");
                 told.tickets.extend(ticket);
-                assert!(parcel.is_some() || told.stay.is_none(), "{tag} is hollow on a process that serves");
-                assert!(parcel.as_ref().is_none_or(|parcel| *parcel == parcel_of(tag)), "{tag} has a wrong parcel");
                 if store.has_flipped_bit && chance(30) {
                     store.wrong_since.get_or_insert((store.len + 1, fastrand::u64(1..)));
                 }
-                store.missing.extend(parcel.is_none().then_some(tag));
                 store.positions.insert(tag, store.len + 1);
                 store.latest.entry(from).and_modify(|latest| *latest = tag.max(*latest)).or_insert(tag);
                 (Event::Entry(tag), now)
@@ -72,7 +81,6 @@ impl Toy {
                 let entered = view.serving.iter().find(|&&(member, _)| member == self.member);
                 let stay = view.is_own.then(|| (self.member, view.incarnation, entered.unwrap().1));
                 assert!(stay.is_none() || stay == told.stay || stay != told.last_stay, "a stay is resumed");
-                assert!(stay.is_none() || store.missing.is_empty(), "a replica serves that is not whole");
                 told.must_restart |= told.last_stay.is_some_and(|(_, served, _)| served != view.incarnation);
                 (told.stay, told.last_stay) = (stay, stay.or(told.last_stay));
                 if view.number == store.view && !view.is_own {
@@ -94,7 +102,8 @@ impl Toy {
 
 impl Replica for Toy {
     fn checkpoint(&self) -> Option<Vec<u8>> {
-        self.with_store(|store| store.checkpoint.clone())
+        let drive = self.disk.0.lock();
+        drive.synced_store.as_ref().unwrap_or(&drive.image.store).checkpoint.clone()
     }
 
     async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
@@ -114,12 +123,10 @@ impl Replica for Toy {
         while !self.can_write() {
             pause(50..=100).await;
         }
-        self.disk.sync().await;
-        self.with_store(|store| {
-            // Some may have been fetched meanwhile.
-            next.missing.retain(|tag| store.missing.contains(tag) || !store.positions.contains_key(tag));
-            *store = Store { has_flipped_bit: store.has_flipped_bit, ..next };
-        });
+        let mut drive = self.disk.0.lock();
+        let next = Store { has_flipped_bit: drive.image.store.has_flipped_bit, ..next };
+        let before = std::mem::replace(&mut drive.image.store, next);
+        drive.synced_store.get_or_insert(before);
         digests
     }
 
@@ -134,11 +141,7 @@ impl Replica for Toy {
     }
 
     fn is_whole(&self) -> bool {
-        self.can_write() && self.with_store(|store| store.missing.is_empty())
-    }
-
-    fn has_room(&self, _: usize) -> bool {
-        self.disk.0.lock().has_room
+        self.can_write()
     }
 
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
@@ -151,15 +154,13 @@ impl Replica for Toy {
         snapshot.read_to_end(&mut bytes)?;
         self.can_write().then_some(()).ok_or(io::ErrorKind::StorageFull)?;
         self.with_store(|store| *store = decode(&bytes).unwrap());
+        self.disk.0.lock().synced_store = None;
         self.told.lock().unconfirmed.clear();
         Ok(())
     }
 
-    /// Those of the tags whose parcels it holds.
     async fn answer(&self, _: MemberId, question: Bytes) -> Bytes {
-        let mut tags: BTreeSet<Tag> = decode(&question).unwrap();
-        self.with_store(|store| tags.retain(|tag| store.positions.contains_key(tag) && !store.missing.contains(tag)));
-        encode(&tags).into()
+        question
     }
 
     async fn answer_transfer(&self, _: MemberId, request: Transfer) -> Transfer {

@@ -9,7 +9,6 @@ use crate::replica::View;
 use crate::status::Phase;
 use crate::task::simulated;
 use crate::tuning::Tuning;
-use futures_util::FutureExt;
 use splitmesh_planted::{Bug, plant};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,10 +16,18 @@ use tokio::time::Instant;
 
 /// Runs `scenario` on a loaded group of `count`, for each of some seeds.
 fn with_group<F: Future<Output = ()> + Send + 'static>(count: usize, seeds: u64, scenario: fn(Arc<World>) -> F) {
+    with_tuned_group(&Tuning::default(), count, seeds, scenario);
+}
+
+fn with_tuned_group<F>(tuning: &Tuning, count: usize, seeds: u64, scenario: fn(Arc<World>) -> F)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     for seed in 0..seeds {
         fastrand::seed(seed);
+        let tuning = tuning.clone();
         simulated::run(async move {
-            let world = World::grow(count, Tuning::default(), 1..=4, Oracle::default()).await;
+            let world = World::grow(count, tuning, 1..=4, Oracle::default()).await;
             *world.longest_gap.lock() = Some(200);
             pause(1000..=2000).await;
             scenario(world).await;
@@ -95,7 +102,7 @@ fn a_rolling_restart_is_quick_and_keeps_the_incarnation() {
         for site in world.members() {
             let start = Instant::now();
             world.stop(site).await;
-            assert_eq!(world.node(other_than(&world, site)).unwrap().propose(false).await, Ok(()));
+            assert_eq!(world.node(other_than(&world, site)).unwrap().propose().await, Ok(()));
             assert!(start.elapsed() < Duration::from_millis(200), "{:?}", start.elapsed());
             world.start(site);
             world.until("it is back", 2, || world.all_serve()).await;
@@ -124,46 +131,62 @@ fn a_member_that_is_cut_off_soon_stops_serving_and_refuses() {
         let site = fastrand::usize(..3);
         let node = world.node(site).unwrap();
         world.net.cuts.send_modify(|cuts| cuts.paths.extend((0..3).map(|other| (other, site))));
-        let (start, write) = (Instant::now(), node.propose(true));
+        let (start, write) = (Instant::now(), node.propose());
         assert!(!node.read().await && write.await.is_err());
         world.until("it knows", 1, || node.toy.told.lock().stay.is_none()).await;
         assert!(start.elapsed() < Duration::from_secs(4));
         assert_eq!(node.process.status.borrow().phase, Phase::CutOff);
-        assert_eq!(node.propose(false).await, Err(ProposeError::NotServing));
+        assert_eq!(node.propose().await, Err(ProposeError::NotServing));
     });
 }
 
+/// Every replica forgets what it had not synced, and the log must bring it back.
+async fn blackout_after_a_purge(world: Arc<World>) {
+    let disks: Vec<_> = (0..3).map(|site| world.computer(site).disk.clone()).collect();
+    let stores: Vec<_> = disks.iter().map(|disk| disk.0.lock().image.store.clone()).collect();
+    disks.iter().for_each(|disk| disk.0.lock().never_syncs_store = true);
+    pause(11_000..=11_000).await;
+    for site in 0..3 {
+        world.cut_power(site);
+        disks[site].0.lock().image.store = stores[site].clone();
+    }
+    (0..3).for_each(|site| world.start(site));
+    world.until("all are back", 10, || world.all_serve()).await;
+    assert!(world.node(0).unwrap().read().await);
+    world.oracle.lock().check_end(&disks[0].0.lock().image.store);
+}
+
 #[test]
-fn without_room_chained_proposals_wait_and_the_others_pass_or_fail() {
-    with_group(3, 10, |world| async move {
-        *world.longest_gap.lock() = None;
-        world.oracle.lock().has_lacked_room = true;
-        let set_room = |has_room| (1..3).for_each(|site| world.computer(site).disk.0.lock().has_room = has_room);
-        set_room(false);
-        let node = world.node(fastrand::usize(..3)).unwrap();
-        let mut chained: Vec<_> = (0..5).map(|_| node.propose(true).boxed()).collect();
-        // One in five has no parcel.
-        let outcomes = futures_util::future::join_all((0..5).map(|_| node.propose(false))).await;
-        assert_eq!(outcomes.iter().filter(|outcome| outcome.is_ok()).count(), 1);
-        assert_eq!(outcomes.iter().filter(|&&outcome| outcome == Err(ProposeError::NoRoom)).count(), 4);
-        pause(10_000..=10_000).await;
-        assert!(chained[4].as_mut().now_or_never().is_none());
-        set_room(true);
-        assert!(futures_util::future::join_all(chained).await.iter().all(Result::is_ok));
-    });
+fn the_log_keeps_what_no_replica_has_synced() {
+    with_group(3, 3, blackout_after_a_purge);
+    plant(Some(Bug::PurgeUnsynced));
+    assert!(std::panic::catch_unwind(|| with_group(3, 3, blackout_after_a_purge)).is_err());
 }
 
 #[test]
 fn a_founder_whose_disk_dates_from_when_it_was_alone_rejoins_the_others() {
     with_group(1, 10, |world| async move {
-        let alone = world.computer(0).disk.0.lock().image.clone();
+        let (alone, seat) = {
+            let computer = world.computer(0);
+            (computer.disk.0.lock().image.clone(), computer.seat.clone())
+        };
         for _ in 0..2 {
             let seat = world.operator().add(&world.new_address()).await.unwrap();
             world.start(world.buy(seat, Default::default(), true));
         }
         world.until("it has grown", 10, || world.all_serve()).await;
         let before = view(&world, 1);
+        (1..3).for_each(|site| world.net.cuts.send_modify(|cuts| cuts.paths.extend([(0, site), (site, 0)])));
+        world.swap_disk(0, |image| *image = alone.clone());
+        world.start(0);
+        pause(5000..=5000).await;
+        assert_eq!(world.node(0).unwrap().process.status.borrow().phase, Phase::Polling { waiting_for: Vec::new() });
+        world.net.cuts.send_modify(|cuts| cuts.paths.clear());
+        world.until("it is back", 10, || world.all_serve()).await;
+
+        // With its seat as old as its disk, only their calls tell it of the others.
         world.swap_disk(0, |image| *image = alone);
+        world.computer(0).seat = seat;
         pause(0..=5000).await;
         world.start(0);
         pause(3000..=3000).await;
@@ -216,7 +239,7 @@ fn a_replica_that_differs_confirms_nothing_says_so_and_is_copied_afresh() {
             world.until("it is outvoted", 10, || node.process.status.borrow().times_outvoted == 1).await;
             let is_mended = || !node.toy.with_store(|store| store.is_corrupt());
             world.until("it is back", 10, || is_mended() && world.all_serve()).await;
-            assert_eq!(node.propose(false).await, Ok(()));
+            assert_eq!(node.propose().await, Ok(()));
             assert_eq!(view(&world, 0).incarnation, before.incarnation);
         });
     }
@@ -287,11 +310,8 @@ fn learners_serve_and_take_the_places_of_lost_voters_one_after_another() {
 
 #[test]
 fn a_member_catches_up_under_load_after_a_snapshot_that_outlasts_the_log_in_memory() {
-    fastrand::seed(0);
-    simulated::run(async {
-        let tuning = Tuning { log_bytes: 2000, absence_bytes: 2000, batch_bytes: 1000, ..Tuning::default() };
-        let world = World::grow(3, tuning, 1..=4, Oracle::default()).await;
-        *world.longest_gap.lock() = Some(300);
+    let tuning = Tuning { log_bytes: 2000, absence_bytes: 2000, batch_bytes: 1000, ..Tuning::default() };
+    with_tuned_group(&tuning, 3, 1, |world| async move {
         *world.machine.snapshot_time.lock() = Duration::from_secs(50);
         world.swap_disk(2, |image| *image = Default::default());
         world.start(2);
@@ -305,23 +325,18 @@ fn a_member_catches_up_under_load_after_a_snapshot_that_outlasts_the_log_in_memo
 }
 
 #[test]
-fn a_slow_replica_slows_the_proposers_and_stays_in_the_view() {
-    for seed in 0..5 {
-        fastrand::seed(seed);
-        simulated::run(async {
-            let tuning = Tuning { window_bytes: 2000, batch_bytes: 1000, ..Tuning::default() };
-            let world = World::grow(3, tuning, 1..=4, Oracle::default()).await;
-            let (before, slow) = (view(&world, 0), fastrand::usize(..3));
-            world.computer(slow).disk.0.lock().entry_time = Duration::from_millis(20);
-            let (start, node) = (Instant::now(), world.node(other_than(&world, slow)).unwrap());
-            let mut flood = futures_util::future::join_all((0..1000).map(|_| node.propose(false))).boxed();
-            while (&mut flood).now_or_never().inspect(|outcomes| assert!(outcomes.iter().all(Result::is_ok))).is_none()
-            {
-                assert!(world.node(slow).unwrap().process.spool.waiting_bytes() < 10_000);
-                pause(50..=50).await;
-            }
-            assert!(start.elapsed() < Duration::from_secs(25), "{:?}", start.elapsed());
-            assert_eq!(view(&world, 0), before);
-        });
-    }
+fn a_slow_replica_holds_up_nobody_says_that_it_lags_and_stays_in_the_view() {
+    with_tuned_group(&Tuning { batch_bytes: 1000, ..Tuning::default() }, 3, 5, |world| async move {
+        let (before, slow) = (view(&world, 0), fastrand::usize(..3));
+        world.computer(slow).disk.0.lock().entry_time = Duration::from_millis(20);
+        let node = world.node(other_than(&world, slow)).unwrap();
+        for _ in 0..100 {
+            let start = Instant::now();
+            assert!(futures_util::future::join_all((0..8).map(|_| node.propose())).await.iter().all(Result::is_ok));
+            assert!(start.elapsed() < Duration::from_millis(100), "{:?}", start.elapsed());
+            pause(100..=100).await;
+        }
+        assert!(world.node(slow).unwrap().process.status.borrow().is_lagging);
+        assert_eq!(view(&world, 0), before);
+    });
 }

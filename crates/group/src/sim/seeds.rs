@@ -1,9 +1,9 @@
 //! One run for each seed: a group under load and faults, which must then heal and agree.
 
+use super::chance;
 use super::faults::Nemesis;
 use super::oracle::Oracle;
 use super::world::World;
-use super::{chance, pause};
 use crate::task::simulated;
 use crate::tuning::Tuning;
 use parking_lot::Mutex;
@@ -28,8 +28,6 @@ fn draw_tuning() -> Tuning {
     Tuning {
         log_bytes,
         absence_bytes: log_bytes * fastrand::usize(1..=4),
-        spool_bytes: either(2_000, usual.spool_bytes),
-        window_bytes: either(1_000, usual.window_bytes),
         batch_bytes: either(1_000, usual.batch_bytes),
         purge_every: fastrand::u32(2..=10),
         digests_kept: either(20, usual.digests_kept),
@@ -47,7 +45,6 @@ async fn simulate() -> Summary {
     world.note("healed");
     world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().image.store.has_flipped_bit = false);
     let all_serve = || {
-        settle_lost_parcels(&world);
         let is_right = |site| !world.computer(site).disk.0.lock().image.store.is_corrupt();
         world.all_serve() && world.members().into_iter().all(is_right)
     };
@@ -56,40 +53,21 @@ async fn simulate() -> Summary {
 
     let nodes = || world.members().into_iter().filter_map(|site| world.node(site)).collect::<Vec<_>>();
     let store_of = |site| world.computer(site).disk.0.lock().image.store.clone();
-    let is_erased = |site| {
-        let is_spooled = world.computer(site).disk.0.lock().image.files.keys().any(|name| name.ends_with("spool"));
-        !is_spooled && world.node(site).is_some_and(|node| node.process.spool.waiting_bytes() == 0)
-    };
     let is_quiet = || all_serve() && nodes().iter().all(|node| node.process.outbox.is_empty());
     world.until("the load has drained", 40, is_quiet).await;
-    world.until("the spools are empty", 10, || world.members().into_iter().all(is_erased)).await;
     world.until("all serve at rest", 10, is_quiet).await;
     for node in nodes() {
-        assert_eq!(node.propose(false).await, Ok(()), "a healed member cannot write");
+        assert_eq!(node.propose().await, Ok(()), "a healed member cannot write");
     }
     for node in nodes() {
         assert!(node.read().await, "a healed member cannot read");
     }
     let store = store_of(world.members()[0]);
     assert!(world.members().into_iter().all(|site| store_of(site).digest == store.digest), "the replicas differ");
-    pause(2200..=2200).await;
-    assert!(world.members().into_iter().all(is_erased), "a parcel outlives its use");
     let is_purged = || nodes().iter().all(|node| node.process.log.weight_of(0..u64::MAX) == 0);
     world.until("the logs are purged", 10, is_purged).await;
     let confirmed = world.oracle.lock().check_end(&store);
     Summary { confirmed, digest: store.digest }
-}
-
-/// A parcel that every replica lacks is lost. That may be only where a majority of disks was.
-fn settle_lost_parcels(world: &World) {
-    let disks: Vec<_> = world.members().into_iter().map(|site| world.computer(site).disk.clone()).collect();
-    let missing = disks.iter().map(|disk| disk.0.lock().image.store.missing.clone());
-    let lost = missing.reduce(|lost, missing| &lost & &missing).unwrap();
-    if world.oracle.lock().is_lossy {
-        disks.iter().for_each(|disk| disk.0.lock().image.store.missing.clear());
-    } else {
-        assert!(lost.is_empty(), "the parcel of {lost:?} is on no disk");
-    }
 }
 
 fn run(seed: u64) -> Result<Summary, String> {
@@ -158,11 +136,6 @@ fn assert_caught(bug: Bug, symptoms: &[&str]) {
 #[test]
 fn a_vote_from_an_old_disk_is_caught() {
     assert_caught(Bug::VoteFromOldDisk, &["history forks", "is Refused(\"this member holds entries"]);
-}
-
-#[test]
-fn confirming_on_one_copy_is_caught() {
-    assert_caught(Bug::ConfirmOnOneCopy, &["is on no disk"]);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::config::MemberId;
 use minicbor::{Decode, Encode};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Numbers the proposals of a run.
@@ -22,9 +22,6 @@ pub struct Store {
     pub digest: u64,
     #[n(4)]
     pub positions: BTreeMap<Tag, usize>,
-    /// Those whose parcels it lacks.
-    #[n(5)]
-    pub missing: BTreeSet<Tag>,
     #[n(6)]
     pub latest: BTreeMap<MemberId, Tag>,
     #[n(7)]

@@ -70,7 +70,14 @@ impl World {
             machine: Arc::new(SimMachine::new()),
             owners: AtomicU64::new(1),
         });
-        let seat = Seat { group: 7, member: 0, address: world.new_address(), listen: None, peers: Vec::new() };
+        let seat = Seat {
+            group: 7,
+            member: 0,
+            address: world.new_address(),
+            listen: None,
+            peers: Vec::new(),
+            has_company: false,
+        };
         let founder = world.buy(seat.clone(), Image::default(), true);
         let disk = world.computer(founder).disk.clone();
         disk.0.lock().image.store.is_founded = true;
@@ -191,6 +198,8 @@ impl World {
         if computer.is_member || listeners.get(&seat.address).is_some_and(|&(holder, _)| holder == site) {
             listeners.insert(seat.address.clone(), (site, listener));
         }
+        // A store is synced as it is opened.
+        disk.0.lock().synced_store = None;
         let (told, vote) = Default::default();
         let toy = Toy { member: seat.member, disk: disk.clone(), oracle: self.oracle.clone(), told, vote };
         let (toy, world) = (Arc::new(toy), self.clone());
@@ -206,9 +215,9 @@ impl World {
         spawn_as(owner, async move {
             let process = member::launch(parts, accepted).await.unwrap();
             _ = toy.vote.set(process.log.vote.subscribe());
-            let node = Arc::new(Node { process, toy, last_chained: Mutex::default() });
+            let node = Arc::new(Node { process, toy, last_proposal: Mutex::default() });
             spawn(node.clone().load(world.longest_gap.clone()));
-            spawn(node.clone().repair());
+            spawn(node.toy.clone().sync_for_ever());
             world.computer(site).node = Some(node);
         });
     }
@@ -277,6 +286,10 @@ impl World {
                 let (fate, must_restart) = (node.process.fate.borrow().clone(), node.toy.told.lock().must_restart);
                 if *node.process.is_own.borrow() && !node.toy.with_store(|store| store.is_corrupt()) {
                     self.computer(site).is_weak = false;
+                }
+                let seat = self.computer(site).seat.after(&node.process.status.borrow());
+                if let Some(seat) = seat {
+                    self.computer(site).seat = seat;
                 }
                 match &fate {
                     Some(Phase::Refused(why))

@@ -28,8 +28,12 @@ pub struct Base {
 pub enum Change {
     #[n(0)]
     Base(#[n(0)] Base),
-    /// With the entry before it, so that a lost record cannot splice two histories.
+    /// An entry of version 0.3, which is dropped. That version confirmed only what a replica had synced, so the start
+    /// rule finds all of it in the replica that is furthest, and the others copy that one.
     #[n(1)]
+    OldAppend,
+    /// With the entry before it, so that a lost record cannot splice two histories.
+    #[n(3)]
     Append(#[n(0)] Entry, #[n(1)] Option<LogId>),
     /// Drops the entries from this index on.
     #[n(2)]
@@ -63,6 +67,7 @@ impl Wal {
             for record in records {
                 match decode(&record.bytes).ok_or(io::Error::other("a later version wrote this log"))? {
                     Change::Base(new) => base = new,
+                    Change::OldAppend => {}
                     Change::Truncate(index) => truncate(&mut entries, index),
                     Change::Append(entry, previous) => {
                         truncate(&mut entries, entry.id.index);
@@ -118,7 +123,7 @@ impl Wal {
             match change {
                 Change::Base(new) => base = new.clone(),
                 Change::Append(entry, _) => end = end.max(entry.id.index + 1),
-                Change::Truncate(_) => {}
+                Change::Truncate(_) | Change::OldAppend => {}
             }
         }
         // A purge closes the segment, so that the next one can erase it.

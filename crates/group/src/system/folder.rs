@@ -11,6 +11,9 @@ use std::sync::Arc;
 
 /// The last, partly written page stays, or the next write would have to read it back.
 const PAGE: u64 = 4096;
+/// How far a file is filled with zeros beyond its last write.
+const LEAST_AHEAD: u64 = 64 << 10;
+const MOST_AHEAD: u64 = 512 << 10;
 
 pub struct Folder {
     path: PathBuf,
@@ -59,9 +62,14 @@ impl Disk for Folder {
         self.on_thread(name, move |path, folder| {
             let file = File::options().write(true).create(offset == 0).truncate(false).mode(0o600).open(path)?;
             file.write_all_at(&bytes, offset)?;
+            let end = offset + bytes.len() as u64;
+            // An overwrite syncs several times faster than an append. A disk too full for this only stays slower.
+            if !bytes.is_empty() && file.metadata()?.len() <= end {
+                _ = file.write_all_at(&vec![0; end.clamp(LEAST_AHEAD, MOST_AHEAD) as usize], end);
+            }
             file.sync_data()?;
             // These pages are almost never read. Freed at once, they serve the next write, and evict nothing.
-            if let Some(whole_pages) = NonZeroU64::new((offset + bytes.len() as u64) / PAGE * PAGE) {
+            if let Some(whole_pages) = NonZeroU64::new(end / PAGE * PAGE) {
                 fadvise(&file, 0, Some(whole_pages), Advice::DontNeed)?;
             }
             if offset == 0 {

@@ -91,7 +91,7 @@ impl Sockets {
         }
         let (outgoing, to_write) = mpsc::unbounded_channel();
         let (read, incoming) = mpsc::channel(FRAMES_AHEAD);
-        let longest = self.tuning.longest_parcel + self.tuning.batch_bytes;
+        let longest = self.tuning.longest_body + self.tuning.batch_bytes;
         tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {

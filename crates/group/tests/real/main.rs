@@ -3,14 +3,14 @@
 mod rig;
 
 use bytes::Bytes;
-use rig::{LONG, Machine, free_address, grow, new_connector};
+use rig::{Machine, free_address, grow, new_connector};
 use splitmesh_group::{Error, Group, Phase, Transfer, admin, found};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// Proposes until it is confirmed: on a busy machine a member may be out of the view for a moment.
-async fn write(machine: &Machine, body: &'static str, parcel_len: usize) {
-    while machine.group().propose(0, body.into(), vec![b'#'; parcel_len].into(), false).await.is_err() {
+async fn write(machine: &Machine, body: &str) {
+    while machine.group().propose(0, body.to_owned().into()).await.is_err() {
         machine.until(|status| status.phase == Phase::Serving).await;
     }
 }
@@ -19,18 +19,18 @@ async fn holds(machine: &Machine, body: &str) -> bool {
     while machine.group().barrier().await.is_err() {
         machine.until(|status| status.phase == Phase::Serving).await;
     }
-    machine.ledger.0.lock().entries.iter().any(|(held, _)| held == body.as_bytes())
+    machine.ledger.0.lock().entries.iter().any(|held| held == body.as_bytes())
 }
 
 #[tokio::test]
 async fn a_group_grows_loses_its_leader_and_takes_it_back_empty() {
     let mut machines = grow(3).await;
-    write(&machines[1], "large", 20 << 20).await;
+    let large = "#".repeat(3 << 20);
+    write(&machines[1], &large).await;
     for machine in &machines {
-        assert!(holds(machine, "from before").await && holds(machine, "large").await);
+        assert!(holds(machine, "from before").await && holds(machine, &large).await);
         assert!(machine.group().now() >= Duration::from_secs(1000));
     }
-    assert_eq!(machines[1].ledger.0.lock().entries.last().unwrap().1, Some(20 << 20));
     assert_eq!(machines[2].group().ask(1, "who am I: ".into()).await.unwrap(), Bytes::from("who am I: \0\x02"));
     let answer = machines[2].group().transfer(1, 0, Transfer { head: "head".into(), content: "content".into() }).await;
     assert_eq!(answer.unwrap(), Transfer { head: "content".into(), content: "head".into() });
@@ -40,16 +40,16 @@ async fn a_group_grows_loses_its_leader_and_takes_it_back_empty() {
     machines[lost].config.seat.peers = vec![machines[other].config.seat.address.clone()];
     machines[lost] = Machine::new(machines[lost].config.seat.clone(), machines[lost].config.connector.clone());
     assert_eq!(machines[other].serves_among(2).await.failures_to_spare, 0);
-    write(&machines[other], "meanwhile", 100).await;
+    write(&machines[other], "meanwhile").await;
     machines[lost].start();
     assert_eq!(machines[lost].serves_among(3).await.view.incarnation, before.view.incarnation);
-    assert!(holds(&machines[lost], "large").await && holds(&machines[lost], "meanwhile").await);
+    assert!(holds(&machines[lost], &large).await && holds(&machines[lost], "meanwhile").await);
 }
 
 #[tokio::test]
 async fn a_restart_waits_for_a_dead_member_until_it_is_replaced() {
     let mut machines = grow(3).await;
-    write(&machines[2], "kept", 100).await;
+    write(&machines[2], "kept").await;
     machines[2].running = None;
     machines[1].running.take().unwrap().stop();
     machines[1].start();
@@ -68,20 +68,14 @@ async fn a_restart_waits_for_a_dead_member_until_it_is_replaced() {
 }
 
 #[tokio::test]
-async fn parcels_are_encrypted_and_then_erased_and_a_restart_keeps_the_log() {
+async fn the_log_is_encrypted_and_a_restart_keeps_it() {
     let mut machine = grow(1).await.remove(0);
     let dir = machine.config.dir.clone();
     let files = || dir.read_dir().unwrap().map(|file| file.unwrap().path());
-    write(&machine, "################", 4096).await;
+    write(&machine, "################").await;
     for bytes in files().filter_map(|path| std::fs::read(path).ok()) {
         assert!(!bytes.windows(16).any(|window| window == [b'#'; 16]));
     }
-    let erased = async {
-        while files().any(|path| path.extension().unwrap() == "spool") {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(LONG, erased).await.unwrap();
 
     let before = machine.serves_among(1).await.view;
     machine.running.take().unwrap().stop();
@@ -125,5 +119,5 @@ async fn strangers_clones_and_bad_requests_are_refused() {
     found(&clone.config, Duration::ZERO).unwrap();
     clone.start();
     clone.until(|status| matches!(status.phase, Phase::Refused(_))).await;
-    write(&machine, "undisturbed", 1).await;
+    write(&machine, "undisturbed").await;
 }

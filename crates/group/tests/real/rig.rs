@@ -21,8 +21,7 @@ pub const LONG: Duration = Duration::from_secs(60);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Contents {
     pub checkpoint: Option<Vec<u8>>,
-    /// Each body, and the length of its parcel.
-    pub entries: Vec<(Vec<u8>, Option<usize>)>,
+    pub entries: Vec<Vec<u8>>,
     pub incarnation: u64,
 }
 
@@ -38,7 +37,7 @@ impl Replica for Ledger {
         let (mut contents, mut digests) = (self.0.lock(), Vec::new());
         for delivery in batch {
             match delivery {
-                Delivery::Entry { body, parcel, .. } => contents.entries.push((body.into(), parcel.map(|p| p.len()))),
+                Delivery::Entry { body, .. } => contents.entries.push(body.into()),
                 Delivery::View { view, .. } => contents.incarnation = view.incarnation,
             }
             digests.push(contents.entries.len() as Digest);
@@ -54,10 +53,6 @@ impl Replica for Ledger {
     }
 
     fn is_whole(&self) -> bool {
-        true
-    }
-
-    fn has_room(&self, _: usize) -> bool {
         true
     }
 
@@ -150,9 +145,10 @@ impl Machine {
 
 /// Founds a group around a replica that holds one entry, and grows it.
 pub async fn grow(count: usize) -> Vec<Machine> {
-    let seat = Seat { group: 1, member: 0, address: free_address(), listen: None, peers: Vec::new() };
+    let seat =
+        Seat { group: 1, member: 0, address: free_address(), listen: None, peers: Vec::new(), has_company: false };
     let mut machines = vec![Machine::new(seat, new_connector())];
-    machines[0].ledger.0.lock().entries.push((b"from before".into(), Some(0)));
+    machines[0].ledger.0.lock().entries.push(b"from before".into());
     found(&machines[0].config, Duration::from_secs(1000)).unwrap();
     machines[0].start();
     while machines.len() < count {

@@ -52,10 +52,6 @@ impl Replica for StoreReplica {
         !self.shared.is_disk_failing.load(Relaxed)
     }
 
-    fn has_room(&self, _: usize) -> bool {
-        true
-    }
-
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()> {
         let backups = self.shared.backups.lock().clone();
         backups.write_snapshot(out).map_err(io::Error::other)

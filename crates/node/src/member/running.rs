@@ -14,7 +14,7 @@ use crate::runtime::{Fellows, Loader, Mailbox, News, Request};
 use crate::store::{self, Backups, DiskKey, Limits, Reader, Store, Survey};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
-use splitmesh_group::{Config, Group, Phase, Seat};
+use splitmesh_group::{Config, Group, Phase, Seat, Status};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Era, Stored};
 use splitmesh_roster::Identity;
@@ -23,7 +23,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use tokio::task::block_in_place;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// Further suspicions are dropped. The next read of a damaged copy raises its own again.
@@ -48,6 +49,17 @@ pub fn found(folder: &Folder, identity: &Identity, seat: Seat, running_time: Dur
     }
     splitmesh_group::found(&config, running_time)?;
     folder.create_seat(&config.seat)
+}
+
+/// Notes the other members outside `data`, so that a member still knows of them when that is lost or old.
+async fn keep_seat(folder: Folder, mut seat: Seat, mut status: watch::Receiver<Status>) {
+    while status.changed().await.is_ok() {
+        let Some(new) = seat.after(&status.borrow_and_update()) else { continue };
+        seat = new;
+        if let Err(error) = block_in_place(|| folder.replace_seat(&seat)) {
+            tracing::warn!(%error, "cannot note the other members in member.toml");
+        }
+    }
 }
 
 /// One that a snapshot replaces.
@@ -91,7 +103,7 @@ impl Member {
             .enable_time()
             .build()?;
         let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), applier: to_applier.clone() };
-        let group = Group::start(Config { wrap, ..config(folder, identity, seat)? }, Arc::new(replica))?;
+        let group = Group::start(Config { wrap, ..config(folder, identity, seat.clone())? }, Arc::new(replica))?;
 
         let transfers = Transfers { group: group.clone(), shared: shared.clone(), runtime: runtime.handle().clone() };
         shared.writing.connect(Some(transfers.clone()));
@@ -105,6 +117,7 @@ impl Member {
             stopper.stop();
             outcome
         })?;
+        runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
         let (timed, mut status) = (shared.clone(), group.status());
         runtime.spawn(async move { timed.writing.keep_time().await });
         runtime.spawn(async move {

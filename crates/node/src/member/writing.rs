@@ -3,7 +3,6 @@
 use super::shared::{Proposed, Shared};
 use super::transfers::Transfers;
 use crate::runtime::Failure;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use splitmesh_group::{MemberId, ProposeError};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
@@ -104,7 +103,7 @@ fn propose(Transfers { group, shared, runtime }: &Transfers, ticket: Option<u64>
     let mut body = postcard::to_stdvec(manifest).expect("it is plain data");
     body.extend_from_slice(entry);
     let (ticket, job, shared) = (ticket.unwrap_or(NO_TICKET), manifest.job, shared.clone());
-    let outcome = group.propose(ticket, body.into(), Bytes::new(), false);
+    let outcome = group.propose(ticket, body.into());
     runtime.spawn(async move {
         let Err(error) = outcome.await else { return };
         shared.writing.drive(|writer, now| writer.on_outcome(now, job, Outcome::Done));

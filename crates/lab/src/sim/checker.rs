@@ -21,7 +21,7 @@ use crate::record::{Observed, RelayRef};
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use splitmesh_flow::{Rules, Slot};
-use splitmesh_protocol::store::{Era, Outgoing};
+use splitmesh_protocol::store::{Era, Floor, Outgoing};
 use splitmesh_protocol::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,6 +122,8 @@ pub struct Checker {
     accepted: FxHashSet<MessageId>,
     offices: Vec<OfficeFacts>,
     incarnations: FxHashMap<Incarnation, starts::IncarnationFacts>,
+    /// The floors of all watermarks that have been stored, by sender and recipient.
+    floors: BTreeMap<(OfficeId, OfficeId), Vec<Floor>>,
     /// By sender and recipient.
     contacts: BTreeMap<(OfficeId, OfficeId), marks::Contacts>,
     /// What the senders' present disks hold as pending, with its serial.

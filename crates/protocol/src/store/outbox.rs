@@ -144,7 +144,8 @@ pub fn settle<T: Tables>(
         let progress = match (verdict, row.borrow().progress) {
             (Verdict::Delivered, _) => Progress::Delivered,
             (Verdict::Collected, _) => Progress::Collected,
-            (Verdict::Skipped { .. } | Verdict::Forgotten, Progress::Delivered) => Progress::DeliveredButLost,
+            (Verdict::Skipped { .. }, Progress::Delivered) => Progress::DeliveredButLost,
+            (Verdict::Forgotten, Progress::Delivered) => Progress::DeliveredAndForgotten,
             (Verdict::Skipped { .. } | Verdict::Forgotten, Progress::Overdue(reason)) => {
                 failed(reason, may_have_arrived)
             }

@@ -166,7 +166,7 @@ pub enum Progress {
         reason: Reason,
         maybe_delivered: bool,
     },
-    /// It was a spare, and gave way in an outbox with too many rows. Nothing more will be heard of it.
+    /// Nothing more will be heard of it: it gave way in an outbox with too many rows, or its recipient has forgotten it.
     DeliveredAndForgotten,
 }
 

@@ -1,6 +1,7 @@
 //! When `redelivered` and `maybe_delivered` may be set, and when they may be missing.
 
 use super::Checker;
+use splitmesh_protocol::store::Floor;
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use std::collections::BTreeSet;
@@ -59,9 +60,16 @@ impl Checker {
     }
 
     /// The recipient forgets cursors of this sender, and may so forget whatever the sender no longer owes.
-    pub fn watermarked(&mut self, sender: OfficeId, recipient: OfficeId) {
+    pub fn watermarked(&mut self, sender: OfficeId, recipient: OfficeId, floor: Option<Floor>) {
+        self.floors.entry((sender, recipient)).or_default().extend(floor);
         let between = self.messages.iter_mut().filter(|(id, _)| (id.from, id.to) == (sender, recipient));
         between.for_each(|(_, facts)| facts.below_watermark |= facts.let_go || facts.forgotten);
+    }
+
+    /// Only a sender whose disk went back can ask after what lies below a watermark, or fail to prove that it does not.
+    pub(super) fn may_be_forgotten(&self, id: MessageId) -> bool {
+        let facts = &self.messages[&id];
+        facts.resurrected && facts.below_watermark || self.has_no_proof_against_floor(id)
     }
 
     /// No disk that is left may know that it was delivered.

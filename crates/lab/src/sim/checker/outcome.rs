@@ -54,14 +54,16 @@ impl Checker {
     fn fault_in(&self, id: MessageId, before: Progress, progress: Progress) -> Option<&'static str> {
         let (facts, recipient) = (&self.messages[&id], self.recipient(id));
         let (delivered, may_be_lost) = (facts.delivered.is_some(), facts.recipient_went_back || facts.damaged_in_inbox);
-        let may_have_lost_track =
-            self.may_be_in_doubt(id) || recipient.ever_revoked || facts.resurrected && facts.below_watermark;
+        let may_have_lost_track = self.may_be_in_doubt(id) || recipient.ever_revoked || self.may_be_forgotten(id);
         let cannot_be_resent =
             || facts.damaged_in_inbox || UNSENDABLE.into_iter().any(|reason| self.has_cause(id, reason));
         match progress {
             _ if before.is_settled() => Some("though it was settled"),
             Progress::Delivered | Progress::DeliveredButLost if !delivered => Some("and was never delivered"),
             Progress::Collected if !facts.collected => Some("and was never read and collected"),
+            Progress::DeliveredAndForgotten if before == Progress::Delivered && !self.may_be_forgotten(id) => {
+                Some("though its fate is known")
+            }
             Progress::DeliveredButLost if !may_be_lost => Some("though its recipient lost nothing"),
             Progress::DeliveredButLost if !cannot_be_resent() => Some("though it could be sent again"),
             Progress::Failed { .. } | Progress::Overdue(_) if before == Progress::Delivered => Some("after delivery"),

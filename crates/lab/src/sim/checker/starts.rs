@@ -77,19 +77,26 @@ impl Checker {
         }
     }
 
-    /// Its incarnation has ended, and its channel has had mail from one that neither its disk nor its epoch puts
-    /// before it.
+    /// Its channel has had mail from an incarnation that it cannot be proved to follow.
     pub(super) fn has_no_proof_of_order(&self, id: MessageId) -> bool {
-        let own = &self.incarnations[&id.incarnation];
-        let is_rival = |other: MessageId, era: Era| {
-            let is_unknown = self.incarnations[&other.incarnation].number < own.number
-                && !own.ancestors.contains(&other.incarnation);
-            is_unknown
-                && era.key == own.era.key
-                && era.epoch >= own.era.epoch
-                && self.channel(other) == self.channel(id)
+        let is_rival = |other: MessageId, era| {
+            self.channel(other) == self.channel(id) && self.cannot_prove(id, other.incarnation, era)
         };
-        own.number < self.sender(id).starts
-            && self.messages.iter().any(|(other, facts)| facts.delivered.is_some_and(|era| is_rival(*other, era)))
+        self.messages.iter().any(|(other, facts)| facts.delivered.is_some_and(|era| is_rival(*other, era)))
+            || self.has_no_proof_against_floor(id)
+    }
+
+    /// A watermark's floor stands for the channels that the recipient has forgotten.
+    pub(super) fn has_no_proof_against_floor(&self, id: MessageId) -> bool {
+        let mut floors = self.floors.get(&(id.from, id.to)).into_iter().flatten();
+        floors.any(|floor| self.cannot_prove(id, floor.incarnation, floor.era))
+    }
+
+    /// Its incarnation has ended, and neither its disk nor its epoch puts `other` before it.
+    fn cannot_prove(&self, id: MessageId, other: Incarnation, era: Era) -> bool {
+        let own = &self.incarnations[&id.incarnation];
+        let is_unknown = self.incarnations.get(&other).is_some_and(|facts| facts.number < own.number)
+            && !own.ancestors.contains(&other);
+        own.number < self.sender(id).starts && is_unknown && era.key == own.era.key && era.epoch >= own.era.epoch
     }
 }

@@ -86,7 +86,9 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
             }
         }
         Command::Recall(..) => context.count("sealed mail recalled"),
-        Command::SetWatermark(sender, _) => context.report(move |checker| checker.watermarked(sender, office)),
+        Command::SetWatermark(sender, store::Watermark { floor, .. }) => {
+            context.report(move |checker| checker.watermarked(sender, office, floor));
+        }
         Command::ForgetCursor(_) => context.count("cursor forgotten"),
         Command::Heal { .. } => context.count("damaged body fetched again"),
         Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),

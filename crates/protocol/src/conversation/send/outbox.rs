@@ -23,7 +23,8 @@ pub(super) struct Outbox {
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,
-    audit_shift: usize,
+    /// How many of the ended queues that wait only to be collected have been listed in this round.
+    audited: usize,
     /// No offer may be sent before this command is durable, or a crash could bring back what it leaves out.
     pub last_withdrawal: u64,
     last_settlement: u64,
@@ -159,26 +160,18 @@ impl Outbox {
         self.store_contact(cx, Contact { incarnation: Some(to), offered_by, store, ..self.contact.clone() });
         self.queues.retain(|queue| queue.id.incarnation == living || !queue.is_empty());
 
-        let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
-        let mut streams_left = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();
-        let most_queues = cx.tuning.queues_per_frame.max(streams_left).min(Control::MAX_QUEUES);
-        // Those that wait only to be collected take turns, since some never are.
-        let audits = self.queues.iter().filter(|queue| !is_needed(queue)).count();
-        let audit_room = most_queues.saturating_sub(self.queues.len() - audits);
-        let mut is_audited = (0..audits).map(|nth| (nth + self.audit_shift) % audits < audit_room);
+        // There is room for one more than the streams, which are limited, so that ended queues get their turns.
+        let streams = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();
+        let most_queues = cx.tuning.queues_per_frame.max(streams + 1).min(Control::MAX_QUEUES);
+        let mut listed = self.queues_to_list(living, most_queues);
+        let mut streams_left = listed.chunk_by(|a, b| a.id.stream == b.id.stream).count();
         let (mut offers, mut room) = (Vec::<QueueOffer>::new(), cx.tuning.ranges_per_frame.max(streams_left));
-        for stream in self.queues.chunk_by_mut(|a, b| a.id.stream == b.id.stream) {
+        for stream in listed.chunk_by_mut(|a, b| a.id.stream == b.id.stream) {
             streams_left -= 1;
             for queue in stream {
-                if !is_needed(queue) && is_audited.next() != Some(true) {
-                    continue;
-                }
                 if offers.len() + streams_left >= most_queues {
-                    offers
-                        .last_mut()
-                        .filter(|last| last.stream == queue.id.stream)
-                        .into_iter()
-                        .for_each(|last| last.is_cut = true);
+                    let last = offers.last_mut().filter(|last| last.stream == queue.id.stream);
+                    last.into_iter().for_each(|last| last.is_cut = true);
                     break;
                 }
                 // Each later stream keeps room for one range, so that a ragged one cannot hold it up.
@@ -187,9 +180,19 @@ impl Outbox {
                 room -= offers[offers.len() - 1].owed.range_count();
             }
         }
-        self.audit_shift = (self.audit_shift + audit_room) % audits.max(1);
         (self.is_outdated, self.was_cut) = (false, offers.iter().any(|offered| offered.is_cut));
         offers
+    }
+
+    /// Ended queues that wait only to be collected take turns for the room that the others leave, since some never are.
+    fn queues_to_list(&mut self, living: Incarnation, most: usize) -> Vec<&mut Queue> {
+        let is_needed = |queue: &Queue| queue.has_work() || queue.id.incarnation == living;
+        let needed = self.queues.iter().filter(|queue| is_needed(queue)).count();
+        let (audits, room) = (self.queues.len() - needed, most.saturating_sub(needed));
+        let first = self.audited.min(audits.saturating_sub(room));
+        self.audited = if first + room < audits { first + room } else { 0 };
+        let mut is_in_turn = (0..).map(|nth| (first..first + room).contains(&nth));
+        self.queues.iter_mut().filter(|queue| is_needed(queue) || is_in_turn.next() == Some(true)).collect()
     }
 
     /// All of the living incarnation's messages below this number have settled.
@@ -233,7 +236,7 @@ impl Outbox {
             self.is_outdated |= audit_goes_on;
             is_news |= effect.is_news;
         }
-        self.is_outdated |= self.was_cut && is_news;
+        self.is_outdated |= self.was_cut && is_news || ack.answers.is_some() && self.audited > 0 && !self.has_work();
         is_news
     }
 

@@ -1,97 +1,192 @@
 //! Deals the inbox out to workers, so that each message goes to one, and each sender's channel stays in order.
+//!
+//! Any member answers any claim. It picks queues from its own index, and the log grants their leases.
 
-use super::App;
+mod grant;
+mod index;
+mod queues;
+
+pub use index::Index;
+
 use super::access::Access;
 use super::error::{Error, Result};
+use super::guard::RECHECK_EVERY;
 use super::inbox::{self, Selection};
-use super::keeper_leases::{Lease, Queue, Table};
-use super::params::{Query, Seconds};
-use super::peers::not_serving;
+use super::long_poll::LongPoll;
+use super::params::{self, Query, Seconds};
+use super::parts::Part;
 use super::types::{InboxEntry, Messages};
-use crate::store::{InboxFilter, InboxRow, Reader};
+use super::{Api, App, leases, peers};
+use crate::store::InboxRow;
 use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
 use futures_util::future::select;
+use grant::{Change, Grant};
+use queues::Candidate;
 use serde::Deserialize;
-use std::collections::HashMap;
+use splitmesh_protocol::store::{InboxQueue, Lease};
+use splitmesh_protocol::{OfficeName, Warning};
+use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 const DEFAULT_LIMIT: usize = 100;
 const LARGEST_LIMIT: usize = 10_000;
 const DEFAULT_LEASE: Duration = Duration::from_secs(60);
 const LONGEST_LEASE: Duration = Duration::from_secs(24 * 3600);
+/// How long a queue is left to the workers at the member that stores its mail, so that members seldom race for one.
+const HEAD_START: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClaimQuery {
     channel: Option<String>,
     from: Option<String>,
+    part: Option<Part>,
     limit: Option<NonZeroUsize>,
     #[serde(default)]
     wait_s: Seconds,
     lease_s: Option<Seconds>,
 }
 
+struct Claim<'a> {
+    selection: Selection,
+    limit: usize,
+    lease: Duration,
+    holder: Option<&'a str>,
+}
+
+/// The first messages of one queue, and the lease that holds them.
+struct Take {
+    change: Change,
+    rows: Vec<InboxRow>,
+    has_lapsed: bool,
+}
+
 pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) -> Result<Json<Messages<InboxEntry>>> {
-    let selection = Selection::new(&api, &access, query.channel, query.from)?;
+    let selection = Selection::new(&api, &access, query.channel, query.from, query.part)?;
     let limit = query.limit.map_or(DEFAULT_LIMIT, NonZeroUsize::get).min(LARGEST_LIMIT);
     let lease = query.lease_s.map_or(DEFAULT_LEASE, |seconds| seconds.0);
     if lease.is_zero() || lease > LONGEST_LEASE {
         return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
     }
-    let end = query.wait_s.end_of_wait();
-    let (mut arrivals, mut collections) = (api.office.news.inbox.subscribe(), api.office.news.collected.subscribe());
+    let (claim, mut poll) = (Claim { selection, limit, lease, holder: access.owner() }, LongPoll::new(query.wait_s));
+    let (mut arrivals, mut freed) = (api.office.news.inbox.subscribe(), api.office.news.queue_freed.subscribe());
     loop {
-        let (term, now) = (api.office.keeper_term().ok_or_else(|| not_serving(&api))?, api.leases.now(&api.office));
-        let (rows, next_expiry) = {
-            let mut leases = api.leases.lock(&api.office, term)?;
-            (take(&api.office.reader(), &mut leases, &selection, limit, (now, lease))?, leases.next_expiry(now))
-        };
-        api.leases.note(&api.office, term).await?;
-        if !rows.is_empty() || Instant::now() >= end {
-            return Ok(Json(Messages { messages: inbox::entries(&api, &rows).await? }));
+        let (takes, look_again_in) = claim.choose(&api, poll.is_last_look())?;
+        if takes.is_empty() {
+            let news = (pin!(arrivals.changed()), pin!(freed.changed()));
+            if !poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
+                return Ok(Json(Messages { messages: Vec::new() }));
+            }
+        } else if let messages = hand_out(&api, takes).await?
+            && !messages.is_empty()
+        {
+            return Ok(Json(Messages { messages }));
         }
-        let news = (pin!(arrivals.changed()), pin!(collections.changed()));
-        let _ =
-            timeout_at(next_expiry.map_or(end, |wait| end.min(Instant::now() + wait)), select(news.0, news.1)).await;
     }
 }
 
-/// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
-fn take(
-    reader: &Reader,
-    leases: &mut Table,
-    selection: &Selection,
-    limit: usize,
-    (now, lease): (Duration, Duration),
-) -> Result<Vec<InboxRow>> {
-    let heads = reader.inbox_heads(selection.channels.as_deref())?.into_iter();
-    let heads: Vec<(Queue, u64)> =
-        heads.map(|head| ((head.message.id.from, head.channel), head.message.order)).collect();
-    let oldest: HashMap<_, _> = heads.iter().map(|(queue, order)| (queue, *order)).collect();
-    let is_listed = |queue: &Queue| selection.channels.as_ref().is_none_or(|channels| channels.contains(&queue.1));
-    leases.forget(|queue, lease| is_listed(queue) && oldest.get(queue).is_none_or(|order| *order > lease.furthest));
-
-    let mut taken = Vec::new();
-    for (queue, oldest) in heads {
-        let earlier = leases.get(&queue);
-        let is_held = earlier.is_some_and(|lease| oldest <= lease.last && now < Duration::from_millis(lease.until_ms));
-        if taken.len() == limit || is_held || selection.from.is_some_and(|from| from != queue.0) {
-            continue;
+impl Claim<'_> {
+    /// Takes all that it can from one queue before the next, which leaves the most queues to other workers.
+    /// With nothing to take, says when that may change with no news.
+    fn choose(&self, api: &Api, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
+        let (mut index, now) = (api.claims.lock(), leases::now(api));
+        index.refresh(api)?;
+        let is_anothers = |candidate: &Candidate| {
+            let owner = peers::owner_of(api, candidate.queue.from).filter(|_| self.selection.is_of_all_senders());
+            owner.is_some_and(|owner| index.is_claiming_elsewhere(owner, &candidate.queue.channel))
+        };
+        let (ready, limit) = (|| index.queues.ready(&self.selection), self.limit);
+        let mut takes = self.take_from(api, ready().filter(|candidate| !is_anothers(candidate)))?;
+        let mut look_again_in = index.queues.next_expiry().map_or(Duration::MAX, |until| until.saturating_sub(now));
+        if takes.is_empty() && ready().next().is_some() {
+            let is_left_over = |candidate: &Candidate| is_last_look || now >= candidate.ready_since + HEAD_START;
+            takes = self.take_from(api, ready().filter(is_left_over).take(limit))?;
+            look_again_in = look_again_in.min(HEAD_START);
         }
-        let channels = Some(std::slice::from_ref(&queue.1));
-        let filter = InboxFilter { channels, from: Some(queue.0), ..InboxFilter::default() };
-        let mut rows = reader.list_inbox(filter, limit - taken.len())?;
-        let handed_out = earlier.map_or(0, |lease| lease.furthest);
-        rows.iter_mut().for_each(|row| row.message.in_doubt |= row.message.order <= handed_out);
-        if let Some(last) = rows.last().map(|row| row.message.order) {
-            let until_ms = (now + lease).as_nanos().div_ceil(1_000_000) as u64;
-            leases.set(queue, Lease { last, furthest: last.max(handed_out), until_ms });
+        if index.queues.holders().next().is_some() {
+            look_again_in = look_again_in.min(RECHECK_EVERY);
         }
-        taken.extend(rows);
+        Ok((takes, look_again_in))
     }
-    taken.sort_by_key(|row| row.message.order);
-    Ok(taken)
+
+    fn take_from<'a>(&self, api: &Api, candidates: impl Iterator<Item = Candidate<'a>>) -> Result<Vec<Take>> {
+        let (mut takes, mut room, until) = (Vec::new(), self.limit, Some(leases::now(api) + self.lease));
+        let blank = Lease { until, ..leases::new_lease(api, self.holder)? };
+        for Candidate { queue, lease: earlier, .. } in candidates {
+            let mut rows = index::first_of(api, queue, room)?;
+            let Some(head) = rows.first().map(|row| row.message.order) else { continue };
+            let lapsed_through = earlier.map_or(0, |lease| queues::lapsed_through(lease, api.office.incarnation));
+            // It may be what killed a worker, and must not take other mail down with it again.
+            let has_lapsed = head <= lapsed_through;
+            if has_lapsed && !takes.is_empty() {
+                continue;
+            }
+            rows.truncate(if has_lapsed { 1 } else { room });
+            let last = rows[rows.len() - 1].message.order;
+            let attempts = queues::count_attempt(earlier.map_or(&[], |lease| &lease.attempts), head..=last);
+            let lease = Lease { last, lapsed_through, attempts, ..blank.clone() };
+            room = if has_lapsed { 0 } else { room - rows.len() };
+            takes.push(Take { change: Change::new(queue, earlier, lease), rows, has_lapsed });
+            if room == 0 {
+                break;
+            }
+        }
+        Ok(takes)
+    }
+}
+
+/// The entries of those whose leases this member wins. If the request ends first, the leases are taken back.
+async fn hand_out(api: &Arc<Api>, takes: Vec<Take>) -> Result<Vec<InboxEntry>> {
+    let mut grant = Grant::begin(api, takes.iter().map(|take| take.change.clone()).collect());
+    let (mut rows, mut attempts, mut warning) = (Vec::new(), HashMap::new(), None);
+    for (take, _) in takes.into_iter().zip(grant.commit().await?).filter(|(_, is_won)| *is_won) {
+        for mut row in take.rows {
+            let (id, attempt) = (row.message.id, queues::attempts_of(&take.change.after.attempts, row.message.order));
+            row.message.in_doubt |= attempt > 1;
+            let from = || OfficeName::of(&api.office.roster(), id.from);
+            warning = warning.or(take.has_lapsed.then(|| Warning::LeaseLapsed { id, from: from(), attempt }));
+            attempts.insert(id.to_string(), attempt);
+            rows.push(row);
+        }
+    }
+    rows.sort_by_key(|row| row.message.order);
+    let mut entries = inbox::entries(api, &rows).await?;
+    entries.iter_mut().for_each(|entry| entry.attempts = attempts.get(&entry.id).copied());
+    if let Some(warning) = warning {
+        api.office.warn(warning).await;
+    }
+    grant.keep();
+    Ok(entries)
+}
+
+/// Ends the lease that holds each of the messages, if one does. Its other messages are free again too.
+pub async fn release(api: App, access: Access, body: Body) -> Result<StatusCode> {
+    let mut first_named = BTreeMap::new();
+    for id in params::ids(&api, body).await? {
+        inbox::check_addressed_here(&api, id)?;
+        if let Some(InboxRow { message, channel, .. }) = inbox::opened(&api, &access, id)? {
+            let first = first_named.entry(InboxQueue { from: id.from, channel }).or_insert(u64::MAX);
+            *first = message.order.min(*first);
+        }
+    }
+    let changes = {
+        let (mut index, now, version) = (api.claims.lock(), leases::now(&api), leases::random()?);
+        index.refresh(&api)?;
+        let end = |(queue, first): (&InboxQueue, &u64)| {
+            let lease =
+                index.queues.lease(queue).filter(|it| *first <= it.last && leases::is_running(&api, it, now))?;
+            Some(Change::new(queue, Some(lease), Lease { version, until: None, holder: None, ..lease.clone() }))
+        };
+        first_named.iter().filter_map(end).collect()
+    };
+    let mut grant = Grant::begin(&api, changes);
+    let outcome = grant.commit().await;
+    grant.keep();
+    outcome.map(|_| StatusCode::NO_CONTENT)
 }

@@ -1,10 +1,12 @@
 //! Sends bodies to a client at its own pace.
 
-use super::budget::{Budget, end_of_turn};
+use super::budget::{Budget, Spooled, end_of_turn};
 use super::error::{Error, Result};
 use super::types::Code;
 use axum::body::Body;
+use bytes::Bytes;
 use futures_util::stream;
+use std::collections::VecDeque;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout_at;
 
@@ -31,44 +33,43 @@ pub struct Download {
     chunks: mpsc::Sender<Result<Vec<u8>>>,
 }
 
-impl Download {
-    /// For a few bytes, which go out with what follows them.
-    pub fn prefix(&mut self, bytes: &[u8]) {
-        self.pending.extend_from_slice(bytes);
-    }
+/// Bytes to send, and the memory that they are charged to.
+pub struct Loaded {
+    pub parts: VecDeque<Bytes>,
+    pub memory: OwnedSemaphorePermit,
+}
 
-    /// Gives `memory` back at the end of its turn, however slowly the client reads.
-    pub async fn send(&mut self, body: Vec<u8>, memory: OwnedSemaphorePermit, budget: &Budget) -> Result<()> {
-        let mut sent = 0;
-        if let Ok(outcome) = timeout_at(end_of_turn(body.len()), self.send_from(&body, &mut sent)).await {
+impl Download {
+    /// Gives the memory back at the end of its turn, however slowly the client reads.
+    pub async fn send(&mut self, Loaded { mut parts, memory }: Loaded, budget: &Budget) -> Result<()> {
+        let len = |parts: &VecDeque<Bytes>| parts.iter().map(Bytes::len).sum::<usize>();
+        if let Ok(outcome) = timeout_at(end_of_turn(len(&parts)), self.drain(&mut parts)).await {
             return outcome;
         }
-        let left = body.len() - sent;
-        let spooled = budget.spool().and_then(|mut spool| spool.append(&body[sent..]).and_then(|()| spool.replay()));
-        let Ok(mut next_bytes) = spooled else {
+        let fill =
+            |mut spool: Spooled| parts.iter().try_for_each(|part| spool.append(part)).and_then(|()| spool.replay());
+        let (left, Ok(mut next_bytes)) = (len(&parts), budget.spool().and_then(fill)) else {
             // Reading mail is how a full disk is freed, so it must work without one.
-            return self.send_from(&body, &mut sent).await;
+            return self.drain(&mut parts).await;
         };
-        drop((body, memory));
+        drop((parts, memory));
         for start in (0..left).step_by(CHUNK) {
-            self.send_from(&next_bytes(CHUNK.min(left - start))?, &mut 0).await?;
+            self.drain(&mut [next_bytes(CHUNK.min(left - start))?.into()].into()).await?;
         }
         Ok(())
     }
 
-    /// May be cancelled: `sent` says how far it got.
-    async fn send_from(&mut self, bytes: &[u8], sent: &mut usize) -> Result<()> {
+    /// May be cancelled: `parts` then has what is left.
+    async fn drain(&mut self, parts: &mut VecDeque<Bytes>) -> Result<()> {
         loop {
-            if self.pending.len() >= CHUNK {
+            if self.pending.len() == CHUNK {
                 self.flush().await?;
             }
-            if *sent == bytes.len() {
-                return Ok(());
-            }
-            self.pending.reserve(CHUNK - self.pending.len());
-            let end = bytes.len().min(*sent + CHUNK - self.pending.len());
-            self.pending.extend_from_slice(&bytes[*sent..end]);
-            *sent = end;
+            let Some(part) = parts.front_mut() else { return Ok(()) };
+            let room = CHUNK - self.pending.len();
+            self.pending.reserve(room);
+            self.pending.extend_from_slice(&part.split_to(room.min(part.len())));
+            parts.pop_front_if(|part| part.is_empty());
         }
     }
 

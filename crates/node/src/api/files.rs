@@ -101,7 +101,7 @@ pub async fn read(api: App, access: Access, Id(id): Id, Query(query): Query<Read
     if let Some(expected) = sha256 {
         let mut digest = FileDigest::default();
         for id in &ids {
-            digest.update(&inbox::load_present(&api, *id).await?.0);
+            inbox::load_present(&api, *id).await?.parts.iter().for_each(|part| digest.update(part));
             tokio::task::yield_now().await;
         }
         if digest.finish() != expected {
@@ -114,8 +114,7 @@ pub async fn read(api: App, access: Access, Id(id): Id, Query(query): Query<Read
     }
     let body = download::respond(|mut download| async move {
         for id in ids {
-            let (bytes, memory) = inbox::load_present(&api, id).await?;
-            download.send(bytes, memory, &api.downloads).await?;
+            download.send(inbox::load_present(&api, id).await?, &api.downloads).await?;
         }
         download.flush().await
     });

@@ -4,7 +4,7 @@
 use super::access::Access;
 use super::connections::{Connection, Holder};
 use super::error::{Error, Result};
-use super::peers::catch_up;
+use super::peers::{catch_up, vouch};
 use super::{Api, App, encoding};
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
@@ -58,17 +58,23 @@ async fn serve(
     next: Next,
 ) -> Result<Response> {
     let (token, need) = (bearer(&request).unwrap_or_default().to_owned(), need(&request));
+    // The answer to a write has been matched by a majority already.
+    let is_read = request.method().is_safe();
     let access = admit(api, &token, need).await?;
     connection.iter().for_each(|connection| connection.belongs_to(Holder::Token(access.name().map(str::to_owned))));
     encoding::check_request(request.headers())?;
     request.extensions_mut().insert(access.clone());
+    let run = async |request| {
+        let response = next.run(request).await;
+        if matches!(need, Need::Latest) && is_read { vouch(api).await.map(|()| response) } else { Ok(response) }
+    };
     if access.name().is_none() {
-        return Ok(next.run(request).await);
+        return run(request).await;
     }
     let guarded = |body| Body::new(Guarded { body, access: access.clone() });
-    let answer = CALLER.scope(Some(access.clone()), next.run(request.map(guarded)));
+    let answer = CALLER.scope(Some(access.clone()), run(request.map(guarded)));
     match select(pin!(answer), pin!(revocation(&access))).await {
-        Either::Left((response, _)) => access.confirm().map(|()| response.map(guarded)),
+        Either::Left((response, _)) => access.confirm().and(response).map(|response| response.map(guarded)),
         Either::Right((revoked, _)) => Err(revoked),
     }
 }

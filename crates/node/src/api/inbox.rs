@@ -1,12 +1,14 @@
 //! Listing, reading and collecting what has been delivered here.
 
 use super::access::Access;
-use super::download::{self, CHUNK};
+use super::download::{self, CHUNK, Loaded};
 use super::error::{Error, Result};
 use super::listing::{self, Order, Page, Source};
+use super::long_poll::LongPoll;
 use super::params::{self, Channel, Id, Query, Seconds};
+use super::parts::Part;
 use super::types::{Code, InboxEntry};
-use super::{Api, App};
+use super::{Api, App, peers};
 use crate::store::{self, InboxFilter, InboxRow};
 use axum::body::Body;
 use axum::http::{HeaderName, StatusCode, header};
@@ -19,27 +21,45 @@ use splitmesh_sharing::Envelope;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 /// How long a request waits for a damaged message to be fetched again.
 const HEALING: Duration = Duration::from_secs(10);
+/// Rows read at a time in search of one of a part.
+const LOOK_AHEAD: usize = 64;
 /// Where RFC 3339 ends.
 const YEAR_10000_MS: u64 = 253_402_300_800_000;
 /// The sender's content type and file name never reach a header, so a browser can only save the bytes.
 pub const AS_ATTACHMENT: [(HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, "application/octet-stream"), (header::CONTENT_DISPOSITION, "attachment")];
 
-/// The part of the inbox that a request asks for and its token opens.
+/// The messages of the inbox that a request asks for and its token opens.
 pub struct Selection {
     pub channels: Option<Vec<Channel>>,
     pub from: Option<OfficeId>,
+    part: Option<Part>,
 }
 
 impl Selection {
-    pub fn new(api: &Api, access: &Access, channel: Option<String>, from: Option<String>) -> Result<Self> {
+    pub fn new(
+        api: &Api,
+        access: &Access,
+        channel: Option<String>,
+        from: Option<String>,
+        part: Option<Part>,
+    ) -> Result<Self> {
         let from = from.map(|name| params::office(api, &name)).transpose()?;
-        Ok(Self { channels: params::channels(access, channel)?, from })
+        Ok(Self { channels: params::channels(access, channel)?, from, part })
+    }
+
+    pub fn has(&self, sender: OfficeId, channel: &Channel) -> bool {
+        self.from.is_none_or(|from| from == sender)
+            && self.part.as_ref().is_none_or(|part| part.has(sender))
+            && self.channels.as_ref().is_none_or(|channels| channels.contains(channel))
+    }
+
+    pub fn is_of_all_senders(&self) -> bool {
+        self.from.is_none() && self.part.is_none()
     }
 }
 
@@ -49,9 +69,8 @@ impl Selection {
 pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
     let (end, mut arrivals) = (Instant::now() + HEALING, api.office.news.inbox.subscribe());
     let mut entries = Vec::with_capacity(rows.len());
-    for row in rows {
+    for (row, mut envelope) in rows.iter().zip(api.office.envelopes(rows).await) {
         entries.extend(loop {
-            let envelope = api.office.reader().envelope(row);
             if !matches!(envelope, Err(store::Error::Damaged(_))) {
                 break envelope?.map(|envelope| entry(api, row, envelope));
             }
@@ -59,12 +78,13 @@ pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
             if row.message.damaged || timeout_at(end, arrivals.changed()).await.is_err() {
                 break Some(InboxEntry { damaged: true, ..entry(api, row, Envelope::default()) });
             }
+            envelope = api.office.envelopes(std::slice::from_ref(row)).await.remove(0);
         });
     }
-    Ok(entries)
+    peers::vouch(api).await.map(|()| entries)
 }
 
-fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
+pub fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, .. }: Envelope) -> InboxEntry {
     let (office, message) = (&api.office, &row.message);
     // Mail that an earlier version stored has no record of its sender's key.
     let is_replaced = |key| message.sender_key != 0 && message.sender_key != Era::key_hash(key);
@@ -85,6 +105,7 @@ fn entry(api: &Api, row: &InboxRow, Envelope { filename, content_type, subject, 
         damaged: message.damaged,
         cursor: format!("{:016x}-{}", office.incarnation.0, message.order),
         redelivered: message.is_redelivered(office.incarnation),
+        attempts: None,
     }
 }
 
@@ -98,16 +119,17 @@ pub fn rfc3339(unix_ms: u64) -> Option<String> {
 #[serde(deny_unknown_fields)]
 pub struct ListQuery {
     after: Option<String>,
-    limit: Option<NonZeroUsize>,
+    pub limit: Option<NonZeroUsize>,
     #[serde(default)]
     wait_s: Seconds,
     channel: Option<String>,
     from: Option<String>,
+    part: Option<Part>,
     #[serde(default)]
     order: Order,
 }
 
-struct Inbox {
+pub struct Inbox {
     api: Arc<Api>,
     selection: Selection,
     order: Order,
@@ -115,20 +137,46 @@ struct Inbox {
 
 impl Inbox {
     /// Waits until there is something to list, and gives the place to list from.
-    async fn open(api: Arc<Api>, access: &Access, query: ListQuery) -> Result<(Self, Option<u64>)> {
-        let selection = Selection::new(&api, access, query.channel, query.from)?;
+    pub async fn open(api: Arc<Api>, access: &Access, query: ListQuery) -> Result<(Self, Option<u64>)> {
+        let selection = Selection::new(&api, access, query.channel, query.from, query.part)?;
         let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
         let after = cursor.map(|cursor| place(cursor, api.office.incarnation)).transpose()?.flatten();
-        let (end, mut arrivals) = (query.wait_s.end_of_wait(), api.office.news.inbox.subscribe());
-        let inbox = Self { api, selection, order: query.order };
-        while Instant::now() < end && inbox.rows(after, 1)?.is_empty() {
-            let _ = timeout_at(end, arrivals.changed()).await;
+        let (mut poll, mut arrivals) = (LongPoll::new(query.wait_s), api.office.news.inbox.subscribe());
+        let (inbox, mut passed) = (Self { api, selection, order: query.order }, after);
+        while !poll.is_last_look() && !inbox.finds_any(&mut passed).await? {
+            passed = if inbox.order == Order::Oldest { passed } else { after };
+            poll.wait(&inbox.api, arrivals.changed()).await?;
         }
-        Ok((inbox, after))
+        Ok((inbox, passed))
     }
 
-    fn rows(&self, after: Option<u64>, limit: usize) -> Result<Vec<InboxRow>> {
-        let Selection { channels, from } = &self.selection;
+    /// Moves `passed` over the messages of other parts, so that a wait reads each of those once.
+    async fn finds_any(&self, passed: &mut Option<u64>) -> Result<bool> {
+        let asked = if self.selection.part.is_some() { LOOK_AHEAD } else { 1 };
+        loop {
+            let rows = self.of_all_parts(*passed, asked)?;
+            for row in &rows {
+                if self.selection.has(row.message.id.from, &row.channel) {
+                    return Ok(true);
+                }
+                *passed = Some(row.message.order);
+            }
+            if rows.len() < asked {
+                return Ok(false);
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub fn rows(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxRow>> {
+        let mut items = self.of_all_parts(after, asked)?;
+        let resume_after = listing::resume_after(&items, asked, |row| row.message.order);
+        items.retain(|row| self.selection.has(row.message.id.from, &row.channel));
+        Ok(Page { items, resume_after })
+    }
+
+    fn of_all_parts(&self, after: Option<u64>, limit: usize) -> Result<Vec<InboxRow>> {
+        let Selection { channels, from, .. } = &self.selection;
         let newest_first = self.order == Order::Newest;
         let filter = InboxFilter { channels: channels.as_deref(), from: *from, after, newest_first };
         Ok(self.api.office.reader().list_inbox(filter, limit)?)
@@ -139,9 +187,8 @@ impl Source for Inbox {
     type Item = InboxEntry;
 
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxEntry>> {
-        let rows = self.rows(after, asked)?;
-        let resume_after = listing::resume_after(&rows, asked, |row| row.message.order);
-        Ok(Page { items: entries(&self.api, &rows).await?, resume_after })
+        let Page { items, resume_after } = self.rows(after, asked)?;
+        Ok(Page { items: entries(&self.api, &items).await?, resume_after })
     }
 }
 
@@ -160,58 +207,17 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
     listing::respond("messages", inbox, after, limit).await
 }
 
-/// Each message's entry as a line of JSON, and then its bytes.
-///
-/// The answer ends before a message that cannot be read, so that no cursor passes it.
-pub async fn bodies(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
-    let limit = query.limit;
-    let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
-    let mut entries = listing::Walk::new(inbox, after, limit);
-    let mut next = next_body(&api, &mut entries, HEALING).await?;
-    let body = download::respond(|mut download| async move {
-        while let Some((entry, (body, memory))) = next {
-            download.prefix(&serde_json::to_vec(&entry).expect("an entry holds only what JSON can"));
-            download.prefix(b"\n");
-            download.send(body, memory, &api.downloads).await?;
-            next = next_body(&api, &mut entries, Duration::ZERO).await.unwrap_or(None);
-        }
-        download.flush().await
-    });
-    Ok((AS_ATTACHMENT, body))
-}
-
-type Loaded = (Vec<u8>, OwnedSemaphorePermit);
-
-async fn next_body(
-    api: &Api,
-    entries: &mut listing::Walk<Inbox>,
-    patience: Duration,
-) -> Result<Option<(InboxEntry, Loaded)>> {
-    while let Some(listed) = entries.next().await? {
-        let id = listed.id.parse().expect("an entry has an id");
-        let Some(loaded) = load(api, id, patience).await? else { continue };
-        if !listed.damaged {
-            return Ok(Some((listed, loaded)));
-        }
-        let healed = api.office.reader().in_inbox(id)?;
-        if let Some(entry) = self::entries(api, healed.as_slice()).await?.pop() {
-            return Ok(Some((entry, loaded)));
-        }
-    }
-    Ok(None)
-}
-
-/// `None` if the message is not in the inbox. `patience` is for a damaged one to be fetched again.
-async fn load(api: &Api, id: MessageId, patience: Duration) -> Result<Option<Loaded>> {
-    let (end, mut arrivals) = (Instant::now() + patience, api.office.news.inbox.subscribe());
+/// `None` if the message is not in the inbox. It waits a while for a damaged one to be fetched again.
+pub async fn load(api: &Api, id: MessageId) -> Result<Option<Loaded>> {
+    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.news.inbox.subscribe());
     let mut has_waited = false;
     loop {
         let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
         if !(has_waited && row.message.damaged) {
             let memory = api.downloads.reserve(row.message.body_len as usize).await?;
-            match api.office.reader().body(&row) {
+            match api.office.bodies(&[row]).await.remove(0) {
                 Err(store::Error::Damaged(_)) => has_waited = true,
-                body => return Ok(body?.map(|body| (body, memory))),
+                content => return Ok(content?.map(|content| Loaded { parts: [content.body].into(), memory })),
             }
         }
         if timeout_at(end, arrivals.changed()).await.is_err() {
@@ -221,7 +227,7 @@ async fn load(api: &Api, id: MessageId, patience: Duration) -> Result<Option<Loa
 }
 
 pub async fn load_present(api: &Api, id: MessageId) -> Result<Loaded> {
-    load(api, id, HEALING).await?.ok_or_else(|| absent(id))
+    load(api, id).await?.ok_or_else(|| absent(id))
 }
 
 pub fn absent(id: MessageId) -> Error {
@@ -235,17 +241,17 @@ pub fn damaged(id: MessageId) -> Error {
 
 pub async fn bytes(api: App, access: Access, Id(id): Id) -> Result<impl IntoResponse> {
     opened(&api, &access, id)?.ok_or_else(|| absent(id))?;
-    let (bytes, memory) = load_present(&api, id).await?;
-    let length = [(header::CONTENT_LENGTH, bytes.len())];
-    let body = if bytes.len() <= CHUNK {
-        Body::from(bytes)
+    let mut loaded = load_present(&api, id).await?;
+    let length = loaded.parts[0].len();
+    let body = if length <= CHUNK {
+        Body::from(std::mem::take(&mut loaded.parts[0]))
     } else {
         download::respond(|mut download| async move {
-            download.send(bytes, memory, &api.downloads).await?;
+            download.send(loaded, &api.downloads).await?;
             download.flush().await
         })
     };
-    Ok((AS_ATTACHMENT, length, body))
+    Ok((AS_ATTACHMENT, [(header::CONTENT_LENGTH, length)], body))
 }
 
 /// A message in the inbox, provided that the token opens its channel.
@@ -253,6 +259,11 @@ pub fn opened(api: &Api, access: &Access, id: MessageId) -> Result<Option<InboxR
     let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };
     access.require_channel(row.channel.as_deref())?;
     Ok(Some(row))
+}
+
+pub fn check_addressed_here(api: &Api, id: MessageId) -> Result<()> {
+    let elsewhere = || Error::new(Code::UnknownMessage, format!("{id} is addressed to another office: ask there"));
+    (id.to == api.office.id).then_some(()).ok_or_else(elsewhere)
 }
 
 pub async fn collect(api: App, access: Access, Id(id): Id) -> Result<StatusCode> {
@@ -264,9 +275,7 @@ pub async fn collect_many(api: App, access: Access, body: Body) -> Result<Status
 }
 
 pub async fn collect_all(api: &Api, access: &Access, mut ids: Vec<MessageId>) -> Result<StatusCode> {
-    if let Some(id) = ids.iter().find(|id| id.to != api.office.id) {
-        return Err(Error::new(Code::UnknownMessage, format!("{id} is addressed to another office: collect it there")));
-    }
+    ids.iter().try_for_each(|id| check_addressed_here(api, *id))?;
     if access.channels().is_some() {
         // Ids can be guessed, and one that is absent now may arrive on another channel before the commit.
         let rows = ids.iter().map(|&id| opened(api, access, id)).collect::<Result<Vec<_>>>()?;

@@ -25,7 +25,7 @@ pub fn new_lease(api: &Api, holder: Option<&str>) -> Result<Lease> {
         incarnation: api.office.incarnation,
         until: None,
         holder: holder.map(str::to_owned),
-        member: api.office.fellows.as_ref().map_or(0, |peers| peers.own_id),
+        member: super::peers::own_id(api),
         last: 0,
         lapsed_through: 0,
         attempts: Vec::new(),

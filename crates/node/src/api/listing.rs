@@ -31,7 +31,7 @@ pub fn resume_after<R>(rows: &[R], asked: usize, cursor: impl Fn(&R) -> u64) -> 
 }
 
 pub trait Source: Send + Sync + 'static {
-    type Item: Serialize + Send;
+    type Item: Send;
 
     /// Looks at no more than `rows` rows, and gives those of them that are wanted.
     fn page(&self, after: Option<u64>, rows: usize) -> impl Future<Output = Result<Page<Self::Item>>> + Send;
@@ -77,7 +77,7 @@ impl<S: Source> Walk<S> {
 /// Answers `{"NAME": [...]}`. An error after the first page cuts the answer short, which no client takes for JSON.
 pub async fn respond(
     name: &str,
-    source: impl Source,
+    source: impl Source<Item: Serialize>,
     after: Option<u64>,
     limit: Option<NonZeroUsize>,
 ) -> Result<Response> {
@@ -102,7 +102,7 @@ struct List<S: Source> {
     is_empty: bool,
 }
 
-impl<S: Source> List<S> {
+impl<S: Source<Item: Serialize>> List<S> {
     async fn append_page(&mut self, mut json: Vec<u8>) -> Result<Vec<u8>> {
         for item in self.walk.next_page().await? {
             json.extend((!self.is_empty).then_some(b','));

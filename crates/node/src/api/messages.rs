@@ -4,6 +4,7 @@ use super::access::Access;
 use super::bundles::Bundle;
 use super::error::{Error, Result};
 use super::listing::{self, Order, Page, Source};
+use super::long_poll::LongPoll;
 use super::params::{self, Channel, Id, Query, Seconds};
 use super::types::{Code, ExposureView, Message, OperatorShares, State};
 use super::{Api, App, files};
@@ -19,7 +20,6 @@ use splitmesh_roster::Roster;
 use splitmesh_sharing::Envelope;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use tokio::time::{Instant, timeout_at};
 
 fn stage(state: State) -> Stage {
     match state {
@@ -49,6 +49,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     if !pending.is_empty() && barred.is_none() {
         activities = super::peers::activities(api, pending).await?;
     }
+    super::peers::vouch(api).await?;
     let mut activities = activities.into_iter();
     let standing = |row: &SentRow| match row.progress {
         Progress::Pending if row.is_held => (State::Held, None),
@@ -152,12 +153,12 @@ impl Subject {
 }
 
 pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
-    let (subject, end) = (Subject::open(&api, &access, id)?, query.wait_s.end_of_wait());
+    let (subject, mut poll) = (Subject::open(&api, &access, id)?, LongPoll::new(query.wait_s));
     let mut watches: Vec<_> = subject.ids().iter().map(|id| api.office.news.watch(*id)).collect();
     let has_failed = |row: &SentRow| matches!(row.progress, Progress::Failed { .. });
     let is_open = |rows: Vec<SentRow>| rows.iter().any(is_undecided) && !rows.iter().any(has_failed);
-    while Instant::now() < end && is_open(subject.rows(&api)?) {
-        let _ = timeout_at(end, select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())))).await;
+    while !poll.is_last_look() && is_open(subject.rows(&api)?) {
+        poll.wait(&api, select_all(watches.iter_mut().map(|watch| Box::pin(watch.changed())))).await?;
     }
     subject.view(&api).await.map(Json)
 }

@@ -74,7 +74,8 @@ impl Office {
 
     /// For documents that hold no content, and that every member reads.
     pub async fn note(&self, edits: Vec<DocumentEdit>) -> Result<()> {
-        self.edit_documents(edits).await?.map_err(|failure| Error::refused(failure, self))
+        caller()?;
+        self.handle.note(edits).await?.map_err(|failure| Error::refused(failure, self))
     }
 
     pub async fn warn(&self, warning: Warning) {

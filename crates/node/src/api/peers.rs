@@ -1,6 +1,7 @@
 //! Makes several members answer as one office: reads wait for the log, and what one member knows is asked of that one.
 
 use super::error::{Error, Result};
+use super::parts::Listener;
 use super::state::Reports;
 use super::{Api, App};
 use crate::runtime::{Failure, Fellows};
@@ -16,7 +17,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::store::Reason;
 use splitmesh_protocol::{Activity, MessageId, Office};
+use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +36,7 @@ enum Question {
     Activities(Vec<(MessageId, Priority)>),
     Undelivered,
     Reports,
+    Listener,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +69,29 @@ pub async fn catch_up(api: &Api) -> Result<()> {
     group.barrier().await.map_err(|_| not_serving(api))
 }
 
-/// For the paths whose state is in one member's memory: claims, and the staff page's index.
+/// Returns once a majority has matched all that this member can have shown so far. Call it between reading and answering.
+pub async fn vouch(api: &Api) -> Result<()> {
+    let Some(group) = api.office.group() else { return Ok(()) };
+    group.vouch_for_reads().await.map_err(|_| not_serving(api))
+}
+
+/// Never returns at a plain office.
+pub async fn stops_serving(api: &Api) {
+    let Some(group) = api.office.group() else { return std::future::pending().await };
+    let _ = group.status().clone().wait_for(|status| !matches!(status.phase, splitmesh_group::Phase::Serving)).await;
+}
+
+/// Zero at a plain office.
+pub fn own_id(api: &Api) -> u16 {
+    api.office.fellows.as_ref().map_or(0, |fellows| fellows.own_id)
+}
+
+/// The member that holds the conversation with `peer`, and stores the mail that comes from it.
+pub fn owner_of(api: &Api, peer: OfficeId) -> Option<u16> {
+    api.office.fellows.as_ref()?.standing.borrow().deal.owner_of(peer)
+}
+
+/// For the paths that one member serves: making tokens, and the staff page, whose index is in its memory.
 pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Response> {
     let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeper_term().is_none()) else {
         return Ok(next.run(request).await);
@@ -128,6 +154,11 @@ pub async fn reports(api: &Api) -> Vec<Reports> {
     ask_all::<String>(api, &Question::Reports).await.iter().filter_map(|json| serde_json::from_str(json).ok()).collect()
 }
 
+/// Those of the other members that answer.
+pub async fn listeners(api: &Api) -> BTreeMap<u16, Listener> {
+    ask_all::<(u16, Listener)>(api, &Question::Listener).await.into_iter().collect()
+}
+
 pub async fn answer_questions(api: Arc<Api>, router: Router) {
     let Some(mut questions) = api.office.fellows.as_ref().and_then(Fellows::take_questions) else { return };
     while let Some((question, mut reply)) = questions.recv().await {
@@ -156,6 +187,7 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
             let reports = office.ask(|office, _, _| office.health_reports().clone()).await.ok()?;
             postcard::to_stdvec(&serde_json::to_string(&reports).ok()?)
         }
+        Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),
         Question::Request { method, uri, message } => {
             let request = Request::builder().method(&*method).uri(uri).extension(Forwarded);
             let request =

@@ -5,8 +5,8 @@ use super::error::{Error, Result};
 use super::tokens::manage;
 use super::types::{Code, Right};
 use super::{
-    Api, audit, backup, bulletins, claim, files, fleet, founding, guard, healthz, inbox, mail, messages, peers, roster,
-    send, status, turn,
+    Api, audit, backup, bodies, bulletins, claim, files, fleet, founding, guard, healthz, inbox, mail, messages, parts,
+    peers, roster, send, status, turn,
 };
 use crate::metrics::CONTENT_TYPE;
 use axum::Router;
@@ -30,8 +30,10 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
         .route("/v1/inbox", get(inbox::list))
-        .route("/v1/inbox/bodies", get(inbox::bodies))
-        .route("/v1/inbox/claim", post(claim::claim).route_layer(at_the_keeper.clone()))
+        .route("/v1/inbox/bodies", get(bodies::stream))
+        .route("/v1/inbox/claim", post(claim::claim))
+        .route("/v1/inbox/release", post(claim::release))
+        .route("/v1/parts", get(parts::homes))
         .route("/v1/inbox/{id}", get(inbox::bytes).delete(inbox::collect))
         .route("/v1/inbox/turns", post(turn::take))
         .route("/v1/inbox/turns/{id}", get(turn::confirm))

@@ -1,9 +1,11 @@
 //! The API's thread and its connections.
 
 use super::budget::Budget;
+use super::claim::Index;
 use super::connections::Connections;
 use super::listener::{accept, listen};
 use super::office::Office;
+use super::parts::Listener;
 use super::routes::router;
 use super::state::Api;
 use super::tls::Certificate;
@@ -44,6 +46,7 @@ impl Server {
         let _tasks_go_here = runtime.enter();
         let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
         let api = Arc::new(Api {
+            claims: Index::new(office.incarnation, office.group().is_some()).into(),
             tokens: Arc::new(Tokens::open(folder, &office)?),
             office: Office::new(office, outbox),
             traffic,
@@ -52,7 +55,7 @@ impl Server {
             uploads: Budget::new(budget, folder.data_path()),
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
-            leases: Default::default(),
+            listener: Listener { address, has_tls: tls.is_some() },
             turns: Default::default(),
             started: std::time::Instant::now(),
             backups: Arc::new(Semaphore::new(1)),
@@ -62,6 +65,7 @@ impl Server {
         runtime.spawn(health::report(api.clone()));
         runtime.spawn(outbox_room::watch(api.clone()));
         runtime.spawn(bundles::sweep(api.clone()));
+        runtime.spawn(Index::forget_when_cut_off(api.clone()));
         let router = router(api.clone());
         runtime.spawn(super::peers::answer_questions(api, router.clone()));
         // The links and the store need files too.

@@ -2,7 +2,6 @@
 
 use super::budget::Budget;
 use super::group::GroupStatus;
-use super::keeper_leases::Leases;
 use super::office::Office;
 use super::tokens::Tokens;
 use crate::traffic::Traffic;
@@ -21,7 +20,8 @@ pub struct Api {
     pub changing_tokens: tokio::sync::Mutex<()>,
     pub uploads: Budget,
     pub downloads: Budget,
-    pub leases: Leases,
+    pub claims: parking_lot::Mutex<super::claim::Index>,
+    pub listener: super::parts::Listener,
     pub turns: super::turn::Turns,
     pub started: std::time::Instant,
     /// The fleet's reports as the store has them, once they have been read.

@@ -152,6 +152,26 @@ pub struct InboxEntry {
     pub damaged: bool,
     pub cursor: String,
     pub redelivered: bool,
+    /// Only in the answer to a claim: how often it has been claimed, this time included.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempts: Option<u32>,
+}
+
+/// The answer to `GET /v1/parts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parts {
+    pub parts: Vec<PartHome>,
+}
+
+/// Where some parts of the inbox are read most cheaply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartHome {
+    /// A value for the parameter `part`.
+    pub part: String,
+    /// `None` for a plain office.
+    pub member: Option<u16>,
+    /// A base URL.
+    pub address: String,
 }
 
 /// The body of a request that names messages.

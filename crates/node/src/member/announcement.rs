@@ -45,7 +45,7 @@ impl Announcement {
         let changes: Vec<_> = effects.changes.into_iter().map(|(ticket, it)| with_content(it, own(ticket))).collect();
         shared.standing.send_if_modified(|old| std::mem::replace(old, standing.clone()) != standing);
         if let Some((driver, news)) = office {
-            news.collected.send_if_modified(|()| changes.iter().any(|change| matches!(change, Change::Collected(_))));
+            news.note_changes(&changes);
             let commands = shared.durable_commands.load(Relaxed);
             let changes = [
                 Event::Logged { store_time, standing: effects.standing },

@@ -1,7 +1,7 @@
 //! Applies a batch of the log's entries to the store, in one commit.
 
 use super::proposal::{Action, Proposal};
-use crate::runtime::{Answer, Failure, Wish, answer_from};
+use crate::runtime::{Answer, Wish, answer_from};
 use crate::store::{Commit, Error, Locator, Placements, Replication, Result, Staged, Store};
 use splitmesh_group::{Delivery, Digest, MemberId, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
@@ -134,11 +134,6 @@ impl Effects {
                     }
                 }
             }
-            Action::Client { wish: Wish::Note { term, .. }, .. }
-                if self.replication.deal.hand_of(from).keeper_since() != Some(term) =>
-            {
-                return Ok(Err(Failure::NotServing { may_have_effect: false }));
-            }
             Action::Client { wish, has_room } => {
                 commit.stall((!has_room).then_some(NO_ROOM));
                 let changes = match &wish {
@@ -146,7 +141,7 @@ impl Effects {
                     Wish::EditDocuments(edits) => {
                         commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect()
                     }
-                    Wish::Note { edits, .. } => commit.edit_notes(edits).map(|()| Vec::new())?,
+                    Wish::Note(edits) => commit.edit_notes(edits).map(|()| Vec::new())?,
                 };
                 commit.stall(None);
                 let answer = if is_own { answer_from(&changes) } else { Ok(Vec::new()) };

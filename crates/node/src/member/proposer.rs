@@ -112,7 +112,7 @@ impl Proposer {
         let contents = match &mut wish {
             Wish::Apply(command) => self.stage(&mut staging, command),
             Wish::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
-            Wish::Note { .. } => Ok(Vec::new()),
+            Wish::Note(_) => Ok(Vec::new()),
         };
         let contents = match contents {
             Ok(contents) => contents,

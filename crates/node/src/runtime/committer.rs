@@ -217,9 +217,8 @@ impl Committer {
         for client in clients.iter_mut() {
             let own = match &client.wish {
                 Wish::Apply(command) => commit.apply(command)?,
-                Wish::EditDocuments(edits) | Wish::Note { edits, .. } => {
-                    commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect()
-                }
+                Wish::Note(edits) => commit.edit_notes(edits).map(|()| Vec::new())?,
+                Wish::EditDocuments(edits) => commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect(),
             };
             let answer = match (own.first(), stall) {
                 (Some(Change::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
@@ -250,7 +249,7 @@ impl Committer {
                 tracing::error!(id = %message.id, "a message in the inbox is damaged, and is being fetched again");
             }
         }
-        self.news.collected.send_if_modified(|()| changes.iter().any(|change| matches!(change, Change::Collected(_))));
+        self.news.note_changes(&changes);
         if self.commands.drain(..commands).filter(Command::adds_to_inbox).count() > 0 {
             self.news.inbox.send_replace(());
         }

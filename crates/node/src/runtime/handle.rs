@@ -11,7 +11,7 @@ use crate::store::{Backups, DocumentEdit, Reader};
 use parking_lot::{Mutex, MutexGuard};
 use splitmesh_group::Group;
 use splitmesh_protocol::store::{Admission, Command, Draft};
-use splitmesh_protocol::{Incarnation, MessageId, Office, Time};
+use splitmesh_protocol::{Incarnation, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
 use std::sync::{Arc, mpsc};
 use tokio::sync::{oneshot, watch};
@@ -93,14 +93,6 @@ impl Handle {
         self.request(Wish::Apply(Command::Accept(drafts).into()), memory).await
     }
 
-    pub async fn collect(&self, ids: Vec<MessageId>) -> Answer<()> {
-        Ok(self.request(Wish::Apply(Command::Collect(ids).into()), ()).await?.map(drop))
-    }
-
-    pub async fn cancel(&self, id: MessageId) -> Answer<()> {
-        Ok(self.request(Wish::Apply(Command::Cancel(id).into()), ()).await?.map(drop))
-    }
-
     /// For a command whose answer says only that it is durable.
     pub async fn apply(&self, command: Command) -> Answer<()> {
         Ok(self.request(Wish::Apply(command.into()), ()).await?.map(drop))
@@ -110,9 +102,9 @@ impl Handle {
         Ok(self.request(Wish::EditDocuments(edits), ()).await?.map(drop))
     }
 
-    /// For a few bytes that hold no content. They need no room, and count only while this member is the keeper.
-    pub async fn note_as_keeper(&self, term: u32, edits: Vec<DocumentEdit>) -> Answer<()> {
-        Ok(self.request(Wish::Note { term, edits }, ()).await?.map(drop))
+    /// For a few bytes that hold no content. They need no room, and every member has them.
+    pub async fn note(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
+        Ok(self.request(Wish::Note(edits), ()).await?.map(drop))
     }
 
     /// Runs `question` on the link thread, so it must be brief.

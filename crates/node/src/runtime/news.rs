@@ -4,16 +4,18 @@ use super::request::{Answer, Failure};
 use crate::store::Error;
 use parking_lot::Mutex;
 use splitmesh_group::Seat;
-use splitmesh_protocol::store::{Admission, Refusal};
+use splitmesh_protocol::store::{Admission, Change, Refusal};
 use splitmesh_protocol::{MessageId, QueueId};
 use splitmesh_roster::Roster;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
-use tokio::sync::watch;
+use tokio::sync::{broadcast, watch};
 
 /// A quota does not show in the disk's free space, so a refusal is the only sign of it, and it goes stale.
 const REFUSAL_LIFE: Duration = Duration::from_secs(60);
+/// A listener that falls further behind reads the store afresh.
+const COMMITS_KEPT: usize = 256;
 
 /// Why the office's commands are not getting onto the disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,8 +39,9 @@ pub struct News {
     pub awaits_epoch: watch::Sender<bool>,
     /// Signalled by each commit that adds to the inbox.
     pub inbox: watch::Sender<()>,
-    /// And by each that collects from it, since that may end a lease.
-    pub collected: watch::Sender<()>,
+    /// What each commit did that bears on claims, and a signal for those that wait.
+    pub inbox_events: broadcast::Sender<Vec<Change>>,
+    pub queue_freed: watch::Sender<()>,
     pub stall: watch::Sender<Option<Stall>>,
     /// Set if the process is to start again once it has stopped, and with a seat, as the first member of a group.
     pub restart: Mutex<Option<Option<Seat>>>,
@@ -56,7 +59,8 @@ impl News {
             is_standing_down: AtomicBool::new(false),
             awaits_epoch: watch::Sender::new(false),
             inbox: watch::Sender::new(()),
-            collected: watch::Sender::new(()),
+            inbox_events: broadcast::Sender::new(COMMITS_KEPT),
+            queue_freed: watch::Sender::new(()),
             stall: watch::Sender::new(None),
             restart: Mutex::default(),
             disk_refusal: Mutex::default(),
@@ -71,6 +75,19 @@ impl News {
     /// Returns the seat that it will found, which is an earlier call's if there was one.
     pub fn restart(&self, founding: Option<Seat>) -> Option<Seat> {
         self.restart.lock().get_or_insert(founding).clone()
+    }
+
+    /// For all the changes of each commit, whoever asked for them.
+    pub fn note_changes(&self, changes: &[Change]) {
+        if self.inbox_events.receiver_count() == 0 {
+            return;
+        }
+        let bears_on_claims = |change: &&Change| matches!(change, Change::Collected(_) | Change::Leased(..));
+        let events: Vec<_> = changes.iter().filter(bears_on_claims).cloned().collect();
+        if !events.is_empty() {
+            let _ = self.inbox_events.send(events);
+            self.queue_freed.send_replace(());
+        }
     }
 
     pub fn note_answer(&self, answer: &Answer) {

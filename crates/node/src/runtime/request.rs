@@ -36,11 +36,8 @@ pub struct Client {
 pub enum Wish {
     Apply(Box<Command>),
     EditDocuments(#[serde(with = "names_only")] Vec<DocumentEdit>),
-    /// From the keeper of this term.
-    Note {
-        term: u32,
-        edits: Vec<DocumentEdit>,
-    },
+    /// Documents that hold no content, and so travel in the log.
+    Note(Vec<DocumentEdit>),
 }
 
 /// Why a client's request was not carried out.

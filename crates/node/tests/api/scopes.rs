@@ -11,7 +11,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
         "send" | "sendBatch" | "listMessages" | "showMessage" | "cancel" => &[Send],
         "sendBulletin" | "showBulletin" | "cancelBulletin" | "bundleFile" => &[Send],
         "listInbox" | "readMany" | "claim" | "read" | "collect" | "collectMany" => &[Read],
-        "readFile" | "takeTurn" | "confirmTurn" => &[Read],
+        "release" | "listParts" | "readFile" | "takeTurn" | "confirmTurn" => &[Read],
         "exportRoster" | "updateRoster" | "audit" | "backup" | "foundGroup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],
         "metrics" => &[Metrics],

@@ -1,7 +1,8 @@
 //! Claims, and reading many messages in one request.
 
 use crate::harness::{Network, Office, SAFE_FLEET, ids, multipart, noise, text};
-use serde_json::Value;
+use serde_json::{Value, json};
+use splitmesh_node::api::Right;
 use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
 use std::sync::Mutex;
@@ -46,15 +47,15 @@ fn a_worker_that_dies_holds_only_its_senders_channel_and_only_until_its_lease_en
     assert_eq!(ids(&claim(&recipient, "limit=2&lease_s=0.3")), sent[..2]);
     recipient.delete(&format!("/v1/inbox/{}", sent[0])).bytes(204);
     let again = claim(&recipient, "limit=2&from=office-0&wait_s=90&lease_s=600");
-    assert_eq!(ids(&again), sent[1..3]);
-    assert_eq!(again.iter().map(|message| &message["redelivered"]).collect::<Vec<_>>(), [true, false]);
+    assert_eq!(ids(&again), sent[1..2]);
+    assert_eq!((&again[0]["redelivered"], &again[0]["attempts"]), (&true.into(), &2.into()));
     assert_eq!(ids(&claim(&recipient, "")), [from_other]);
     assert!(claim(&recipient, "").is_empty());
 
     std::thread::scope(|scope| {
         let waiting = scope.spawn(|| claim(&recipient, "from=office-0&wait_s=90"));
-        recipient.post("/v1/collect", &[], serde_json::json!({ "ids": sent[1..3] }).to_string().as_bytes()).bytes(204);
-        assert_eq!(ids(&waiting.join().unwrap()), sent[3..]);
+        recipient.post("/v1/collect", &[], json!({ "ids": sent[1..2] }).to_string().as_bytes()).bytes(204);
+        assert_eq!(ids(&waiting.join().unwrap()), sent[2..]);
     });
     recipient.post("/v1/inbox/claim?lease_s=0", &[], b"").error(400, "bad_request");
 }
@@ -81,4 +82,72 @@ fn one_request_gives_many_messages_with_their_bytes() {
     assert!(read("") == all);
     assert!(read(&format!("after={}&limit=2", text(&inbox[0]["cursor"]))) == all[1..3]);
     assert!(read("from=office-2&wait_s=0.05").is_empty());
+}
+
+#[test]
+fn a_message_that_kills_its_worker_goes_alone_and_holds_up_no_other_senders() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, other, recipient) = (network.office(0), network.office(2), network.office(1));
+    let poison = sender.send("office-1", b"");
+    recipient.await_inbox(1);
+    let good = send_all(&other, vec![vec![]; 5]);
+    recipient.await_inbox(6);
+    let (mut handled, mut attempts) = (Vec::new(), Vec::new());
+    while handled.len() < good.len() || attempts.len() < 3 {
+        let claimed = claim(&recipient, "lease_s=0.2&wait_s=90");
+        if claimed[0]["id"] == poison {
+            assert_eq!(claimed.len(), if attempts.is_empty() { 6 } else { 1 });
+            attempts.push(claimed[0]["attempts"].clone());
+        } else {
+            recipient.post("/v1/collect", &[], json!({ "ids": ids(&claimed) }).to_string().as_bytes()).bytes(204);
+            handled.extend(ids(&claimed));
+        }
+    }
+    assert!(handled == good && attempts[..3] == [1, 2, 3], "{attempts:?}");
+    assert_eq!(ids(&claim(&recipient, "wait_s=90")), [&*poison]);
+    let warnings = recipient.get("/v1/status").json(200)["warnings"].to_string();
+    assert!(warnings.contains("lease_lapsed") && warnings.contains(&poison), "{warnings}");
+}
+
+#[test]
+fn a_lease_ends_at_once_when_it_is_released_or_its_token_is_revoked() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let sent = send_all(&sender, vec![vec![]; 3]);
+    recipient.await_inbox(3);
+    let attempts = |claimed: Vec<Value>| Vec::from_iter(claimed.iter().map(|entry| entry["attempts"].clone()));
+    let release = |id: &str| recipient.post("/v1/inbox/release", &[], json!({ "ids": [id] }).to_string().as_bytes());
+
+    assert_eq!(attempts(claim(&recipient, "limit=2&lease_s=600")), [1, 1]);
+    release(&sent[2]).bytes(204);
+    assert!(claim(&recipient, "").is_empty(), "that one was not held");
+    release(&sent[1]).bytes(204);
+    let leaver = recipient.scoped("leaver", &[Right::Read], &[]);
+    let claimed = leaver.post("/v1/inbox/claim?lease_s=600", &[], b"").json(200)["messages"].take();
+    assert_eq!(attempts(claimed.as_array().unwrap().clone()), [2, 2, 1]);
+    recipient.tokens().revoke("leaver").unwrap();
+    assert_eq!(attempts(claim(&recipient, "")), [3, 3, 2]);
+}
+
+#[test]
+fn parts_split_the_inbox_by_sender_for_lists_bodies_and_claims() {
+    let network = Network::start(SAFE_FLEET);
+    let (senders, recipient) = ([network.office(0), network.office(2)], network.office(1));
+    let many = send_all(&senders[0], vec![vec![]; 600]);
+    recipient.await_inbox(600);
+    let late = std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| recipient.list("/v1/inbox?part=2/3&wait_s=90&limit=1"));
+        let late = send_all(&senders[1], [vec![7]]);
+        assert_eq!(ids(&waiting.join().unwrap()), late);
+        late
+    });
+    let listed = ["0/3", "1/3", "2/3", "1,2/3"].map(|part| ids(&recipient.list(&format!("/v1/inbox?part={part}"))));
+    assert_eq!(listed, [many, vec![], late.clone(), late.clone()]);
+    assert!(recipient.get("/v1/inbox/bodies?part=2/3&limit=1").bytes(200).ends_with(b"}\n\x07"));
+    assert_eq!(ids(&claim(&recipient, "part=2/3")), late);
+    for wrong in ["3/3", "0/0", "1", "/2", "a/2"] {
+        recipient.get(&format!("/v1/inbox?part={wrong}")).error(400, "bad_request");
+    }
+    let home = json!({"part": "0/1", "member": null, "address": format!("http://{}", recipient.address)});
+    assert_eq!(recipient.get("/v1/parts").json(200), json!({ "parts": [home] }));
 }

@@ -240,6 +240,7 @@ impl Conversation {
             }
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
+            Change::Leased(..) => {}
         }
     }
 

@@ -41,7 +41,7 @@ impl Office {
                 }
                 return;
             }
-            Change::Refused(_) => return,
+            Change::Refused(_) | Change::Leased(..) => return,
             Change::Parcel { from, carrier, content } => return self.open_parcel(from, carrier, &content.body),
             Change::Withdrawn(row) => row.id.to,
             Change::Deposited { queue, .. } => queue.peer,

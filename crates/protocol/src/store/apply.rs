@@ -21,7 +21,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
             return parcels::take(tables, context, parcel, (*rank, *era), handling);
         }
         Command::Collect(ids) => return inbox::collect(tables, ids),
-        Command::Lease(edits) => leases::edit(tables, edits)?,
+        Command::Lease(edits) => return leases::edit(tables, edits),
         Command::Release { ids, forgets } => return outbox::release(tables, ids, *forgets),
         Command::MarkDamaged(id) => return inbox::mark_damaged(tables, *id),
 

@@ -1,7 +1,8 @@
 //! What can be asked of a store, and what it answers.
 
 use super::{
-    Contact, Content, Deadline, Era, Incoming, Keying, LeaseEdit, Outgoing, Payer, Reason, Standing, Watermark, outline,
+    Contact, Content, Deadline, Era, Incoming, Keying, Lease, LeaseEdit, LeaseKey, Outgoing, Payer, Reason, Standing,
+    Watermark, outline,
 };
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
 use serde::{Deserialize, Serialize};
@@ -217,6 +218,8 @@ pub enum Change {
     },
     /// After `Expire`: the earliest deadline of each kind that is left.
     Deadlines(Vec<Deadline>),
+    /// `None` if the lease has been deleted.
+    Leased(LeaseKey, Option<Lease>),
 }
 
 /// All that a command's effect depends on, besides the tables.

@@ -1,6 +1,6 @@
 //! Leases on the inbox. Any member may propose one, and the order of the log decides who gets it.
 
-use super::Tables;
+use super::{Change, Tables};
 use crate::{Incarnation, Time};
 use serde::{Deserialize, Serialize};
 use splitmesh_roster::OfficeId;
@@ -48,11 +48,13 @@ pub struct LeaseEdit {
     pub lease: Option<Lease>,
 }
 
-pub fn edit<T: Tables>(tables: &mut T, edits: &[LeaseEdit]) -> Result<(), T::Error> {
+pub fn edit<T: Tables>(tables: &mut T, edits: &[LeaseEdit]) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
     for LeaseEdit { key, expected, lease } in edits {
         if tables.lease(key)?.map(|stored| stored.version) == *expected {
             tables.put_lease(key, lease.as_ref())?;
+            changes.push(Change::Leased(key.clone(), lease.clone()));
         }
     }
-    Ok(())
+    Ok(changes)
 }

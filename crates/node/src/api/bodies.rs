@@ -1,0 +1,119 @@
+//! `GET /v1/inbox/bodies`: each message's entry as a line of JSON, and then its bytes.
+
+use super::access::Access;
+use super::download::{self, Loaded};
+use super::error::{Error, Result};
+use super::inbox::{self, AS_ATTACHMENT, Inbox, ListQuery};
+use super::listing::{Page, Source, Walk};
+use super::params::Query;
+use super::{Api, App, peers};
+use crate::store::{self, InboxRow};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use splitmesh_protocol::store::Content;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Read together, which at a member is one request to each that holds any of them.
+const BATCH_BYTES: u64 = 1 << 20;
+const BATCH_MESSAGES: usize = 256;
+
+/// The answer ends before a message that cannot be read, so that no cursor passes it.
+pub async fn stream(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
+    let limit = query.limit;
+    let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
+    let mut batches =
+        Batches { api: api.0.clone(), rows: Walk::new(Rows(inbox), after, limit), unread: VecDeque::new() };
+    let mut next = batches.first().await?;
+    let body = download::respond(|mut download| async move {
+        while let Batch::Read(loaded) = next {
+            download.send(loaded, &api.downloads).await?;
+            next = batches.next().await?;
+        }
+        download.flush().await
+    });
+    Ok((AS_ATTACHMENT, body))
+}
+
+struct Rows(Inbox);
+
+impl Source for Rows {
+    type Item = InboxRow;
+
+    async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<InboxRow>> {
+        self.0.rows(after, asked)
+    }
+}
+
+enum Batch {
+    Read(Loaded),
+    /// The next message cannot be read now.
+    Stopped(store::Error),
+    End,
+}
+
+struct Batches {
+    api: Arc<Api>,
+    rows: Walk<Rows>,
+    unread: VecDeque<InboxRow>,
+}
+
+impl Batches {
+    /// With nothing to give yet, it waits for a damaged message to be fetched again, and then fails aloud.
+    async fn first(&mut self) -> Result<Batch> {
+        loop {
+            match self.next().await? {
+                Batch::Stopped(store::Error::Damaged(_)) => {
+                    let id = self.unread.pop_front().expect("it stopped at this row").message.id;
+                    if inbox::load(&self.api, id).await?.is_some() {
+                        self.api.office.reader().in_inbox(id)?.into_iter().for_each(|row| self.unread.push_front(row));
+                    }
+                }
+                Batch::Stopped(error) => return Err(Error::from(error)),
+                batch => return Ok(batch),
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Result<Batch> {
+        let (api, mut parts) = (self.api.clone(), VecDeque::new());
+        loop {
+            let (count, bytes) = self.fill().await?;
+            if count == 0 {
+                return Ok(Batch::End);
+            }
+            let memory = api.downloads.reserve(bytes as usize).await?;
+            for content in api.office.bodies(&self.unread.make_contiguous()[..count]).await {
+                let content = match content {
+                    Err(error) if parts.is_empty() => return Ok(Batch::Stopped(error)),
+                    Err(_) => break,
+                    Ok(content) => content,
+                };
+                let mut row = self.unread.pop_front().expect("each content has its row");
+                row.message.damaged = false;
+                if let Some(Content { envelope, body }) = content {
+                    let mut line = serde_json::to_vec(&inbox::entry(&api, &row, envelope)).expect("it is plain data");
+                    line.push(b'\n');
+                    parts.extend([Bytes::from(line), body]);
+                }
+            }
+            if !parts.is_empty() {
+                return peers::vouch(&api).await.map(|()| Batch::Read(Loaded { parts, memory }));
+            }
+        }
+    }
+
+    /// How many of the unread rows make the next batch, and their bytes.
+    async fn fill(&mut self) -> Result<(usize, u64)> {
+        let (mut count, mut bytes) = (0, 0);
+        while count < BATCH_MESSAGES {
+            if count == self.unread.len() {
+                self.unread.extend(self.rows.next().await?);
+            }
+            let len = self.unread.get(count).map(|row| u64::from(row.message.body_len));
+            let Some(len) = len.filter(|len| count == 0 || bytes + len <= BATCH_BYTES) else { break };
+            (count, bytes) = (count + 1, bytes + len);
+        }
+        Ok((count, bytes))
+    }
+}

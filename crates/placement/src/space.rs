@@ -11,7 +11,11 @@ pub fn blocks(bytes: Range<u64>) -> Range<u64> {
     bytes.start..bytes.end.next_multiple_of(BLOCK)
 }
 
-/// Blocks are reused lowest first, since overwriting costs a fraction of what growing the file does.
+/// Blocks that wait to be zeroed are preferred only this far above the lowest that fit, so that the file can shrink.
+const REACH: u64 = 256 << 20;
+
+/// Blocks are reused, since overwriting costs a fraction of what growing the file does. Those that have yet to be
+/// zeroed go first, which saves writing them twice.
 pub struct Space {
     /// Reaches to the largest offset, so that growing the file is no special case.
     free: RangeSet<u64>,
@@ -33,7 +37,12 @@ impl Space {
     pub fn allocate(&mut self, bytes: u64) -> Range<u64> {
         let len = bytes.next_multiple_of(BLOCK);
         let gap = self.free.iter().find(|gap| gap.end - gap.start >= len).expect("the last gap is endless");
-        let blocks = gap.start..gap.start + len;
+        let near = gap.start..gap.start + REACH;
+        let mut unerased =
+            self.to_erase.overlapping(&near).chain(self.just_freed.overlapping(&near)).map(|it| it.start);
+        let fits = |start: &u64| self.free.get(start).is_some_and(|gap| gap.end - start >= len);
+        let start = unerased.find(fits).unwrap_or(gap.start);
+        let blocks = start..start + len;
         for set in [&mut self.free, &mut self.just_freed, &mut self.to_erase] {
             set.remove(blocks.clone());
         }
@@ -68,5 +77,18 @@ impl Space {
     pub fn end_of_content(&self) -> u64 {
         let unerased = [&self.just_freed, &self.to_erase].into_iter().filter_map(|set| Some(set.last()?.end));
         unerased.chain(self.free.last().map(|tail| tail.start)).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_that_wait_to_be_zeroed_are_used_first_unless_they_lie_far_up() {
+        let mut space = Space::new(&std::iter::once(4 * BLOCK..2 * REACH).collect(), 0);
+        space.release(REACH + BLOCK..REACH + 3 * BLOCK);
+        space.release(8 * BLOCK..10 * BLOCK);
+        assert_eq!([0; 2].map(|_| space.allocate(2 * BLOCK).start), [8 * BLOCK, 0]);
     }
 }

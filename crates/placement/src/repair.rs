@@ -50,7 +50,8 @@ impl Repairer {
             return Ok(Step::Idle);
         }
         let page = shelf.list(self.next, PAGE)?;
-        if page.is_empty() {
+        // Under load there is always one more row.
+        if page.is_empty() || self.is_at_outgoing && self.next >= members.next_address() {
             (self.is_at_outgoing, self.next) = (!self.is_at_outgoing, 0);
             return Ok(if self.is_at_outgoing { Step::Idle } else { Step::Again });
         }

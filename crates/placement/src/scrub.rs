@@ -13,21 +13,23 @@ pub struct Scrubber {
     /// The session that the pass under way is to verify.
     verifying: Option<Session>,
     next: Address,
+    pass_ends_at: Address,
 }
 
 impl Scrubber {
     pub fn new(me: MemberId) -> Self {
-        Self { me, verifying: None, next: 0 }
+        Self { me, verifying: None, next: 0, pass_ends_at: 0 }
     }
 
     /// `session` is this process's own.
     pub fn step<S: Shelf>(&mut self, session: Session, members: &Members, shelf: &mut S) -> Result<Step, S::Error> {
         let verifying = Some(session).filter(|_| !members.is_verified(self.me));
         if std::mem::replace(&mut self.verifying, verifying) != verifying {
-            self.next = 0;
+            (self.next, self.pass_ends_at) = (0, members.next_address());
         }
         let page = shelf.list(self.next, PAGE)?;
-        if page.is_empty() {
+        // What has been listed since the pass began was written in this session, and need not be read.
+        if page.is_empty() || verifying.is_some() && self.next >= self.pass_ends_at {
             self.next = 0;
             return Ok(self.verifying.take().map_or(Step::Idle, |it| Step::Report(Report::Verified(it), Vec::new())));
         }

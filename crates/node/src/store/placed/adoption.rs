@@ -165,6 +165,10 @@ impl Document {
 impl Commit<'_> {
     /// Passes over what has been erased, changed or adopted since the items were read.
     pub fn adopt(&mut self, items: &[Item]) -> Result<()> {
+        // Every member gives up its own copy for these, and one may have joined since they were written.
+        if !self.staged.has_copies(self.members.copies_wanted()) {
+            return Ok(());
+        }
         items.iter().enumerate().try_for_each(|(slot, item)| self.adopt_item(slot, item))
     }
 

@@ -172,6 +172,11 @@ impl Staged {
         stand_in.first_chunk().map(|number| usize::from_le_bytes(*number)).ok_or_else(not_staged)
     }
 
+    /// Whether each blob has so many, but for those that stand for lost content.
+    pub(super) fn has_copies(&self, copies: usize) -> bool {
+        self.blobs.iter().all(|blob| blob.len == 0 || blob.receipts.len() >= copies)
+    }
+
     pub(super) fn blob(&self, number: usize) -> Result<Written> {
         self.blobs.get(number).cloned().ok_or_else(not_staged)
     }

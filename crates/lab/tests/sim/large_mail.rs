@@ -1,0 +1,137 @@
+//! Messages of up to 8 MiB, into offices whose memory holds few of them.
+
+use crate::support::*;
+use splitmesh_lab::sim::{Mail, Options, Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Node, Priority, Target};
+use splitmesh_protocol::wire::{Body, Frame};
+
+const LARGEST: usize = 8 << 20;
+const HUB: usize = 0;
+
+/// `HUB` has 1 Gbit/s and `memory_mb`, and the others send at `up_mbit_s`.
+fn hub_and_senders(senders: usize, up_mbit_s: f64, memory_mb: usize) -> Sim {
+    let mut workload = uniform_workload(12, 72, 1 + senders);
+    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (up_mbit_s, 1000.0));
+    let mut sim = Sim::new(&workload, Options { thorough: false, ..Options::new(1) }).unwrap();
+    (1..=senders).for_each(|sender| sim.configure(sender, |config| config.memory_bytes = 40 << 20));
+    sim.configure(HUB, |config| config.memory_bytes = memory_mb << 20);
+    sim.bring_up();
+    sim
+}
+
+fn relays(count: usize) -> impl Iterator<Item = Target> {
+    (0..count).map(|relay| Target::Node(Node::Relay(relay)))
+}
+
+fn share_bytes_sent(sim: &Sim, sender: usize) -> u64 {
+    let sent = sim.status(sender).unwrap().counters.sent_bytes;
+    sent.first_wave + sent.repair
+}
+
+/// What one largest message costs its sender when nothing goes wrong.
+fn undisturbed_bytes() -> u64 {
+    let mut sim = hub_and_senders(1, 1000.0, 40);
+    sim.send(1, HUB, LARGEST);
+    assert_all_delivered(&mut sim, minutes(1));
+    share_bytes_sent(&sim, 1)
+}
+
+#[test]
+fn two_senders_finish_after_their_recipient_restarts_while_half_the_relays_are_away() {
+    for away_ms in [300, 2_000] {
+        let mut sim = hub_and_senders(2, 1000.0, 40);
+        (1..=2).for_each(|sender| _ = sim.send(sender, HUB, LARGEST));
+        sim.run_for(ms(120));
+        act(&mut sim, relays(37).map(Action::Pause));
+        restart(&mut sim, HUB);
+        sim.run_for(ms(away_ms));
+        act(&mut sim, relays(37).map(Action::Resume));
+        assert_all_delivered(&mut sim, seconds(20));
+        assert_eq!(count_of(&sim, "muted"), 0);
+    }
+}
+
+#[test]
+fn an_urgent_message_passes_a_half_sent_bulk_one_and_nothing_is_sent_twice() {
+    let (mut sim, whole) = (hub_and_senders(1, 40.0, 40), undisturbed_bytes());
+    let bulk = sim.send_as(1, HUB, LARGEST, Mail { priority: Priority::Bulk, ..Mail::default() });
+    assert!(sim.run_until(minutes(1), |sim| share_bytes_sent(sim, 1) > whole * 6 / 10));
+    let urgent = sim.send_as(1, HUB, LARGEST, Mail { priority: Priority::Urgent, ..Mail::default() });
+    assert_read_within(&mut sim, urgent, ms(whole * 8 / 40_000 * 5 / 4));
+    assert_all_delivered(&mut sim, seconds(10));
+    assert_eq!(rows_read(&sim), [urgent, bulk]);
+    assert!(share_bytes_sent(&sim, 1) < whole * 2 + whole / 50);
+}
+
+#[test]
+fn ten_senders_of_the_largest_message_stay_within_a_budget_of_16_mb() {
+    let mut sim = hub_and_senders(10, 20.0, 16);
+    (1..=10).for_each(|sender| _ = sim.send(sender, HUB, LARGEST));
+    let are_read = |sim: &Sim| {
+        let held = sim.status(HUB).unwrap().memory_bytes;
+        assert!(held <= 16 << 20, "{held} bytes");
+        sim.readings().len() == 10
+    };
+    // Each takes 8 s on its own uplink.
+    assert!(sim.run_until(seconds(12), are_read));
+    assert_eq!(sim.status(HUB).unwrap().counters.evictions, 0);
+}
+
+#[test]
+fn nobody_waits_for_a_sender_that_died_in_mid_message() {
+    let mut sim = hub_and_senders(2, 100.0, 16);
+    sim.send(1, HUB, LARGEST);
+    assert!(sim.run_until(minutes(1), |sim| share_bytes_sent(sim, 1) > 4 << 20));
+    act(&mut sim, [Action::Kill(office(1))]);
+    let row = sim.send(2, HUB, LARGEST);
+    assert_read_within(&mut sim, row, ms(2_500));
+}
+
+#[test]
+fn a_half_received_message_goes_on_after_either_office_has_slept() {
+    let whole = undisturbed_bytes();
+    for (sleeper, asleep) in [(HUB, seconds(44)), (HUB, minutes(5)), (1, minutes(30))] {
+        let mut sim = hub_and_senders(1, 10.0, 40);
+        sim.send(1, HUB, LARGEST);
+        assert!(sim.run_until(minutes(1), |sim| share_bytes_sent(sim, 1) > whole / 2));
+        act(&mut sim, [Action::Pause(office(sleeper))]);
+        sim.run_for(asleep);
+        act(&mut sim, [Action::Resume(office(sleeper))]);
+        assert_all_delivered(&mut sim, minutes(1));
+        let sent = share_bytes_sent(&sim, 1);
+        assert!(sent < whole * 5 / 4, "{sent} bytes for {whole}, after office {sleeper} slept {asleep:?}");
+    }
+}
+
+/// Late shares complete the second message while its repair is still queued, and the recipient then drops it.
+#[test]
+fn a_transfer_that_its_recipient_drops_after_a_repair_is_sent_again() {
+    let mut sim = network(4);
+    (0..4).for_each(|office| sim.configure(office, |config| config.memory_bytes = 40 << 20));
+    sim.configure(HUB, |config| config.downlink_kbit_s = None);
+    sim.set_rates(Node::Office(HUB), 1000.0, 1000.0);
+    (0..4).for_each(|office| restart(&mut sim, office));
+    sim.send(1, HUB, 10);
+    assert!(sim.settle(minutes(1)));
+    sim.run_for(seconds(1));
+    sim.set_filter(Some(Box::new(|_, frame| {
+        let Frame::Deliver { body, .. } = frame else { return true };
+        !matches!(Body::parse(body), Ok(Body::Shares(shares)) if shares.stripe == 1)
+    })));
+    [1_500_000, 10_000].into_iter().for_each(|bytes| _ = sim.send(1, HUB, bytes));
+    sim.run_for(ms(1_200));
+    act(&mut sim, relays(24).map(Action::Pause));
+    assert!(sim.run_until(seconds(20), |sim| sim.status(1).unwrap().counters.repairs >= 2));
+    sim.set_filter(None);
+    act(&mut sim, relays(24).map(Action::Resume));
+    sim.run_for(ms(100));
+    // The disk is short while the sender sleeps, so what it left idle gives way to the others.
+    act(&mut sim, [Action::Pause(office(1))]);
+    sim.set_faults(HUB, |faults| faults.inbox_limit = Some(40 << 20));
+    sim.run_for(seconds(12));
+    (2..4).for_each(|sender| (0..3).for_each(|_| _ = sim.send(sender, HUB, LARGEST)));
+    sim.run_for(seconds(12));
+    act(&mut sim, [Action::Resume(office(1))]);
+    sim.send(1, HUB, 10);
+    assert_all_delivered(&mut sim, minutes(2));
+}

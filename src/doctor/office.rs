@@ -119,7 +119,7 @@ fn advice_on(kind: &str) -> &'static str {
         "spares_released" => "Have the recipients collect their mail, or raise `outbox_mb` in settings.toml.",
         "lease_lapsed" => "Read the worker's log for that message. If no worker can take it, run `recv --discard`.",
         "damaged" => "Check the disk's health.",
-        "old_protocol" => "Have that node upgraded.",
+        "old_protocol" | "old_office" => "Have that node upgraded.",
         _ => "The log has each of them, and the operations guide explains this kind.",
     }
 }

@@ -4,7 +4,9 @@ use crate::api;
 use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
-use crate::runtime::{Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, Workers, fit_heap_to};
+use crate::runtime::{
+    Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, ScratchFile, Workers, fit_heap_to,
+};
 use crate::settings::OfficeSettings;
 use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
 use crate::traffic::{Accountant, Traffic};
@@ -81,6 +83,7 @@ impl Process {
         store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
+        let office = office.with_scratch(ScratchFile::new(data.clone()));
         let access = (store.reader()?, store.backups(), None);
         let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, news.clone())?);
         self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
@@ -112,6 +115,7 @@ impl Process {
             );
             let post = (living, own_id, u64::from_le_bytes(store::random()?));
             let office = Office::new_member(identity, roster.clone(), config(settings), post, &stored, clock.now())?;
+            let office = office.with_scratch(ScratchFile::new(data.clone()));
             drop(stored);
             let access = member.access()?;
             self.serve(

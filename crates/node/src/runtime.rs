@@ -15,6 +15,7 @@ mod loader;
 mod mailbox;
 mod news;
 mod request;
+mod scratch;
 mod upkeep;
 mod workers;
 
@@ -27,5 +28,6 @@ pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};
 pub use news::{News, Stall};
 pub use request::{Answer, Client, Failure, Request, Wish, answer_from};
+pub use scratch::ScratchFile;
 pub use upkeep::Upkeep;
 pub use workers::Workers;

@@ -1,7 +1,10 @@
-//! Splitting, joining and sealing, handed out so that a busy office can do them on other threads.
+//! Splitting, joining, sealing and spilling, handed out so that a busy office can do them on other threads.
 
+mod buffer;
 mod gathered;
 
+pub(crate) use buffer::{Buffer, Extent};
+pub use buffer::{HeapScratch, Scratch, Spilled};
 pub(crate) use gathered::Gathered;
 
 use crate::store::Content;
@@ -9,6 +12,8 @@ use crate::wire::{Address, Docket, PairSecret};
 use bytes::Bytes;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train};
+use std::io;
+use std::sync::Arc;
 
 pub struct Job {
     pub(crate) peer: OfficeId,
@@ -27,12 +32,20 @@ pub(crate) enum Work {
     /// A message with no key has one drawn, and the first shares then begin with the rows of stock.
     Split(Train, Vec<(Content, Option<Key>)>, Stock),
     /// One stripe, while others are still to come.
-    Decode(Train, usize, Gathered),
+    Decode(Train, usize, Stripe),
     /// All stripes, in order.
     Join(Train, Vec<Stripe>),
     /// So many random bytes, for stock.
     Draw(usize),
     Seal(Box<Sealing>),
+    /// Writes so many bytes of arriving mail to the scratch disk.
+    Spill {
+        scratch: Option<Arc<dyn Scratch>>,
+        extents: Vec<Extent>,
+        bytes: usize,
+    },
+    /// Reads the bodies of whole messages, of about so many bytes, from the scratch disk.
+    ReadBack(Buffer, usize),
 }
 
 pub(crate) struct Sealing {
@@ -47,7 +60,7 @@ pub(crate) type Stock = Vec<Vec<u8>>;
 
 pub(crate) enum Stripe {
     Gathered(Gathered),
-    Decoded(Vec<u8>),
+    Decoded(Buffer),
 }
 
 pub(crate) enum Output {
@@ -56,6 +69,10 @@ pub(crate) enum Output {
     Joined(Result<Vec<Content>, Error>),
     Drawn(Result<Vec<u8>, Error>),
     Sealed(Result<Vec<Bytes>, Error>),
+    Spilled(usize, io::Result<()>),
+    ReadBack(Vec<Vec<u8>>),
+    /// What a job needed from the scratch disk is lost.
+    Unreadable(io::Error),
 }
 
 impl Job {
@@ -64,7 +81,7 @@ impl Job {
         match &self.work {
             Work::Split(train, ..) | Work::Join(train, _) => train.shape().needed() * train.width(),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
-            Work::Draw(bytes) => *bytes,
+            Work::Draw(bytes) | Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
             Work::Seal(sealing) => sealing.mail.iter().map(|(_, content)| content.body.len()).sum(),
         }
     }
@@ -77,7 +94,9 @@ impl Job {
         let Self { peer, ticket, work } = self;
         let output = match work {
             Work::Split(train, messages, stock) => Output::Split(split(&train, threads, (messages, stock), entropy)),
-            Work::Decode(train, stripe, gathered) => Output::Decoded(train.decode(threads, stripe, &gathered.shares())),
+            Work::Decode(train, at, stripe) => {
+                decode(&train, threads, at, stripe).map_or_else(Output::Unreadable, Output::Decoded)
+            }
             Work::Draw(len) => {
                 let mut bytes = vec![0; len];
                 Output::Drawn(entropy.fill(&mut bytes).map(|()| bytes))
@@ -87,7 +106,17 @@ impl Job {
                 let seal = |(docket, content)| secret.seal_mail((address, &public), (&docket, &content), entropy);
                 Output::Sealed(mail.into_iter().map(seal).collect())
             }
-            Work::Join(train, stripes) => Output::Joined(join(&train, threads, stripes)),
+            Work::Join(train, stripes) => {
+                let decoded = stripes.into_iter().enumerate().map(|(at, stripe)| decode(&train, threads, at, stripe));
+                let joined =
+                    |decoded: Result<_, Error>| Output::Joined(decoded.and_then(|it| unpack(&train, threads, it)));
+                decoded.collect::<io::Result<_>>().map_or_else(Output::Unreadable, joined)
+            }
+            Work::Spill { scratch, extents, bytes } => {
+                let scratch = scratch.ok_or_else(|| io::Error::other("there is no scratch disk"));
+                Output::Spilled(bytes, scratch.and_then(|it| extents.iter().try_for_each(|extent| extent.spill(&*it))))
+            }
+            Work::ReadBack(bodies, _) => bodies.load().map_or_else(Output::Unreadable, Output::ReadBack),
         };
         Done { peer, ticket, output }
     }
@@ -113,12 +142,14 @@ fn split(
     Ok((keys, shares))
 }
 
-fn join(train: &Train, threads: Threads, stripes: Vec<Stripe>) -> Result<Vec<Content>, Error> {
-    let decode = |(at, stripe)| match stripe {
-        Stripe::Gathered(gathered) => train.decode(threads, at, &gathered.shares()),
-        Stripe::Decoded(pieces) => Ok(pieces),
-    };
-    let decoded = stripes.into_iter().enumerate().map(decode).collect::<Result<_, _>>()?;
+fn decode(train: &Train, threads: Threads, at: usize, stripe: Stripe) -> io::Result<Result<Vec<u8>, Error>> {
+    match stripe {
+        Stripe::Gathered(gathered) => gathered.with_shares(|shares| train.decode(threads, at, shares)),
+        Stripe::Decoded(pieces) => Ok(pieces.load()?.pop().ok_or(Error::BadTrain)),
+    }
+}
+
+fn unpack(train: &Train, threads: Threads, decoded: Vec<Vec<u8>>) -> Result<Vec<Content>, Error> {
     let unpacked = train.unpack(threads, decoded).into_iter();
     // A body's buffer still holds its padding, which a stolen sender can make as large as it likes.
     let content = |(envelope, body): (_, Vec<u8>)| Content { envelope, body: body.into_boxed_slice().into() };

@@ -28,6 +28,7 @@ mod twins;
 pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
+pub(crate) use floods::{Excess, Kind};
 
 use crate::links::Links;
 use crate::wire::{Frame, Refusal};

@@ -7,7 +7,7 @@ mod relay;
 pub use links::{Backoff, DialTuning, LinkTuning, LivenessTuning, RateTuning, SpareTuning, StartTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
-pub(crate) use relay::{GossipTuning, MeshTuning, Rate, SpacingTuning};
+pub(crate) use relay::{FloodTuning, GossipTuning, MeshTuning, Rate, SpacingTuning};
 
 /// Nodes need not agree on any of it, and no promise rests on it.
 #[derive(Clone, Debug, Default)]

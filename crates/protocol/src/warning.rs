@@ -34,6 +34,8 @@ pub enum Warning {
     WrongRelay(Slot),
     #[error("{0} runs splitmesh 0.2 or older, and cannot link to this version: upgrade it")]
     OldProtocol(String),
+    #[error("{0} runs splitmesh 0.3, so mail to and from it waits until it is upgraded")]
+    OldOffice(OfficeName),
     #[error("another copy of this office is running, so this one stands down and takes no mail until the other stops")]
     StandingDown,
     #[error("another copy of this office has started, and stands down; if it is not yours, replace this office's key")]
@@ -42,6 +44,10 @@ pub enum Warning {
     TakingOver,
     #[error("{0} floods this office with frames of no use, so the relays drop all that it sends here for {1} s")]
     Muted(OfficeName, u16),
+    #[error(
+        "frames that fail their check flood in from {0}, so their lanes are muted: its key is stolen, or has just changed"
+    )]
+    JunkFlood(OfficeName),
     #[error("the relay at slot {0} floods this office with answers that it never asked for, and is shut out for now")]
     RelayShunned(Slot),
     #[error("this office's store is new, and takes the place of one that was lost, with any mail that only it held")]
@@ -62,6 +68,8 @@ pub enum Warning {
     RecipientRolledBack(OfficeName),
     #[error("message {0} did not decode to its digest, and was dropped")]
     Undecodable(MessageId),
+    #[error("arriving mail did not fit in memory, and is sent again because the disk failed: {0}")]
+    ScratchFailed(String),
     #[error("mail to {0} is stalled: too many of the relays that may carry its shares are out of reach")]
     Stalled(OfficeName),
     #[error("mail from {0} waits, since its uncollected mail has taken its share of this office's disk")]

@@ -6,7 +6,7 @@ use super::events::MILLISECOND;
 use super::office::{Entry, MemberProcess, OfficeEvent, Proposal, Proposer, run_job};
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{Change, Load, Loaded, Standing, Stored};
-use splitmesh_protocol::{Done, Hand, Office, OfficeConfig, StartError, Task, Time};
+use splitmesh_protocol::{Done, Hand, HeapScratch, Office, OfficeConfig, StartError, Task, Time};
 use splitmesh_roster::{Identity, Roster};
 
 const LOOK_EVERY: u64 = 500 * MILLISECOND;
@@ -73,7 +73,8 @@ impl MemberNode {
         let Some(Briefing { stored, line, log_start }) = self.briefing.take() else { return Ok(()) };
         let living = stored.header.start.expect("the log has started an incarnation");
         let post = (living, self.member, context.random.u64(..));
-        let office = Office::new_member(identity, roster, self.config.clone(), post, &stored, Time::ZERO)?;
+        let office = Office::new_member(identity, roster, self.config.clone(), post, &stored, Time::ZERO)?
+            .with_scratch(HeapScratch);
         let process = MemberProcess { member: self.member, start: context.starts + 1 };
         let proposer = Proposer { process, entered_in: None, deal: 0, count: 0 };
         self.process = Some(Process { office, line, log_start, proposer, hand: Hand::default(), held: None });

@@ -18,7 +18,7 @@ use crate::check::Promise;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded, Stored};
 use splitmesh_protocol::{
-    Done, Incarnation, Job, MessageId, Office, OfficeConfig, RoomReporter, StartError, StreamKey, Task,
+    Done, HeapScratch, Incarnation, Job, MessageId, Office, OfficeConfig, RoomReporter, StartError, StreamKey, Task,
 };
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use splitmesh_sharing::Entropy;
@@ -233,7 +233,9 @@ impl OfficeNode {
         let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
         let (config, now) = (self.config.clone(), self.disk.running_time);
         let audience = match self.member_lag {
-            None => Audience::Office(Box::new(Office::new(identity, roster, config, incarnation, stored, now)?)),
+            None => Audience::Office(Box::new(
+                Office::new(identity, roster, config, incarnation, stored, now)?.with_scratch(HeapScratch),
+            )),
             Some(_) => Audience::Members(Box::new(Log::new(roster))),
         };
         context.clock_at_start = self.disk.running_time;

@@ -24,7 +24,7 @@ fn a_crowded_hub_works_off_its_backlog_without_idling() {
     let (_, finished) = sim.readings().nth(790).unwrap();
     let counters = sim.status(HUB).unwrap().counters;
     let work = per_frame * (counters.received_frames + counters.sent_frames) as u32;
-    assert!(counters.dropped_frames > 0, "it was never crowded");
+    assert!(work > ms(3) * 800 * 2, "it was never crowded");
     assert!(finished < work * 2, "{finished:?} for {work:?} of work");
 }
 

@@ -3,7 +3,7 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Sim, Thief, uniform_workload};
 use splitmesh_lab::workload::{Action, Jam, Node};
-use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer};
+use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer, TransferId, Want};
 use splitmesh_protocol::{Incarnation, Ranges, Stream};
 use splitmesh_sharing::Shape;
 use std::sync::{Arc, Mutex};
@@ -104,7 +104,9 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
         }
     };
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();
-    Offer { queues, demand: Some(Demand { next: u32::MAX, all: u32::MAX, is_urgent: true }), ..Offer::default() }
+    let want = |id| Want { id: TransferId(id), priority: 0, sent: 0, end: Control::MAX_OFFSET, space: u32::MAX };
+    let wants = (0..Control::MAX_TRANSFERS as u64).map(want).collect();
+    Offer { queues, demand: Some(Demand { wants, kbit_s: Some(u32::MAX) }), ..Offer::default() }
 }
 
 #[test]

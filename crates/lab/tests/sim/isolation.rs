@@ -60,7 +60,7 @@ fn probes_for_2993_absent_offices_take_300_kbit_s_of_a_fast_uplink() {
 }
 
 #[test]
-fn a_stolen_office_that_floods_a_link_with_junk_is_muted() {
+fn a_stolen_office_that_floods_a_link_with_junk_has_its_lanes_muted() {
     let mut workload = uniform_workload(12, 72, 3);
     workload.offices[RECIPIENT].down_mbit_s = 8.0;
     let mut sim = up(&workload);
@@ -72,7 +72,7 @@ fn a_stolen_office_that_floods_a_link_with_junk_is_muted() {
         rows.extend((tick % 100 == 0).then(|| sim.send(SENDER, RECIPIENT, 100_000)));
     }
     rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(2)));
-    assert!(count_of(&sim, "muted") > 0);
+    assert_eq!((count_of(&sim, "junk_flood") > 0, count_of(&sim, "muted")), (true, 0));
 }
 
 #[test]

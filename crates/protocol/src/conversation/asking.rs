@@ -104,7 +104,7 @@ impl Asking {
             }
             State::Asking { first_count, since, tries, .. } => {
                 self.wide_until = now + tuning.stay_wide;
-                let pause = backoff(timeout, tries - 1, timeout.max(tuning.idle_credit));
+                let pause = backoff(timeout, tries - 1, timeout.max(tuning.longest_poll_with_mail));
                 State::Asking { first_count, since, tries: tries + 1, retry_at: now + pause }
             }
             State::Unreachable { since, probes, .. } => {

@@ -1,7 +1,7 @@
 //! All that a conversation sees of its office, and all that it can do to it.
 
 use crate::job::{Job, Work};
-use crate::link_manager::LinkManager;
+use crate::link_manager::{Excess, LinkManager};
 use crate::order::Lineage;
 use crate::store::Command;
 use crate::wire::{Latest, LinkReport};
@@ -31,15 +31,10 @@ pub(crate) struct Room {
     pub to_send: usize,
     /// The part of that which is idle enough to hold messages before their turn.
     pub to_read_ahead: usize,
-    /// Memory for transfers that come without credit.
-    pub for_first_windows: usize,
-    /// The most that one sender may have held for it.
-    pub for_one_sender: usize,
+    pub receiving: ReceiveRoom,
     /// Memory for more stock: its own, and its peer's.
     pub for_own_stock: usize,
     pub for_their_stock: usize,
-    /// First windows are closed.
-    pub is_crowded: bool,
     /// Delivered messages are piling up in memory, ahead of the disk.
     pub disk_is_behind: bool,
     /// Disk for the inbox.
@@ -57,6 +52,61 @@ pub(crate) struct Room {
     pub is_fetching: bool,
 }
 
+/// What the office can spare for mail that is arriving.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReceiveRoom {
+    pub has_room_for_shares: bool,
+    /// Memory in which to decode.
+    pub for_jobs: Portion,
+    /// Memory and scratch disk together: in turn, out of turn for small and urgent transfers, and all that there is.
+    pub space: Portion,
+    pub spare_space: usize,
+    pub space_limit: usize,
+    /// The downlink's rate, and how long a share waits before it is decoded.
+    pub downlink_kbit_s: u32,
+    pub downlink_queue: Time,
+    /// One sender's part of what grants leave: of the downlink, and of memory.
+    pub first_window_kbit_s: u32,
+    pub widest_window: usize,
+    /// No sender is sending, or waiting to.
+    pub is_unused: bool,
+    /// An earlier incarnation or another member may have given credit.
+    pub has_predecessor: bool,
+}
+
+impl ReceiveRoom {
+    pub fn take_space(&mut self, bytes: usize, may_pass: bool) -> bool {
+        let is_taken = self.space.take(bytes) || may_pass && bytes <= self.spare_space;
+        self.spare_space = self.spare_space.saturating_sub(if is_taken { bytes } else { 0 });
+        is_taken
+    }
+}
+
+/// What a conversation may take from one of the office's pools.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Portion {
+    pub bytes: usize,
+    /// The pool is unused, so one thing may be of any size.
+    pub is_alone: bool,
+}
+
+impl Portion {
+    pub fn take(&mut self, bytes: usize) -> bool {
+        let fits = bytes <= self.bytes || self.is_alone;
+        if fits {
+            *self = Self { bytes: self.bytes.saturating_sub(bytes), is_alone: false };
+        }
+        fits
+    }
+}
+
+/// What a conversation holds of a pool, and how much more it waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Claim {
+    pub held: usize,
+    pub wanted: Option<usize>,
+}
+
 #[allow(clippy::large_enum_variant, reason = "most events are tasks")]
 pub(crate) enum Event {
     Task(Task),
@@ -72,10 +122,10 @@ pub(crate) enum Event {
     Answered,
     /// The peer has had mail from an incarnation that this store does not know.
     StoreIsBehind(Latest),
-    /// A transfer that came without credit did not fit.
-    Crowded,
-    /// So many bytes that came by this lane, reversed, belong to more unfinished transfers than an honest sender has.
-    Wasted(Lane, usize),
+    /// A share has taken so much more memory.
+    Buffered(usize),
+    /// So many well-tagged bytes came by this lane, reversed, beyond what the peer has earned.
+    Excess(Lane, usize, Excess),
     Repaired,
     Evicted,
     Links(LinkHint),

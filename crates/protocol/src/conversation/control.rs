@@ -7,9 +7,9 @@ use super::routes::Routes;
 use super::send::Path;
 use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
-use crate::Time;
 use crate::ids::short_hash;
 use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
+use crate::{Time, Warning};
 use splitmesh_flow::Lane;
 
 /// Frames that wait for their challenge. A jammer can replay any number.
@@ -24,6 +24,13 @@ impl Conversation {
             Some(Err(_)) => return Intake::Useless,
             Some(Ok(frame)) => frame,
         };
+        if frame.protocol != Some(Control::PROTOCOL) {
+            // Beside an open session it is a replay from before the peer was upgraded.
+            if frame.protocol < Some(Control::PROTOCOL) && !self.session.is_open() {
+                cx.warn_about_peer(Warning::OldOffice);
+            }
+            return Intake::Spare;
+        }
         let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());
         let owed = Owed { lane: back, lanes: frame.ask.max(cx.tuning.few_lanes) };
         match self.session.hear(cx.incarnation(), &frame) {
@@ -37,7 +44,7 @@ impl Conversation {
             }
             Heard::Adopted => {
                 (self.their_links, self.they_knew) = (PeerLinks::default(), greeting.knew);
-                self.receiver.on_new_incarnation();
+                self.receiver.on_new_incarnation(cx);
                 self.sender.on_new_recipient(
                     cx,
                     (frame.serial.incarnation, self.session.count()),
@@ -77,6 +84,7 @@ impl Conversation {
         }
         self.update_their_links(cx);
         if let Some(offer) = frame.offer {
+            self.receiver.set_round_trip(Routes::new(cx, &self.their_links.report).least_delay() * 2);
             self.receiver.on_offer(cx, offer, frame.serial, key);
         }
         if let Some(ack) = frame.ack {
@@ -205,7 +213,7 @@ impl Conversation {
             }
             let is_answer = owed.is_some() || asks && self.receiver.ask_at.is_some();
             if is_answer || self.receiver.ack_at.is_some() {
-                frame.ack = Some(self.receiver.ack(cx, is_answer));
+                frame.ack = Some(self.receiver.ack(cx, is_answer, &mut self.rng));
                 command = command.max(self.receiver.last_command());
             }
         } else {

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | session | which incarnation of the peer lives | `session`, `asking`, `control` |
 //! | channel | what is delivered, in what order, and what became of it | `send::outbox`, `crate::order` |
-//! | transfer | which shares move, on what credit | `send::transfer`, `receive::transfers`, `receive::credit` |
+//! | transfer | which shares move, on what credit | `send::transfer`, `receive::transfers`, `receive::grants` |
 
 mod asking;
 mod context;
@@ -18,8 +18,8 @@ mod send;
 mod session;
 mod state;
 
-pub(crate) use context::{Context, Event, Events, LinkHint, Room};
+pub(crate) use context::{Claim, Context, Event, Events, LinkHint, Portion, ReceiveRoom, Room};
 pub(crate) use keys::Keys;
-pub(crate) use receive::{CreditUse, Intake};
+pub(crate) use receive::{ArrivingUse, DownlinkUse, Intake};
 pub(crate) use send::{MemoryUse, SealingTurn};
 pub(crate) use state::Conversation;

@@ -44,7 +44,7 @@ impl Conversation {
                 let is_adopted = self.session.adopted().is_none_or(|serial| serial.incarnation == incarnation);
                 if is_released && !is_adopted && !self.receiver.is_in_offer(incarnation) {
                     self.session.forget();
-                    self.receiver.on_new_incarnation();
+                    self.receiver.on_new_incarnation(cx);
                     self.greet();
                 }
             }

@@ -4,10 +4,10 @@ use super::asking::Asking;
 use super::context::{Context, Event};
 use super::keys::Keys;
 use super::peer_links::{Basis, PeerLinks};
-use super::receive::{CreditUse, Intake, Receiver};
+use super::receive::{ArrivingUse, DownlinkUse, Intake, Receiver};
 use super::send::{MemoryUse, Path, SealingTurn, Sender, ShareOut};
 use super::session::Session;
-use crate::job::Output;
+use crate::job::{Extent, Output};
 use crate::pacer::Pacer;
 use crate::store::{
     Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
@@ -117,7 +117,7 @@ impl Conversation {
             keys,
             session: Session::new(term),
             asking: Asking::default(),
-            sender: Sender::new(now, tuning.links.pace_ahead, &tuning.office, term, rng.u64(..)),
+            sender: Sender::new(now, tuning.links.pace_ahead, term, rng.u64(..)),
             receiver: Receiver::default(),
             their_links: PeerLinks::default(),
             heard_at: None,
@@ -226,6 +226,14 @@ impl Conversation {
         }
     }
 
+    pub fn has_transfers(&self) -> bool {
+        self.sender.has_transfers()
+    }
+
+    pub fn on_lanes_closed(&mut self, cx: &Context) {
+        self.sender.on_report(cx, &self.their_links);
+    }
+
     pub fn on_accepted(&mut self, cx: &Context, row: &Outgoing, content: Option<Content>) {
         self.sender.on_accepted(cx, row, content);
     }
@@ -261,11 +269,11 @@ impl Conversation {
     }
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane) -> Intake {
-        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, (frame, back), keys.receiving()))
+        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, frame, back, keys.receiving()))
     }
 
-    pub fn on_stock(&mut self, cx: &Context, frame: &StockFrame) -> Intake {
-        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_stock(cx, frame, keys.receiving()))
+    pub fn on_stock(&mut self, cx: &mut Context, frame: &StockFrame, back: Lane) -> Intake {
+        self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_stock(cx, frame, back, keys.receiving()))
     }
 
     pub fn send_stock(&mut self, cx: &Context) -> Option<(Slot, Vec<u8>)> {
@@ -277,13 +285,13 @@ impl Conversation {
         [self.sender.stock_bytes(), self.receiver.stock_bytes()]
     }
 
-    /// Whether an honest sender may have sent this many more bytes that are of no use.
-    pub fn tolerate(&mut self, cx: &Context, len: usize) -> bool {
-        self.receiver.tolerate(cx, len)
+    /// Whether an honest sender may have sent this many more bytes that this office cannot read.
+    pub fn excuses(&mut self, cx: &Context, len: usize) -> bool {
+        self.receiver.excuses(cx, len)
     }
 
-    pub fn grant(&mut self, cx: &Context, bytes: usize) {
-        self.receiver.grant(cx, bytes);
+    pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) -> u64 {
+        self.receiver.grant(cx, priority, kbit_s)
     }
 
     pub fn shed(&mut self, cx: &Context) {
@@ -294,9 +302,16 @@ impl Conversation {
         self.receiver.evict_idle(cx);
     }
 
-    pub fn usage(&mut self, cx: &Context) -> (MemoryUse, CreditUse) {
-        let head_start = (self.their_links.report.nearest() * 2 * cx.tuning.head_start_trips).min(cx.tuning.crowding);
-        (self.sender.usage(), CreditUse { head_start, ..self.receiver.usage(cx) })
+    pub fn evict_all(&mut self, cx: &mut Context) {
+        self.receiver.evict_all(cx);
+    }
+
+    pub fn begin_spill(&mut self) -> (Vec<Extent>, usize) {
+        self.receiver.begin_spill()
+    }
+
+    pub fn usage(&mut self, cx: &Context) -> (MemoryUse, ArrivingUse, DownlinkUse) {
+        (self.sender.usage(), self.receiver.memory_use(), self.receiver.downlink_use(cx))
     }
 
     pub fn send_shares(&mut self, cx: &mut Context, priority: Priority, most: usize) -> Vec<ShareOut> {
@@ -356,7 +371,8 @@ impl Conversation {
             wake_at = wake_at.min(self.send_control(cx, &mut needs));
             // Shares that left on the peer's card stop while it does not answer.
             if self.their_links.basis != Basis::Guess {
-                self.sender.turns(cx).map_or_else(|at| wake_at = wake_at.min(at), |turns| needs.turns = turns);
+                let (turns, paced_until) = self.sender.turns(cx);
+                (needs.turns, wake_at) = (turns, wake_at.min(paced_until));
                 let stock_at = self.sender.stock_at(cx);
                 needs.idle_uplink = stock_at <= cx.now;
                 wake_at = if needs.idle_uplink { wake_at } else { wake_at.min(stock_at) };
@@ -367,7 +383,7 @@ impl Conversation {
         if cx.links.roster().office(cx.peer).is_none_or(|office| office.revoked) {
             self.sender.on_recipient_revoked(cx);
         }
-        wake_at = wake_at.min(self.send_parcels(cx, &mut needs));
+        wake_at = wake_at.min(self.send_parcels(cx, &mut needs)).min(self.receiver.silent_at(cx));
         needs.disk = self.withheld.is_some() || self.sender.awaits_disk(cx) || self.receiver.awaits_disk(cx);
         Needs { wake_at: (wake_at < Time::MAX).then_some(wake_at), links: self.sender.awaits_links(), ..needs }
     }
@@ -376,7 +392,7 @@ impl Conversation {
     pub fn trim(&mut self, now: Time, tuning: &OfficeTuning) {
         if self.is_stranger(now, tuning) && !self.sender.has_transfers() {
             self.their_links = PeerLinks::default();
-            self.receiver.forget_finished();
+            self.receiver.forget_if_quiet_since(now.saturating_sub(tuning.report_life));
         }
         self.keys.iter_mut().for_each(Keys::trim);
         self.unproven.shrink_to_fit();

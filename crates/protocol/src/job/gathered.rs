@@ -1,5 +1,6 @@
 //! The shares of one stripe, packed into a few blocks: an allocation for each share was a fifth of a hub's work.
 
+use super::buffer::Buffer;
 use crate::wire::Bits;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -11,7 +12,7 @@ pub(crate) struct Gathered {
     have: Bits,
     /// The indices, in the order that the blocks hold their shares.
     indices: Vec<u16>,
-    blocks: Vec<Vec<u8>>,
+    pub blocks: Buffer,
 }
 
 impl Gathered {
@@ -21,7 +22,7 @@ impl Gathered {
             lacking: needed,
             have: Bits::default(),
             indices: Vec::with_capacity(needed),
-            blocks: Vec::new(),
+            blocks: Buffer::default(),
         }
     }
 
@@ -29,43 +30,72 @@ impl Gathered {
         &self.have
     }
 
-    pub fn count(&self) -> usize {
-        self.indices.len()
+    /// The bytes of its shares, wherever they are.
+    pub fn bytes(&self) -> usize {
+        self.indices.len() * self.share_len
     }
 
     pub fn is_enough(&self) -> bool {
         self.lacking == 0
     }
 
-    /// Takes a share that it lacks.
-    pub fn add(&mut self, index: u16, share: &[u8]) {
-        let shares_per_block = BLOCK_LEN / self.share_len;
-        if self.indices.len().is_multiple_of(shares_per_block) {
-            self.blocks.push(Vec::with_capacity(shares_per_block.min(self.lacking) * self.share_len));
+    /// Takes a share that it lacks. Returns the memory that it allocated.
+    pub fn add(&mut self, index: u16, share: &[u8]) -> usize {
+        let mut allocated = 0;
+        match self.blocks.last_mut().filter(|block| block.capacity() - block.len() >= share.len()) {
+            Some(block) => block.extend_from_slice(share),
+            None => {
+                let mut block = Vec::with_capacity((BLOCK_LEN / self.share_len).min(self.lacking) * self.share_len);
+                block.extend_from_slice(share);
+                allocated = block.capacity();
+                self.blocks.push(block);
+            }
         }
-        self.blocks.last_mut().into_iter().for_each(|block| block.extend_from_slice(share));
         self.have.insert(index);
         self.indices.push(index);
         self.lacking -= 1;
+        allocated
     }
 
-    pub(super) fn shares(&self) -> Vec<(u16, &[u8])> {
-        self.indices.iter().copied().zip(self.blocks.iter().flat_map(|block| block.chunks(self.share_len))).collect()
+    /// Calls `read` with its shares, which may come from the disk.
+    pub(super) fn with_shares<T>(self, read: impl FnOnce(&[(u16, &[u8])]) -> T) -> std::io::Result<T> {
+        let blocks = self.blocks.load()?;
+        let shares = blocks.iter().flat_map(|block| block.chunks(self.share_len));
+        Ok(read(&self.indices.into_iter().zip(shares).collect::<Vec<_>>()))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::HeapScratch;
+
+    fn assert_intact(gathered: Gathered, len: usize) {
+        assert_eq!((gathered.is_enough(), gathered.have()), (true, &(10..40).collect()));
+        let is_intact = |shares: &[(u16, &[u8])]| {
+            shares.len() == 30 && shares.iter().all(|(index, share)| *share == vec![*index as u8; len])
+        };
+        assert!(gathered.with_shares(is_intact).unwrap());
+    }
 
     #[test]
     fn shares_of_any_length_come_back_under_their_indices_and_take_no_more_than_their_bytes() {
         for len in [1, 400, 10_000, STRIPE_LEN] {
             let mut gathered = Gathered::new(30, len);
-            (10..40).rev().for_each(|index| gathered.add(index, &vec![index as u8; len]));
-            let allocated: usize = gathered.blocks.iter().map(Vec::capacity).sum();
-            assert_eq!((gathered.is_enough(), gathered.have(), allocated), (true, &(10..40).collect(), 30 * len));
-            assert!(gathered.shares().iter().all(|(index, share)| *share == vec![*index as u8; len]));
+            let allocated: usize = (10..40).rev().map(|index| gathered.add(index, &vec![index as u8; len])).sum();
+            assert_eq!((allocated, gathered.blocks.resident_bytes()), (30 * len, 30 * len));
+            assert_intact(gathered, len);
         }
+    }
+
+    #[test]
+    fn shares_come_back_whether_or_not_their_spill_has_run() {
+        let mut gathered = Gathered::new(30, 400);
+        for index in 10..40 {
+            gathered.add(index, &[index as u8; 400]);
+            let extent = (index % 7 == 0).then(|| gathered.blocks.begin_spill().unwrap());
+            extent.filter(|_| index % 2 == 0).into_iter().for_each(|extent| extent.spill(&HeapScratch).unwrap());
+        }
+        assert_intact(gathered, 400);
     }
 }

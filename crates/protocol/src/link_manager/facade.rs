@@ -89,7 +89,6 @@ impl LinkManager {
     }
 
     /// How long frames wait on their way in.
-    #[allow(dead_code)]
     pub fn downlink_queue(&self, now: Time) -> Time {
         self.rates.downlink_queue(now)
     }

@@ -1,10 +1,12 @@
 //! Has the relays drop floods of useless frames before they reach this office's downlink.
 //!
 //! Any relay on a lane can invent or replay a frame in any office's name. So a frame counts only against its own
-//! lane, and an office is muted everywhere only for what no set of jammers can have sent.
+//! lane, and an office is muted everywhere only for well-tagged shares beyond its credit, which no set of jammers can
+//! have sent.
 
 use crate::links::{Links, RateLimit};
-use crate::wire::{Frame, MuteTarget, UNSOLICITED_SHARES};
+use crate::tuning::FloodTuning;
+use crate::wire::{Frame, MuteTarget};
 use crate::{LinkId, OfficeName, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{OfficeId, PublicKey};
@@ -17,16 +19,38 @@ pub(super) struct Junk {
     /// Its first relay is the one that delivered the frame.
     pub back: Lane,
     pub bytes: u64,
-    pub has_bad_tag: bool,
 }
 
-/// One source's useless bytes.
+/// What is known of a sender whose well-tagged shares seem to be beyond its credit.
+#[derive(Clone, Copy)]
+pub(crate) struct Excess {
+    /// The most of this kind that it can have sent if it is honest.
+    pub allowed: u64,
+    pub kind: Kind,
+    /// It has heard this incarnation, and so knows what it may send.
+    pub has_heard: bool,
+}
+
+/// Each is counted by itself.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Kind {
+    /// Bytes with a bad tag, or with none that can be checked.
+    Forgeable,
+    /// Bytes of shares that bear a token which this office gave.
+    Late,
+    /// Bytes of shares that do not, and the number of transfers that those began.
+    Blind,
+    BlindTransfers,
+}
+
+/// One source's useless bytes of one kind.
 #[derive(Default)]
 struct Tally {
     by_relay: BTreeMap<Slot, u64>,
     total: u64,
     /// The total at which it may next prove to be a flood.
     review_at: u64,
+    is_flood: bool,
 }
 
 impl Tally {
@@ -34,12 +58,11 @@ impl Tally {
     fn add(&mut self, junk: Junk, flood: u64, jammers: usize) -> bool {
         junk.back.slots().for_each(|relay| *self.by_relay.entry(relay).or_default() += junk.bytes);
         self.total += junk.bytes;
-        if self.total < self.review_at.max(flood) {
-            return false;
+        if !self.is_flood && self.total >= self.review_at.max(flood) {
+            let lacking = flood.saturating_sub(self.beyond_doubt(jammers));
+            (self.review_at, self.is_flood) = (self.total + lacking.max(flood / 16), lacking == 0);
         }
-        let lacking = flood.saturating_sub(self.beyond_doubt(jammers));
-        self.review_at = self.total + lacking.max(flood / 16);
-        lacking == 0
+        self.is_flood
     }
 
     /// The bytes that are left, whichever relays the jammers are.
@@ -61,11 +84,13 @@ struct Arrivals {
 #[derive(Default)]
 struct Window {
     ends_at: Time,
-    tallies: BTreeMap<OfficeId, Tally>,
+    tallies: BTreeMap<(OfficeId, Kind), Tally>,
     lanes: BTreeMap<(OfficeId, Slot, Option<Slot>), u64>,
-    bad_tag_bytes: u64,
+    forgeable_bytes: u64,
     /// The most that has arrived in a second. Junk passes it only by lasting, however fast the link is.
     peak_bytes: u64,
+    /// It costs a frame on every link.
+    has_muted_kind: bool,
     /// By the relay that was asked.
     muted_lanes: BTreeMap<Slot, (BTreeSet<MuteTarget>, RateLimit)>,
 }
@@ -79,12 +104,21 @@ struct Muted {
 }
 
 #[derive(Default)]
+struct LanesMuted {
+    until: Time,
+    times: u32,
+    key: Option<PublicKey>,
+    targets: BTreeSet<(Slot, MuteTarget)>,
+}
+
+#[derive(Default)]
 pub(super) struct Floods {
     window: Window,
     arrivals: Arrivals,
     muted: BTreeMap<OfficeId, Muted>,
+    /// Sources whose lanes are muted for long: the key that each had, and the last relays that were told.
+    lanes_muted: BTreeMap<OfficeId, LanesMuted>,
     relays: BTreeMap<Slot, LinkId>,
-    sheds_until: Time,
 }
 
 impl Floods {
@@ -109,16 +143,6 @@ impl Floods {
         }
     }
 
-    /// First windows that this office would turn away are better dropped before they take up its downlink.
-    pub fn shed_first_windows(&mut self, now: Time, links: &mut Links) {
-        if now >= self.sheds_until {
-            let length = links.tuning().floods.shedding;
-            self.sheds_until = now + length;
-            let frame = mute_frame(MuteTarget::Kind(UNSOLICITED_SHARES), length);
-            self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
-        }
-    }
-
     /// A stolen office's successor has its number, and has done nothing.
     pub fn pardon_successors(&mut self, links: &mut Links) {
         self.muted.retain(|&office, muted| {
@@ -129,66 +153,131 @@ impl Floods {
             }
             is_same
         });
+        for (_, muted) in
+            self.lanes_muted.extract_if(.., |&office, muted| muted.key != key_of(links, office)).collect::<Vec<_>>()
+        {
+            for (link, target) in
+                muted.targets.iter().filter_map(|(relay, target)| Some((self.relays.get(relay)?, target)))
+            {
+                links.send_upkeep(*link, &mute_frame(*target, Time::ZERO));
+            }
+        }
     }
 
     fn mute(&mut self, now: Time, links: &mut Links, office: OfficeId) {
         let tuning = &links.tuning().floods;
         self.muted.retain(|_, muted| now < muted.until + tuning.longest_mute);
         let Muted { until, times, key } = self.muted.entry(office).or_default();
-        let length = (tuning.first_mute * tuning.mute_growth.pow((*times).min(4))).min(tuning.longest_mute);
+        let length = mute_length(tuning, *times);
         (*until, *times, *key) = (now + length, *times + 1, key_of(links, office));
         let frame = mute_frame(MuteTarget::Office(office), length);
         self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
         links.warn_sparingly(now, Warning::Muted(OfficeName::of(links.roster(), office), length.as_secs() as u16));
     }
 
-    pub fn note(&mut self, now: Time, links: &mut Links, junk: Junk, downlink_kbit_s: Option<u32>) {
+    /// A second of the downlink. `None` if the frame's source is muted, so that it counts for nothing.
+    fn flood_bytes(&mut self, now: Time, links: &Links, from: OfficeId, downlink_kbit_s: Option<u32>) -> Option<u64> {
         let tuning = &links.tuning().floods;
         if now >= self.window.ends_at {
             self.window = Window { ends_at: now + tuning.window, ..Window::default() };
-        }
-        let muted_until = self.muted.get(&junk.from).map_or(Time::ZERO, |muted| muted.until);
-        // It was on its way before the mute, or its relay is a jammer. Near the mute's end it shows a queue that lasts.
-        if now + tuning.first_mute / 2 < muted_until {
-            return;
+            self.lanes_muted.retain(|_, muted| now < muted.until + tuning.window);
         }
         self.window.peak_bytes = self.window.peak_bytes.max(self.arrivals.bytes.iter().sum());
         let downlink = downlink_kbit_s.map_or(self.window.peak_bytes, |kbit_s| u64::from(kbit_s) * 125);
-        let flood = downlink.clamp(tuning.least_flood_bytes, tuning.most_flood_bytes);
-        let is_lane_flooded = if junk.has_bad_tag {
-            // An honest lane carries no bad tags, so in a flood of them one is enough.
-            self.window.bad_tag_bytes += junk.bytes;
-            self.window.bad_tag_bytes > flood
-        } else {
-            self.window.count_lane(junk, tuning.most_lanes) > flood / tuning.lane_fraction
-        };
-        // Junk that comes as fast as the link carries is building a queue, behind which it is seen ever later.
-        let is_link_full = self.arrivals.bytes.iter().sum::<u64>() * 2 >= downlink && downlink_kbit_s.is_some();
-        let has_record = muted_until > Time::ZERO && now < muted_until + tuning.window;
-        let allowed = if has_record || is_link_full { flood / tuning.lane_fraction } else { flood };
+        // It was on its way before the mute, or its relay is a jammer. Near the mute's end it shows a queue that lasts.
+        let is_muted = self.muted.get(&from).is_some_and(|muted| now + tuning.first_mute / 2 < muted.until);
+        (!is_muted).then(|| downlink.clamp(tuning.least_flood_bytes, tuning.most_flood_bytes))
+    }
+
+    /// Whether no set of jammers can account for what has come in the source's name beyond `allowed`.
+    fn is_own_flood(&mut self, links: &Links, junk: Junk, kind: Kind, allowed: u64) -> bool {
         // A relay that this roster lacks cannot be discounted, and may be a jammer.
         let is_listed = junk.back.slots().all(|slot| links.roster().relay(slot).is_some());
-        if is_listed && self.window.tally(junk.from, tuning.most_sources).add(junk, allowed, links.jammers()) {
-            self.window.tallies.remove(&junk.from);
-            return self.mute(now, links, junk.from);
-        }
-        if is_lane_flooded {
-            self.mute_lane(now, links, junk);
+        let most_sources = links.tuning().floods.most_sources;
+        is_listed && self.window.tally((junk.from, kind), most_sources).add(junk, allowed, links.jammers())
+    }
+
+    /// For a frame with a bad tag or with none that can be checked. An honest lane carries none, so in a flood of them
+    /// one is enough to mute its lane.
+    pub fn note_forgeable(&mut self, now: Time, links: &mut Links, junk: Junk, downlink_kbit_s: Option<u32>) {
+        let Some(flood) = self.flood_bytes(now, links, junk.from, downlink_kbit_s) else { return };
+        self.window.forgeable_bytes += junk.bytes;
+        let has_record = self.lanes_muted.contains_key(&junk.from);
+        let is_own = has_record || self.is_own_flood(links, junk, Kind::Forgeable, flood);
+        if is_own || self.window.forgeable_bytes > flood {
+            self.mute_lane(now, links, junk, is_own);
         }
     }
 
-    fn mute_lane(&mut self, now: Time, links: &mut Links, Junk { from, back, .. }: Junk) {
+    /// No body that begins with this byte can be read here, so if a source floods with them, the relays drop all.
+    pub fn note_unknown_kind(&mut self, links: &mut Links, from: OfficeId, kind: u8) {
+        let tuning = &links.tuning().floods;
+        if self.lanes_muted.contains_key(&from) && !std::mem::replace(&mut self.window.has_muted_kind, true) {
+            let frame = mute_frame(MuteTarget::Kind(kind), tuning.longest_mute);
+            self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
+        }
+    }
+
+    pub fn note_excess(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        junk: Junk,
+        excess: Excess,
+        downlink_kbit_s: Option<u32>,
+    ) {
+        let Some(flood) = self.flood_bytes(now, links, junk.from, downlink_kbit_s) else { return };
+        let tuning = &links.tuning().floods;
+        let lane_bytes = self.window.count_lane(junk, tuning.most_lanes);
+        let is_lane_flooded = lane_bytes > (flood + excess.allowed) / tuning.lane_fraction;
+        // One that was proved a moment ago is not excused its first windows again.
+        let has_record = self.muted.get(&junk.from).is_some_and(|muted| now < muted.until + tuning.window);
+        let allowed = if has_record { excess.allowed.min(flood / tuning.lane_fraction) } else { excess.allowed };
+        let is_own = self.is_own_flood(links, junk, excess.kind, allowed);
+        if is_own && excess.has_heard {
+            self.window.tallies.remove(&(junk.from, excess.kind));
+            self.mute(now, links, junk.from);
+        } else if is_own || is_lane_flooded {
+            self.mute_lane(now, links, junk, is_own);
+        }
+    }
+
+    /// A lane of a source that floods by its own doing is muted for long.
+    fn mute_lane(&mut self, now: Time, links: &mut Links, Junk { from, back, .. }: Junk, is_own: bool) {
         let Some(&link) = self.relays.get(&back.first) else { return };
         let tuning = &links.tuning().floods;
         let (muted, limit) = self.window.muted_lanes.entry(back.first).or_default();
-        let names = muted.iter().filter(|target| matches!(target, MuteTarget::Lane(_, via) if *via == back.second));
-        let forger = back.second.filter(|_| names.count() >= tuning.forged_names);
-        let target = forger.map_or(MuteTarget::Lane(from, back.second), MuteTarget::Relay);
+        let count = |is_like: &dyn Fn(OfficeId, Option<Slot>) -> bool| {
+            muted
+                .iter()
+                .filter(|target| matches!(target, MuteTarget::Lane(office, via) if is_like(*office, *via)))
+                .count()
+        };
+        let target = match back.second {
+            Some(forger) if count(&|_, via| via == back.second) >= tuning.forged_names => MuteTarget::Relay(forger),
+            // More first relays than there are jammers have passed it here, so all its lanes that end here carry it.
+            _ if count(&|office, _| office == from) > links.jammers() => MuteTarget::Office(from),
+            via => MuteTarget::Lane(from, via),
+        };
         let is_covered = MuteTarget::covering(from, back.second, &[]).any(|target| muted.contains(&target));
-        if !is_covered && limit.take(now, tuning.lane_mutes) {
-            muted.insert(target);
-            links.send_upkeep(link, &mute_frame(target, tuning.window));
+        if is_covered || !limit.take(now, tuning.lane_mutes) {
+            return;
         }
+        muted.insert(target);
+        let mut length = tuning.window;
+        if is_own && !matches!(target, MuteTarget::Relay(_)) {
+            let muted = self.lanes_muted.entry(from).or_default();
+            if now >= muted.until {
+                // It has no first, short mute: each lane's next frame would be seen only at the end of a new queue.
+                let times = muted.times + 1;
+                let until = now + mute_length(tuning, times);
+                *muted = LanesMuted { until, times, key: key_of(links, from), targets: BTreeSet::new() };
+            }
+            muted.targets.insert((back.first, target));
+            length = length.max(muted.until - now);
+            links.warn_sparingly(now, Warning::JunkFlood(OfficeName::of(links.roster(), from)));
+        }
+        links.send_upkeep(link, &mute_frame(target, length));
     }
 }
 
@@ -204,7 +293,7 @@ impl Window {
         *bytes
     }
 
-    fn tally(&mut self, source: OfficeId, most_sources: usize) -> &mut Tally {
+    fn tally(&mut self, source: (OfficeId, Kind), most_sources: usize) -> &mut Tally {
         if self.tallies.len() >= most_sources
             && !self.tallies.contains_key(&source)
             && let Some((&least, _)) = self.tallies.iter().min_by_key(|(_, tally)| tally.total)
@@ -213,6 +302,10 @@ impl Window {
         }
         self.tallies.entry(source).or_default()
     }
+}
+
+fn mute_length(tuning: &FloodTuning, earlier_mutes: u32) -> Time {
+    (tuning.first_mute * tuning.mute_growth.pow(earlier_mutes.min(4))).min(tuning.longest_mute)
 }
 
 fn key_of(links: &Links, office: OfficeId) -> Option<PublicKey> {

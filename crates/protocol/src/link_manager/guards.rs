@@ -7,7 +7,7 @@ mod tests;
 
 use super::LinkManager;
 use super::blame::Blame;
-use super::floods::{Floods, Junk};
+use super::floods::{Excess, Floods, Junk};
 use super::network_time::NetworkTime;
 use super::twins::Twins;
 use crate::wire::{Frame, cost_on_link};
@@ -68,21 +68,23 @@ impl LinkManager {
         if let Some(operator) = culprit {
             *self.guards.bad_frames.entry(operator).or_default() += 1;
         }
-        self.note_junk(now, Junk { from, back, bytes: cost_on_link(len) as u64, has_bad_tag: true });
+        self.note_useless(now, from, back, len);
     }
 
-    /// For a body of a sort that an honest sender sends few of, whether its tag is good or unchecked. It may be a replay.
+    /// For a body that anyone can have made, and that no honest office sends.
     pub fn note_useless(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
-        self.note_junk(now, Junk { from, back, bytes: cost_on_link(len) as u64, has_bad_tag: false });
+        let (junk, downlink_kbit_s) = (Junk { from, back, bytes: cost_on_link(len) as u64 }, self.downlink_kbit_s());
+        self.guards.floods.note_forgeable(now, &mut self.links, junk, downlink_kbit_s);
     }
 
-    pub fn shed_first_windows(&mut self, now: Time) {
-        self.guards.floods.shed_first_windows(now, &mut self.links);
+    pub fn note_unknown_kind(&mut self, from: OfficeId, kind: u8) {
+        self.guards.floods.note_unknown_kind(&mut self.links, from, kind);
     }
 
-    fn note_junk(&mut self, now: Time, junk: Junk) {
-        let downlink_kbit_s = self.downlink_kbit_s();
-        self.guards.floods.note(now, &mut self.links, junk, downlink_kbit_s);
+    /// For so many bytes of well-tagged shares that are beyond their sender's credit, unless they are replays.
+    pub fn note_excess(&mut self, now: Time, from: OfficeId, back: Lane, len: usize, excess: Excess) {
+        let (junk, downlink_kbit_s) = (Junk { from, back, bytes: len as u64 }, self.downlink_kbit_s());
+        self.guards.floods.note_excess(now, &mut self.links, junk, excess, downlink_kbit_s);
     }
 
     pub fn on_old_protocol(&mut self, now: Time, key: PublicKey) {

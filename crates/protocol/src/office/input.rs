@@ -3,6 +3,7 @@
 use super::state::Office;
 use super::status::OfficeStatus;
 use crate::conversation::Intake;
+use crate::job::Output;
 use crate::link_manager::Delivery;
 use crate::store::{Admission, Change, Load, Loaded, Reason};
 use crate::wire::{Body, Refusal};
@@ -56,7 +57,7 @@ impl Office {
     /// So many of the office's own commands are durable.
     pub fn on_durable(&mut self, now: Time, commands: u64) {
         (self.now, self.durable) = (now, commands.max(self.durable));
-        self.credits.on_durable(commands);
+        self.receive_memory.on_durable(commands);
         if self.inbox_room.on_durable(commands) {
             self.waiting.woken.append(&mut self.waiting.for_inbox_room);
         }
@@ -73,8 +74,10 @@ impl Office {
 
     pub fn on_done(&mut self, now: Time, Done { peer, ticket, output }: Done) {
         self.now = now;
-        if self.hand.holds(peer) {
-            self.wake(peer, |it, cx| it.on_done(cx, ticket, output));
+        match output {
+            Output::Spilled(bytes, result) => self.on_spilled(peer, bytes, result),
+            output if self.hand.holds(peer) => self.wake(peer, |it, cx| it.on_done(cx, ticket, output)),
+            _ => {}
         }
     }
 
@@ -175,7 +178,7 @@ impl Office {
             operators: links.operator_status(),
             undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
-            memory_bytes: self.send_memory.used() + self.credits.used() + self.stock_memory.used(),
+            memory_bytes: self.send_memory.used() + self.receive_memory.used() + self.stock_memory.used(),
             memory_budget_bytes: self.memory_bytes,
             counters,
             mailbox: self.mailbox_status(),
@@ -193,24 +196,28 @@ impl Office {
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
                     self.note_share_from(from);
+                    self.note_arrival(body.len());
                 }
                 intake
             }
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
-            Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame)),
-            Ok(Body::Unknown) => Intake::Useless,
+            Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),
+            Ok(Body::Unknown) => {
+                self.links.note_unknown_kind(from, body[0]);
+                Intake::Useless
+            }
             Err(_) => Intake::BadTag,
         };
         match intake {
             Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
             Intake::Spare | Intake::NoRoom => {}
-            Intake::Useless => self.note_useless(from, back, body.len()),
+            Intake::Useless => self.links.note_useless(self.now, from, back, body.len()),
             Intake::BadTag if self.may_be_under_old_key(from, body.len()) => self.links.note_old_tag(from),
             Intake::BadTag => self.links.note_bad_tag(self.now, from, back, body.len()),
         }
         self.counters.dropped_frames += u64::from(matches!(intake, Intake::NoRoom | Intake::Useless | Intake::BadTag));
-        if matches!(intake, Intake::TakenWithNews | Intake::NoRoom) {
+        if intake == Intake::TakenWithNews {
             self.wake(from, |_, _| {});
         }
     }
@@ -221,7 +228,7 @@ impl Office {
         is_successor
             && self.hand.holds(from)
             && !self.links.knows_this_key(self.now, from)
-            && self.call(from, |it, cx| it.tolerate(cx, len))
+            && self.call(from, |it, cx| it.excuses(cx, len))
     }
 }
 

@@ -28,6 +28,13 @@ impl<K: Ord + Copy> Line<K> {
         }
     }
 
+    /// An emptied table keeps the memory of its busiest time.
+    pub fn trim(&mut self) {
+        if self.is_empty() {
+            *self = Self::default();
+        }
+    }
+
     pub fn key(&self, peer: OfficeId) -> Option<K> {
         self.keys.get(&peer).copied()
     }

@@ -4,7 +4,6 @@ use super::state::Office;
 use crate::store::{Standing, Stored};
 use crate::wire::Post;
 use crate::{Hand, Time};
-use splitmesh_flow::Lane;
 use splitmesh_roster::OfficeId;
 
 impl Office {
@@ -18,9 +17,6 @@ impl Office {
         if before.is_empty() {
             // What it issued before it lost its last hand may never be applied, and nothing rests on it any more.
             self.on_durable(now, self.issued);
-        }
-        if hand.gains_on(&before) {
-            self.inherits_until = now + self.tuning.office.idle_credit;
         }
         self.announce_post();
         self.deadlines.look_again(&stored.header);
@@ -49,13 +45,6 @@ impl Office {
         self.claims.adopt(standing, &mut self.lineage);
     }
 
-    /// What was on its way to a conversation's last owner is of no use here, and no fault of its sender's.
-    pub(super) fn note_useless(&mut self, from: OfficeId, back: Lane, len: usize) {
-        if self.now >= self.inherits_until {
-            self.links.note_useless(self.now, from, back, len);
-        }
-    }
-
     pub(super) fn announce_post(&mut self) {
         if let Some(member) = self.member {
             let post = Post { member, deal: self.hand.number(), shards: self.hand.shards() };
@@ -67,7 +56,8 @@ impl Office {
         self.conversations.remove(&peer);
         self.stock_memory.book(peer, [0; 2]);
         self.send_memory.book(peer, Default::default(), |_| Time::ZERO);
-        self.credits.book(self.now, peer, Default::default());
+        self.receive_memory.book(self.now, peer, Default::default());
+        self.grant_queue.book(peer, Default::default());
         self.turns.set(peer, [None; 3]);
         self.probes.set(peer, None);
         self.probes.refund(peer);

@@ -1,16 +1,19 @@
 //! An office: routes each input to its conversation, and shares time, memory and the uplink between them.
 
-mod credit;
+mod arrivals;
 mod deadlines;
 mod epoch;
 mod fleet;
+mod grant_queue;
 mod inbox_room;
 mod input;
 mod line;
 mod mailbox;
 mod mailroom;
 mod member;
+mod pool;
 mod probes;
+mod receive_memory;
 mod schedule;
 mod send_memory;
 mod state;

@@ -3,7 +3,6 @@
 use super::state::Office;
 use crate::Time;
 use crate::conversation::Keys;
-use crate::pacer::bytes_in;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -33,15 +32,19 @@ impl Office {
         if now >= self.next_trim {
             self.next_trim = now + self.tuning.office.trim_pause;
             self.conversations.values_mut().for_each(|it| it.trim(now, &self.tuning.office));
+            self.receive_memory.trim();
+            self.grant_queue.trim();
         }
         let due = self.waiting.timers.iter().take_while(|(at, _)| *at <= now);
         self.waiting.woken.extend(due.map(|(_, peer)| peer));
+        self.review_downlink();
         self.step_all();
         let uplink_due = self.fill_uplink();
-        let reclaim_due = self.reclaim_memory();
+        let reclaim_due = self.reclaim_send_memory().min(self.relieve_receive_memory());
         let probe_due = self.probes.next(now, self.probe_allowance()).map_or(Time::MAX, |(_, at)| at);
         let timer = self.waiting.timers.first().map_or(Time::MAX, |(at, _)| at);
-        let woken = if self.waiting.woken.is_empty() { Time::MAX } else { now };
+        let is_done = self.waiting.woken.is_empty() && !self.has_arrivals_to_serve();
+        let woken = if is_done { Time::MAX } else { now };
         [self.links.advance(now), deadline, uplink_due, reclaim_due, probe_due, timer, woken]
             .into_iter()
             .fold(Time::MAX, Time::min)
@@ -66,6 +69,13 @@ impl Office {
         }
         if changes.rules_confirmed {
             self.waiting.woken.extend(self.conversations.keys());
+        }
+        // The reserve goes at once for shares whose first relays have died.
+        if changes.lanes_closed {
+            let sending = self.conversations.iter().filter(|(_, it)| it.has_transfers()).map(|(peer, _)| *peer);
+            let mut sending: Vec<OfficeId> = sending.collect();
+            sending.sort_unstable();
+            sending.into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_lanes_closed(cx)));
         }
         if changes.back_online {
             self.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
@@ -96,11 +106,7 @@ impl Office {
     fn step_all(&mut self) {
         let mut served = None;
         loop {
-            let downlink =
-                self.links.downlink_kbit_s().map_or(usize::MAX, |rate| bytes_in(self.tuning.office.horizon, rate));
-            while let Some((peer, bytes)) = self.credits.next_grant(self.now, downlink, &self.tuning.office) {
-                self.wake(peer, |it, cx| it.grant(cx, bytes));
-            }
+            self.grant_downlink();
             let probing = || {
                 self.probes
                     .next(self.now, self.probe_allowance())
@@ -108,7 +114,9 @@ impl Office {
                     .map(|(peer, _)| peer)
             };
             // Whoever is first in a line and can make no use of its turn must not be offered it without end.
-            let in_line = self.send_memory.next_served().or_else(probing).filter(|peer| served != Some(*peer));
+            let in_line = self
+                .next_with_room_to_receive()
+                .or_else(|| self.send_memory.next_served().or_else(probing).filter(|peer| served != Some(*peer)));
             let Some(peer) = self.waiting.woken.pop_first().or_else(|| in_line.inspect(|peer| served = Some(*peer)))
             else {
                 return;
@@ -193,23 +201,19 @@ impl Office {
     }
 
     /// While some wait for memory, asks the others to give up what they are not using. Returns when to ask again.
-    fn reclaim_memory(&mut self) -> Time {
-        if !self.send_memory.is_short() && !self.credits.is_short() {
+    fn reclaim_send_memory(&mut self) -> Time {
+        if !self.send_memory.is_short() {
             return Time::MAX;
         }
         if self.now < self.next_reclaim {
             return self.next_reclaim;
         }
-        let used = self.send_memory.used() + self.credits.used();
-        let (sending, receiving) = (self.send_memory.holders_to_ask(), self.credits.holders_to_ask());
-        let pause = if sending.is_some() { self.tuning.office.reclaim_pause } else { self.tuning.office.retry_pause };
-        for peer in sending.unwrap_or_default() {
-            self.call_and_book(peer, |it, cx| it.shed(cx));
-            self.waiting.woken.insert(peer);
+        let used = self.send_memory.used();
+        for peer in self.send_memory.holders_to_ask().unwrap_or_default() {
+            self.wake(peer, |it, cx| it.shed(cx));
         }
-        receiving.unwrap_or_default().into_iter().for_each(|peer| self.call_and_book(peer, |it, cx| it.evict_idle(cx)));
-        self.next_reclaim = self.now + pause;
-        if self.send_memory.used() + self.credits.used() < used || self.send_memory.next_served().is_some() {
+        self.next_reclaim = self.now + self.tuning.office.reclaim_pause;
+        if self.send_memory.used() < used || self.send_memory.next_served().is_some() {
             self.now
         } else {
             self.next_reclaim

@@ -1,16 +1,19 @@
 //! An office's state, and the one way in which it calls a conversation.
 
-use super::credit::Credits;
+use super::arrivals::Downlink;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
+use super::grant_queue::GrantQueue;
 use super::inbox_room::InboxRoom;
 use super::line::Line;
 use super::mailroom::Mailroom;
 use super::probes::{Allowance, Debt, Probes};
+use super::receive_memory::ReceiveMemory;
 use super::send_memory::SendMemory;
 use super::status::OfficeCounters;
 use super::stock_memory::StockMemory;
 use super::uplink::Turns;
+use crate::Scratch;
 use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
 use crate::health::HealthReports;
 use crate::ids::short_hash;
@@ -53,8 +56,8 @@ pub struct Office {
     /// `None` for an office that is one process.
     pub(super) member: Option<u16>,
     pub(super) hand: Hand,
-    /// Until then, shares may come on credit that another member gave.
-    pub(super) inherits_until: Time,
+    /// Shares may come on credit that an earlier incarnation or another member gave.
+    pub(super) has_predecessor: bool,
     pub(super) identity: Identity,
     pub(super) tuning: Arc<Tuning>,
     pub(super) memory_bytes: usize,
@@ -70,7 +73,10 @@ pub struct Office {
     pub(super) turns: Turns,
     pub(super) probes: Probes,
     pub(super) send_memory: SendMemory,
-    pub(super) credits: Credits,
+    pub(super) receive_memory: ReceiveMemory,
+    pub(super) scratch: Option<Arc<dyn Scratch>>,
+    pub(super) grant_queue: GrantQueue,
+    pub(super) downlink: Downlink,
     pub(super) stock_memory: StockMemory,
     pub(super) inbox_room: InboxRoom,
     pub(super) is_budget_spent: bool,
@@ -146,7 +152,7 @@ impl Office {
         let mut office = Self {
             member: None,
             hand: Hand::all(),
-            inherits_until: Time::ZERO,
+            has_predecessor: stored.header.start.is_some() || stored.header.standing == Standing::New,
             identity: identity.clone(),
             memory_bytes,
             now,
@@ -161,7 +167,10 @@ impl Office {
             turns: Turns::default(),
             probes: Probes::default(),
             send_memory: SendMemory::new(sending),
-            credits: Credits::new(memory_bytes - sending - stock.iter().sum::<usize>()),
+            scratch: None,
+            grant_queue: GrantQueue::default(),
+            downlink: Downlink::default(),
+            receive_memory: ReceiveMemory::new(memory_bytes - sending - stock.iter().sum::<usize>()),
             stock_memory: StockMemory::new(stock),
             inbox_room: InboxRoom::unmeasured(),
             is_budget_spent: false,
@@ -178,6 +187,7 @@ impl Office {
             tuning,
             rng,
         };
+        office.review_downlink();
         if stored.header.standing == Standing::New {
             office.links.warn(Warning::StoreReplaced);
         }
@@ -215,10 +225,8 @@ impl Office {
             for_their_stock,
             to_send,
             to_read_ahead,
-            for_first_windows: self.credits.for_first_windows(),
-            for_one_sender: self.credits.for_one_sender(),
-            is_crowded: self.credits.is_crowded(self.now),
-            disk_is_behind: self.credits.is_disk_behind(),
+            receiving: self.receive_room_for(peer),
+            disk_is_behind: self.receive_memory.is_disk_behind(),
             inbox: self.inbox_room.bytes(),
             is_budget_spent: self.is_budget_spent,
             may_send: !self.deadlines.is_catching_up() && self.links.rules_are_confirmed(self.now),
@@ -265,13 +273,14 @@ impl Office {
         peer: OfficeId,
         action: impl FnOnce(&mut Conversation, &mut Context) -> T,
     ) -> T {
-        let (result, (memory, credit), stock) =
+        let (result, (memory, arriving, downlink), stock) =
             self.call(peer, |it, cx| (action(it, cx), it.usage(cx), it.stock_bytes()));
         self.stock_memory.book(peer, stock);
         let (rate, patience) =
             (self.links.uplink().kbit_s().unwrap_or(self.tuning.office.nominal_kbit_s), self.tuning.office.patience);
         self.send_memory.book(peer, memory, |bytes| self.now + time_to_send(bytes, rate) * patience);
-        self.credits.book(self.now, peer, credit);
+        self.receive_memory.book(self.now, peer, arriving);
+        self.grant_queue.book(peer, downlink);
         result
     }
 
@@ -315,11 +324,8 @@ impl Office {
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
                 self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
             }
-            Event::Crowded => {
-                self.credits.note_crowding(now, &self.tuning.office);
-                self.links.shed_first_windows(now);
-            }
-            Event::Wasted(back, bytes) => self.note_useless(peer, back, bytes),
+            Event::Buffered(bytes) => self.receive_memory.add(peer, bytes),
+            Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),
@@ -336,12 +342,12 @@ impl Office {
         match &task {
             Task::Apply(Command::Deliver { content, .. }) => {
                 let disk = inbox_disk_for(content.body.len());
-                self.credits.add_unsynced(self.issued, disk as usize);
+                self.receive_memory.add_unsynced(self.issued, disk as usize);
                 self.inbox_room.on_delivery(self.issued, disk);
                 self.counters.messages_received += 1;
             }
             Task::Apply(command @ Command::TakeParcel { .. }) => {
-                self.credits.add_unsynced(self.issued, command.content_len());
+                self.receive_memory.add_unsynced(self.issued, command.content_len());
             }
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}

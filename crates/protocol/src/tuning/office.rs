@@ -54,24 +54,28 @@ pub struct OfficeTuning {
     pub longest_probe_of_stranger: Time,
 
     // Credit.
-    /// What a sender may have on its way without credit: about what a field link sends in one round trip.
+    /// What a sender may have on its way with no grant, until it knows more: about what a field link sends in one round trip.
     pub first_window: usize,
-    /// Credit takes up to two round trips to come. Meanwhile a sender keeps a long, fast path full, up to this much.
+    /// The transfers that it may begin meanwhile, with a few more for each higher priority.
+    pub first_transfers: usize,
+    /// The most that it may assume on a long, fast path.
     pub widest_first_window: usize,
-    /// What urgent mail may have on its way, whatever the credit.
+    /// What urgent mail may have on its way, whatever the recipient says.
     pub urgent_window: usize,
-    /// Credit covers this much time at the rate that a sender's shares arrive, and all credit as much of the downlink.
+    /// A sender keeps to the first window that an ack named for this long after its mail is through.
+    pub window_life: Time,
+    /// How far ahead a sender is granted if it cannot outrun its part of the downlink.
     pub horizon: Time,
-    /// The least credit worth giving: a few of the largest frames.
-    pub least_credit: usize,
-    /// Credit that brings no share for this long lapses, and a transfer that gains none can be evicted.
-    pub idle_credit: Time,
-    /// A transfer that gains no share for this long is dropped even if nobody needs the room.
+    /// The queue that grants keep on a downlink that is full.
+    pub queue_target: Time,
+    /// The disk that arriving mail may be spilled to: half of what the inbox may take, within these bounds.
+    pub scratch_bytes: std::ops::RangeInclusive<usize>,
+    /// The most of that and of memory that one sender may hold.
+    pub sender_quota: usize,
+    /// A transfer that gains no share for this long gives way if space is short.
     pub idle_transfer: Time,
-    /// First windows are closed for this long after one did not fit, and senders remember that for as long.
-    pub crowding: Time,
-    /// The round trips that a sender spends in a crowd: to open, to learn that its first window was shed, to ask, and to send.
-    pub head_start_trips: u32,
+    /// It is dropped anyway after this long: if little of it has come, and otherwise.
+    pub abandoned_after: [Time; 2],
     /// Shares that stopped arriving less than this long ago may only be queued.
     pub stall: Time,
     /// Of an office's memory, the parts for sending and for stock, its own and its peers'. The rest is for receiving.
@@ -112,7 +116,7 @@ pub struct OfficeTuning {
     /// Full trains may go past the limits of `key_lead` and `preparing`, up to what the path has delivered in this long: a few commits of a busy disk.
     pub pipeline_time: Time,
     /// For one peer, with a few more for each higher priority: one for so many bytes that its downlink carries
-    /// within the horizon.
+    /// in twice the horizon.
     pub transfers: std::ops::RangeInclusive<usize>,
     pub horizon_bytes_a_transfer: usize,
     /// None of a train decodes before most of it has come, so its length is bounded in time and in bytes.
@@ -191,23 +195,32 @@ pub struct OfficeTuning {
 }
 
 impl OfficeTuning {
-    /// On a thin downlink it is less, so that a few senders who start together do not bury it.
-    pub(crate) fn first_window_at(&self, downlink_kbit_s: Option<u32>) -> usize {
-        let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
-        carried.clamp(self.urgent_window / 2, self.first_window)
+    /// A grant takes up to two round trips to come, and a first window keeps the path full meanwhile.
+    pub(crate) fn first_window_time(&self, round_trip: Time) -> Time {
+        (round_trip + self.queue_target) * 2
     }
 
-    /// How far past its first window a sender may run ahead of credit. It must know the downlink's rate.
-    pub(crate) fn overdraft_at(&self, downlink_kbit_s: Option<u32>) -> usize {
-        let carried = downlink_kbit_s.map_or(0, |rate| crate::pacer::bytes_in(self.horizon / 2, rate));
-        carried.min(self.widest_first_window).saturating_sub(self.first_window)
+    /// The widest first window that a sender assumes before an ack names one.
+    pub(crate) fn widest_first_window_at(&self, downlink_kbit_s: Option<u32>, round_trip: Time) -> usize {
+        let carried = |rate| crate::pacer::bytes_in(self.first_window_time(round_trip), rate);
+        downlink_kbit_s
+            .map_or(self.first_window, |rate| carried(rate).clamp(self.urgent_window / 2, self.widest_first_window))
     }
 
-    /// How many transfers may be under way to such a downlink. It is soon clear if a sender leaves more unfinished.
+    /// How many transfers may be under way to such a downlink.
     pub(crate) fn transfers_at(&self, downlink_kbit_s: Option<u32>, priority: Priority) -> usize {
-        let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon, rate));
+        let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon * 2, rate));
         (carried / self.horizon_bytes_a_transfer).clamp(*self.transfers.start(), *self.transfers.end())
-            + self.preparing * (Priority::Bulk as usize - priority as usize)
+            + self.more_transfers_for(priority)
+    }
+
+    /// How many may be under way before the first ack of a burst.
+    pub(crate) fn first_transfers_for(&self, priority: Priority) -> usize {
+        self.first_transfers + self.more_transfers_for(priority)
+    }
+
+    fn more_transfers_for(&self, priority: Priority) -> usize {
+        self.preparing * (Priority::Bulk as usize - priority as usize)
     }
 }
 
@@ -242,14 +255,16 @@ impl Default for OfficeTuning {
             longest_probe_of_stranger: seconds(20),
 
             first_window: 384 * KIB,
+            first_transfers: 20,
             widest_first_window: 4096 * KIB,
             urgent_window: 64 * KIB,
-            horizon: seconds(2),
-            least_credit: 128 * KIB,
-            idle_credit: seconds(8),
-            idle_transfer: seconds(180),
-            crowding: seconds(5),
-            head_start_trips: 7,
+            window_life: seconds(5),
+            horizon: seconds(1),
+            queue_target: ms(100),
+            scratch_bytes: 32 << 20..=2047 << 20,
+            sender_quota: 128 << 20,
+            idle_transfer: seconds(8),
+            abandoned_after: [seconds(180), seconds(24 * 3600)],
             stall: ms(50),
             sending_percent: 25,
             stock_percent: [5, 15],

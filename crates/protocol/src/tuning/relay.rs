@@ -241,8 +241,6 @@ pub struct FloodTuning {
     pub mutes_an_office: usize,
     /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
     pub key_change_time: Time,
-    /// Relays drop first windows for this long after one did not fit: about as long as a crowd takes to send them.
-    pub shedding: Time,
 }
 
 impl Default for FloodTuning {
@@ -263,7 +261,6 @@ impl Default for FloodTuning {
             shun: Time::from_secs(60),
             mutes_an_office: 256,
             key_change_time: Time::from_secs(10),
-            shedding: Time::from_secs(2),
         }
     }
 }

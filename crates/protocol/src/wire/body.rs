@@ -1,13 +1,11 @@
 //! What offices say to each other. A body's first byte gives its kind, and its last 16 are a tag.
 //!
 //! ```text
-//! shares:  0 | CBOR [index, stripe] | CBOR manifest | the shares' bytes | tag
+//! shares:  0, or 128 + token | CBOR [index, stripe, offset] | CBOR manifest | the shares' bytes | tag
 //! control: 1 | encrypted CBOR control frame | tag
 //! health:  2 | encrypted CBOR health report | tag
 //! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
 //! ```
-//!
-//! Shares that a recipient has not asked for, and may have no room for, are of kind 4 in place of 0.
 
 use super::cbor::append;
 use super::{Control, Health, Malformed, Manifest, TransferId, forward_header};
@@ -21,8 +19,8 @@ const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
 const HEALTH: u8 = 2;
 const STOCK: u8 = 3;
-/// A crowded office has its relays drop bodies of this kind.
-pub(crate) const UNSOLICITED_SHARES: u8 = 4;
+/// Added to the token of shares that bear one.
+const SHARES_WITH_TOKEN: u8 = 128;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
 const CONTROL_PADDING: usize = 32;
 
@@ -45,7 +43,7 @@ pub enum Body<'a> {
 impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
-            (&(SHARES | UNSOLICITED_SHARES), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
+            (&(SHARES | SHARES_WITH_TOKEN..), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
             (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
@@ -61,6 +59,32 @@ struct Place {
     /// Left out for the first.
     #[n(1)]
     stripe: Option<u16>,
+    /// Left out until the transfer has a grant.
+    #[n(2)]
+    offset_kib: Option<u32>,
+}
+
+/// An ack gives one, and shares repeat the newest that their sender has heard. Zero is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Token(pub u8);
+
+impl Token {
+    /// One that cannot be foreseen, and that has not been in use lately.
+    pub(crate) fn next(self, rng: &mut fastrand::Rng) -> Self {
+        Self((self.0 + rng.u8(..8)) % (SHARES_WITH_TOKEN - 1) + 1)
+    }
+
+    fn kind(self) -> u8 {
+        if self.0 == 0 { SHARES } else { SHARES_WITH_TOKEN | self.0 }
+    }
+}
+
+/// What a share frame tells of its sender's credit.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Progress {
+    pub token: Token,
+    pub offset: Option<u64>,
 }
 
 /// One stripe of one share of each message of a train.
@@ -68,6 +92,9 @@ struct Place {
 pub struct ShareFrame<'a> {
     pub index: u16,
     pub stripe: u16,
+    pub token: Token,
+    /// All the bytes of shares that its transfer has sent up to this one, to the KiB below.
+    pub offset: Option<u64>,
     pub data: &'a [u8],
     manifest: &'a [u8],
     tagged: &'a [u8],
@@ -78,11 +105,12 @@ impl<'a> ShareFrame<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (tagged, tag) = bytes.split_last_chunk()?;
         let mut decoder = Decoder::new(tagged.get(1..)?);
-        let Place { index, stripe } = decoder.decode().ok()?;
+        let Place { index, stripe, offset_kib } = decoder.decode().ok()?;
         let start = decoder.position();
         decoder.skip().ok()?;
         let (manifest, data) = decoder.input()[start..].split_at(decoder.position() - start);
-        Some(Self { index, stripe: stripe.unwrap_or(0), data, manifest, tagged, tag })
+        let (token, offset) = (Token(tagged[0] & !SHARES_WITH_TOKEN), offset_kib.map(|kib| u64::from(kib) << 10));
+        Some(Self { index, stripe: stripe.unwrap_or(0), token, offset, data, manifest, tagged, tag })
     }
 
     pub fn transfer(&self) -> TransferId {
@@ -100,30 +128,31 @@ impl<'a> ShareFrame<'a> {
 
     /// For tests that play a stolen office. An office sends shares only by [`Self::forward`].
     pub fn seal(manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_shares(Vec::new(), (SHARES, manifest), (index, stripe), data, key)
+        append_shares(Vec::new(), (Progress::default(), manifest), (index, stripe), data, key)
     }
 
     /// The whole frame for a link, along the lane that the ledger cleared.
     pub(crate) fn forward(
         (clearance, stripe): (&Clearance, u16),
         (manifest, data): (&[u8], &[u8]),
-        (to, is_unsolicited): (OfficeId, bool),
+        (to, progress): (OfficeId, Progress),
         key: &TagKey,
     ) -> Vec<u8> {
-        let header = forward_header(to, clearance.lane().second, 8 + manifest.len() + data.len() + TAG_LEN);
-        let kind = if is_unsolicited { UNSOLICITED_SHARES } else { SHARES };
-        append_shares(header, (kind, manifest), (clearance.index(), stripe), data, key)
+        let header = forward_header(to, clearance.lane().second, 16 + manifest.len() + data.len() + TAG_LEN);
+        append_shares(header, (progress, manifest), (clearance.index(), stripe), data, key)
     }
 }
 
 fn append_shares(
     bytes: Vec<u8>,
-    (kind, manifest): (u8, &[u8]),
+    (progress, manifest): (Progress, &[u8]),
     (index, stripe): (u16, u16),
     data: &[u8],
     key: &TagKey,
 ) -> Vec<u8> {
-    append_tagged(bytes, (kind, &Place { index, stripe: (stripe > 0).then_some(stripe) }), [manifest, data], key)
+    let offset_kib = progress.offset.map(|offset| u32::try_from(offset >> 10).unwrap_or(u32::MAX));
+    let place = Place { index, stripe: (stripe > 0).then_some(stripe), offset_kib };
+    append_tagged(bytes, (progress.token.kind(), &place), [manifest, data], key)
 }
 
 fn append_tagged(

@@ -1,10 +1,11 @@
 //! The one control frame between offices. Each part states facts in full, so losing or repeating one is harmless.
 
-use super::{Bits, LinkReport, TransferId};
+use super::{Bits, LinkReport, Token, TransferId};
 use crate::store::Era;
 use crate::{Incarnation, Ranges, StoreId, Stream};
 use minicbor::{Decode, Encode};
 use splitmesh_flow::{OperatorId, Slot};
+use splitmesh_sharing::Priority;
 use std::collections::BTreeSet;
 
 /// Names one control frame.
@@ -59,6 +60,9 @@ pub struct Control {
     /// The speaker's budget of bytes for the month is spent, so it is to be sent only urgent mail, and no stock.
     #[n(8)]
     pub is_budget_spent: Option<bool>,
+    /// Protocol 2 leaves it out.
+    #[n(9)]
+    pub protocol: Option<u8>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -128,16 +132,57 @@ pub struct Settled {
     pub next_seq: u64,
 }
 
-/// The credit that a sender could use, in bytes of shares.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+/// What a sender has yet to send, if its first windows do not cover that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Demand {
-    /// For its next transfer, and for all that it has ready.
+    /// Each priority's are in the order that they will be sent.
     #[n(0)]
-    pub next: u32,
+    pub wants: Vec<Want>,
+    /// The sender's uplink.
     #[n(1)]
-    pub all: u32,
+    pub kbit_s: Option<u32>,
+}
+
+/// A transfer's offsets count all the bytes of shares that it has sent, so a repair moves its end on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Want {
+    #[n(0)]
+    pub id: TransferId,
+    #[n(1)]
+    pub priority: u8,
+    /// The offset that it has reached, and the one that it would like to.
     #[n(2)]
-    pub is_urgent: bool,
+    pub sent: u64,
+    #[n(3)]
+    pub end: u64,
+    /// Its manifest's peak.
+    #[n(4)]
+    pub space: u32,
+}
+
+impl Want {
+    pub(crate) fn priority(&self) -> Priority {
+        Priority::ALL.get(usize::from(self.priority)).copied().unwrap_or(Priority::Bulk)
+    }
+}
+
+/// The answer to a [`Want`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Grant {
+    #[n(0)]
+    pub id: TransferId,
+    /// All before this offset has arrived or is lost.
+    #[n(1)]
+    pub seen: u64,
+    /// A share may begin before this offset.
+    #[n(2)]
+    pub granted: u64,
+    /// The recipient will grant up to this one without being asked again.
+    #[n(3)]
+    pub end: u64,
+    /// The rate to send what is granted at, if that is less than the sender's path carries.
+    #[n(4)]
+    pub kbit_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -184,9 +229,9 @@ pub struct Ack {
     pub answers: Option<u64>,
     #[n(1)]
     pub queues: Vec<QueueAck>,
-    /// Bytes of shares that may be on their way, beyond those that `transfers` lists.
+    /// Bytes of shares that may be on their way with no grant. Left out if none has come lately.
     #[n(2)]
-    pub credit: u32,
+    pub first_window: Option<u32>,
     /// All that have begun to arrive, and are not yet delivered.
     #[n(3)]
     pub transfers: Vec<TransferAck>,
@@ -198,6 +243,11 @@ pub struct Ack {
     pub full_from: Option<u8>,
     #[n(6)]
     pub stock: Option<StockAck>,
+    #[n(7)]
+    pub token: Token,
+    /// For each transfer of the newest demand that still lacks shares.
+    #[n(8)]
+    pub grants: Option<Vec<Grant>>,
     /// The recipient is fetching from its mailbox, so what is held there need not be sent as well.
     #[n(9)]
     pub is_fetching: Option<bool>,
@@ -266,6 +316,9 @@ pub struct TransferAck {
     /// The shares that have come, for stripes that lack some.
     #[n(3)]
     pub incomplete: Vec<(u16, Bits)>,
+    /// The bytes of the shares that were of use.
+    #[n(4)]
+    pub received: u64,
 }
 
 impl Offer {
@@ -280,6 +333,9 @@ impl Offer {
 
 /// These limits keep a frame within a link's largest.
 impl Control {
+    pub const PROTOCOL: u8 = 3;
+    /// No transfer's offset comes near it, and no sum of offsets overflows.
+    pub const MAX_OFFSET: u64 = 1 << 42;
     pub const MAX_LANES: u8 = 8;
     pub const MAX_QUEUES: usize = 320;
     /// For each kind of range, over all queues.
@@ -300,19 +356,31 @@ impl Control {
             offer: None,
             ack: None,
             is_budget_spent: None,
+            protocol: Some(Self::PROTOCOL),
         }
     }
 
     pub(super) fn is_within_limits(&self) -> bool {
+        let demand_fits = |demand: &Demand| {
+            demand.wants.len() <= Self::MAX_TRANSFERS
+                && demand.wants.iter().all(|want| want.sent <= want.end && want.end <= Self::MAX_OFFSET)
+        };
         let offer_fits = |offer: &Offer| {
             let name = |queue: &QueueOffer| (queue.stream, queue.ended.unwrap_or(self.serial.incarnation));
             offer.queues.len() <= Self::MAX_QUEUES
                 && offer.queues.iter().map(name).collect::<BTreeSet<_>>().len() == offer.queues.len()
                 && offer.queues.is_sorted_by_key(|queue| (queue.stream, queue.ended.is_none()))
                 && offer.queues.iter().map(|queue| queue.owed.range_count()).sum::<usize>() <= Self::MAX_RANGES
+                && offer.demand.as_ref().is_none_or(demand_fits)
                 && offer.please_link.as_ref().is_none_or(|slots| slots.len() <= Self::MAX_PLEASE_LINK)
         };
-        let ack_fits = |ack: &Ack| ack.queues.len() <= Self::MAX_QUEUES && ack.transfers.len() <= Self::MAX_TRANSFERS;
+        let ack_fits = |ack: &Ack| {
+            let grants = ack.grants.as_deref().unwrap_or_default();
+            let offsets = grants.iter().flat_map(|grant| [grant.seen, grant.granted, grant.end]);
+            ack.queues.len() <= Self::MAX_QUEUES
+                && ack.transfers.len().max(grants.len()) <= Self::MAX_TRANSFERS
+                && offsets.chain(ack.transfers.iter().map(|it| it.received)).all(|offset| offset <= Self::MAX_OFFSET)
+        };
         self.ask <= Self::MAX_LANES
             && self.offer.as_ref().is_none_or(offer_fits)
             && self.ack.as_ref().is_none_or(ack_fits)

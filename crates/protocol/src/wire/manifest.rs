@@ -76,6 +76,12 @@ impl Manifest {
         spend.map_or(0, |spend| spend.columns.into())
     }
 
+    /// The most that its recipient holds if its stripes come in order: the payload, and the key's part of one stripe.
+    pub fn peak_bytes(&self) -> usize {
+        let (train, shape) = (&self.train, self.train.shape());
+        usize::from(shape.k) * train.width() + usize::from(shape.z) * train.columns(0).len()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let Shape { codec, n, z, k, share_len } = *self.train.shape();
         let step = |(pair, shape): (&[u64], &Shape)| {

@@ -11,11 +11,12 @@ mod parcel;
 mod report;
 
 pub use bits::Bits;
-pub(crate) use body::UNSOLICITED_SHARES;
-pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, tag_key};
+pub(crate) use body::Progress;
+pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, Token, tag_key};
 pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, Settled, StockAck, TransferAck,
 };
+pub use control::{Grant, Want};
 pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Post, Refusal, forward_header};
 pub use health::Health;

@@ -20,7 +20,7 @@ fn report_links(world: &mut World, slots: u16, downlink_kbit_s: Option<u32>) {
 
 /// Grants all, and says that nothing has come.
 fn deny_everything(world: &mut World) {
-    let ack = Ack { answers: world.thief.offer_heard, credit: u32::MAX, ..Ack::default() };
+    let ack = Ack { answers: world.thief.offer_heard, first_window: Some(u32::MAX), ..Ack::default() };
     let body = world.thief.control(|control| control.ack = Some(ack));
     world.inject(&body);
 }
@@ -66,15 +66,18 @@ fn a_starved_and_slow_recipient_does_not_take_the_memory_for_sending() {
 fn a_recipient_that_alternates_its_links_has_one_swollen_message_at_a_time() {
     let mut world = World::new(&NETWORK, OfficeConfig::default());
     world.introduce_thief();
+    let mut used = 0;
     for _ in 0..10 {
         for (slots, len) in [(10, 0), (3, 500_000)] {
             report_links(&mut world, slots, None);
             world.send(VICTIM, STOLEN, len);
             // A wasteful plan is first held back for as long as it would take to send.
-            world.run_for(if slots == 3 { Time::from_secs(2) } else { TICK });
+            for _ in 0..if slots == 3 { Time::from_secs(2).div_duration_f64(TICK) as u32 } else { 1 } {
+                world.run_for(TICK);
+                used = used.max(world.victim.office.status(world.now).memory_bytes);
+            }
         }
     }
-    let used = world.victim.office.status(world.now).memory_bytes;
     assert!((15 << 20..30 << 20).contains(&used), "{used} bytes are in use");
 }
 
@@ -120,7 +123,7 @@ fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice(
                 latest: None,
                 is_overtaken: None,
             };
-            let ack = Ack { queues: vec![queue], credit: u32::MAX, ..Ack::default() };
+            let ack = Ack { queues: vec![queue], first_window: Some(u32::MAX), ..Ack::default() };
             let body = world.thief.control(|control| control.ack = Some(ack));
             world.inject(&body);
             world.run_for(TICK);

@@ -5,7 +5,7 @@ use crate::rig::world::{FRIEND, STOLEN, VICTIM, World};
 use crate::rig::{found, heap_of};
 use crate::{NETWORK, TICK, field_office};
 use splitmesh_protocol::store::Command;
-use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer};
+use splitmesh_protocol::wire::{Control, Demand, Offer, QueueOffer, TransferId, Want};
 use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
 use splitmesh_roster::founding::Blueprint;
 use splitmesh_sharing::Shape;
@@ -13,7 +13,8 @@ use splitmesh_sharing::Shape;
 const LIVING: Incarnation = Incarnation(0);
 
 fn offer(world: &mut World, queues: impl IntoIterator<Item = QueueOffer>, bytes: u32) {
-    let demand = (bytes > 0).then_some(Demand { next: bytes, all: bytes, is_urgent: false });
+    let want = Want { id: TransferId(0), priority: 1, sent: 0, end: bytes.into(), space: bytes };
+    let demand = (bytes > 0).then_some(Demand { wants: vec![want], kbit_s: None });
     let offer = Offer { queues: queues.into_iter().collect(), demand, epoch: Some(0), ..Offer::default() };
     let body = world.thief.control(|control| (control.offer, control.ask) = (Some(offer), 1));
     world.inject(&body);

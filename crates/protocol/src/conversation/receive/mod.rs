@@ -1,45 +1,41 @@
-//! The recipient's side of a conversation: gathers shares, gives credit, and delivers each stream in order.
+//! The recipient's side of a conversation: gathers shares, grants credit, and delivers each stream in order.
 
+mod allowance;
 mod arrival;
-mod credit;
+mod grants;
+mod intake;
+mod pace;
 mod parcels;
 mod partial;
 mod sealed;
 mod sealed_state;
+mod space;
 mod stock;
 mod transfers;
 
 pub(crate) use arrival::Arrival;
-pub(crate) use credit::CreditUse;
+pub(crate) use grants::DownlinkUse;
+pub(crate) use intake::Intake;
+pub(crate) use space::ArrivingUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
 use crate::order::{Cursors, Due, Place};
+use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
-use crate::wire::{Ack, Demand, Latest, Manifest, Offer, Serial, ShareFrame, StockFrame, TransferId};
+use crate::wire::{Ack, Demand, Latest, Offer, Serial, Want};
 use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
-use credit::{Credit, Holdings};
-use partial::Partial;
+use allowance::Allowance;
+use grants::Grants;
+use pace::Pace;
 use sealed_state::SealedMail;
-use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
-use splitmesh_sharing::{Priority, TagKey};
+use splitmesh_sharing::Priority;
 use stock::HeldStock;
 use transfers::Transfers;
 
-/// What became of a share frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Intake {
-    Taken,
-    /// Taken, and there is more to do than wait.
-    TakenWithNews,
-    /// Its transfer has enough without it.
-    Spare,
-    NoRoom,
-    /// An honest sender sends few of its sort, or has sent more spares than one would.
-    Useless,
-    BadTag,
-}
+/// Two satellite hops each way. A sender that reports more gains no wider window by it.
+const LONGEST_ROUND_TRIP: Time = Time::from_secs(2);
 
 /// The newest offer of the sender's living incarnation. Nothing is delivered without one.
 struct StandingOffer {
@@ -52,17 +48,24 @@ struct StandingOffer {
 pub(super) struct Receiver {
     cursors: Cursors,
     transfers: Transfers,
-    credit: Credit,
+    /// Most senders need none.
+    grants: Option<Box<Grants>>,
+    /// What a transfer that is next to be granted lacks of the office's space.
+    wanted_space: Option<usize>,
+    allowance: Option<Box<Allowance>>,
+    /// When the sender first showed that it has heard from this incarnation.
+    met_at: Option<Time>,
+    pace: Pace,
+    /// When it was last given a first window before it had sent anything.
+    invited_at: Option<Time>,
+    /// To the sender and back, by the best lanes.
+    round_trip: Time,
+    /// The bytes of shares that have come since the last ack.
+    unacked: usize,
     stock: HeldStock,
     offer: Option<Box<StandingOffer>>,
-    /// The transfer that was last turned away. Its later shares could only begin one that cannot finish.
-    refused: Option<TransferId>,
     /// The highest priority that has no disk, and the body that did not fit.
     full: Option<(Priority, u64)>,
-    /// What the sender's transfers hold, kept up share by share between steps.
-    holdings: Holdings,
-    /// The office knows that the sender could use more credit.
-    is_in_line: bool,
     sealed: Option<Box<SealedMail>>,
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
@@ -103,17 +106,16 @@ impl Receiver {
     }
 
     /// The sender has restarted, so its last offer is void. Its shares are as good as ever.
-    pub fn on_new_incarnation(&mut self) {
-        (self.offer, self.refused, self.stock) = Default::default();
-        self.credit.on_demand(None);
+    pub fn on_new_incarnation(&mut self, cx: &Context) {
+        (self.offer, self.grants, self.stock) = Default::default();
+        self.allowance.iter_mut().for_each(|allowance| allowance.on_restart(cx.now));
         // A restore can bring back what it had called settled.
         self.transfers.forget_finished();
     }
 
     /// Nothing that came under the sender's old key counts.
     pub fn on_new_key(&mut self) {
-        self.on_new_incarnation();
-        (self.transfers, self.credit, self.sealed) = Default::default();
+        (self.offer, self.grants, self.stock, self.transfers, self.allowance, self.sealed) = Default::default();
     }
 
     pub fn on_collected(&mut self, cx: &Context, message: &Incoming) {
@@ -127,7 +129,7 @@ impl Receiver {
         self.ask_at = Some(cx.now);
     }
 
-    pub fn on_offer(&mut self, cx: &mut Context, offer: Offer, serial: Serial, key: u64) {
+    pub fn on_offer(&mut self, cx: &mut Context, mut offer: Offer, serial: Serial, key: u64) {
         let lacks_delivered = |queue: &crate::wire::QueueOffer| {
             queue.delivered_below > Some(self.cursors.next((queue.stream, queue.ended.unwrap_or(serial.incarnation))))
         };
@@ -140,13 +142,19 @@ impl Receiver {
             cx.emit(Event::Links(LinkHint::PeerNeeds(offer.slots_to_link())));
         }
         self.cursors.on_offer(cx, &offer, serial.incarnation);
-        self.credit.on_demand(offer.demand);
+        self.met_at.get_or_insert(cx.now);
+        self.on_demand(cx, offer.demand.take());
         let is_offered = |incarnation| {
             incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation))
         };
         self.transfers.drop_if(|_, partial| !is_offered(partial.manifest.incarnation));
         if !self.cursors.has_damage() {
             self.transfers.note_finished(serial.incarnation, 0..offer.settled_below);
+            self.transfers.drop_if(|_, partial| {
+                partial.manifest.incarnation == serial.incarnation
+                    && partial.manifest.seqs.last() < Some(&offer.settled_below)
+                    && partial.is_arriving()
+            });
         }
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
@@ -154,137 +162,23 @@ impl Receiver {
         (self.offer, self.ask_at) = (Some(Box::new(StandingOffer { offer, serial, era })), None);
     }
 
-    pub fn on_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
-        match self.take_share(cx, (frame, back), key) {
-            Intake::Spare | Intake::NoRoom if !self.credit.tolerate(cx, frame.data.len()) => Intake::Useless,
-            intake => intake,
-        }
+    /// Call before each offer.
+    pub fn set_round_trip(&mut self, round_trip: Time) {
+        self.round_trip = round_trip.min(LONGEST_ROUND_TRIP);
     }
 
-    /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
-    fn take_share(&mut self, cx: &mut Context, (frame, back): (&ShareFrame, Lane), key: &TagKey) -> Intake {
-        let id = frame.transfer();
-        let new = match self.transfers.get(id) {
-            Some(partial) if !partial.wants(frame) => return Intake::Spare,
-            Some(partial)
-                if !self.has_room(cx, self.holdings.stored + frame.data.len())
-                    && !self.is_last_resort(partial, frame) =>
-            {
-                return Intake::NoRoom;
-            }
-            Some(_) => None,
-            None if self.refused == Some(id) => return Intake::NoRoom,
-            None => match frame.manifest() {
-                Err(_) => return Intake::BadTag,
-                Ok(manifest) if self.transfers.is_finished(&manifest) => return Intake::Spare,
-                Ok(manifest) if !self.may_be_owed(cx, &manifest) => return Intake::NoRoom,
-                Ok(manifest) => Some(manifest),
-            },
+    fn on_demand(&mut self, cx: &Context, demand: Option<Demand>) {
+        let Some(demand) = demand else { return self.grants = None };
+        // An offer can overtake shares, so what was sent before it is lost only if no more is arriving.
+        let expected_since = self.pace.expected_since(cx.now, cx.tuning);
+        let seen = |want: &Want| match self.transfers.get(want.id) {
+            None if self.pace.has_had_share_since(expected_since) => Some(0),
+            None => Some(want.sent),
+            Some(partial) if !partial.is_arriving() => None,
+            Some(partial) if partial.progress_at > expected_since => Some(partial.received()),
+            Some(partial) => Some(partial.received().max(want.sent)),
         };
-        if !frame.is_tagged_by(key) {
-            return Intake::BadTag;
-        }
-        let is_first = new.is_some();
-        if new.is_some_and(|manifest| !self.admit(cx, manifest, (frame, back))) {
-            return Intake::NoRoom;
-        }
-
-        if self.transfers.get(id).is_some_and(|partial| partial.is_excess) {
-            cx.emit(Event::Wasted(back, frame.data.len()));
-        }
-        let completes_stripe = self.transfers.add(cx, id, frame);
-        self.credit.on_share(cx.now, frame.data.len(), is_first, cx.tuning);
-        self.holdings.stored += frame.data.len();
-        self.holdings.to_come = self.holdings.to_come.saturating_sub(frame.data.len());
-        let wants_credit = || {
-            !self.is_in_line
-                && self.credit.is_update_due()
-                && self.credit.usage(cx.now, self.holdings, cx.tuning).wanted > 0
-        };
-        let has_news = is_first || completes_stripe || self.ack_at.is_none() || wants_credit();
-        self.ack_by(cx.now + cx.tuning.heartbeat);
-        if has_news { Intake::TakenWithNews } else { Intake::Taken }
-    }
-
-    /// Whether the sender may hold `bytes` in all. There is slack for credit that lapsed while shares were on their way.
-    fn has_room(&self, cx: &Context, bytes: usize) -> bool {
-        let slack = (2 * cx.tuning.first_window)
-            .max(cx.room.for_one_sender / 8)
-            .min(cx.room.for_first_windows.max(cx.tuning.first_window));
-        let is_covered = self.credit.is_promised() || self.credit.unleased(bytes) <= slack + cx.tuning.urgent_window;
-        is_covered && self.holdings.stored < self.holdings.limit.max(cx.room.for_one_sender)
-    }
-
-    /// One stripe may always finish, since that frees memory and nothing else may.
-    fn is_last_resort(&self, partial: &Partial, frame: &ShareFrame) -> bool {
-        let nearest = self.transfers.iter().filter(|partial| partial.is_arriving()).map(Partial::to_come).min();
-        partial.is_finished_by(frame)
-            && Some(partial.to_come()) == nearest
-            && self.holdings.stored < 2 * self.holdings.limit
-    }
-
-    fn may_be_owed(&self, cx: &Context, manifest: &Manifest) -> bool {
-        let slots: usize =
-            cx.links.roster().rules().operators.values().map(|operator| usize::from(operator.slots)).sum();
-        let is_over = self.is_offered(manifest.incarnation) == Some(false) && self.cursors.knows(manifest.incarnation);
-        // A sender's roster may have more slots than this one yet.
-        usize::from(manifest.train.shape().n) <= slots.max(usize::from(u8::MAX)) * 2 && !is_over
-    }
-
-    /// `None` without an offer.
-    fn is_offered(&self, incarnation: Incarnation) -> Option<bool> {
-        let StandingOffer { offer, serial, .. } = self.offer.as_deref()?;
-        Some(incarnation == serial.incarnation || offer.queues.iter().any(|queue| queue.ended == Some(incarnation)))
-    }
-
-    fn admit(&mut self, cx: &mut Context, manifest: Manifest, (frame, back): (&ShareFrame, Lane)) -> bool {
-        // A transfer that comes on credit has its room already.
-        let reserve = if self.credit.is_promised() { 0 } else { cx.tuning.first_window };
-        let (id, mut partial) = (frame.transfer(), Partial::new(cx.now, manifest, back, reserve));
-        let fits_office = self.credit.is_promised() || partial.held() <= cx.room.for_first_windows;
-        if !(fits_office && self.has_room(cx, self.holdings.held + partial.held())) {
-            let bytes = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
-            self.credit.on_demand(Some(Demand {
-                next: bytes(partial.peak()),
-                all: bytes(partial.to_come()),
-                is_urgent: false,
-            }));
-            self.refused = Some(id);
-            self.ack_by(cx.now);
-            cx.events.queue.extend((!fits_office).then_some(Event::Crowded));
-            return false;
-        }
-        let is_of_living =
-            self.offer.as_ref().is_some_and(|standing| standing.serial.incarnation == partial.manifest.sharing);
-        if let Some(spend) = partial.manifest.spends.as_ref().filter(|_| is_of_living) {
-            partial.add_stock(self.stock.take(spend));
-        }
-        if !partial.wants(frame) {
-            return false;
-        }
-        if self.is_offered(partial.manifest.incarnation) != Some(true) {
-            self.ask_at.get_or_insert(cx.now + cx.tuning.first_poll);
-        }
-        let is_under_way = |other: &&Partial| other.is_arriving() && cx.now < other.progress_at + cx.tuning.idle_credit;
-        partial.is_excess = self.transfers.iter().filter(is_under_way).count()
-            >= cx.tuning.transfers_at(cx.links.downlink_kbit_s(), Priority::Urgent);
-        self.transfers.begin(cx, id, partial);
-        true
-    }
-
-    pub fn on_stock(&mut self, cx: &Context, frame: &StockFrame, key: &TagKey) -> Intake {
-        let speaker = Serial { incarnation: frame.header.incarnation, count: frame.header.start }.speaker();
-        let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
-        if !is_of_living || !self.stock.wants(cx, frame) {
-            return if self.credit.tolerate(cx, frame.data.len()) { Intake::Spare } else { Intake::Useless };
-        }
-        if !frame.is_tagged_by(key) {
-            return Intake::BadTag;
-        }
-        let was_due = self.ack_at;
-        let is_whole = self.stock.add(cx.now, frame);
-        self.ack_by(cx.now + if is_whole { cx.tuning.receipt_delay } else { cx.tuning.heartbeat / 2 });
-        if self.ack_at == was_due { Intake::Taken } else { Intake::TakenWithNews }
+        self.grants.get_or_insert_default().on_demand(demand, self.round_trip, seen);
     }
 
     pub fn stock_bytes(&self) -> usize {
@@ -292,82 +186,59 @@ impl Receiver {
     }
 
     pub fn on_done(&mut self, cx: &mut Context, job: u64, output: Output) {
-        let places = self.transfers.on_done(cx, job, output);
-        if !places.is_empty() {
-            self.credit.on_transfer_done();
-        }
-        for place in places {
+        for place in self.transfers.on_done(cx, job, output) {
             if self.cursors.is_damaged(place) {
                 let Some((seq, content)) = self.transfers.take(place) else { continue };
                 self.cursors.heal(cx, place, incoming_id(cx, place, seq), content);
             } else if place.2 < self.cursors.next((place.0, place.1)) {
-                self.transfers.take(place);
+                self.transfers.discard(place);
             }
         }
     }
 
-    pub fn tolerate(&mut self, cx: &Context, len: usize) -> bool {
-        self.credit.tolerate(cx, len)
-    }
-
-    pub fn grant(&mut self, cx: &Context, bytes: usize) {
-        let now = cx.now;
-        self.credit.grant(now, bytes, self.holdings.stored, cx.tuning);
-        self.refused = None;
-        self.ack_by(now);
-    }
-
-    pub fn usage(&mut self, cx: &Context) -> CreditUse {
-        self.count_holdings(cx);
-        let usage = self.credit.usage(cx.now, self.holdings, cx.tuning);
-        self.is_in_line = usage.wanted > 0;
-        if self.full.is_some_and(|(from, _)| from == Priority::Urgent) {
-            CreditUse { wanted: 0, ..usage }
-        } else {
-            usage
+    /// It is this sender's turn, and `kbit_s` of the downlink is free. Returns the bytes granted.
+    pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) -> u64 {
+        let mut granted = 0;
+        while let Some((id, space)) = self.grants.as_mut().and_then(|it| it.grant(cx, priority, kbit_s, &mut granted))
+            && self.admit(cx, id, space, priority == Priority::Urgent)
+        {
+            self.grants.iter_mut().for_each(|grants| grants.set_admitted(id));
         }
-    }
-
-    fn count_holdings(&mut self, cx: &Context) {
-        let downlink_kbit_s = cx.links.downlink_kbit_s();
-        let first_window = if cx.room.is_crowded { 0 } else { cx.tuning.first_window_at(downlink_kbit_s) as u32 };
-        let round_trip_ms = cx.links.report().nearest().as_millis() as u16 * 2;
-        let mut holdings = Holdings {
-            limit: cx.room.for_one_sender,
-            first_window,
-            downlink_kbit_s,
-            round_trip_ms,
-            ..Holdings::default()
-        };
-        for partial in self.transfers.iter() {
-            holdings.held += partial.held();
-            holdings.stored += partial.stored();
-            holdings.to_come += partial.to_come();
-            // One message may always finish, however small the office's memory.
-            holdings.limit = holdings.limit.max(partial.peak() + cx.tuning.first_window);
-            if partial.is_arriving() {
-                let to_finish = partial.peak().saturating_sub(partial.stored()).min(partial.to_come());
-                holdings.to_finish = Some(holdings.to_finish.map_or(to_finish, |least| least.min(to_finish)));
-            }
+        if granted > 0 {
+            self.allowance.get_or_insert_default().earn(cx.now, granted);
+            self.ack_by(cx.now);
         }
-        self.holdings = holdings;
+        granted
     }
 
-    /// Others wait for memory. Drops what has stopped arriving, which its sender can send again.
-    pub fn evict_idle(&mut self, cx: &mut Context) {
-        if !self.credit.is_awaited() {
-            self.evict_if_idle(cx);
-        }
+    pub fn downlink_use(&mut self, cx: &Context) -> DownlinkUse {
+        let may_go = |priority| self.full.is_none_or(|(from, _)| priority < from);
+        let usage = self.grants.as_mut().map(|grants| grants.usage(cx, may_go)).unwrap_or_default();
+        DownlinkUse { is_active: self.takes_part(cx), ..usage }
     }
 
-    fn evict_if_idle(&mut self, cx: &mut Context) {
-        if self.credit.idle_for(cx.now) >= cx.tuning.idle_credit {
-            self.evict(cx, |_| true);
-        }
+    fn is_active(&self, cx: &Context) -> bool {
+        self.is_invited(cx) || self.pace.has_had_share_since(cx.now.saturating_sub(cx.tuning.heartbeat))
     }
 
-    fn evict(&mut self, cx: &mut Context, goes: impl Fn(&Partial) -> bool) {
-        (0..self.transfers.drop_if(|_, partial| goes(partial))).for_each(|_| cx.emit(Event::Evicted));
+    fn is_invited(&self, cx: &Context) -> bool {
+        self.invited_at.is_some_and(|at| cx.now < at + cx.tuning.heartbeat && !self.pace.has_had_share_since(at))
+    }
+
+    /// It has a part in what grants leave of the downlink.
+    fn takes_part(&self, cx: &Context) -> bool {
+        self.is_invited(cx) || self.is_active(cx) && !self.transfers.is_empty()
+    }
+
+    /// Call after any ack has been made. It must be booked again by then, since it may have fallen silent.
+    pub fn silent_at(&self, cx: &Context) -> Time {
+        if self.takes_part(cx) { cx.now + cx.tuning.heartbeat } else { Time::MAX }
+    }
+
+    /// The sender's part of what grants leave of the downlink, for as long as a grant would take to ask for and come.
+    fn first_window(&self, cx: &Context) -> usize {
+        let room = &cx.room.receiving;
+        bytes_in(cx.tuning.first_window_time(self.round_trip), room.first_window_kbit_s).min(room.widest_window)
     }
 
     /// Returns when it next has something to do unprompted.
@@ -388,35 +259,20 @@ impl Receiver {
             }
             self.offer = Some(standing);
         }
-        // One that waits for credit is not abandoned.
-        let patience = if self.credit.is_awaited() { tuning.longest_poll } else { tuning.idle_transfer };
-        self.evict(cx, |partial| now >= partial.progress_at + patience);
-        self.count_holdings(cx);
-        // A sender whose room is full keeps only the transfer that is furthest on, which fits, and sends the rest again.
-        let is_full = self.holdings.stored + tuning.least_credit > self.holdings.limit && !cx.room.disk_is_behind;
-        if is_full && !self.credit.is_receiving(now, tuning) {
-            // One that the sender has put aside goes first, or it would outlast each new try at the others.
-            let newest = self.transfers.iter().map(|partial| partial.progress_at).max().unwrap_or(now);
-            self.evict(cx, |partial| partial.is_arriving() && newest >= partial.progress_at + tuning.stalled_after);
-            let furthest = self.transfers.iter().filter(|partial| !partial.is_whole()).map(Partial::stored).max();
-            self.evict(cx, |partial| partial.is_whole() || partial.is_arriving() && Some(partial.stored()) != furthest);
-            self.count_holdings(cx);
-            // Only a transfer whose stripes come out of order can be too large alone.
-            if self.holdings.stored + tuning.least_credit > self.holdings.limit {
-                self.evict_if_idle(cx);
-            }
-        }
-        self.count_holdings(cx);
+        self.transfers.start_jobs(cx);
         if self.cursors.has_news() && self.offer.is_some() {
-            // A sender holds memory until its receipt, so a stream is not kept waiting.
-            let is_streaming = !self.transfers.is_empty() && self.credit.is_update_due();
+            // A sender holds memory and its first window until its receipt, so a stream is not kept waiting.
+            let is_streaming = !self.transfers.is_empty() && self.unacked * 3 >= self.first_window(cx);
             self.ack_by(if is_streaming { now } else { now + tuning.receipt_delay });
         }
-        let expiry = self.transfers.iter().map(|partial| partial.progress_at + patience).min();
-        self.credit
-            .lapse(now, self.holdings, tuning)
-            .min(expiry.unwrap_or(Time::MAX))
-            .min(self.stock.expire(now, tuning))
+        let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
+        self.grants.take_if(|grants| grants.is_empty());
+        if let Some(grants) = &mut self.grants {
+            // An ask is repeated on more lanes until it is answered, and each one carries the grant.
+            self.ask_at = self.ask_at.or(grants.needs_repeating(cx).then_some(now));
+            wake_at = wake_at.min(grants.lapses_at(cx));
+        }
+        wake_at
     }
 
     fn deliver(&mut self, cx: &mut Context, stream: &[crate::wire::QueueOffer], standing: &StandingOffer) {
@@ -431,7 +287,7 @@ impl Receiver {
                     .copied()
                     .unwrap_or(due.place);
             }
-            let Some(len) = self.transfers.body_len(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
+            let Some(len) = self.transfers.fetch(due.place).filter(|_| !cx.room.disk_is_behind) else { break };
             self.has_parcel |= name.is_of_parcels();
             if name.is_of_parcels() || !self.deliver_one(cx, due, inbox_disk_for(len), standing.era) {
                 break;
@@ -440,7 +296,7 @@ impl Receiver {
         if self.cursors.last_command != first_command {
             let waiting = self.transfers.places(places_of(name));
             let skipped = waiting.into_iter().filter(|place| place.2 < self.cursors.next((place.0, place.1)));
-            skipped.for_each(|place| drop(self.transfers.take(place)));
+            skipped.for_each(|place| drop(self.transfers.discard(place)));
         }
     }
 
@@ -465,7 +321,7 @@ impl Receiver {
     }
 
     /// An answer lists every queue of the offer, and a receipt only the news.
-    pub fn ack(&mut self, cx: &mut Context, is_answer: bool) -> Ack {
+    pub fn ack(&mut self, cx: &mut Context, is_answer: bool, rng: &mut fastrand::Rng) -> Ack {
         let (now, tuning) = (cx.now, cx.tuning);
         let queues = match self.offer.as_deref() {
             Some(StandingOffer { offer, serial, .. }) if is_answer => {
@@ -475,26 +331,38 @@ impl Receiver {
             None => Vec::new(),
         };
         self.ack_at = (self.cursors.has_news() && self.offer.is_some()).then_some(now);
-        let transfers = self.transfers.acks(self.credit.expected_since(now, tuning));
+        let expected_since = self.pace.expected_since(now, tuning);
+        let transfers = self.transfers.acks(expected_since);
         if is_answer && transfers.iter().any(|transfer| transfer.is_stalled) {
             cx.emit(Event::Links(LinkHint::Sweep));
         }
-        // The sender now learns that none of it arrived, and sends it whole when it may.
-        self.refused.take_if(|_| is_answer);
+        // A sender that has yet to begin may be one of a crowd, so only the first such is given a window.
+        let owes_mail = |standing: &StandingOffer| standing.offer.queues.iter().any(|queue| !queue.owed.is_empty());
+        if is_answer && cx.room.receiving.is_unused && self.offer.as_deref().is_some_and(owes_mail) {
+            self.invited_at = Some(now);
+        }
+        let window = self.is_active(cx).then(|| self.first_window(cx));
+        self.unacked = 0;
         Ack {
             answers: self.offer.as_ref().filter(|_| is_answer).map(|standing| standing.serial.count),
             queues,
-            credit: self.credit.advertise(self.holdings),
+            first_window: window.map(|bytes| u32::try_from(bytes).unwrap_or(u32::MAX)),
+            token: self.allowance.get_or_insert_default().token_for(now, window.unwrap_or(0), rng),
+            grants: self.grants.as_ref().map(|grants| grants.ack()),
             transfers,
-            is_receiving: self.credit.is_receiving(now, tuning),
+            is_receiving: self.pace.has_had_share_since(expected_since),
             full_from: self.full.map(|(from, _)| from as u8),
             is_fetching: cx.room.is_fetching.then_some(true),
             stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }
     }
 
-    pub fn forget_finished(&mut self) {
-        self.transfers.forget_finished();
+    /// Forgets what only a sender that has lately sent shares needs remembered.
+    pub fn forget_if_quiet_since(&mut self, since: Time) {
+        if !self.pace.has_had_share_since(since) {
+            self.transfers.forget_finished();
+            self.allowance.take_if(|_| self.transfers.is_empty());
+        }
     }
 
     pub fn trim(&mut self) {

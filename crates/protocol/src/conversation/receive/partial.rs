@@ -1,78 +1,60 @@
 //! A transfer that has begun to arrive. Each stripe is decoded as soon as it can be, which frees its key's part.
 
 use crate::Time;
-use crate::conversation::context::Context;
-use crate::job::{Gathered, Stock, Stripe, Work};
+use crate::job::{Buffer, Extent, Gathered, Stock, Stripe, Work};
 use crate::wire::{Manifest, ShareFrame, TransferAck, TransferId};
-use splitmesh_flow::Lane;
+use bytes::Bytes;
 use splitmesh_sharing::Shape;
 
 enum StripeState {
     Empty,
+    /// Once it has enough shares, it waits for memory to be decoded in.
     Gathering(Gathered),
-    Decoding { ticket: u64 },
-    Decoded(Vec<u8>),
+    Decoding,
+    Decoded(Buffer),
 }
 
 enum Stage {
     Arriving(Vec<StripeState>),
-    Joining {
-        ticket: u64,
-    },
-    /// So many of its messages wait for their turn.
-    Whole(usize),
+    /// A job is joining its stripes, or reading its bodies back.
+    Working,
+    /// The bodies of its messages, which wait for their turn. Those that have gone are empty.
+    Whole(Vec<Bytes>),
+    /// With whether one of them has had its turn come.
+    Spilled(Buffer, bool),
 }
 
 pub(super) struct Partial {
     pub manifest: Manifest,
-    /// The lane that its first share came by, reversed.
-    pub first_lane: Lane,
     stage: Stage,
     /// The stock that its first shares begin with, until the rest of each comes.
     stock: Stock,
-    /// The bytes that it holds, and those that were set aside so that it can finish without credit.
-    stored: usize,
-    reserved: usize,
-    /// The shares' bytes that may still come.
-    to_come: usize,
+    /// Its one job that is under way: the ticket, and the memory that it works in.
+    job: Option<(u64, usize)>,
+    /// The shares that it has taken, and their bytes.
+    shares: u32,
+    received: u64,
+    /// Once it is whole, how many of its messages are still needed.
+    waiting: usize,
     pub progress_at: Time,
-    /// Its sender had more under way than an honest one would.
-    pub is_excess: bool,
 }
 
 impl Partial {
-    pub fn new(now: Time, manifest: Manifest, first_lane: Lane, first_window: usize) -> Self {
-        let train = &manifest.train;
-        let stripes = std::iter::repeat_with(|| StripeState::Empty).take(train.stripes()).collect();
-        let stored = size_of::<Self>()
-            + train.stripes() * size_of::<StripeState>()
-            + manifest.seqs.len() * 2 * size_of::<Shape>();
-        let reserved = stored + (train.shape().needed() * train.width()).min(first_window);
-        let to_come = usize::from(train.shape().n) * train.width();
-        Self {
-            manifest,
-            stock: Vec::new(),
-            first_lane,
-            stage: Stage::Arriving(stripes),
-            stored,
-            reserved,
-            to_come,
-            progress_at: now,
-            is_excess: false,
-        }
+    pub fn new(now: Time, manifest: Manifest) -> Self {
+        let stripes = std::iter::repeat_with(|| StripeState::Empty).take(manifest.train.stripes()).collect();
+        let stage = Stage::Arriving(stripes);
+        Self { manifest, stage, stock: Vec::new(), job: None, shares: 0, received: 0, waiting: 0, progress_at: now }
     }
 
     /// Takes the stock that its manifest spends. Rows that are whole shares count as arrived.
     pub fn add_stock(&mut self, stock: Stock) {
         let (train, Stage::Arriving(stripes)) = (&self.manifest.train, &mut self.stage) else { return };
-        let bytes: usize = stock.iter().map(Vec::len).sum();
-        (self.stored, self.to_come) = (self.stored + bytes, self.to_come - bytes);
         if stock.first().is_none_or(|row| row.len() < train.columns(0).len()) {
             self.stock = stock;
             return;
         }
         let mut gathered = Gathered::new(train.shape().needed(), train.columns(0).len());
-        (0..).zip(&stock).for_each(|(index, row)| gathered.add(index, row));
+        (0..).zip(&stock).for_each(|(index, row)| _ = gathered.add(index, row));
         stripes[0] = StripeState::Gathering(gathered);
     }
 
@@ -83,151 +65,227 @@ impl Partial {
         if lacking == 0 { Some(&[]) } else { row.map(Vec::as_slice) }
     }
 
-    pub fn stored(&self) -> usize {
-        self.stored
+    fn stripes(&self) -> &[StripeState] {
+        if let Stage::Arriving(stripes) = &self.stage { stripes } else { &[] }
     }
 
-    pub fn held(&self) -> usize {
-        self.stored.max(self.reserved)
+    pub fn shares(&self) -> usize {
+        self.shares as usize
     }
 
-    pub fn to_come(&self) -> usize {
-        self.to_come
+    pub fn received(&self) -> u64 {
+        self.received
     }
 
-    /// The most that it holds if its stripes come in order.
-    pub fn peak(&self) -> usize {
-        let (train, shape) = (&self.manifest.train, self.manifest.train.shape());
-        usize::from(shape.k) * train.width() + usize::from(shape.n - shape.k) * train.columns(0).len()
+    fn payload_bytes(&self) -> usize {
+        usize::from(self.manifest.train.shape().k) * self.manifest.train.width()
     }
 
-    pub fn is_whole(&self) -> bool {
-        matches!(self.stage, Stage::Whole(_))
+    /// What it takes of memory and scratch disk together: its peak, or more if its stripes come out of order.
+    pub fn space(&self) -> usize {
+        let pieces = usize::from(self.manifest.train.shape().k);
+        let stored = self.stripes().iter().enumerate().map(|(at, stripe)| match stripe {
+            StripeState::Empty => 0,
+            StripeState::Gathering(gathered) => gathered.bytes(),
+            _ => pieces * self.manifest.train.columns(at).len(),
+        });
+        self.manifest.peak_bytes().max(stored.sum())
     }
 
+    /// The memory that a spill would free.
+    pub fn spillable(&self) -> usize {
+        match &self.stage {
+            Stage::Arriving(stripes) => {
+                stripes.iter().filter_map(StripeState::buffer).map(Buffer::resident_bytes).sum()
+            }
+            Stage::Whole(bodies) => bodies.iter().map(Bytes::len).sum(),
+            Stage::Working | Stage::Spilled(..) => 0,
+        }
+    }
+
+    /// The memory that it holds wherever its bytes are.
+    pub fn pinned(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(self.stripes())
+            + self.manifest.seqs.len() * 2 * size_of::<Shape>()
+            + self.waiting * size_of::<Self>()
+            + self.stock.iter().map(Vec::len).sum::<usize>()
+    }
+
+    pub fn working(&self) -> usize {
+        self.job.map_or(0, |(_, bytes)| bytes)
+    }
+
+    /// Some stripe lacks shares.
     pub fn is_arriving(&self) -> bool {
-        self.to_come > 0
-    }
-
-    fn stripe(&self, frame: &ShareFrame) -> Option<&StripeState> {
-        let Stage::Arriving(stripes) = &self.stage else { return None };
-        stripes.get(usize::from(frame.stripe))
+        self.stripes().iter().any(StripeState::lacks_shares)
     }
 
     pub fn wants(&self, frame: &ShareFrame) -> bool {
-        let train = &self.manifest.train;
-        let fits = frame.index < train.shape().n && self.prefix(frame).is_some();
-        fits && match self.stripe(frame) {
+        let fits = frame.index < self.manifest.train.shape().n && self.prefix(frame).is_some();
+        fits && match self.stripes().get(usize::from(frame.stripe)) {
             Some(StripeState::Empty) => true,
-            Some(StripeState::Gathering(gathered)) => !gathered.have().contains(frame.index),
+            Some(StripeState::Gathering(gathered)) => !gathered.is_enough() && !gathered.have().contains(frame.index),
             _ => false,
         }
     }
 
-    /// Whether the frame is for the first stripe that lacks shares, and that stripe has some.
-    pub fn is_finished_by(&self, frame: &ShareFrame) -> bool {
-        let Stage::Arriving(stripes) = &self.stage else { return false };
-        stripes.iter().position(|stripe| matches!(stripe, StripeState::Gathering(_))) == Some(frame.stripe.into())
+    /// Whether the frame would begin a stripe while an earlier one lacks shares, and so take more than the peak.
+    pub fn runs_ahead(&self, frame: &ShareFrame) -> bool {
+        let (earlier, rest) = self.stripes().split_at(usize::from(frame.stripe).min(self.stripes().len()));
+        matches!(rest.first(), Some(StripeState::Empty)) && earlier.iter().any(StripeState::lacks_shares)
     }
 
-    /// Takes a frame that it wants. Returns whether that completed a stripe.
-    pub fn add(&mut self, cx: &mut Context, frame: &ShareFrame) -> bool {
+    /// Takes a frame that it wants. Returns the memory that it allocated, and whether the stripe now has enough.
+    pub fn add(&mut self, now: Time, frame: &ShareFrame) -> (usize, bool) {
         let share = self.prefix(frame).filter(|prefix| !prefix.is_empty()).map(|prefix| [prefix, frame.data].concat());
         let share = share.as_deref().unwrap_or(frame.data);
-        // Its row of stock is counted already, whether or not the frame repeats it.
-        let stocked = self
-            .stock
-            .get_mut(usize::from(frame.index))
-            .filter(|_| frame.stripe == 0)
-            .map_or(0, |row| std::mem::take(row).len());
-        let Stage::Arriving(stripes) = &mut self.stage else { return false };
-        let (at, len, train) = (usize::from(frame.stripe), share.len(), &self.manifest.train);
-        let mut gathered = match std::mem::replace(&mut stripes[at], StripeState::Empty) {
-            StripeState::Gathering(gathered) => gathered,
-            _ => Gathered::new(train.shape().needed(), len),
-        };
-        gathered.add(frame.index, share);
-        (self.stored, self.to_come, self.progress_at) =
-            (self.stored + len - stocked, self.to_come + stocked - len, cx.now);
-        if !gathered.is_enough() {
-            stripes[at] = StripeState::Gathering(gathered);
-            return false;
+        let Stage::Arriving(stripes) = &mut self.stage else { return (0, false) };
+        let stripe = &mut stripes[usize::from(frame.stripe)];
+        if let StripeState::Empty = stripe {
+            *stripe = StripeState::Gathering(Gathered::new(self.manifest.train.shape().needed(), share.len()));
         }
-        let unused: usize = if at == 0 { self.stock.drain(..).map(|row| row.len()).sum() } else { 0 };
-        self.stored -= unused;
-        self.to_come -= (usize::from(train.shape().n) - gathered.count()) * len - unused;
-        if stripes.iter().filter(|stripe| !matches!(stripe, StripeState::Decoded(_))).count() == 1 {
-            stripes[at] = StripeState::Gathering(gathered);
-            self.join(cx);
-        } else {
-            stripes[at] = StripeState::Decoding { ticket: cx.start_job(Work::Decode(train.clone(), at, gathered)) };
+        let StripeState::Gathering(gathered) = stripe else { return (0, false) };
+        let allocated = gathered.add(frame.index, share);
+        (self.shares, self.received, self.progress_at) =
+            (self.shares + 1, self.received + frame.data.len() as u64, now);
+        if frame.stripe == 0 && gathered.is_enough() {
+            self.stock = Vec::new();
         }
-        true
+        (allocated, gathered.is_enough())
     }
 
-    fn join(&mut self, cx: &mut Context) {
-        let Stage::Arriving(stripes) = &mut self.stage else { return };
-        let for_job = |stripe| match stripe {
-            StripeState::Gathering(gathered) => Some(Stripe::Gathered(gathered)),
-            StripeState::Decoded(pieces) => Some(Stripe::Decoded(pieces)),
-            _ => None,
-        };
-        let work = Work::Join(self.manifest.train.clone(), stripes.drain(..).filter_map(for_job).collect());
-        self.stage = Stage::Joining { ticket: cx.start_job(work) };
+    /// A stripe that can be decoded, and whether the join should do that since all others are.
+    fn decodable(&self) -> Option<(usize, bool)> {
+        let at = self.stripes().iter().position(StripeState::is_decodable)?;
+        let undecoded = self.stripes().iter().filter(|stripe| !matches!(stripe, StripeState::Decoded(_)));
+        Some((at, undecoded.count() == 1))
     }
 
-    pub fn awaits(&self, job: u64) -> bool {
-        match &self.stage {
-            Stage::Arriving(stripes) => stripes.iter().any(|stripe| stripe.awaits(job)),
-            Stage::Joining { ticket } => *ticket == job,
-            Stage::Whole(_) => false,
-        }
-    }
-
-    pub fn on_decoded(&mut self, cx: &mut Context, job: u64, pieces: Vec<u8>) {
-        let Stage::Arriving(stripes) = &mut self.stage else { return };
-        let Some(stripe) = stripes.iter_mut().find(|stripe| stripe.awaits(job)) else { return };
-        let shape = self.manifest.train.shape();
-        self.stored -= pieces.len() / usize::from(shape.k) * usize::from(shape.z);
-        *stripe = StripeState::Decoded(pieces);
-        if stripes.iter().all(|stripe| matches!(stripe, StripeState::Decoded(_))) {
-            self.join(cx);
-        }
-    }
-
-    /// So many of its messages are still needed.
-    pub fn on_joined(&mut self, waiting: usize) {
+    /// The memory that its next job would work in, if it has one to start.
+    pub fn next_job_bytes(&self) -> Option<usize> {
         let train = &self.manifest.train;
-        // The bodies' buffers still hold their padding.
-        let payloads = usize::from(train.shape().k) * train.width();
-        (self.stage, self.stored, self.reserved) = (Stage::Whole(waiting), payloads + size_of::<Self>() * waiting, 0);
+        let shares_of = |stripe| train.shape().needed() * train.columns(stripe).len();
+        match (&self.stage, self.decodable()) {
+            _ if self.job.is_some() => None,
+            (Stage::Spilled(_, true), _) => Some(self.payload_bytes()),
+            (_, Some((last, true))) => Some(self.payload_bytes().max(shares_of(last))),
+            (_, Some((at, false))) => Some(shares_of(at)),
+            (_, None) => None,
+        }
     }
 
-    /// One of its messages has gone. Returns whether any is left.
-    pub fn on_message_gone(&mut self) -> bool {
-        let Stage::Whole(waiting) = &mut self.stage else { return true };
-        *waiting -= 1;
-        *waiting > 0
+    /// Starts the job of [`Self::next_job_bytes`]. `start` gives its ticket.
+    pub fn start_job(&mut self, start: impl FnOnce(Work) -> u64) {
+        let (Some(bytes), train) = (self.next_job_bytes(), self.manifest.train.clone()) else { return };
+        let work = match (self.decodable(), std::mem::replace(&mut self.stage, Stage::Working)) {
+            (Some((at, false)), Stage::Arriving(mut stripes)) => {
+                let stripe = std::mem::replace(&mut stripes[at], StripeState::Decoding);
+                self.stage = Stage::Arriving(stripes);
+                stripe.for_job().map(|stripe| Work::Decode(train, at, stripe))
+            }
+            (_, Stage::Arriving(stripes)) => {
+                Some(Work::Join(train, stripes.into_iter().filter_map(StripeState::for_job).collect()))
+            }
+            (_, Stage::Spilled(bodies, _)) => Some(Work::ReadBack(bodies, bytes)),
+            (_, Stage::Working | Stage::Whole(_)) => None,
+        };
+        self.job = work.map(|work| (start(work), bytes));
+    }
+
+    /// Ends its job, if this is its ticket.
+    pub fn end_job(&mut self, ticket: u64) -> bool {
+        self.job.take_if(|(awaited, _)| *awaited == ticket).is_some()
+    }
+
+    pub fn on_decoded(&mut self, pieces: Vec<u8>) {
+        let Stage::Arriving(stripes) = &mut self.stage else { return };
+        if let Some(stripe) = stripes.iter_mut().find(|stripe| matches!(stripe, StripeState::Decoding)) {
+            *stripe = StripeState::Decoded(Buffer::of(vec![pieces]));
+        }
+    }
+
+    /// So many of its messages are needed.
+    pub fn on_joined(&mut self, bodies: Vec<Bytes>, waiting: usize) {
+        (self.stage, self.waiting) = (Stage::Whole(bodies), waiting);
+    }
+
+    pub fn on_read_back(&mut self, bodies: Vec<Vec<u8>>) {
+        self.stage = Stage::Whole(bodies.into_iter().map(Bytes::from).collect());
+    }
+
+    /// Whether its bodies are in memory. If they are not, its next job reads them back.
+    pub fn fetch_bodies(&mut self) -> bool {
+        if let Stage::Spilled(_, is_due) = &mut self.stage {
+            *is_due = true;
+        }
+        matches!(self.stage, Stage::Whole(_))
+    }
+
+    /// The `nth` message goes. Returns its body if that is in memory, and whether any message is left.
+    pub fn take_body(&mut self, nth: usize) -> (Option<Bytes>, bool) {
+        self.waiting -= 1;
+        let body = if let Stage::Whole(bodies) = &mut self.stage { bodies.get_mut(nth) } else { None };
+        (body.map(std::mem::take), self.waiting > 0)
+    }
+
+    /// Hands over all that it can, for a job to write.
+    pub fn begin_spill(&mut self) -> Vec<Extent> {
+        if let Stage::Whole(bodies) = &mut self.stage {
+            self.stage = Stage::Spilled(Buffer::of(bodies.drain(..).map(Vec::from).collect()), false);
+        }
+        match &mut self.stage {
+            Stage::Arriving(stripes) => {
+                stripes.iter_mut().filter_map(StripeState::buffer_mut).filter_map(Buffer::begin_spill).collect()
+            }
+            Stage::Spilled(bodies, _) => bodies.begin_spill().into_iter().collect(),
+            Stage::Working | Stage::Whole(_) => Vec::new(),
+        }
     }
 
     /// Lists its first incomplete stripe, and as many more as `room` allows.
     pub fn ack(&self, id: TransferId, is_stalled: bool, room: &mut usize) -> TransferAck {
-        let stripes = if let Stage::Arriving(stripes) = &self.stage { &stripes[..] } else { &[] };
-        let is_complete =
-            |at: &u16| !matches!(stripes.get(usize::from(*at)), Some(StripeState::Empty | StripeState::Gathering(_)));
+        let stripes = self.stripes();
+        let is_complete = |at: &u16| !stripes.get(usize::from(*at)).is_some_and(StripeState::lacks_shares);
         let gathering = (0..).zip(stripes).filter_map(|(at, stripe)| match stripe {
-            StripeState::Gathering(gathered) => Some((at, gathered.have().clone())),
+            StripeState::Gathering(gathered) if !gathered.is_enough() => Some((at, gathered.have().clone())),
             _ => None,
         });
         let incomplete: Vec<_> = gathering.take(*room + 1).collect();
         *room -= incomplete.len().saturating_sub(1);
         let complete = (0..self.manifest.train.stripes() as u16).filter(is_complete).collect();
-        TransferAck { id, is_stalled: is_stalled && self.is_arriving(), complete, incomplete }
+        TransferAck { id, is_stalled: is_stalled && self.is_arriving(), complete, incomplete, received: self.received }
     }
 }
 
 impl StripeState {
-    fn awaits(&self, job: u64) -> bool {
-        matches!(self, Self::Decoding { ticket } if *ticket == job)
+    fn lacks_shares(&self) -> bool {
+        matches!(self, Self::Empty) || matches!(self, Self::Gathering(gathered) if !gathered.is_enough())
+    }
+
+    fn is_decodable(&self) -> bool {
+        matches!(self, Self::Gathering(gathered) if gathered.is_enough())
+    }
+
+    fn buffer(&self) -> Option<&Buffer> {
+        match self {
+            Self::Gathering(Gathered { blocks, .. }) | Self::Decoded(blocks) => Some(blocks),
+            Self::Empty | Self::Decoding => None,
+        }
+    }
+
+    fn buffer_mut(&mut self) -> Option<&mut Buffer> {
+        match self {
+            Self::Gathering(Gathered { blocks, .. }) | Self::Decoded(blocks) => Some(blocks),
+            Self::Empty | Self::Decoding => None,
+        }
+    }
+
+    fn for_job(self) -> Option<Stripe> {
+        match self {
+            Self::Gathering(gathered) => Some(Stripe::Gathered(gathered)),
+            Self::Decoded(pieces) => Some(Stripe::Decoded(pieces)),
+            Self::Empty | Self::Decoding => None,
+        }
     }
 }

@@ -96,7 +96,7 @@ impl HeldStock {
 
     /// Drops what its sender can no longer spend. Returns when to look again.
     pub fn expire(&mut self, now: Time, tuning: &OfficeTuning) -> Time {
-        let ends_at = |batch: &Batch| batch.begun_at + tuning.stock_life + tuning.idle_credit;
+        let ends_at = |batch: &Batch| batch.begun_at + tuning.stock_life + tuning.idle_transfer;
         self.batches.retain(|_, batch| now < ends_at(batch));
         self.batches.values().map(ends_at).min().unwrap_or(Time::MAX)
     }

@@ -2,10 +2,10 @@
 
 use super::partial::Partial;
 use crate::conversation::context::{Context, Event};
-use crate::job::Output;
+use crate::job::{Extent, Output};
 use crate::order::Place;
 use crate::store::Content;
-use crate::wire::{Control, Manifest, ShareFrame, TransferAck, TransferId};
+use crate::wire::{Control, Manifest, TransferAck, TransferId};
 use crate::{Incarnation, MessageId, Ranges, Stream, Time, Warning};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
@@ -14,10 +14,13 @@ use std::collections::BTreeMap;
 const FINISHED_RANGES: usize = 64;
 const FINISHED_INCARNATIONS: usize = 8;
 
+/// A decoded message. Its body is the `nth` of its transfer's.
 struct Whole {
     seq: u64,
-    content: Content,
+    envelope: Envelope,
+    body_len: usize,
     transfer: TransferId,
+    nth: usize,
 }
 
 #[derive(Default)]
@@ -33,12 +36,16 @@ impl Transfers {
         self.partials.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Partial> {
-        self.partials.values().map(Box::as_ref)
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (TransferId, &Partial)> {
+        self.partials.iter().map(|(id, partial)| (*id, partial.as_ref()))
     }
 
     pub fn get(&self, id: TransferId) -> Option<&Partial> {
         self.partials.get(&id).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: TransferId) -> Option<&mut Partial> {
+        self.partials.get_mut(&id).map(Box::as_mut)
     }
 
     pub fn is_finished(&self, manifest: &Manifest) -> bool {
@@ -62,42 +69,54 @@ impl Transfers {
         self.finished.clear();
     }
 
-    /// An ack lists every transfer, so the stalest gives way if there are too many. An honest sender has fewer.
-    pub fn begin(&mut self, cx: &mut Context, id: TransferId, partial: Partial) {
-        if self.partials.len() >= Control::MAX_TRANSFERS
-            && let Some((&stalest, wasted)) = self.partials.iter().min_by_key(|(_, partial)| partial.progress_at)
-        {
-            cx.emit(Event::Wasted(wasted.first_lane, wasted.stored()));
-            self.drop_if(|id, _| id == stalest);
-        }
+    pub fn begin(&mut self, id: TransferId, partial: Partial) {
         self.partials.insert(id, Box::new(partial));
+        debug_assert!(self.partials.len() <= Control::MAX_TRANSFERS, "an ack lists every transfer");
     }
 
-    /// Returns whether the frame completed a stripe.
-    pub fn add(&mut self, cx: &mut Context, id: TransferId, frame: &ShareFrame) -> bool {
-        self.partials.get_mut(&id).is_some_and(|partial| partial.add(cx, frame))
+    /// Starts the jobs that the office has memory for, smallest first.
+    pub fn start_jobs(&mut self, cx: &mut Context) {
+        loop {
+            let ready = self.partials.values_mut().filter_map(|partial| Some((partial.next_job_bytes()?, partial)));
+            match ready.min_by_key(|(bytes, _)| *bytes) {
+                Some((bytes, partial)) if cx.room.receiving.for_jobs.take(bytes) => {
+                    partial.start_job(|work| cx.start_job(work))
+                }
+                _ => return,
+            }
+        }
     }
 
     /// Returns the places of the messages that it made whole.
     pub fn on_done(&mut self, cx: &mut Context, job: u64, output: Output) -> Vec<Place> {
-        let Some((&id, partial)) = self.partials.iter_mut().find(|(_, partial)| partial.awaits(job)) else {
-            return Vec::new();
-        };
+        let awaiting =
+            self.partials.iter_mut().find_map(|(id, partial)| partial.end_job(job).then_some((*id, partial)));
+        let Some((id, partial)) = awaiting else { return Vec::new() };
         let (incarnation, mut places) = (partial.manifest.incarnation, Vec::new());
         match output {
             Output::Decoded(Ok(pieces)) => {
-                partial.on_decoded(cx, job, pieces);
+                partial.on_decoded(pieces);
+                return places;
+            }
+            Output::ReadBack(bodies) => {
+                partial.on_read_back(bodies);
                 return places;
             }
             Output::Joined(Ok(contents)) => {
-                for (&seq, content) in partial.manifest.seqs.iter().zip(contents) {
-                    let place = (Stream::of(&content.envelope), incarnation, content.envelope.position.unwrap_or(seq));
+                let mut bodies = Vec::with_capacity(contents.len());
+                for (&seq, Content { envelope, body }) in partial.manifest.seqs.iter().zip(contents) {
+                    let place = (Stream::of(&envelope), incarnation, envelope.position.unwrap_or(seq));
                     self.whole.entry(place).or_insert_with(|| {
                         places.push(place);
-                        Whole { seq, content, transfer: id }
+                        Whole { seq, envelope, body_len: body.len(), transfer: id, nth: bodies.len() }
                     });
+                    bodies.push(body);
                 }
-                partial.on_joined(places.len());
+                partial.on_joined(bodies, places.len());
+            }
+            Output::Unreadable(error) => {
+                cx.emit(Event::WarnSparingly(Warning::ScratchFailed(error.to_string())));
+                cx.emit(Event::Evicted);
             }
             _ => {
                 let first =
@@ -106,18 +125,20 @@ impl Transfers {
             }
         }
         if places.is_empty() {
-            self.partials.remove(&id);
+            self.drop_if(|dropped, _| dropped == id);
         }
         places
     }
 
     /// The number and envelope of a whole message.
     pub fn peek(&self, place: Place) -> Option<(u64, &Envelope)> {
-        self.whole.get(&place).map(|whole| (whole.seq, &whole.content.envelope))
+        self.whole.get(&place).map(|whole| (whole.seq, &whole.envelope))
     }
 
-    pub fn body_len(&self, place: Place) -> Option<usize> {
-        self.whole.get(&place).map(|whole| whole.content.body.len())
+    /// The length of a whole message's body, once that is in memory. If it is spilled, it is read back.
+    pub fn fetch(&mut self, place: Place) -> Option<usize> {
+        let whole = self.whole.get(&place)?;
+        self.partials.get_mut(&whole.transfer)?.fetch_bodies().then_some(whole.body_len)
     }
 
     /// The places of the whole messages, in order.
@@ -125,14 +146,21 @@ impl Transfers {
         self.whole.range(within).map(|(place, _)| *place).collect()
     }
 
-    /// Gives the message's number and content. No more of its shares are needed.
+    /// Gives the message's number and content, if [`Self::fetch`] does its length. No more of its shares are needed.
     pub fn take(&mut self, place: Place) -> Option<(u64, Content)> {
-        let Whole { seq, content, transfer } = self.whole.remove(&place)?;
-        if self.partials.get_mut(&transfer).is_some_and(|partial| !partial.on_message_gone()) {
+        self.fetch(place)?;
+        self.discard(place)
+    }
+
+    /// The message is needed no more. Gives it, unless it is spilled.
+    pub fn discard(&mut self, place: Place) -> Option<(u64, Content)> {
+        let Whole { seq, envelope, transfer, nth, .. } = self.whole.remove(&place)?;
+        let (body, has_more) = self.partials.get_mut(&transfer)?.take_body(nth);
+        if !has_more {
             self.partials.remove(&transfer);
         }
         self.note_finished(place.1, seq..seq + 1);
-        Some((seq, content))
+        Some((seq, Content { envelope, body: body? }))
     }
 
     /// Drops the transfer that a whole message came by. Sending it again exposes nothing new.
@@ -150,13 +178,15 @@ impl Transfers {
         dropped
     }
 
+    /// Hands over all that is in memory, for a job to write.
+    pub fn begin_spill(&mut self) -> Vec<Extent> {
+        self.partials.values_mut().flat_map(|partial| partial.begin_spill()).collect()
+    }
+
     /// A transfer is stalled if it has gained no share since `expected_since`.
     pub fn acks(&self, expected_since: Time) -> Vec<TransferAck> {
         let mut room = Control::MAX_STRIPES;
-        self.partials
-            .iter()
-            .map(|(id, partial)| partial.ack(*id, partial.progress_at <= expected_since, &mut room))
-            .collect()
+        self.iter().map(|(id, partial)| partial.ack(id, partial.progress_at <= expected_since, &mut room)).collect()
     }
 
     /// An emptied B-tree keeps its root.

@@ -6,6 +6,7 @@ use super::sender::{Path, Sender};
 use super::transfer::Transfer;
 use crate::conversation::context::{Context, Event};
 use crate::conversation::peer_links::Basis;
+use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Reason};
 use crate::wire::Manifest;
@@ -21,7 +22,8 @@ impl Sender {
                 .map(|transfer| transfer.take_permit(cx.durable))
                 .collect();
         }
-        (self.wanted, self.window.overdraft) = (None, self.overdraft(cx, path));
+        self.wanted = None;
+        self.assume_first_window(cx, path);
         self.hold_back(cx);
         self.paused.take_if(|(until, _)| cx.now >= *until);
         let may_launch = cx.room.may_send && self.paused.is_none() && path.links.basis != Basis::Guess;
@@ -98,8 +100,19 @@ impl Sender {
         let own = || self.transfers.iter().filter(|transfer| transfer.priority() == priority);
         let unsent: usize = own().map(Transfer::unsent_bytes).sum();
         let (queue, train_bytes) = (&self.outbox.queues()[at], train_limit(cx, rate));
-        let is_link_short = unsent <= bytes_in(tuning.key_lead, rate)
-            && own().filter(|transfer| transfer.permit().is_none()).count() < tuning.preparing;
+        // Without a first window, a transfer asks for its grant while the one before it is still leaving.
+        let lacks_window = unsent >= self.window.left(priority, tuning);
+        let asking = if lacks_window {
+            Routes::new(cx, &path.links.report).least_delay() * 2 + path.lag + tuning.horizon / 2
+        } else {
+            Time::ZERO
+        };
+        // What comes while a transfer waits for its grant joins a train, so a crowd sends fewer frames.
+        let is_preparing = |transfer: &&Transfer| {
+            transfer.permit().is_none() || lacks_window && transfer.credit.lacking(transfer.unsent_bytes()) > 0
+        };
+        let is_link_short =
+            unsent <= bytes_in(tuning.key_lead + asking, rate) && own().filter(is_preparing).count() < tuning.preparing;
         // A full train gains nothing by waiting for company.
         let pipeline_room = self.pipeline_bytes(cx).saturating_sub(unsent);
         let fills_pipeline =
@@ -107,7 +120,8 @@ impl Sender {
         let awaits_company =
             cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
-            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority);
+            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
+            && (!self.window.is_assumed() || self.transfers.len() < tuning.first_transfers_for(priority));
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.
@@ -191,7 +205,7 @@ impl Sender {
             transfer.note_sent(cx.now, cx.tuning.receipt_grace, path.count);
         }
         if path.is_stranger {
-            cx.emit(Event::Speculated(bytes.min(self.window.left.max(0) as usize)));
+            cx.emit(Event::Speculated(bytes.min(self.window.left(queue.id.stream.priority(), cx.tuning))));
         }
         self.last_launched = Some(queue.id.stream);
         let (gap, burst) = (cx.tuning.train_gap, cx.tuning.train_burst);

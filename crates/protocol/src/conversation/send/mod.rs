@@ -1,5 +1,6 @@
 //! The sender's side of a conversation: turns queued messages into transfers, and sends them within its credit.
 
+mod credit;
 mod deposit;
 mod deposit_pace;
 mod deposit_state;
@@ -10,9 +11,9 @@ mod queue;
 mod repair;
 mod sender;
 mod stock;
-mod throughput;
 mod transfer;
 mod wave;
+mod window;
 
 pub(crate) use deposit::SealingTurn;
 pub(super) use deposit::parcel_for;

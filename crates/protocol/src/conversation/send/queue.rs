@@ -144,10 +144,6 @@ impl Queue {
         self.unloaded.contains(position)
     }
 
-    pub fn unloaded(&self) -> u64 {
-        self.unloaded.count()
-    }
-
     pub fn is_loading(&self) -> bool {
         self.loading.is_some()
     }

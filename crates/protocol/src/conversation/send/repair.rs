@@ -2,7 +2,7 @@
 
 use super::planning::find_ledger;
 use super::sender::{Path, Sender};
-use super::transfer::Transfer;
+use super::transfer::{LastSent, Transfer};
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::pacer::time_to_send;
 use crate::store::Reason;
@@ -50,17 +50,11 @@ impl Sender {
         if let Some(answered) = ack.answers {
             self.repair(cx, path, &ack, answered);
         }
-        let on_their_way: usize = self.transfers.iter().map(Transfer::bytes_on_their_way).sum();
-        let left = ack.credit as isize - on_their_way as isize;
-        if has_gained
-            || left > 0
-                && self.window.left <= 0
-                && self.transfers.iter().all(|transfer| transfer.stalled_since.is_none())
-        {
+        let is_granted_more = self.on_credit(cx, &ack);
+        if has_gained || is_granted_more && self.transfers.iter().all(|transfer| transfer.stalled_since.is_none()) {
             self.note_progress(cx.now);
         }
-        (self.window.left, self.window.was_closed, self.window.heard_at) = (left, ack.credit == 0, cx.now);
-        (self.window.is_first, self.window.overdraft) = (false, 0);
+        self.acked_at = cx.now;
         ack.transfers.retain(|listed| self.transfers.iter().all(|transfer| transfer.id != listed.id));
         self.resumable = ack.transfers;
     }
@@ -73,7 +67,11 @@ impl Sender {
         let (rate, mut repair_bytes) = (self.assumed_kbit_s(cx), 0);
         for transfer in &mut self.transfers {
             let listed: Option<&TransferAck> = listed(transfer);
-            let Some(last) = transfer.last_sent.filter(|last| cx.now >= last.ack_due && answered > last.count) else {
+            // One with nothing to send and nothing on its way is overdue, whatever brought that about.
+            let spent = (!transfer.has_unsent()).then(LastSent::default);
+            let Some(last) =
+                transfer.last_sent.or(spent).filter(|last| cx.now >= last.ack_due && answered > last.count)
+            else {
                 continue;
             };
             let is_stalled =
@@ -88,7 +86,6 @@ impl Sender {
                 repair_bytes += transfer.unsent_bytes();
                 transfer.turn = transfer.turn.max(cx.now + time_to_send(repair_bytes, rate) * cx.tuning.patience);
                 transfer.stalled_since.get_or_insert(cx.now);
-                self.window.announced = 0;
                 cx.emit(Event::Repaired);
             }
         }
@@ -136,7 +133,7 @@ impl Sender {
 
     /// Waiting for credit or for its turn, since the last ack, is not the fault of a transfer's ledger.
     fn discount_waiting(&mut self, cx: &Context) {
-        let waited = cx.now - self.window.heard_at;
+        let waited = cx.now - self.acked_at;
         for transfer in self.transfers.iter_mut().filter(|transfer| transfer.awaits_its_turn()) {
             transfer.stalled_since = transfer.stalled_since.map(|since| (since + waited).min(cx.now));
         }

@@ -5,19 +5,23 @@ use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;
 use super::stock::OwnStock;
-use super::throughput::Throughput;
 use super::transfer::{ShareOut, Transfer};
+use super::window::FirstWindow;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::links::backoff;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
-use crate::wire::{Control, Demand, Known, Offer, TransferAck};
+use crate::throughput::Throughput;
+use crate::wire::{Control, Known, Offer, Token, TransferAck};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Stream, Time};
 use splitmesh_flow::Slot;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::{Priority, TagKey};
+
+/// Shares that a grant paces leave in bursts of this length, so that the office need not wake for each.
+const PACE_AHEAD: Time = Time::from_millis(10);
 
 /// What the rest of the conversation knows of the way to the recipient.
 pub(crate) struct Path<'a> {
@@ -37,20 +41,6 @@ pub(crate) struct MemoryUse {
     pub wanted: Option<(Priority, usize)>,
 }
 
-/// The recipient's last word on how much may be on its way.
-#[derive(Clone, Copy)]
-pub(super) struct Window {
-    /// What may still be sent, less what has been since. Repairs and urgent mail can overdraw it.
-    pub left: isize,
-    /// No ack has come since this burst began. Until one does, `left` may fall below zero by `overdraft`.
-    pub is_first: bool,
-    pub overdraft: u32,
-    pub was_closed: bool,
-    pub heard_at: Time,
-    /// The demand that the recipient has been told of, less what has been sent since.
-    pub announced: usize,
-}
-
 #[derive(Clone, Copy, Default)]
 pub(super) struct Polling {
     pub progress_at: Time,
@@ -65,7 +55,10 @@ pub(crate) struct Sender {
     pub(super) planning: Planning,
     pub(super) stock: OwnStock,
     pub(super) deposits: Option<Box<Deposits>>,
-    pub(super) window: Window,
+    pub(super) window: FirstWindow,
+    /// From the newest ack, and when that came.
+    pub(super) token: Token,
+    pub(super) acked_at: Time,
     pub(super) downlink: Pacer,
     pub(super) delivered: Throughput,
     /// The count of the first control frame whose answer tells what the recipient holds. `None` once that has come.
@@ -96,21 +89,16 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(now: Time, pace_ahead: Time, tuning: &OfficeTuning, term: u32, seed: u64) -> Self {
+    pub fn new(now: Time, pace_ahead: Time, term: u32, seed: u64) -> Self {
         Self {
             outbox: Outbox::default(),
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::new(term),
             deposits: None,
-            window: Window {
-                left: tuning.first_window as isize,
-                is_first: true,
-                overdraft: 0,
-                was_closed: false,
-                heard_at: now,
-                announced: 0,
-            },
+            window: FirstWindow::default(),
+            token: Token::default(),
+            acked_at: now,
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
             awaits_answer_to: Some(0),
@@ -216,13 +204,7 @@ impl Sender {
         if !self.has_work() || self.budgets_allow(cx, row.stream.priority()) && !self.has_work_within_budgets(cx) {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;
-            // Credit is for a burst. After it only a closed first window is remembered, and not for long.
-            let is_closed = self.window.was_closed && cx.now < self.window.heard_at + cx.tuning.crowding;
-            let is_recent = cx.now < self.window.heard_at + cx.tuning.stall;
-            if !is_closed && !is_recent {
-                (self.window.left, self.window.is_first) = (self.first_window(cx), true);
-            }
-            self.window.announced = 0;
+            self.window.reopen(cx.now, cx.tuning);
         }
         self.outbox.add(row, content);
     }
@@ -285,7 +267,8 @@ impl Sender {
             queue.unload(0);
             queue.reserved = 0;
         }
-        (self.planning, self.wanted, self.window.announced) = Default::default();
+        (self.planning, self.wanted) = Default::default();
+        self.window.suspend();
     }
 
     /// The recipient's living incarnation is now `theirs`, whose store holds all that `vouched_for` did.
@@ -295,18 +278,15 @@ impl Sender {
         if std::mem::replace(&mut self.has_met, true) {
             self.suspend(count);
             self.outbox.queues_mut().iter_mut().for_each(Queue::on_new_recipient);
-            self.window.left = self.first_window(cx);
         }
         (self.awaits_answer_to, self.newest_ack, self.full_from) = (Some(count + 1), 0, None);
-        (self.planning, self.resumable, self.window.announced) = Default::default();
+        (self.planning, self.resumable, self.token) = Default::default();
         self.note_progress(cx.now);
     }
 
-    /// The recipient's report has changed. Waiting for its ack to say the same would cost a round trip.
+    /// The recipient's report has changed.
     pub(in crate::conversation) fn on_report(&mut self, cx: &Context, links: &PeerLinks) {
-        let assumed = self.first_window(cx);
         self.downlink.set_rate(links.report.downlink_kbit_s.map(|rate| rate.max(8)));
-        self.window.left -= (assumed - self.first_window(cx)).max(0);
         let routes = Routes::new(cx, &links.report);
         self.transfers.iter_mut().for_each(|transfer| transfer.top_up(&routes));
     }
@@ -316,20 +296,6 @@ impl Sender {
         let span = cx.tuning.pipeline_time;
         // On a thin link, one large message is delivered all at once.
         self.delivered.bytes(cx.now, span).min(self.kbit_s(cx).map_or(usize::MAX, |rate| bytes_in(span, rate)))
-    }
-
-    fn first_window(&self, cx: &Context) -> isize {
-        cx.tuning.first_window_at(self.downlink.kbit_s()) as isize
-    }
-
-    /// A recipient with room grants credit as soon as it sees the need. This covers the time until that is heard here.
-    pub(super) fn overdraft(&self, cx: &Context, path: &Path) -> u32 {
-        if !self.window.is_first || path.is_stranger || !self.has_work() {
-            return 0;
-        }
-        let two_round_trips = Routes::new(cx, &path.links.report).least_delay() * 4 + cx.tuning.receipt_grace;
-        let carried = bytes_in(two_round_trips, self.assumed_kbit_s(cx));
-        carried.saturating_sub(cx.tuning.first_window).min(cx.tuning.overdraft_at(self.downlink.kbit_s())) as u32
     }
 
     /// The slower of this office's uplink and the recipient's downlink, if known.
@@ -343,11 +309,17 @@ impl Sender {
 
     /// Others wait for memory. Keeps only the shares that the path will take within the horizon.
     pub fn shed(&mut self, cx: &Context) {
-        let is_starved = self.window.left <= 0 && cx.now >= self.polling.progress_at + cx.tuning.horizon / 2;
-        let mut keep =
-            if is_starved { cx.tuning.least_credit } else { bytes_in(cx.tuning.horizon, self.assumed_kbit_s(cx)) };
+        let mut keep = bytes_in(cx.tuning.horizon * 2, self.assumed_kbit_s(cx));
+        let has_waited = cx.now >= self.polling.progress_at + cx.tuning.horizon;
         for priority in Priority::ALL {
             for transfer in self.transfers.iter_mut().filter(|transfer| transfer.priority() == priority) {
+                // One that waits its turn at the recipient keeps only enough to start on.
+                if has_waited
+                    && !transfer.credit.has_grant()
+                    && self.window.left(priority, cx.tuning) < transfer.next_len()
+                {
+                    keep = keep.min(2 * cx.tuning.urgent_window);
+                }
                 // Nothing from here on can go before it has its shares again, for which it needs their memory.
                 keep = if transfer.needs_reload() { 0 } else { keep };
                 transfer.shed(keep);
@@ -357,14 +329,6 @@ impl Sender {
         if keep == 0 || !self.has_transfers() {
             self.outbox.queues_mut().iter_mut().for_each(|queue| queue.unload(0));
         }
-    }
-
-    pub(super) fn has_credit_for(&self, transfer: &Transfer, tuning: &OfficeTuning) -> bool {
-        let urgent = self.transfers.iter().filter(|transfer| transfer.priority() == Priority::Urgent);
-        self.window.left + self.window.overdraft as isize > 0
-            || transfer.is_finishing()
-            || transfer.priority() == Priority::Urgent
-                && urgent.map(Transfer::bytes_on_their_way).sum::<usize>() < tuning.urgent_window
     }
 
     /// Each priority sends its transfers one after another.
@@ -377,15 +341,18 @@ impl Sender {
             .filter(|at| self.transfers[*at].can_send() && self.has_credit_for(&self.transfers[*at], tuning))
     }
 
-    /// For each priority with a share that may go, its place in the uplink's queue. If the recipient's downlink is full,
-    /// when to look again instead.
-    pub fn turns(&self, cx: &Context) -> Result<[Option<Time>; 3], Time> {
-        let turns = Priority::ALL.map(|priority| Some(self.transfers[self.next_to_send(priority, cx.tuning)?].turn));
-        if turns.iter().any(Option::is_some) && self.downlink.is_full(cx.now) {
-            Err(self.downlink.refill_at())
-        } else {
-            Ok(turns)
-        }
+    /// For each priority with a share that may go, its place in the uplink's queue. And when to look again, if the
+    /// recipient's downlink or a grant's rate holds some share back.
+    pub fn turns(&self, cx: &Context) -> ([Option<Time>; 3], Time) {
+        let downlink_at = if self.downlink.is_full(cx.now) { self.downlink.refill_at() } else { Time::ZERO };
+        let mut wake_at = Time::MAX;
+        let turns = Priority::ALL.map(|priority| {
+            let transfer = &self.transfers[self.next_to_send(priority, cx.tuning)?];
+            let is_held = self.downlink.is_full(cx.now) || cx.now < transfer.credit.ready_at();
+            wake_at = if is_held { wake_at.min(downlink_at.max(transfer.credit.ready_at())) } else { wake_at };
+            (!is_held).then_some(transfer.turn)
+        });
+        (turns, wake_at)
     }
 
     /// Shares of one transfer, until they cost about `most` on the uplink or the path is full.
@@ -398,19 +365,19 @@ impl Sender {
     ) -> Vec<ShareOut> {
         let Some(at) = self.next_to_send(priority, cx.tuning) else { return Vec::new() };
         let (routes, mut uplink) = (Routes::new(cx, &path.links.report), cx.links.uplink().clone());
-        // Small transfers are spared when a crowded recipient sheds the others, whatever their priority.
-        let is_unsolicited = self.window.is_first && self.transfers[at].whole_bytes() > cx.tuning.urgent_window;
         let (mut frames, mut cost) = (Vec::new(), 0);
         while cost < most
             && !uplink.is_full(cx.now)
             && !self.downlink.is_full(cx.now)
             && self.has_credit_for(&self.transfers[at], cx.tuning)
+            && self.transfers[at].credit.ready_at() <= cx.now + PACE_AHEAD
         {
-            let Some(out) = self.transfers[at].next_frame((&routes, is_unsolicited), key, &mut self.rng) else { break };
+            let Some(out) = self.transfers[at].next_frame((&routes, self.token), key, &mut self.rng) else { break };
             let bytes = crate::wire::cost_on_link(out.frame.len());
             [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
-            self.window.left -= out.len as isize;
-            self.window.announced = self.window.announced.saturating_sub(out.len);
+            if !self.transfers[at].credit.spend(cx.now, out.len, bytes) {
+                self.window.spend(priority, out.len);
+            }
             cost += bytes;
             frames.push(out);
         }
@@ -459,28 +426,6 @@ impl Sender {
         Some((first, frame))
     }
 
-    /// The credit that it could use, if that is more than it has.
-    fn demand(&self, cx: &Context) -> Option<Demand> {
-        let unsent: usize = self.transfers.iter().map(Transfer::unsent_bytes).sum();
-        let front =
-            Priority::ALL.into_iter().find_map(|priority| self.front(priority)).map(|at| &self.transfers[at])?;
-        // What is still on disk is taken to be like what is under way.
-        let per_message = front.whole_bytes() / front.positions.len();
-        let waiting = self.outbox.queues().iter().filter(|queue| self.may_go(cx, queue.id.stream.priority()));
-        let backlog: usize = waiting
-            .map(|queue| queue.ready_bytes() * 3 / 2 + (queue.unloaded() as usize).saturating_mul(per_message))
-            .sum();
-        // More than the path carries in twice the horizon would only keep memory from other senders.
-        let usable = self.kbit_s(cx).map_or(u32::MAX as usize, |rate| bytes_in(cx.tuning.horizon * 2, rate));
-        let bytes = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
-        let all = bytes(unsent.max(unsent.saturating_add(backlog).min(usable)));
-        (all as isize > self.window.left).then(|| Demand {
-            next: bytes(front.unsent_bytes()),
-            all,
-            is_urgent: front.priority() == Priority::Urgent,
-        })
-    }
-
     fn has_disk_for(&self, priority: Priority) -> bool {
         self.full_from.is_none_or(|from| priority < from)
     }
@@ -512,11 +457,13 @@ impl Sender {
             return Time::MAX;
         }
         let (tuning, has_work, polling) = (cx.tuning, self.has_work_within_budgets(cx), self.polling);
-        let needs_credit = self.demand(cx).is_some_and(|demand| self.window.announced * 2 < demand.all as usize);
+        let needs_credit = self.has_unheard_wants(tuning);
         let is_urgent =
             self.outbox.is_outdated || has_work && (self.awaits_answer_to.is_some() || needs_credit || needs_report);
-        // A transfer that is still leaving is not late, unless it waits for credit that an ack would bring.
-        let is_waiting = |transfer: &&Transfer| !transfer.has_unsent() || self.window.left <= 0;
+        // A transfer that is still leaving is not late, unless its next grant may wait for shares that were lost.
+        let is_waiting = |transfer: &&Transfer| {
+            !transfer.has_unsent() || !self.has_credit_for(transfer, tuning) && transfer.credit.has_unseen()
+        };
         let ack_due =
             self.transfers.iter().filter(is_waiting).filter_map(|transfer| Some(transfer.last_sent?.ack_due)).min();
         let longest = if has_work { tuning.longest_poll_with_mail } else { tuning.longest_poll };
@@ -532,8 +479,6 @@ impl Sender {
     }
 
     pub fn offer(&mut self, cx: &mut Context, to: Incarnation) -> Offer {
-        let demand = self.demand(cx);
-        self.window.announced = demand.map_or(0, |demand| demand.all as usize);
         let slots: Vec<_> = self.please_link.drain(..).map(|slot| (slot.operator.0, slot.index)).collect();
         let queues = self.outbox.offer(cx, to);
         Offer {
@@ -541,7 +486,7 @@ impl Sender {
             queues,
             epoch: cx.lineage.highest_epoch,
             settled_below: self.outbox.settled_below(cx.incarnation()),
-            demand,
+            demand: self.demand(cx),
             please_link: (!slots.is_empty()).then_some(slots),
         }
     }

@@ -1,11 +1,12 @@
 //! A train on its way: from its checked ledger, through the disk, to its shares on their lanes.
 
+use super::credit::Credit;
 use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
 use crate::store::{Command, Keying, Load, Message};
-use crate::wire::{Bits, Manifest, ShareFrame, TransferAck, TransferId};
+use crate::wire::{Bits, Manifest, Progress, ShareFrame, Token, TransferAck, TransferId};
 use crate::{MessageId, QueueId, Task, Time};
 use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
 use splitmesh_sharing::{Key, Priority, Shares, TagKey};
@@ -37,7 +38,7 @@ enum Cache {
 const FORGIVEN_SETBACKS: u8 = 3;
 
 /// The last share that left.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct LastSent {
     /// When word of it should be back.
     pub ack_due: Time,
@@ -55,6 +56,7 @@ pub(super) struct Transfer {
     stage: Stage,
     cache: Cache,
     waves: Vec<Wave>,
+    pub credit: Credit,
     /// Its place in the uplink's queue.
     pub turn: Time,
     pub last_sent: Option<LastSent>,
@@ -102,6 +104,7 @@ impl Transfer {
             stage: Stage::Checked(checked, !was_keyed_before),
             cache,
             waves,
+            credit: Credit::default(),
             turn,
             last_sent: None,
             slowest_lane: Time::ZERO,
@@ -148,20 +151,14 @@ impl Transfer {
         }
     }
 
-    fn bytes(&self, shares: impl Fn(&Wave) -> usize) -> usize {
-        self.waves
-            .iter()
-            .enumerate()
-            .map(|(stripe, wave)| shares(wave) * self.manifest.train.columns(stripe).len())
-            .sum()
-    }
-
     pub fn unsent_bytes(&self) -> usize {
-        self.bytes(|wave| wave.upcoming().len())
+        let bytes = |(stripe, wave): (usize, &Wave)| wave.upcoming().len() * self.manifest.train.columns(stripe).len();
+        self.waves.iter().enumerate().map(bytes).sum()
     }
 
-    pub fn bytes_on_their_way(&self) -> usize {
-        self.bytes(Wave::on_their_way)
+    /// The most that its next share can take.
+    pub fn next_len(&self) -> usize {
+        self.next().map_or(0, |(stripe, _)| self.manifest.train.columns(stripe).len())
     }
 
     fn arrived(&self) -> usize {
@@ -196,11 +193,6 @@ impl Transfer {
 
     pub fn can_send(&self) -> bool {
         self.permit().is_some() && self.next().is_some_and(|next| self.share(next).is_some())
-    }
-
-    /// Its next share repairs a stripe that is nearly there, for which credit has been given once already.
-    pub fn is_finishing(&self) -> bool {
-        self.next().is_some_and(|(stripe, _)| self.waves[stripe].is_nearly_there())
     }
 
     pub fn needs_reload(&self) -> bool {
@@ -268,7 +260,7 @@ impl Transfer {
     /// The next frame, unless the shares that are left have no lanes or are not in memory.
     pub fn next_frame(
         &mut self,
-        (routes, is_unsolicited): (&Routes, bool),
+        (routes, token): (&Routes, Token),
         key: &TagKey,
         rng: &mut fastrand::Rng,
     ) -> Option<ShareOut> {
@@ -279,10 +271,11 @@ impl Transfer {
             self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
             let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
             let data = &self.share(next)?[stocked..];
+            let progress = Progress { token, offset: self.credit.offset_after(data.len()) };
             let frame = ShareFrame::forward(
                 (&clearance, stripe as u16),
                 (&self.encoded_manifest, data),
-                (self.queue.peer, is_unsolicited),
+                (self.queue.peer, progress),
                 key,
             );
             let out = ShareOut {
@@ -355,7 +348,7 @@ impl Transfer {
         let (nothing, needed, mut is_repaired) = (Bits::default(), self.manifest.train.shape().needed(), false);
         for (stripe, wave) in (0..).zip(&mut self.waves) {
             let Some(have) = have(ack, stripe, &nothing) else { continue };
-            let suspects = wave.write_off(permit, have);
+            let suspects = wave.suspects(permit, have);
             // If none arrived, the recipient had no room, and the lanes are not at fault.
             if have.count() > 0 && !suspects.is_empty() {
                 cx.emit(Event::Links(LinkHint::Suspect(suspects)));

@@ -10,8 +10,7 @@ pub(super) struct Wave {
     /// In order of preference. `quota` more of them are to be sent.
     candidates: VecDeque<u16>,
     quota: usize,
-    /// Shares that the recipient has or will have, and those that it is known to have.
-    counted: usize,
+    /// Shares that the recipient is known to have.
     arrived: usize,
     /// The lanes that the first wave took, less those that the reserve has made up for.
     first_lanes: Vec<Lane>,
@@ -28,7 +27,6 @@ impl Wave {
             tries: vec![0; n.into()],
             candidates: (in_stock..n).collect(),
             quota: (first_wave - in_stock).into(),
-            counted: in_stock.into(),
             arrived: in_stock.into(),
             first_lanes: Vec::new(),
             unroutable: Vec::new(),
@@ -40,10 +38,6 @@ impl Wave {
     /// The shares that it would send next, if all have lanes.
     pub fn upcoming(&self) -> impl ExactSizeIterator<Item = u16> {
         self.candidates.iter().copied().take(self.quota)
-    }
-
-    pub fn on_their_way(&self) -> usize {
-        if self.is_complete { 0 } else { self.counted.saturating_sub(self.arrived) }
     }
 
     pub fn arrived(&self) -> usize {
@@ -62,16 +56,9 @@ impl Wave {
         self.repairs > 0
     }
 
-    /// The recipient holds most of it, in memory that only finishing it can free.
-    pub fn is_nearly_there(&self) -> bool {
-        self.is_repair() && self.arrived * 2 >= self.tries.len()
-    }
-
     /// The recipient has `have`, or with `None` enough.
     pub fn on_ack(&mut self, have: Option<&Bits>) {
         let arrived = have.map_or(self.tries.len(), Bits::count);
-        // What it has evicted is not on its way, and must not hold credit.
-        self.counted = self.counted.saturating_sub(self.arrived.saturating_sub(arrived));
         (self.is_complete, self.arrived) = (have.is_none(), arrived);
         if self.is_complete {
             self.quota = 0;
@@ -79,8 +66,7 @@ impl Wave {
     }
 
     /// What is not among `have` is lost. Returns the slots where those shares began their lanes.
-    pub fn write_off(&mut self, permit: &Permit, have: &Bits) -> Vec<Slot> {
-        self.counted = have.count();
+    pub fn suspects(&self, permit: &Permit, have: &Bits) -> Vec<Slot> {
         let lost = (0..).zip(&self.tries).filter(|(index, tries)| **tries > 0 && !have.contains(*index));
         lost.map(|(index, _)| permit.ledger().lane(index).first).collect()
     }
@@ -89,7 +75,7 @@ impl Wave {
     pub fn repair(&mut self, have: &Bits, needed: usize, spare: usize) {
         let mut missing: Vec<u16> = (0..self.tries.len() as u16).filter(|index| !have.contains(*index)).collect();
         missing.sort_by_key(|index| self.tries[usize::from(*index)]);
-        (self.arrived, self.counted) = (self.tries.len() - missing.len(), self.tries.len() - missing.len());
+        self.arrived = self.tries.len() - missing.len();
         self.quota = (needed.saturating_sub(self.arrived) + (spare << self.repairs.min(8))).min(missing.len());
         (self.candidates, self.repairs) = (missing.into(), self.repairs + 1);
     }
@@ -105,7 +91,7 @@ impl Wave {
         let reserve = usable.saturating_sub(self.quota);
         if reserve + tolerated >= lost {
             self.first_lanes.retain(|lane| routes.is_open(*lane));
-            (self.quota, self.counted) = (self.quota + lost.min(reserve), self.counted.saturating_sub(lost));
+            self.quota += lost.min(reserve);
         }
     }
 
@@ -118,7 +104,7 @@ impl Wave {
             return None;
         };
         *tries = tries.saturating_add(1);
-        (self.quota, self.counted) = (self.quota - 1, self.counted + 1);
+        self.quota -= 1;
         self.first_lanes.extend((self.repairs == 0).then_some(clearance.lane()));
         Some(clearance)
     }

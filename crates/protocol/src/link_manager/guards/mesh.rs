@@ -1,5 +1,6 @@
 //! Real link managers on real relays, joined in memory under virtual time.
 
+use crate::link_manager::{Excess, Kind};
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::wire::Frame;
 use crate::{LinkAction, LinkId, Machine, Notice, Relay, Time, Warning};
@@ -15,6 +16,8 @@ pub const TICK: Time = Time::from_millis(10);
 pub const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 pub const RELAYS: usize = 48;
 /// Bodies that begin so stand for those with a good tag.
+/// From a sender that may have one first window of late copies.
+pub const EXCESS: Excess = Excess { allowed: 256 << 10, kind: Kind::Late, has_heard: true };
 pub const GOOD: u8 = 1;
 pub const REPLAYED: u8 = 2;
 pub const FORGED: u8 = 3;
@@ -158,7 +161,7 @@ impl Mesh {
                 let (from, back, len) = (delivery.from, delivery.back, delivery.body.len());
                 match delivery.body[0] {
                     GOOD => links.note_good_tag(now, from),
-                    REPLAYED => links.note_useless(now, from, back, len),
+                    REPLAYED => links.note_excess(now, from, back, len, EXCESS),
                     _ => links.note_bad_tag(now, from, back, len),
                 }
                 got.push((from, delivery.body[0], len));

@@ -1,4 +1,4 @@
-use super::mesh::{EPOCH, FORGED, GOOD, Mesh, RELAYS, REPLAYED, TICK};
+use super::mesh::{EPOCH, EXCESS, FORGED, GOOD, Mesh, RELAYS, REPLAYED, TICK};
 use crate::wire::{Frame, Post};
 use crate::{Incarnation, Time, Warning};
 use splitmesh_flow::Lane;
@@ -196,7 +196,7 @@ fn a_mute_covers_links_that_come_later_and_ends_in_time_or_with_a_new_key() {
         mesh.time_until(|mesh| mesh.processes[office].links.serves());
         assert!(mesh.processes[office].links.ends().len() < RELAYS);
         for first in (0..RELAYS).map(|relay| mesh.slot(relay)).collect::<Vec<_>>() {
-            mesh.processes[office].links.note_useless(mesh.now, FRIEND, Lane { first, second: None }, 7_000);
+            mesh.processes[office].links.note_excess(mesh.now, FRIEND, Lane { first, second: None }, 7_000, EXCESS);
         }
         assert_eq!(frames_reaching(&mut mesh, friend, [office]), [0]);
         assert!(mesh.processes[office].warnings[0].to_string().starts_with("office-1 floods"));

@@ -4,6 +4,7 @@ use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Era;
 use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
+use splitmesh_protocol::wire::{Control, Grant, Token, Want};
 use splitmesh_protocol::wire::{
     MuteTarget, Post, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
@@ -126,13 +127,19 @@ impl<'a> Draw<'a> {
             queues,
             epoch: self.maybe(|draw| draw.number() as u32),
             settled_below: self.number(),
-            demand: self.maybe(|draw| Demand {
-                next: draw.number() as u32,
-                all: draw.number() as u32,
-                is_urgent: draw.any(),
-            }),
+            demand: self
+                .maybe(|draw| Demand { wants: draw.some(Self::want), kbit_s: draw.maybe(|draw| draw.number() as u32) }),
             please_link: self.maybe(|draw| draw.some(|draw| (draw.number() as u16, draw.number() as u16))),
         }
+    }
+
+    fn offset(&mut self) -> u64 {
+        self.number().min(Control::MAX_OFFSET)
+    }
+
+    fn want(&mut self) -> Want {
+        let (id, sent) = (TransferId(self.below(4) as u64), self.offset());
+        Want { id, priority: self.below(4), sent, end: self.offset().max(sent), space: self.number() as u32 }
     }
 
     /// `offer` and `transfers` are what the victim has really sent.
@@ -152,18 +159,30 @@ impl<'a> Draw<'a> {
             latest: draw.maybe(Self::latest),
             is_overtaken: draw.any(),
         });
+        let ids = [transfers, &[TransferId(0)]].concat();
+        let grant = |draw: &mut Self| Grant {
+            id: draw.pick(&ids),
+            seen: draw.offset(),
+            granted: draw.offset(),
+            end: draw.offset(),
+            kbit_s: draw.maybe(|draw| draw.number() as u32),
+        };
+        let grants = self.maybe(|draw| draw.some(grant));
         let transfers = self.some(|draw| TransferAck {
-            id: draw.pick(&[transfers, &[TransferId(0)]].concat()),
+            id: draw.pick(&ids),
+            received: draw.offset(),
             is_stalled: draw.any(),
             complete: draw.bits(),
             incomplete: draw.some(|draw| (draw.number() as u16, draw.bits())),
         });
-        let (answers, credit) = ([offer, offer, self.maybe(Self::number)], self.number() as u32);
+        let answers = [offer, offer, self.maybe(Self::number)];
         let full_from = (self.below(8) == 7).then(|| self.number() as u8);
         Ack {
             answers: self.pick(&answers),
             queues,
-            credit,
+            first_window: self.maybe(|draw| draw.number() as u32),
+            token: Token(self.any()),
+            grants,
             transfers,
             is_receiving: self.any(),
             full_from,

@@ -1,5 +1,6 @@
 //! An office with its store in memory.
 
+use super::scratch::ScratchDisk;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{
     self, Admission, Change, Command, Content, Context, Draft, Limits, MemoryTables, Sent,
@@ -29,6 +30,7 @@ pub fn content(number: u64, len: usize) -> Content {
 
 pub struct Driver {
     pub office: Office,
+    _scratch: ScratchDisk,
     pub links: BTreeMap<Slot, LinkId>,
     pub due: Time,
     pub tables: MemoryTables,
@@ -48,9 +50,12 @@ impl Driver {
     pub fn new(network: &Founded, index: usize, config: OfficeConfig) -> Self {
         let (incarnation, roster, mut tables) =
             (Incarnation(1000 + index as u64), network.roster.clone(), MemoryTables::default());
+        let scratch = ScratchDisk::default();
         Self {
             office: Office::new(&network.offices[index], roster, config, incarnation, tables.open(), Time::ZERO)
-                .unwrap(),
+                .unwrap()
+                .with_scratch(scratch.clone()),
+            _scratch: scratch,
             links: BTreeMap::new(),
             due: Time::ZERO,
             tables,

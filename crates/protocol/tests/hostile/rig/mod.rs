@@ -4,6 +4,7 @@ pub mod draw;
 pub mod driver;
 pub mod office_script;
 pub mod relay_script;
+mod scratch;
 pub mod thief;
 pub mod world;
 

@@ -132,7 +132,7 @@ impl Play<'_> {
         world.introduce_thief();
         let slots = LinkReport::listing(world.roster.relays().map(|(slot, _)| slot));
         let report = LinkReport { version: world.thief.serial.count as u32, slots, ..LinkReport::default() };
-        let ack = Ack { answers: world.thief.offer_heard, credit: u32::MAX, ..Ack::default() };
+        let ack = Ack { answers: world.thief.offer_heard, first_window: Some(u32::MAX), ..Ack::default() };
         let offer = Offer { queues: vec![queue_offer(None, 0..0, 0)], epoch: Some(0), ..Offer::default() };
         let body = world.thief.control(|control| {
             (control.report, control.ack, control.offer) = (Some(report), Some(ack), Some(offer));
@@ -172,7 +172,15 @@ impl Play<'_> {
             let sender = world.driver(from);
             let sent: Vec<_> = sender.accepted.iter().filter(|(id, _)| id.to == to).cloned().collect();
             let mut states = sent.iter().map(|(id, _)| sender.sent(*id).message.progress);
-            assert!(states.all(|progress| matches!(progress, Progress::Delivered | Progress::Collected)));
+            let late = sent.iter().find(|_| !matches!(states.next(), Some(Progress::Delivered | Progress::Collected)));
+            assert_eq!(
+                late.map(|(id, _)| (
+                    id,
+                    sender.office.activity(*id, splitmesh_sharing::Priority::Normal),
+                    sender.office.status(sender.due).memory_bytes
+                )),
+                None
+            );
             assert_eq!(world.driver(to).received_from(from), sent);
         }
         let stolen = world.victim.received_from(STOLEN);

@@ -3,8 +3,8 @@
 use crate::Time;
 
 /// A sum that fades, so that on a steady path it is what was delivered in the last `span`.
-#[derive(Default)]
-pub(super) struct Throughput {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Throughput {
     bytes: usize,
     at: Time,
 }

@@ -1,0 +1,329 @@
+//! What one sender has asked to send, and how far each of those transfers is granted.
+//!
+//! A grant holds a part of the downlink's rate for as long as its bytes should take. So a slow sender holds only its
+//! own rate, a stopped one soon holds none, and nothing that was granted is ever taken back.
+
+use crate::conversation::context::Context;
+use crate::pacer::{bytes_in, time_to_send};
+use crate::wire::{Demand, Grant, TransferId, Want};
+use crate::{OfficeTuning, Time};
+use splitmesh_sharing::{MAX_BODY, MAX_SHARES, Priority, STRIPE_LEN};
+
+/// A grant covers so many frames, so that one that a jammer drops does not leave its sender waiting.
+const LEAST_FRAMES: u64 = 3;
+
+/// No manifest has a higher peak: the largest payload, and a stripe of as many shares as there can be.
+const LARGEST_PEAK: usize = 2 * MAX_BODY + MAX_SHARES as usize * STRIPE_LEN;
+
+/// What a sender holds of the recipient's downlink, and what it waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DownlinkUse {
+    pub kbit_s: u32,
+    /// The part of that which is for urgent mail.
+    pub urgent_kbit_s: u32,
+    /// For each priority that waits for a grant: its place in the queue, and the rate that it could use.
+    pub waiting: [Option<(Time, u32)>; 3],
+    /// Its shares have lately been arriving.
+    pub is_active: bool,
+}
+
+/// A transfer that its sender has asked for. Offsets count all the bytes of shares that it has sent, repairs too.
+struct Wanted {
+    id: TransferId,
+    priority: Priority,
+    space: usize,
+    is_admitted: bool,
+    /// All before this has arrived or is lost.
+    seen: u64,
+    granted: u64,
+    end: u64,
+}
+
+impl Wanted {
+    fn outstanding(&self) -> u64 {
+        self.granted.min(self.end).saturating_sub(self.seen)
+    }
+
+    fn ungranted(&self) -> u64 {
+        self.end.saturating_sub(self.granted.max(self.seen))
+    }
+}
+
+/// One priority's transfers, which are granted and sent in order.
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    /// The rate that its last grant was for, and when that should all have come.
+    kbit_s: u32,
+    due_at: Time,
+    /// The rate that its sender is told to keep to, unless its path holds it to less.
+    pace_kbit_s: Option<u32>,
+    /// When its first share should have come, how much has since, and when the last did.
+    begins_at: Time,
+    used: u64,
+    used_at: Time,
+    /// The most that it is believed to reach, since a grant came late.
+    most_kbit_s: Option<u32>,
+    /// It queues for more once no more than this is outstanding.
+    refill_at: u64,
+    /// The first transfer that lacks a grant, and since when it has been that.
+    head: Option<(TransferId, Time)>,
+    /// That transfer has no space yet.
+    is_blocked: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Grants {
+    wanted: Vec<Wanted>,
+    flows: [Flow; 3],
+    /// The most that the sender's uplink carries.
+    sender_kbit_s: Option<u32>,
+    round_trip: Time,
+    frame_len: u64,
+    /// When the next share should have come, if there is no queue.
+    expected_at: Time,
+    /// The last grant has brought nothing, and has been repeated.
+    is_repeated: bool,
+    /// After so many more bytes, what it holds or waits for has changed.
+    review_in: u64,
+}
+
+impl Grants {
+    /// A demand lists all that the sender has yet to send. `seen` gives how much of a transfer has arrived or is lost, or
+    /// `None` if it needs no more.
+    pub fn on_demand(&mut self, demand: Demand, round_trip: Time, seen: impl Fn(&Want) -> Option<u64>) {
+        let before = std::mem::take(&mut self.wanted);
+        for want in demand.wants {
+            let Some(seen) = seen(&want).filter(|_| self.get(want.id).is_none()) else { continue };
+            let known = before.iter().find(|known| known.id == want.id);
+            self.wanted.push(Wanted {
+                id: want.id,
+                priority: want.priority(),
+                space: known.map_or((want.space as usize).min(LARGEST_PEAK), |known| known.space),
+                is_admitted: known.is_some_and(|known| known.is_admitted),
+                seen: known.map_or(0, |known| known.seen).max(seen),
+                granted: known.map_or(0, |known| known.granted),
+                end: want.end,
+            });
+        }
+        // A queue that grants have built lengthens the round trip, and must not widen them in turn.
+        self.round_trip = if before.is_empty() { round_trip } else { round_trip.min(self.round_trip) };
+        self.sender_kbit_s = demand.kbit_s;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    fn get(&self, id: TransferId) -> Option<&Wanted> {
+        self.wanted.iter().find(|wanted| wanted.id == id)
+    }
+
+    /// The transfer needs no more shares.
+    pub fn remove(&mut self, id: TransferId) {
+        self.wanted.retain(|wanted| wanted.id != id);
+    }
+
+    /// The transfers that have space set aside, and how much.
+    pub fn admitted(&self) -> impl Iterator<Item = (TransferId, usize)> {
+        self.wanted.iter().filter(|wanted| wanted.is_admitted).map(|wanted| (wanted.id, wanted.space))
+    }
+
+    /// The transfer is idle only because it waits for its turn.
+    pub fn is_queued(&self, id: TransferId) -> bool {
+        self.get(id).is_some_and(|wanted| self.is_waiting(wanted.priority))
+    }
+
+    /// Whether a frame at this offset would tell of progress.
+    pub fn is_advanced_by(&self, id: TransferId, offset: u64) -> bool {
+        self.get(id).is_some_and(|wanted| offset > wanted.seen)
+    }
+
+    /// A frame that ends at `offset` has come. Returns whether to book the sender's use again.
+    pub fn on_frame(&mut self, now: Time, id: TransferId, offset: u64, len: usize) -> bool {
+        let Some(wanted) = self.wanted.iter_mut().find(|wanted| wanted.id == id) else { return false };
+        let advance = offset.saturating_sub(wanted.seen);
+        wanted.seen += advance;
+        let flow = &mut self.flows[wanted.priority as usize];
+        (flow.used, flow.used_at) = (flow.used + advance, now);
+        (self.frame_len, self.expected_at) = (len as u64, self.expected_at.max(now));
+        self.review_in = self.review_in.saturating_sub(advance);
+        advance > 0 && self.review_in == 0
+    }
+
+    fn of(&self, priority: Priority) -> impl Iterator<Item = &Wanted> {
+        self.wanted.iter().filter(move |wanted| wanted.priority == priority)
+    }
+
+    fn head(&self, priority: Priority) -> Option<&Wanted> {
+        self.of(priority).find(|wanted| wanted.ungranted() > 0)
+    }
+
+    /// What the sender can still send before it needs a grant. Credit behind the head waits for the head.
+    fn usable(&self, priority: Priority) -> u64 {
+        let ahead = self.of(priority).take_while(|wanted| wanted.ungranted() == 0);
+        ahead.chain(self.head(priority)).map(Wanted::outstanding).sum()
+    }
+
+    /// All that is granted and has not come.
+    pub fn outstanding(&self) -> u64 {
+        self.wanted.iter().map(Wanted::outstanding).sum()
+    }
+
+    fn is_waiting(&self, priority: Priority) -> bool {
+        let flow = &self.flows[priority as usize];
+        !flow.is_blocked && self.head(priority).is_some() && self.usable(priority) <= flow.refill_at
+    }
+
+    fn path_kbit_s(&self, cx: &Context) -> u32 {
+        self.sender_kbit_s.unwrap_or(u32::MAX).clamp(1, cx.room.receiving.downlink_kbit_s)
+    }
+
+    /// A sender may be busy elsewhere, and either link slower than it is said to be. So one whose last grant came late
+    /// is granted twice the rate that it reached, and that doubles with each grant that comes in time.
+    fn review_pace(&self, cx: &Context, priority: Priority) -> Option<u32> {
+        let flow = &self.flows[priority as usize];
+        if flow.used == 0 {
+            return flow.most_kbit_s;
+        }
+        let reached = flow.used * 8 / (flow.used_at.saturating_sub(flow.begins_at).as_millis() as u64).max(1);
+        let twice = u32::try_from(reached * 2).unwrap_or(u32::MAX).max(1);
+        if flow.used_at > flow.due_at + grace(cx) + cx.tuning.horizon {
+            Some(twice)
+        } else {
+            flow.most_kbit_s.map(|most| most.saturating_mul(2).max(twice))
+        }
+    }
+
+    /// Grants one priority as much as `free_kbit_s` carries until the next grant can arrive, and adds that to `granted`.
+    /// It stops at a transfer that has no space, and gives that one.
+    pub fn grant(
+        &mut self,
+        cx: &Context,
+        priority: Priority,
+        free_kbit_s: u32,
+        granted: &mut u64,
+    ) -> Option<(TransferId, usize)> {
+        let (tuning, most_kbit_s) = (cx.tuning, self.review_pace(cx, priority));
+        let kbit_s = free_kbit_s.min(most_kbit_s.unwrap_or(u32::MAX)).clamp(1, self.path_kbit_s(cx));
+        let pace_kbit_s = Some(free_kbit_s).filter(|free| *free < self.path_kbit_s(cx));
+        let carried = |time| bytes_in(time, kbit_s) as u64;
+        let refill_at = carried(self.round_trip + tuning.horizon / 2).max(self.frame_len * (LEAST_FRAMES - 1));
+        let target = refill_at + carried(tuning.horizon / 2).max(self.frame_len).max(1);
+        let begins_at = if self.usable(priority) > 0 { cx.now } else { cx.now + self.round_trip };
+        let (mut left, mut is_blocked) = (target, false);
+        for wanted in self.wanted.iter_mut().filter(|wanted| wanted.priority == priority) {
+            left = left.saturating_sub(wanted.outstanding());
+            let more = wanted.ungranted().min(left);
+            if more > 0 {
+                is_blocked = !wanted.is_admitted;
+                if is_blocked {
+                    break;
+                }
+                wanted.granted = wanted.granted.max(wanted.seen) + more;
+                (left, *granted) = (left - more, *granted + more);
+            }
+        }
+        let due_at = cx.now + self.round_trip + time_to_send(self.usable(priority) as usize, kbit_s);
+        let flow = &mut self.flows[priority as usize];
+        *flow = Flow { kbit_s, pace_kbit_s, due_at, begins_at, used: 0, most_kbit_s, refill_at, is_blocked, ..*flow };
+        (self.expected_at, self.is_repeated) = (cx.now + self.round_trip, false);
+        debug_assert!(!self.is_waiting(priority), "a grant takes its sender out of the queue");
+        self.blocked(priority)
+    }
+
+    /// The transfer that holds up a priority for lack of space, and how much it needs.
+    pub fn blocked(&self, priority: Priority) -> Option<(TransferId, usize)> {
+        self.head(priority).filter(|_| self.flows[priority as usize].is_blocked).map(|head| (head.id, head.space))
+    }
+
+    /// The transfer has its space, so its priority queues again.
+    pub fn set_admitted(&mut self, id: TransferId) {
+        for wanted in self.wanted.iter_mut().filter(|wanted| wanted.id == id) {
+            (wanted.is_admitted, self.flows[wanted.priority as usize].is_blocked) = (true, false);
+        }
+    }
+
+    /// When the sender counts as having stopped.
+    fn quiet_at(&self, cx: &Context) -> Time {
+        let fastest = self.flows.iter().map(|flow| flow.kbit_s).max().unwrap_or(0);
+        let frames = time_to_send((self.frame_len * LEAST_FRAMES) as usize, fastest);
+        self.expected_at + frames + grace(cx)
+    }
+
+    /// For a transfer that is wanted, when a share last came or was expected.
+    pub fn last_moved(&self, id: TransferId) -> Option<Time> {
+        self.get(id).map(|_| self.expected_at)
+    }
+
+    /// Whether the last grant may have been lost, and is to be said again. True once for each grant.
+    pub fn needs_repeating(&mut self, cx: &Context) -> bool {
+        let is_unused = cx.now >= self.quiet_at(cx) && self.outstanding() > self.frame_len;
+        is_unused && !std::mem::replace(&mut self.is_repeated, true)
+    }
+
+    /// When a grant next stops holding its rate.
+    pub fn lapses_at(&self, cx: &Context) -> Time {
+        let holding = Priority::ALL.into_iter().filter(|priority| self.usable(*priority) > 0);
+        let ends = holding.flat_map(|priority| [self.flows[priority as usize].due_at + grace(cx), self.quiet_at(cx)]);
+        ends.filter(|at| cx.now < *at).min().unwrap_or(Time::MAX)
+    }
+
+    /// The rate at which so many bytes would keep the path full, with the queue at its target.
+    fn rate_for(&self, bytes: u64, tuning: &OfficeTuning) -> u32 {
+        let millis = (self.round_trip + tuning.queue_target).as_millis().max(1) as u64;
+        u32::try_from((bytes * 8).div_ceil(millis)).unwrap_or(u32::MAX)
+    }
+
+    /// Only priorities that `may_go` wait for grants.
+    pub fn usage(&mut self, cx: &Context, may_go: impl Fn(Priority) -> bool) -> DownlinkUse {
+        let (mut usage, path_kbit_s) = (DownlinkUse::default(), self.path_kbit_s(cx));
+        let downlink_kbit_s = cx.room.receiving.downlink_kbit_s;
+        self.review_in = u64::MAX;
+        for priority in Priority::ALL {
+            let head = self.head(priority).map(|head| (head.id, head.end - head.seen));
+            let flow = &mut self.flows[priority as usize];
+            flow.head = head.map(|(id, _)| flow.head.filter(|(known, _)| *known == id).unwrap_or((id, cx.now)));
+            flow.is_blocked &= head.is_some();
+            let (flow, usable, is_waiting) = (*flow, self.usable(priority), self.is_waiting(priority));
+            // While more is to come it keeps its rate. The last of a grant frees it a round trip ahead, for the next.
+            let is_steady = head.is_some() && usable > flow.refill_at;
+            let held = if is_steady { flow.kbit_s } else { flow.kbit_s.min(self.rate_for(usable, cx.tuning)) };
+            if cx.now < (flow.due_at + grace(cx)).min(self.quiet_at(cx)) {
+                usage.kbit_s = usage.kbit_s.saturating_add(held);
+            }
+            if priority == Priority::Urgent {
+                usage.urgent_kbit_s = usage.kbit_s;
+            }
+            if usable > 0 {
+                let tail = bytes_in(self.round_trip + cx.tuning.queue_target, flow.kbit_s) as u64;
+                let next = if is_steady { flow.refill_at } else { usable.min(tail).saturating_sub(tail / 3) };
+                self.review_in = self.review_in.min(usable - next);
+            }
+            if let (Some((_, since)), Some((_, left)), true) = (flow.head, head, is_waiting && may_go(priority)) {
+                let turn =
+                    since + time_to_send(left.min(u32::MAX.into()) as usize, downlink_kbit_s) * cx.tuning.patience;
+                let all = self.of(priority).map(|wanted| wanted.outstanding() + wanted.ungranted()).sum();
+                usage.waiting[priority as usize] = Some((turn, self.rate_for(all, cx.tuning).min(path_kbit_s)));
+            }
+        }
+        // No one sender holds it all, so one that lies about its pace or its progress can stop no other.
+        let most = path_kbit_s.min(downlink_kbit_s / 4 * 3);
+        DownlinkUse { kbit_s: usage.kbit_s.min(most), urgent_kbit_s: usage.urgent_kbit_s.min(most), ..usage }
+    }
+
+    pub fn ack(&self) -> Vec<Grant> {
+        let grant = |&Wanted { id, priority, seen, granted, end, .. }: &Wanted| Grant {
+            id,
+            seen,
+            granted,
+            end,
+            kbit_s: self.flows[priority as usize].pace_kbit_s,
+        };
+        self.wanted.iter().map(grant).collect()
+    }
+}
+
+/// How much later than expected a share may be.
+fn grace(cx: &Context) -> Time {
+    cx.tuning.queue_target * 2 + cx.room.receiving.downlink_queue
+}

@@ -1,0 +1,160 @@
+//! The memory and scratch disk for messages that are arriving.
+//!
+//! A transfer is admitted with space for its peak, in memory and on the scratch disk together. What does not fit in
+//! memory is spilled, so no transfer waits for another to finish. Decoding takes memory for a moment, in turn.
+
+use super::line::Line;
+use super::pool::Pool;
+use crate::conversation::{ArrivingUse, Portion};
+use crate::{OfficeTuning, Time};
+use rustc_hash::FxHashMap;
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::MAX_BODY;
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+/// The most that one job works in: the largest message, with its envelope and padding.
+const LARGEST_JOB: usize = MAX_BODY + MAX_BODY / 8;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Account {
+    spillable: usize,
+    pinned: usize,
+}
+
+pub(super) struct ReceiveMemory {
+    limit: usize,
+    accounts: FxHashMap<OfficeId, Account>,
+    /// The sum of all accounts, and the bytes that spill jobs are writing.
+    buffered: usize,
+    spilling: usize,
+    largest: Line<Reverse<usize>>,
+    jobs: Pool,
+    space: Pool,
+    /// By when each sender's idlest transfer last moved.
+    idlest: Line<Time>,
+    /// Delivered, and waiting for the disk: each command's number and bytes.
+    unsynced: VecDeque<(u64, usize)>,
+    unsynced_bytes: usize,
+}
+
+impl ReceiveMemory {
+    pub fn new(limit: usize) -> Self {
+        let (accounts, largest, jobs, space, idlest, unsynced) = Default::default();
+        Self { limit, accounts, buffered: 0, spilling: 0, largest, jobs, space, idlest, unsynced, unsynced_bytes: 0 }
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    pub fn used(&self) -> usize {
+        self.buffered + self.spilling + self.jobs.used() + self.unsynced_bytes
+    }
+
+    pub fn book(&mut self, now: Time, peer: OfficeId, usage: ArrivingUse) {
+        self.set_account(peer, Account { spillable: usage.spillable, pinned: usage.pinned });
+        self.jobs.book(now, peer, usage.jobs);
+        self.space.book(now, peer, usage.space);
+        self.idlest.set(peer, usage.idle_since);
+    }
+
+    /// Between bookings, a share has taken more memory.
+    pub fn add(&mut self, peer: OfficeId, bytes: usize) {
+        let account = self.accounts.get(&peer).copied().unwrap_or_default();
+        self.set_account(peer, Account { spillable: account.spillable + bytes, ..account });
+    }
+
+    fn set_account(&mut self, peer: OfficeId, account: Account) {
+        let old = if account == Account::default() {
+            self.accounts.remove(&peer)
+        } else {
+            self.accounts.insert(peer, account)
+        };
+        let old = old.unwrap_or_default();
+        self.buffered = self.buffered - old.spillable - old.pinned + account.spillable + account.pinned;
+        if old.spillable != account.spillable {
+            self.largest.set(peer, (account.spillable > 0).then_some(Reverse(account.spillable)));
+        }
+    }
+
+    /// Shares are dropped only if the scratch disk takes them more slowly than they come.
+    pub fn has_room_for_shares(&self) -> bool {
+        self.used() < self.limit.max(LARGEST_JOB + self.limit / 4 * 3)
+    }
+
+    /// While buffers crowd out jobs and new shares, the sender that holds most.
+    pub fn next_to_spill(&self) -> Option<OfficeId> {
+        let passing = (self.jobs.used() + self.unsynced_bytes).min(self.limit / 4);
+        self.largest.first().filter(|_| self.buffered + passing > self.limit / 4 * 3).map(|(_, peer)| peer)
+    }
+
+    pub fn begin_spill(&mut self, bytes: usize) {
+        self.spilling += bytes;
+    }
+
+    pub fn end_spill(&mut self, bytes: usize) {
+        self.spilling -= bytes;
+    }
+
+    fn job_limit(&self) -> usize {
+        if self.is_disk_behind() { 0 } else { self.limit / 2 - self.unsynced_bytes }
+    }
+
+    pub fn for_jobs(&self, peer: OfficeId) -> Portion {
+        self.jobs.portion_for(peer, self.job_limit())
+    }
+
+    /// Memory and scratch disk together, when the inbox may take `inbox_room` more.
+    pub fn space_limit(&self, inbox_room: u64, tuning: &OfficeTuning) -> usize {
+        let scratch = usize::try_from(inbox_room / 2).unwrap_or(usize::MAX);
+        self.limit / 2 + scratch.clamp(*tuning.scratch_bytes.start(), *tuning.scratch_bytes.end())
+    }
+
+    /// What `peer` may take in its turn, and what small and urgent transfers may take out of turn.
+    pub fn space_for(&self, peer: OfficeId, space_limit: usize) -> (Portion, usize) {
+        (self.space.portion_for(peer, space_limit), (space_limit + space_limit / 4).saturating_sub(self.space.used()))
+    }
+
+    /// Someone who waits for memory or space that is now there.
+    pub fn next_served(&self, space_limit: usize) -> Option<OfficeId> {
+        self.jobs.next_served(self.job_limit()).or_else(|| self.space.next_served(space_limit))
+    }
+
+    /// While someone waits for space: the sender with the idlest transfer, and when that last moved.
+    pub fn next_to_evict(&self) -> Option<(Time, OfficeId)> {
+        self.space.waiting_since().and(self.idlest.first())
+    }
+
+    pub fn trim(&mut self) {
+        self.accounts.shrink_to_fit();
+        self.largest.trim();
+        self.idlest.trim();
+        [&mut self.jobs, &mut self.space].into_iter().for_each(Pool::trim);
+    }
+
+    pub fn add_unsynced(&mut self, command: u64, bytes: usize) {
+        self.unsynced.push_back((command, bytes));
+        self.unsynced_bytes += bytes;
+    }
+
+    pub fn on_durable(&mut self, commands: u64) {
+        while let Some((_, bytes)) = self.unsynced.pop_front_if(|(command, _)| *command <= commands) {
+            self.unsynced_bytes -= bytes;
+        }
+    }
+
+    pub fn is_disk_behind(&self) -> bool {
+        self.unsynced_bytes > self.limit / 4
+    }
+
+    /// How long mail that has arrived waits for the disk or the processor.
+    pub fn backlog(&self, now: Time) -> Time {
+        self.jobs.waiting_since().map_or(Time::ZERO, |since| now.saturating_sub(since))
+    }
+
+    /// The scratch disk is behind, so more shares would only be dropped.
+    pub fn is_spill_behind(&self) -> bool {
+        self.spilling > (self.limit / 4).max(LARGEST_JOB)
+    }
+}

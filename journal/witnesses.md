@@ -22,7 +22,8 @@ A version alone is not enough for the offices' list. A jammer can hand over vers
 the last version at which its list was whole. Two copies that are equally incomplete also agree, or a signer who lost an update would stop all mail.
 
 **Relays.** "Confirmed by seven confirmed relays" never starts when all relays start together. "By any seven" lets one operator's fifty, back from one outage,
-confirm each other. So a relay counts only other operators' relays, and needs seven confirmed ones or all 13 that it asks. It keeps 13 such links, where it kept 4. Pinging
+confirm each other. So a relay counts only other operators' relays, and needs seven confirmed ones or all 13 that it asks. It keeps 8 such links, where it kept 4, and dials up to 19 while in doubt. The first
+version went up to 39, and a slow start then left 48 relays with nearly a full mesh, which ran the tests out of files. Pinging
 all of them in every round would have made an idle simulation about ten times as dear, so it pings one a round and their word lasts a minute.
 
 **Being cut off** has no hook in the failure detector. A silence of 12 s voids all testimony, which covers a cut, a paused process and a sleeping laptop alike. A pong

@@ -312,9 +312,15 @@ impl Relay {
             self.next_upkeep = self.next_upkeep.min(now + lasted.max(tuning.redial_pause));
         }
         let mut linked = self.linked(false);
-        // Doubt that lasts means that too many of these are silent, or lie.
-        let sets = if doubted_for >= Some(tuning.upkeep_pause) { 3 } else { 1 };
-        let missing = (sets * witnesses_asked(self.roster())).saturating_sub(linked.len());
+        let jammers = self.links.jammers();
+        let wanted = match doubted_for {
+            // When all start together, as many again dial this one.
+            Some(Time::ZERO) | None => jammers + 2,
+            // Doubt that lasts may mean that jammers are among them.
+            Some(lasted) if lasted >= tuning.upkeep_pause => witnesses_asked(self.roster()) + jammers,
+            Some(_) => witnesses_asked(self.roster()),
+        };
+        let missing = wanted.saturating_sub(linked.len());
 
         linked.retain(|(slot, _)| self.neighbours[slot].pinged.is_none());
         linked.sort_by_key(|(slot, _)| self.neighbours[slot].answered_at);

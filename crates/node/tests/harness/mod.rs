@@ -16,12 +16,17 @@ use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use splitmesh_roster::{Identity, Roster};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::Deref;
+use std::sync::{Condvar, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 /// Enough for a safe plan, with little to spare.
 pub const SAFE_FLEET: u16 = 48;
+
+/// A network takes about 1,400 files, and a machine with many cores runs as many tests at once.
+const MOST_NETWORKS: usize = 10;
+static NETWORKS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 pub struct Network {
     pub founded: Founded,
@@ -30,6 +35,7 @@ pub struct Network {
 
 impl Network {
     pub fn start(relays: u16) -> Self {
+        *NETWORKS.1.wait_while(NETWORKS.0.lock().unwrap(), |running| *running >= MOST_NETWORKS).unwrap() += 1;
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let sockets: Vec<_> = (0..relays).map(|_| Tcp::new(Some((Ipv4Addr::LOCALHOST, 0).into())).unwrap()).collect();
         let mut blueprint = Blueprint::uniform(12, relays, 3);
@@ -38,9 +44,9 @@ impl Network {
         }
         let founded = Founded::new(&blueprint, Keys::Seeded(1)).unwrap();
         let relays = sockets.iter().map(Transport::waker).collect();
-        for (tcp, identity) in sockets.into_iter().zip(founded.relays.clone()) {
+        for (seed, (tcp, identity)) in (0..).zip(sockets.into_iter().zip(founded.relays.clone())) {
             let roster = founded.roster.clone();
-            thread::spawn(move || run_relay(&identity, roster, tcp));
+            thread::spawn(move || run_relay(&identity, roster, tcp, seed));
         }
         Self { founded, relays }
     }
@@ -69,11 +75,13 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.relays.iter().for_each(Waker::stop);
+        *NETWORKS.0.lock().unwrap() -= 1;
+        NETWORKS.1.notify_one();
     }
 }
 
-fn run_relay(identity: &Identity, roster: Roster, tcp: Tcp) {
-    let mut relay = Relay::new(identity, roster, 1, Time::ZERO).unwrap();
+fn run_relay(identity: &Identity, roster: Roster, tcp: Tcp, seed: u64) {
+    let mut relay = Relay::new(identity, roster, seed, Time::ZERO).unwrap();
     let mut links = Links::new(identity, tcp, Clock::starting_at(Time::ZERO)).unwrap();
     while !links.is_stopped() {
         let due = relay.advance(links.now());

@@ -119,7 +119,11 @@ test("a letter that the outbox has no room for stays a draft, or if large says s
     await draft(office, { subject: "Large" }, film),
     await draft(office, { subject: "Small" }, randomBytes(7 * MIB)),
   ];
-  assert.deepEqual([await large.send(), await small.send()], [507, 507]);
+  // A piece that has been delivered no longer counts against that limit.
+  process.kill(recipient.pid, "SIGSTOP");
+  const refusals = [await large.send(), await small.send()];
+  process.kill(recipient.pid, "SIGCONT");
+  assert.deepEqual(refusals, [507, 507]);
   assert.deepEqual(await subjects(office, "drafts"), ["Small"]);
   const { items, failed } = await folder(office, "sent&only=failed");
   assert.deepEqual([failed, items.map(({ deliveries }) => deliveries[0]?.state)], [1, ["interrupted"]]);

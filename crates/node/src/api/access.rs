@@ -82,10 +82,14 @@ impl Access {
         self.channels().is_none().then_some(()).ok_or_else(refusal)
     }
 
-    /// An idempotency key that no other token can give. No header holds a zero byte, so no client's key starts with one.
     pub fn own_key(&self, key: &[u8]) -> Vec<u8> {
-        self.owner().map_or_else(|| key.to_vec(), |owner| [b"\0", owner.as_bytes(), b"\0", key].concat())
+        key_of(self.owner(), key)
     }
+}
+
+/// An idempotency key that no other token can give. No header holds a zero byte, so no client's key starts with one.
+pub fn key_of(owner: Option<&str>, key: &[u8]) -> Vec<u8> {
+    owner.map_or_else(|| key.to_vec(), |owner| [b"\0", owner.as_bytes(), b"\0", key].concat())
 }
 
 impl<S: Sync> FromRequestParts<S> for Access {

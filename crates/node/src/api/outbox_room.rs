@@ -149,17 +149,18 @@ impl OutboxRoom {
             return Ok(true);
         }
         let header = office.reader().totals()?.header;
-        let Some((search, _)) = self.shortage(&header) else { return Ok(false) };
+        let Some((search, _)) = self.shortage(&header, (MAX_BODY as u64).min(self.limits.bytes / STEPS)) else {
+            return Ok(false);
+        };
         Ok(self.find(office, search, 1).await?.is_empty())
     }
 
-    /// How to look for spares, and how much to ask of them, if the outbox is at one of its limits.
-    fn shortage(&self, header: &Header) -> Option<(Search, u64)> {
+    /// How to look for spares, and how much to ask of them, if the outbox has no room for a row or for `headroom` bytes.
+    fn shortage(&self, header: &Header, headroom: u64) -> Option<(Search, u64)> {
         let Amount { messages, bytes } = self.limits;
         if header.outbox_messages >= messages {
             return Some((self.search_all(false), messages / STEPS));
         }
-        let headroom = (MAX_BODY as u64).min(bytes / STEPS);
         (header.outbox_bytes + headroom > bytes).then(|| (self.search_all(true), bytes / STEPS))
     }
 
@@ -180,7 +181,9 @@ async fn relieve(office: &Office) -> Result<bool> {
     let (room, header) = (&office.outbox_room, office.reader().totals()?.header);
     let is_disk_short = header.outbox_bytes > 0 && office.reader().disk()?.inbox_room() < MAX_BODY as u64;
     let for_the_disk = is_disk_short.then(|| (room.search_all(true), header.outbox_bytes / STEPS));
-    let Some((search, wanted)) = room.shortage(&header).or(for_the_disk) else { return Ok(false) };
+    // Room for the largest parcel, unless the outbox is tiny.
+    let headroom = (2 * MAX_BODY as u64).min(room.limits.bytes / 4);
+    let Some((search, wanted)) = room.shortage(&header, headroom).or(for_the_disk) else { return Ok(false) };
     room.release(office, search, wanted).await
 }
 

@@ -2,7 +2,7 @@
 
 use super::cipher::shorten;
 use super::database::{Database, blob, for_each, misfiled};
-use super::{Error, Result, SentRow, history};
+use super::{Error, Reader, Result, SentRow, history};
 use splitmesh_protocol::store::RetryKey;
 use splitmesh_protocol::{MessageId, Time};
 
@@ -58,6 +58,15 @@ pub fn first_use(db: &Database, key: [u8; 16], now: Time) -> Result<Option<(Mess
         Ok(())
     })?;
     Ok(found)
+}
+
+impl Reader {
+    /// The message that was accepted under an idempotency key, while that is kept.
+    pub fn accepted_under(&self, retry: RetryKey) -> Result<Option<MessageId>> {
+        let now = self.totals()?.running_time;
+        let _snapshot = self.db.unchecked_transaction()?;
+        Ok(first_use(&self.db, retry.key, now)?.map(|(id, _)| id))
+    }
 }
 
 fn message(db: &Database, order: u64) -> Result<SentRow> {

@@ -13,6 +13,9 @@ fn flip_a_bit(office: &Office, place: usize) {
     bytes[place * 4096 + 1000] ^= 1;
     fs::write(path, bytes).unwrap();
 }
+use serde_json::json;
+use splitmesh_node::store::{DiskKey, Limits, Store};
+use splitmesh_protocol::{Incarnation, store};
 
 #[test]
 fn a_bit_flipped_in_the_50th_of_100_fails_it_by_name_and_the_rest_arrive() {
@@ -71,4 +74,33 @@ fn a_restored_sender_finishes_its_backlog_once_and_reports_the_rollback() {
         let status = sender.get("/v1/status").json(200);
         status["warnings"].as_array().unwrap().iter().any(|warning| warning["kind"] == "outbox_rolled_back")
     });
+}
+
+#[test]
+fn a_letter_whose_record_was_lost_in_a_crash_is_known_to_be_sent_before_its_keys_expire() {
+    let network = Network::start(0);
+    let (mut office, id) = (network.office(0), "0123456789abcdef0123456789abcdef");
+    let version = json!({"editor": "a", "count": 1});
+    let letter =
+        json!({"to": ["office-1"], "subject": "", "text": "x", "urgent": false, "bulletin": false, "files": []});
+    office.page_call("PUT", &format!("/v1/mail/{id}"), &json!({"letter": letter, "version": version}));
+    office.page_call("POST", &format!("/v1/mail/{id}/send"), &version);
+    let state = |office: &crate::harness::Office| {
+        office.page_call("GET", &format!("/v1/mail/{id}"), &json!(null))["deliveries"][0]["state"].take()
+    };
+    assert_eq!(state(&office), "waiting");
+
+    office.stop();
+    let (identity, roster) = (&network.founded.offices[0], &network.founded.roster);
+    let owner = ((roster.network(), splitmesh_roster::OfficeId(0)), &DiskKey::of(identity));
+    let outbox = store::Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };
+    let limits = Limits { outbox, retention: std::time::Duration::MAX, history_bytes: u64::MAX };
+    let (mut store, _) = Store::open(&office.data(), owner, Incarnation(1), limits).unwrap();
+    let mut commit = store.begin().unwrap();
+    let before_the_accept = json!({"at_ms": 1u64 << 42, "messages": [], "total": 1}).to_string().into();
+    commit.edit_documents(&[(format!("dispatch/{id}"), Some(before_the_accept))]).unwrap();
+    commit.finish().unwrap();
+    drop(store);
+    office.start().unwrap();
+    eventually("the letter is known to be accepted", || state(&office) == "waiting");
 }

@@ -74,17 +74,13 @@ fn a_new_token_of_an_old_name_inherits_no_draft_and_no_idempotency_key() {
     let send = |client: &Client, body: &[u8]| {
         text(&client.post("/v1/messages?to=office-1", &[("Idempotency-Key", "1")], body).json(202)["id"])
     };
-    let status_of = |client: &Client, method: &str, body: &[u8]| {
-        let mut stream = request(client, &format!("{method} {LETTER}"), &format!("Content-Length: {}\r\n", body.len()));
-        stream.get_mut().write_all(body).unwrap();
-        head(&mut stream)[9..12].to_owned()
-    };
+    let status_of = |client: &Client, method, body: &[u8]| client.unchecked_call(method, LETTER, &[], body).status;
     let first = office.scoped("desk", &[Send], &[]);
     let id = send(&first, b"a");
-    assert_eq!([status_of(&first, "PUT", &draft()), status_of(&first, "GET", b"")], ["204", "200"]);
+    assert_eq!([status_of(&first, "PUT", &draft()), status_of(&first, "GET", b"")], [204, 200]);
     office.tokens().revoke("desk").unwrap();
     let second = office.scoped("desk", &[Send], &[]);
-    assert_eq!(status_of(&second, "GET", b""), "404");
+    assert_eq!(status_of(&second, "GET", b""), 404);
     assert_ne!(send(&second, b"a"), id);
 }
 

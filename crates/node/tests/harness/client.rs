@@ -66,6 +66,21 @@ impl Client {
     }
 
     pub fn call(&self, method: &str, path: &str, headers: Headers, body: &[u8]) -> Answer {
+        let answer = self.unchecked_call(method, path, headers, body);
+        check_against_description(method, path, &answer);
+        answer
+    }
+
+    /// For the staff page's own paths, which are not described. It must succeed.
+    #[track_caller]
+    pub fn page_call(&self, method: &str, path: &str, body: &Value) -> Value {
+        let body = if body.is_null() { String::new() } else { body.to_string() };
+        let answer = self.unchecked_call(method, path, &[], body.as_bytes());
+        assert!(answer.status < 300, "{}", String::from_utf8_lossy(&answer.body));
+        serde_json::from_slice(&answer.body).unwrap_or_default()
+    }
+
+    pub fn unchecked_call(&self, method: &str, path: &str, headers: Headers, body: &[u8]) -> Answer {
         let mut request = Request::builder().method(method).uri(format!("http://{}{path}", self.address));
         for (name, value) in [("Authorization", &*format!("Bearer {}", self.token))].iter().chain(headers) {
             request = request.header(*name, *value);
@@ -74,9 +89,7 @@ impl Client {
         // A turn's answer stays open for as long as its client does.
         let is_endless = path == "/v1/inbox/turns" && head.status == 200;
         let body = if is_endless { Vec::new() } else { body.with_config().limit(u64::MAX).read_to_vec().unwrap() };
-        let answer = Answer { status: head.status.as_u16(), headers: head.headers, body };
-        check_against_description(method, path, &answer);
-        answer
+        Answer { status: head.status.as_u16(), headers: head.headers, body }
     }
 }
 

@@ -3,7 +3,7 @@
 use super::letter::{CHUNK, Dispatch, Document, File, Stored, Version, check_id, now_ms};
 use super::marks::{Removed, SentAgain};
 use super::state::{Mail, MailApp, Named, conflict, to_the_end};
-use crate::api::access::Access;
+use crate::api::access::{Access, key_of};
 use crate::api::error::{Error, Result};
 use crate::api::send::{Options, blank_draft, check_can_send};
 use crate::api::types::Code;
@@ -13,7 +13,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use splitmesh_protocol::store::{Admission, Draft};
+use splitmesh_protocol::store::{Admission, Draft, RetryKey};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{MAX_BODY, Part, Priority};
 use std::collections::{BTreeMap, BTreeSet};
@@ -159,6 +159,11 @@ impl<'a> Plan<'a> {
         (numbers, bytes)
     }
 
+    /// A letter no longer changes once it is dispatched, so the keys need not cover its bytes.
+    fn key(&self, slice: usize, to: OfficeId) -> RetryKey {
+        retry_key(&key_of(self.stored.owner.as_deref(), format!("letter:{}:{slice}:{}", self.id, to.0).as_bytes()), &[])
+    }
+
     async fn accept_batch(&self, mail: &Mail, access: &Access, dispatch: &mut Dispatch) -> Result<()> {
         let recipients = self.recipients(mail)?;
         if dispatch.messages.is_empty() {
@@ -174,11 +179,11 @@ impl<'a> Plan<'a> {
                 let sha256 = dispatch.digests.get(&file.id).copied();
                 blank.content.envelope.content_type = Some(Piece { sha256, ..piece }.to_string());
             }
-            // A letter no longer changes once it is dispatched, so the keys need not cover its bytes.
-            let key = |to: OfficeId| {
-                retry_key(&access.own_key(format!("letter:{}:{number}:{}", self.id, to.0).as_bytes()), &[])
-            };
-            drafts.extend(recipients.iter().map(|&to| Draft { to, retry: Some(key(to)), ..blank.clone() }));
+            drafts.extend(recipients.iter().map(|&to| Draft {
+                to,
+                retry: Some(self.key(number, to)),
+                ..blank.clone()
+            }));
             tokio::task::yield_now().await;
         }
         let addressees: Vec<_> = drafts.iter().map(|draft| draft.to).collect();
@@ -196,6 +201,33 @@ impl<'a> Plan<'a> {
         dispatch.messages.extend(addressees.into_iter().map(|to| ids.next_if(|id| id.to == to)));
         Ok(())
     }
+}
+
+/// Records a batch that was accepted just before a crash. Its keys expire, and a later try would then send it again.
+///
+/// Call with [`Mail::writing`] held.
+pub async fn record_lost_batch(mail: &Arc<Mail>, id: &str) -> Result<()> {
+    let office = &mail.api.office;
+    let Some((stored, mut dispatch)) = Stored::load(office, id)?.zip(Dispatch::load(office, id)?) else {
+        return Ok(());
+    };
+    if dispatch.is_complete() || mail.accepting.lock().contains(id) {
+        return Ok(());
+    }
+    let plan = Plan::new(id, &stored)?;
+    let recipients = plan.recipients(mail)?;
+    let slices = plan.batch(dispatch.messages.len() / recipients.len()).0;
+    let keys = slices.flat_map(|slice| recipients.iter().map(move |to| (slice, *to)));
+    let ids =
+        keys.map(|(slice, to)| Ok(office.reader().accepted_under(plan.key(slice, to))?)).collect::<Result<Vec<_>>>()?;
+    if ids.iter().all(Option::is_none) {
+        return Ok(());
+    }
+    if dispatch.messages.is_empty() {
+        dispatch.digests = plan.digests(mail).await?;
+    }
+    dispatch.messages.extend(ids);
+    mail.write_letter(id, vec![dispatch.put(id)]).await
 }
 
 /// The part of the letter that each of a recipient's messages belongs to, in the order of sending.
@@ -254,7 +286,7 @@ async fn dispatch(
             }
             return Err(error);
         }
-        // If this is lost, the idempotency keys give the same messages to the next try.
+        // If this is lost, the idempotency keys give the same messages to the next try, or to the sweep.
         let recorded = mail.write(vec![dispatch.put(id)]).await;
         recorded.map_err(|error| Error::new(Code::Busy, format!("the letter's progress was not recorded: {error}")))?;
     }

@@ -40,6 +40,8 @@ struct Due {
     items: Vec<String>,
     messages: Vec<MessageId>,
     documents: Vec<DocumentEdit>,
+    /// The letters that are not all accepted.
+    unfinished: Vec<String>,
     next_ms: u64,
 }
 
@@ -47,6 +49,11 @@ struct Due {
 async fn sweep(mail: &Arc<Mail>) -> Result<u64> {
     let _writing = mail.writing.lock().await;
     let due = mail.aside(|mail, office| find_due(&mail.api, office)).await?;
+    for id in &due.unfinished {
+        if let Err(error) = super::sending::record_lost_batch(mail, id).await {
+            tracing::warn!(%error, "cannot tell how much of an interrupted letter was accepted; will try again");
+        }
+    }
     if !due.items.is_empty() {
         erase(mail, due.items, due.messages).await?;
     }
@@ -82,6 +89,8 @@ fn find_due(api: &Api, office: &Handle) -> Result<Due> {
         if dispatch.at_ms + KEEP_SENT_MS <= now {
             due.items.push(id.to_owned());
             due.documents.push(Dispatch::delete(id));
+        } else if !dispatch.is_complete() {
+            due.unfinished.push(id.to_owned());
         }
     }
     // Nobody can open a revoked token's drafts, or erase them.

@@ -93,7 +93,6 @@ def long_lists(bench: Bench, sender: Office, recipient: Office, idle: Office) ->
     ids = [message["id"] for message in json.loads(recipient.call("GET", "/v1/inbox"))["messages"]]
     recipient.timed("10,000 of 4 KiB, one by one", lambda: [recipient.call("GET", f"/v1/inbox/{id}") for id in ids], 3)
     recipient.timed("10,000 of 4 KiB, in one request", lambda: recipient.call("GET", "/v1/inbox/bodies"), 3)
-    recipient.timed("a claim of 100 of them", lambda: recipient.call("POST", "/v1/inbox/claim?lease_s=1e-6"))
     recipient.call("POST", "/v1/collect", json.dumps({"ids": ids}).encode())
 
 

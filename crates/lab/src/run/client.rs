@@ -41,6 +41,8 @@ struct Application {
     office: usize,
     /// Its traffic.
     rows: Vec<usize>,
+    /// For each member, whether this host reads its parts of the inbox.
+    reads_for: Vec<bool>,
     api: Arc<Api>,
     journal: Arc<Journal>,
     clock: Clock,
@@ -79,7 +81,9 @@ impl Clients {
         for (&office, api) in apis {
             let (workload, api, journal, rows) =
                 (workload.clone(), api.clone(), journal.clone(), std::mem::take(&mut rows[office]));
-            let app = Arc::new(Application { workload, office, rows, api, journal, clock, seed });
+            let members = 0..workload.offices[office].members.into();
+            let reads_for = members.map(|member| layout.has_client_for(office, member)).collect();
+            let app = Arc::new(Application { workload, office, rows, reads_for, api, journal, clock, seed });
             sender::start(&app, &mut clients.senders);
             clients.readers.spawn(reader::read(app.clone(), clients.ending.subscribe()));
             clients.applications.push(app);

@@ -90,11 +90,16 @@ impl Api {
     }
 
     /// Has `read` take the body of a successful GET as it arrives.
-    pub async fn stream<T, F>(&self, path: &str, read: impl FnOnce(Incoming) -> F) -> Result<T>
+    pub async fn stream<T, F>(
+        &self,
+        preferred: Option<usize>,
+        path: &str,
+        read: impl FnOnce(Incoming) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        self.at_a_member(self.nearest, |member| async move {
+        self.at_a_member(preferred, |member| async move {
             let response = self.open(member, self.request(Method::GET, path), Bytes::new()).await?;
             ensure!(response.status().is_success(), "{path} gave {}", response.status());
             read(response.into_body()).await
@@ -103,7 +108,8 @@ impl Api {
     }
 
     pub async fn json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.stream(path, |body| async { Ok(serde_json::from_slice(&body.collect().await?.to_bytes())?) }).await
+        self.stream(self.nearest, path, |body| async { Ok(serde_json::from_slice(&body.collect().await?.to_bytes())?) })
+            .await
     }
 
     /// Gives up on a member that turns unhealthy, if there is another to try.

@@ -1,4 +1,4 @@
-//! Waits on an inbox, reads many messages with each request, records them in the inbox's order, and collects them.
+//! Waits on an inbox, or on each part of one, reads many messages with each request, records them in the inbox's order, and collects them.
 
 use super::api::escape;
 use super::{Application, LAST_ANSWER, RETRY};
@@ -12,10 +12,11 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Method, StatusCode};
 use rustc_hash::FxHashSet;
 use sha2::Digest;
-use splitmesh_node::api::{Ids, InboxEntry};
+use splitmesh_node::api::{Ids, InboxEntry, PartHome, Parts};
 use std::sync::Arc;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::io::StreamReader;
 
@@ -24,6 +25,9 @@ const LONG_POLL_S: u32 = 300;
 
 struct Reader {
     app: Arc<Application>,
+    /// Its part of the inbox, as a query's parameter, and the member that serves that most cheaply.
+    part: String,
+    home: Option<usize>,
     /// Of the last message that has been dealt with.
     cursor: Option<String>,
     /// Read and perhaps not collected when this host stopped, which an office with members on other hosts outlives.
@@ -33,11 +37,40 @@ struct Reader {
 
 /// Once `ending` is set, it reads what is already in the inbox and returns.
 pub async fn read(app: Arc<Application>, ending: watch::Receiver<bool>) -> Result<()> {
+    if !app.api.has_members() {
+        return read_part(app, (String::new(), None), ending).await;
+    }
+    let mut readers = JoinSet::new();
+    for PartHome { part, member, .. } in parts(&app).await {
+        let home = member.map(|member| usize::from(member) - 1);
+        if home.is_none_or(|home| app.reads_for[home]) {
+            readers.spawn(read_part(app.clone(), (format!("&part={}", escape(&part)), home), ending.clone()));
+        }
+    }
+    readers.join_all().await.into_iter().collect()
+}
+
+/// Clients on several hosts must all get the same answer, which is settled once every member has its conversations.
+async fn parts(app: &Application) -> Vec<PartHome> {
+    let least = if app.reads_for.contains(&false) { app.reads_for.len() } else { 1 };
+    loop {
+        match app.api.json::<Parts>("/v1/parts").await {
+            Ok(Parts { parts }) if parts.len() >= least => return parts,
+            _ => sleep(RETRY).await,
+        }
+    }
+}
+
+async fn read_part(
+    app: Arc<Application>,
+    (part, home): (String, Option<usize>),
+    ending: watch::Receiver<bool>,
+) -> Result<()> {
     let (to_collect, ids) = mpsc::unbounded_channel();
     let unconfirmed =
         || app.journal.lock().collected.iter().filter(|(_, at)| at.is_none()).map(|(id, _)| id.clone()).collect();
     let in_hand = app.api.has_members().then(unconfirmed).unwrap_or_default();
-    let mut reader = Reader { app: app.clone(), cursor: None, in_hand, to_collect };
+    let mut reader = Reader { app: app.clone(), part, home, cursor: None, in_hand, to_collect };
     tokio::select! {
         outcome = reader.follow(ending) => outcome,
         outcome = collect(&app, ids) => outcome,
@@ -68,10 +101,11 @@ impl Reader {
     /// `None` if the office did not answer in full.
     async fn take_page(&mut self, wait_s: u32) -> Result<Option<()>> {
         let after = self.cursor.as_ref().map_or_else(String::new, |cursor| format!("&after={}", escape(cursor)));
-        let (path, asked_at) = (format!("/v1/inbox/bodies?limit={PAGE}&wait_s={wait_s}{after}"), Instant::now());
+        let (path, asked_at) =
+            (format!("/v1/inbox/bodies?limit={PAGE}&wait_s={wait_s}{after}{}", self.part), Instant::now());
         let app = self.app.clone();
         // The outer error is the office's, and the inner one the lab's own.
-        let read = app.api.stream(&path, |body| async {
+        let read = app.api.stream(self.home, &path, |body| async {
             let mut page = StreamReader::new(body.into_data_stream().map_err(std::io::Error::other));
             let mut count = 0;
             while let Some((entry, sha256)) = next_message(&mut page).await? {

@@ -281,7 +281,8 @@ class Scenario:
             names, senders = [office.name for office in offices], self.plain[:2] + self.groups[:1]
             clients.until_calm += [partial(send_files, o, names, history, self.shelf, options.seed) for o in senders]
             clients.until_calm.append(partial(churn_tokens, self.plain[1], history, options.seed))
-            for number, office in enumerate(offices):
+            # An office with members has two people who save, most often at different members.
+            for number, office in enumerate(offices + self.groups):
                 clients.until_done.append(partial(save_files, office, history, self.shelf / f"{number}.saved"))
         try:
             clients.play(self.upgrade_relays)

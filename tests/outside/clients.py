@@ -112,7 +112,7 @@ def report_of(outcome: Outcome, message: dict[str, Any]) -> Report:
 
 
 def entry_of(office: Office, row: dict[str, Any]) -> Entry:
-    later: dict[str, Any] = {name: row[name] for name in row.keys() & {"channel", "priority", "subject"}}
+    later: dict[str, Any] = {name: row[name] for name in row.keys() & {"channel", "priority", "subject", "attempts"}}
     for name in filter(row.get, ("sent_at", "received_at")):
         later[name] = datetime.fromisoformat(row[name]).timestamp() - UNIX_AT_ZERO
     later["alarm"] = bool(row.get("damaged") or row.get("sender_revoked"))

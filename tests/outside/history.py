@@ -84,6 +84,7 @@ class Entry:
     sent_at: float | None = None
     received_at: float | None = None
     alarm: bool = False  # `damaged` or `sender_revoked`
+    attempts: int | None = None  # Only in a claim.
 
 
 @dataclass
@@ -97,6 +98,19 @@ class Listing(Call):
 class Claim(Call):
     entries: list[Entry]
     lease_s: int
+    part: list[int] | None = None  # Which, and of how many.
+
+
+@dataclass
+class Release(Call):
+    ids: list[str]
+
+
+@dataclass
+class Sweep(Call):
+    """A whole inbox, listed part by part."""
+
+    parts: list[dict[str, str]]  # For each part, the sender of each id.
 
 
 @dataclass
@@ -188,6 +202,8 @@ class History:
     alerts: list[Alert] = field(default_factory=list)
     streamed: list[Stretch] = field(default_factory=list)
     taken: list[Stretch] = field(default_factory=list)
+    sweeps: list[Sweep] = field(default_factory=list)
+    releases: list[Release] = field(default_factory=list)
     most_added_wait_s: float | None = None
     most_wait_s: float = 60
     unix_at_zero: float = UNIX_AT_ZERO
@@ -224,6 +240,8 @@ class History:
             [Alert(**row) for row in raw["alerts"]],
             [Stretch(**row) for row in raw["streamed"]],
             [Stretch(**row) for row in raw["taken"]],
+            [Sweep(**row) for row in raw["sweeps"]],
+            [Release(**row) for row in raw["releases"]],
             raw["most_added_wait_s"],
             raw["most_wait_s"],
             raw["unix_at_zero"],

@@ -20,6 +20,7 @@ from history import (
     Fault,
     File,
     History,
+    Release,
     Report,
     Send,
     Stretch,
@@ -355,7 +356,14 @@ def may_follow(facts: Facts, first: Claim, second: Claim, sender: str) -> bool:
         first.start + first.lease_s <= second.end
         or facts.restarted(first.office, first.start, second.end)
         or all(message.collect_began_by(second.end) for message in held)
+        or any(was_released(first, release, second.end) for release in facts.history.releases)
     )
+
+
+def was_released(claim: Claim, release: Release, time: float) -> bool:
+    """A release that is slow to arrive also ends a later lease on the same mail."""
+    is_timely = release.office == claim.office and claim.start < release.end and release.start < time
+    return is_timely and any(entry.id in release.ids for entry in claim.entries)
 
 
 def claims(facts: Facts) -> Breaches:
@@ -378,6 +386,39 @@ def claims(facts: Facts) -> Breaches:
                 if before and not before.collect_began_by(claim.end) and not facts.restarted(claim.office, *span):
                     if before.id not in (each.id for each in claim.entries[: claim.entries.index(mine)]):
                         yield f"{message} was claimed at {claim.end:.2f}, ahead of {before}"
+
+
+def attempts(facts: Facts) -> Breaches:
+    """A claimed entry counts the claims that have held it, its own included. A restart may forget them."""
+    for message in facts.messages:
+        lost = [claim for claim in facts.unanswered_claims if claim.office == message.part.to]
+        for claim, entry in message.claims:
+            earlier = [other for other, _ in message.claims if other.end < claim.start]
+            least = 1 + sum(not facts.restarted(claim.office, other.start, claim.end) for other in earlier)
+            possible = [other for other, _ in message.claims] + [c for c in lost if message.first_tried < c.end]
+            most = sum(other.start < claim.end for other in possible)
+            if entry.attempts is None or not least <= entry.attempts <= most:
+                yield f"{message} had {entry.attempts} attempts at {claim.end:.2f}, not {least} to {most}"
+
+
+def parts(facts: Facts) -> Breaches:
+    """A sender has one part of any number, everywhere, and the parts together are the inbox."""
+    sweeps = [sweep for sweep in facts.history.sweeps if sweep.status == 200]
+    seen = [(who, len(s.parts), at) for s in sweeps for at, part in enumerate(s.parts) for who in part.values()]
+    seen += [(entry.sender, c.part[1], c.part[0]) for c in facts.history.claims if c.part for entry in c.entries]
+    part_of: dict[tuple[str, int], int] = {}
+    for sender, count, part in dict.fromkeys(seen):
+        if part_of.setdefault((sender, count), part) != part:
+            yield f"mail of {sender} was in parts {part_of[sender, count]} and {part} of {count}"
+    for sweep in sweeps:
+        listed = {message for part in sweep.parts for message in part}
+        for message in (m for m in facts.messages if m.part.to == sweep.office and m.shown_by(sweep.start)):
+            if facts.forgot(sweep.office, message.first_tried, inf, sweep.end):
+                continue
+            if message.id not in listed and not message.collect_began_by(sweep.end):
+                yield f"{message} was in none of {len(sweep.parts)} parts at {sweep.end:.2f}"
+            if message.id in listed and any(c.status == 204 and c.end < sweep.start for c in message.collects):
+                yield f"{message} had been collected, and was in a part at {sweep.end:.2f}"
 
 
 def scopes(facts: Facts) -> Breaches:
@@ -601,8 +642,8 @@ def service(facts: Facts) -> Breaches:
         ([send for send in history.sends if not send.must_refuse], {202, CUT_SHORT}),
         ([*history.reports, *history.reads], {200, 404}),
         ([*history.cancels], {200, 404, 409}),
-        ([*history.listings, *history.audits, *history.claims], {200}),
-        ([*history.collects], {204}),
+        ([*history.listings, *history.audits, *history.claims, *history.sweeps], {200}),
+        ([*history.collects, *history.releases], {204}),
     ]
     for calls, statuses in expected:
         for call in (call for call in calls if call.status not in statuses.union(NO_SERVICE)):
@@ -632,6 +673,8 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     inbox_keeps,
     redelivered,
     claims,
+    attempts,
+    parts,
     scopes,
     large_files,
     encrypted,

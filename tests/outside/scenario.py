@@ -33,6 +33,7 @@ from mailbox_faults import MailboxFaults, Shifts
 from member_faults import MemberFaults
 from members import Members
 from office_faults import OfficeFaults
+from parts import sweep_parts
 from processes import Network, Node, Office, Proxy, change_setting
 from promises import is_settled
 from streams import FLOOD, PULSE, Stream
@@ -106,6 +107,7 @@ class Clients:
         self.streams: list[Stream] = []
         self.until_calm: list[Task] = [writer.run for writer in self.writers]
         self.until_calm += [partial(sample_ledgers, office, history) for office in offices]
+        self.until_calm += [partial(sweep_parts, office, history, seed) for office in offices if not options.released]
         self.until_settled: list[Task] = []
         self.until_done: list[Task] = [partial(reader.run, self.calm) for reader in readers]
         self.until_done += [partial(worker.run, self.calm) for worker in workers]

@@ -26,9 +26,11 @@ from history import (
     Listing,
     Part,
     Read,
+    Release,
     Report,
     Send,
     Stretch,
+    Sweep,
     TokenUse,
 )
 from member_proxy import inode_of
@@ -209,9 +211,18 @@ def supersede_new_mail(history: History) -> None:
     history.reports.append(report(14, "v", "failed", "superseded"))
 
 
-def claim(at: float, names: str, marked: bool = False) -> Doctor:
-    entries = [replace(entry(name), redelivered=marked) for name in names]
+def claim(at: float, names: str, marked: bool = False, attempts: int = 1) -> Doctor:
+    entries = [replace(entry(name), redelivered=marked, attempts=attempts) for name in names]
     return lambda h: h.claims.append(Claim(at, at + 0.1, "b", 200, entries, lease_s=1))
+
+
+def release(at: float, name: str) -> Doctor:
+    return lambda h: h.releases.append(Release(at, at + 0.1, "b", 204, [f"id-{name}"]))
+
+
+def sweep(at: float, *parts: str) -> Doctor:
+    listed = [{f"id-{name}": "a" for name in names} for names in parts]
+    return lambda h: h.sweeps.append(Sweep(at, at + 0.1, "b", 200, listed))
 
 
 def send_files(*saved: str, sha256: str = "sha") -> Doctor:
@@ -290,6 +301,10 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", lambda h: h.reports.append(report(4, "y", "unknown"))),
     ("nothing_lost", lambda h: setattr(h.reports[1], "reason", "lost_by_recipient")),
     ("waits", delay_x),
+    ("attempts", claim(7, "x", attempts=2)),
+    ("parts", sweep(7, "xy", "z")),
+    ("parts", sweep(7, "xy", "")),
+    ("parts", sweep(11, "x", "")),
     ("liveness", both(refuse_the_last, fault("tight", "a", 0, 99))),
     ("once", show_x_again),
     ("once", lambda h: h.listings[0].entries.append(entry("z"))),
@@ -409,6 +424,10 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
     ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
     ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
+    ("attempts", both(claim(6, "x"), claim(8, "x")), fault("restart", "b", 7, 7), fault("restart", "b#1", 7, 7)),
+    ("attempts", claim(7, "x", attempts=2), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
+    ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
+    ("claims", both(claim(7, "x"), claim(7.5, "x")), release(7.2, "x"), release(7.2, "y")),
     ("waits", delay_x, fault("down", "b", 1, 2), fault("down", "b", 3.9, 9)),
     ("waits", delay_x, fault("pause", "a", 1, 2), fault("pause", "a#1", 1, 2)),
     ("waits", delay_x, fault("starved", "relays", 1, 2), fault("down", "relay-1", 1, 2)),

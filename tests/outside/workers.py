@@ -6,7 +6,7 @@ from random import Random
 from threading import Event
 
 from clients import JOBS, Outcome, Reader, call, entry_of
-from history import Call, Claim, Collect, Read
+from history import Call, Claim, Collect, Read, Release
 
 
 class Worker:
@@ -16,15 +16,22 @@ class Worker:
         self.reader, self.office, self.history, self.token = reader, reader.office, reader.history, token
         self.random = Random(f"{seed} worker {name}")
 
-    def call(self, method: str, path: str) -> tuple[Outcome, bytes]:
-        return call(self.office, method, path, headers={"Authorization": f"Bearer {self.token}"})
+    def call(self, method: str, path: str, body: bytes = b"") -> tuple[Outcome, bytes]:
+        headers = {"Authorization": f"Bearer {self.token}"} | ({"Content-Type": "application/json"} if body else {})
+        return call(self.office, method, path, body, headers)
 
     def run(self, hurry: Event, stop: Event) -> None:
         while not stop.wait(0.05):
             lease_s, limit = self.random.randint(1, 3), self.random.choice([1, 5, 100])
-            outcome, answer = self.call("POST", f"/v1/inbox/claim?limit={limit}&lease_s={lease_s}&wait_s=1")
+            count = self.random.choice([0, 0, 2, 3])
+            part = [self.random.randrange(count), count] if count else None
+            query = f"part={part[0]}/{count}" if part else "wait_s=1"
+            outcome, answer = self.call("POST", f"/v1/inbox/claim?limit={limit}&lease_s={lease_s}&{query}")
             rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
-            self.history.claims.append(Claim(*outcome, [entry_of(self.office, row) for row in rows], lease_s))
+            self.history.claims.append(Claim(*outcome, [entry_of(self.office, row) for row in rows], lease_s, part))
+            if rows and self.random.random() < 0.05:
+                self.release([row["id"] for row in rows])
+                continue
             for row in rows:
                 dies = not hurry.is_set() and self.random.random() < 0.03
                 if dies or not self.handle(row["id"], stop):
@@ -32,6 +39,10 @@ class Worker:
             if self.random.random() < 0.1 and (others := self.reader.in_hand):
                 outcome, _ = self.call(self.random.choice(["GET", "DELETE"]), f"/v1/inbox/{others[0]}")
                 self.history.out_of_scope.append(Call(*outcome))
+
+    def release(self, ids: list[str]) -> None:
+        outcome, _ = self.call("POST", "/v1/inbox/release", json.dumps({"ids": ids}).encode())
+        self.history.releases.append(Release(*outcome, ids))
 
     def handle(self, message: str, stop: Event) -> bool:
         for _ in range(50):

@@ -30,7 +30,7 @@ class MemberFaults(Faults):
     def of_one(self) -> list[Strike]:
         """None of these is a restart of the office, so none excuses anything."""
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
-        deck += [self.slow_and_wipe, self.depose, self.wipe_in_turn] * 2
+        deck += [self.slow_and_wipe, self.depose, self.wipe_in_turn] * 2 + [self.zero_bodies]
         deck += [self.wipe_two] * 3 * (self.count >= 5)
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
         deck += [self.fill_disk] * 2 * bool(self.group.disk_mib)

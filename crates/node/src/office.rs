@@ -168,7 +168,7 @@ impl Process {
                 driver.run(&mut links, &events)
             })
         } else {
-            LinkThreads::start(identity, transport, clock, settings.threads, BURST_PERIOD, proxy)
+            LinkThreads::start(identity, transport, clock, settings.threads, BURST_PERIOD, proxy, &driver.tag_checker())
                 .and_then(|mut links| driver.run(&mut links, &events).and(links.stop()))
         };
         // A store that has gone already reports why.

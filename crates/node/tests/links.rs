@@ -242,8 +242,16 @@ struct Hub {
 impl Hub {
     fn linked_to(servers: &mut [Node]) -> Self {
         let (identity, clock) = (Identity::from_seed([9; 32]), Clock::starting_at(Time::ZERO));
-        let links = LinkThreads::start(&identity, Tcp::new(None).unwrap(), clock, 3, Duration::ZERO, &Proxy::default())
-            .unwrap();
+        let links = LinkThreads::start(
+            &identity,
+            Tcp::new(None).unwrap(),
+            clock,
+            3,
+            Duration::ZERO,
+            &Proxy::default(),
+            &Default::default(),
+        )
+        .unwrap();
         let mut hub = Self { links, machine: Recorder::default() };
         let dial = |(link, server): (u64, &Node)| LinkAction::Dial {
             link: LinkId(link),

@@ -2,6 +2,7 @@
 
 use crate::Time;
 use crate::warning::Warning;
+use crate::wire::GoodTag;
 use splitmesh_roster::{PublicKey, Update};
 
 pub const MAX_FRAME: usize = 65_535;
@@ -35,6 +36,10 @@ pub trait Machine {
     /// A node with `key` speaks only protocol 1. Its link closes, and the machine should say why.
     fn on_old_protocol(&mut self, _now: Time, _key: PublicKey) {}
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]);
+    /// The same, for a frame that this machine's [`TagChecker`](crate::wire::TagChecker) has passed.
+    fn on_checked_frame(&mut self, now: Time, link: LinkId, frame: &[u8], _tag: GoodTag) {
+        self.on_frame(now, link, frame);
+    }
     /// The link has ended, or its dial has failed.
     fn on_closed(&mut self, now: Time, link: LinkId);
     /// The driver holds too much unsent for the link, or has drained it.

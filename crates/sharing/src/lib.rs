@@ -37,6 +37,6 @@ pub use limits::{MAX_BODY, MAX_SHARES};
 pub use payload::payload_len;
 pub use ramp::{Shares, join, split};
 pub use shape::Shape;
-pub use tag::{TAG_LEN, TagKey};
+pub use tag::{KeyId, TAG_LEN, TagKey};
 pub use threads::Threads;
 pub use train::{STRIPE_LEN, Train};

@@ -12,14 +12,26 @@ use std::sync::Arc;
 pub const TAG_LEN: usize = 16;
 
 #[derive(Clone)]
-pub struct TagKey(Arc<LessSafeKey>);
+pub struct TagKey(Arc<LessSafeKey>, KeyId);
+
+/// Tells keys apart, and says nothing of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyId([u8; 16]);
 
 impl TagKey {
     /// Derives a key from an agreed secret. Tags made under one `context` are worthless under any other.
     pub fn derive(secret: &[u8; 32], context: &[u8]) -> TagKey {
-        let key = blake3::Hasher::new_derive_key("splitmesh tag key v1").update(secret).update(context).finalize();
-        let key = UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).expect("any 32 bytes are a key");
-        TagKey(Arc::new(LessSafeKey::new(key)))
+        let mut output =
+            blake3::Hasher::new_derive_key("splitmesh tag key v1").update(secret).update(context).finalize_xof();
+        let (mut key, mut id) = ([0; 32], [0; 16]);
+        output.fill(&mut key);
+        output.fill(&mut id);
+        let key = UnboundKey::new(&AES_256_GCM_SIV, &key).expect("any 32 bytes are a key");
+        TagKey(Arc::new(LessSafeKey::new(key)), KeyId(id))
+    }
+
+    pub fn id(&self) -> KeyId {
+        self.1
     }
 
     pub fn tag(&self, bytes: &[u8]) -> [u8; TAG_LEN] {

@@ -1,6 +1,7 @@
 //! What passes between a machine's thread and one thread of links: actions one way and inputs the other, in batches.
 
 use super::transport::Waker;
+use splitmesh_protocol::wire::{GoodTag, TagChecker};
 use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time};
 use splitmesh_roster::PublicKey;
 use std::collections::VecDeque;
@@ -15,7 +16,7 @@ const MOST_OUTPUT: usize = 2 << 20;
 enum Input {
     Connected(PublicKey),
     OldProtocol(PublicKey),
-    Frame { len: usize },
+    Frame { len: usize, tag: Option<GoodTag> },
     Closed,
     Pressure(bool),
 }
@@ -34,10 +35,13 @@ impl Inputs {
             match input {
                 Input::Connected(key) => machine.on_connected(now, link, key),
                 Input::OldProtocol(key) => machine.on_old_protocol(now, key),
-                Input::Frame { len } => {
+                Input::Frame { len, tag } => {
                     let frame;
                     (frame, frames) = frames.split_at(len);
-                    machine.on_frame(now, link, frame);
+                    match tag {
+                        Some(tag) => machine.on_checked_frame(now, link, frame, tag),
+                        None => machine.on_frame(now, link, frame),
+                    }
                 }
                 Input::Closed => machine.on_closed(now, link),
                 Input::Pressure(blocked) => machine.on_pressure(now, link, blocked),
@@ -60,10 +64,16 @@ impl Inputs {
 }
 
 /// Stands in for the machine on a thread of links.
-#[derive(Default)]
 pub struct Deputy {
+    tag_checker: TagChecker,
     inputs: Inputs,
     actions: VecDeque<LinkAction>,
+}
+
+impl Deputy {
+    pub fn new(tag_checker: TagChecker) -> Self {
+        Self { tag_checker, inputs: Inputs::default(), actions: VecDeque::new() }
+    }
 }
 
 impl Machine for Deputy {
@@ -80,7 +90,7 @@ impl Machine for Deputy {
     }
 
     fn on_frame(&mut self, _now: Time, link: LinkId, frame: &[u8]) {
-        self.inputs.list.push((link, Input::Frame { len: frame.len() }));
+        self.inputs.list.push((link, Input::Frame { len: frame.len(), tag: self.tag_checker.check(frame) }));
         self.inputs.frames.extend_from_slice(frame);
     }
 

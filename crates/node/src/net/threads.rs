@@ -6,6 +6,7 @@ use super::links::{Carrier, Links};
 use super::proxy::Proxy;
 use super::transport::{Transport, Waker};
 use anyhow::{Context, Result, anyhow};
+use splitmesh_protocol::wire::TagChecker;
 use splitmesh_protocol::{LinkAction, Machine, Time};
 use splitmesh_roster::Identity;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ impl<T: Transport> LinkThreads<T> {
         count: u16,
         burst_period: Duration,
         proxy: &Proxy,
+        tag_checker: &TagChecker,
     ) -> Result<Self> {
         let waker = transport.waker();
         let mut this = Self { transport, waker, clock, threads: Vec::new(), inputs: Inputs::default() };
@@ -49,7 +51,8 @@ impl<T: Transport> LinkThreads<T> {
             links.use_proxy(proxy.clone());
             let handover = Arc::new(Handover::new(this.waker.clone(), links.waker()));
             let (shared, node) = (handover.clone(), this.waker.clone());
-            let carry = move || carry(links, &shared).inspect_err(|_| node.stop());
+            let deputy = Deputy::new(tag_checker.clone());
+            let carry = move || carry(links, deputy, &shared).inspect_err(|_| node.stop());
             let thread = thread::Builder::new().name("links".into()).spawn(carry)?;
             this.threads.push(LinkThread { handover, actions: Vec::new(), thread });
         }
@@ -112,8 +115,7 @@ impl<T> Drop for LinkThreads<T> {
     }
 }
 
-fn carry(mut links: Links<impl Transport>, handover: &Handover) -> Result<()> {
-    let mut deputy = Deputy::default();
+fn carry(mut links: Links<impl Transport>, mut deputy: Deputy, handover: &Handover) -> Result<()> {
     while !links.is_stopped() {
         handover.trade(&mut deputy);
         links.exchange(&mut deputy, Time::MAX)?;

@@ -9,6 +9,7 @@ use super::workers::Workers;
 use crate::net::{Carrier, Notices};
 use crate::traffic::Accountant;
 use anyhow::Result;
+use splitmesh_protocol::wire::TagChecker;
 use splitmesh_protocol::{Machine, Office, Task, Time};
 use splitmesh_sharing::OsEntropy;
 use std::sync::atomic::Ordering::Relaxed;
@@ -38,6 +39,10 @@ impl Driver {
         let driver = Self { office, notices, accountant, committer, loader, workers, news };
         driver.publish();
         driver
+    }
+
+    pub fn tag_checker(&mut self) -> TagChecker {
+        self.office.tag_checker()
     }
 
     /// Runs until the links are stopped.

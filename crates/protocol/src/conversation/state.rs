@@ -16,7 +16,7 @@ use crate::wire::{Known, Serial, ShareFrame, StockFrame};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Priority, TagKey};
 
 /// What a conversation waits for, after a step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -266,6 +266,10 @@ impl Conversation {
             Output::Sealed(sealed) => self.sender.on_sealed(cx, ticket, sealed),
             other => self.receiver.on_done(cx, ticket, other),
         }
+    }
+
+    pub fn receiving_key(&self) -> Option<&TagKey> {
+        self.keys.as_ref().map(Keys::receiving)
     }
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane) -> Intake {

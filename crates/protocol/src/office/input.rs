@@ -6,7 +6,7 @@ use crate::conversation::Intake;
 use crate::job::Output;
 use crate::link_manager::Delivery;
 use crate::store::{Admission, Change, Load, Loaded, Reason};
-use crate::wire::{Body, Refusal};
+use crate::wire::{Body, GoodTag, Refusal, TagChecker};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
 use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
@@ -185,7 +185,28 @@ impl Office {
         }
     }
 
-    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery) {
+    /// For the threads that read this office's links.
+    pub fn tag_checker(&mut self) -> TagChecker {
+        self.tag_checker.get_or_insert_default().clone()
+    }
+
+    fn teach_tag_checker(&self, from: OfficeId) {
+        if let Some(checker) = &self.tag_checker
+            && let Some(key) = self.conversations.get(&from).and_then(|it| it.receiving_key())
+        {
+            checker.learn(from, key);
+        }
+    }
+
+    fn take_frame(&mut self, now: Time, link: LinkId, frame: &[u8], tag: Option<GoodTag>) {
+        self.now = now;
+        if let Some(delivery) = self.links.on_frame(now, link, frame) {
+            self.on_delivery(delivery, tag);
+        }
+        self.apply_link_changes();
+    }
+
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, tag: Option<GoodTag>) {
         self.counters.received_frames += 1;
         let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
@@ -193,8 +214,12 @@ impl Office {
             // Relays hear of a new deal a moment after the members.
             _ if !self.hand.holds(from) => Intake::NoRoom,
             Ok(Body::Shares(frame)) => {
+                let frame = frame.checked_as(tag);
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
+                    if tag.is_none() {
+                        self.teach_tag_checker(from);
+                    }
                     self.note_share_from(from);
                     self.note_arrival(body.len());
                 }
@@ -242,11 +267,11 @@ impl Machine for Office {
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        self.now = now;
-        if let Some(delivery) = self.links.on_frame(now, link, frame) {
-            self.on_delivery(delivery);
-        }
-        self.apply_link_changes();
+        self.take_frame(now, link, frame, None);
+    }
+
+    fn on_checked_frame(&mut self, now: Time, link: LinkId, frame: &[u8], tag: GoodTag) {
+        self.take_frame(now, link, frame, Some(tag));
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {

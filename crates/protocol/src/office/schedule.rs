@@ -3,6 +3,7 @@
 use super::state::Office;
 use crate::Time;
 use crate::conversation::Keys;
+use crate::wire::TagChecker;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -32,6 +33,7 @@ impl Office {
         if now >= self.next_trim {
             self.next_trim = now + self.tuning.office.trim_pause;
             self.conversations.values_mut().for_each(|it| it.trim(now, &self.tuning.office));
+            self.tag_checker.iter().for_each(TagChecker::forget_all);
             self.receive_memory.trim();
             self.grant_queue.trim();
         }

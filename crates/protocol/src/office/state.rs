@@ -21,7 +21,7 @@ use crate::link_manager::{LinkConfig, LinkManager};
 use crate::order::Lineage;
 use crate::pacer::time_to_send;
 use crate::store::{Command, Standing, Start, Stored, inbox_disk_for};
-use crate::wire::forward_header;
+use crate::wire::{TagChecker, forward_header};
 use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{Planner, Rules};
@@ -81,6 +81,8 @@ pub struct Office {
     pub(super) inbox_room: InboxRoom,
     pub(super) is_budget_spent: bool,
     planner: Planner,
+    /// `None` unless other threads read its links.
+    pub(super) tag_checker: Option<TagChecker>,
     pub(super) events: Events,
     pub(super) tasks: VecDeque<Task>,
     /// How many commands have been handed to `tasks`, and how many are durable.
@@ -175,6 +177,7 @@ impl Office {
             inbox_room: InboxRoom::unmeasured(),
             is_budget_spent: false,
             planner: Planner::default(),
+            tag_checker: None,
             events: Events::default(),
             tasks: VecDeque::new(),
             issued: 0,

@@ -8,7 +8,7 @@
 //! ```
 
 use super::cbor::append;
-use super::{Control, Health, Malformed, Manifest, TransferId, forward_header};
+use super::{Control, GoodTag, Health, Malformed, Manifest, TransferId, forward_header};
 use crate::Incarnation;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
@@ -99,6 +99,7 @@ pub struct ShareFrame<'a> {
     manifest: &'a [u8],
     tagged: &'a [u8],
     tag: &'a [u8; TAG_LEN],
+    checked: Option<GoodTag>,
 }
 
 impl<'a> ShareFrame<'a> {
@@ -110,11 +111,15 @@ impl<'a> ShareFrame<'a> {
         decoder.skip().ok()?;
         let (manifest, data) = decoder.input()[start..].split_at(decoder.position() - start);
         let (token, offset) = (Token(tagged[0] & !SHARES_WITH_TOKEN), offset_kib.map(|kib| u64::from(kib) << 10));
-        Some(Self { index, stripe: stripe.unwrap_or(0), token, offset, data, manifest, tagged, tag })
+        Some(Self { index, stripe: stripe.unwrap_or(0), token, offset, data, manifest, tagged, tag, checked: None })
+    }
+
+    pub(crate) fn checked_as(self, checked: Option<GoodTag>) -> Self {
+        Self { checked, ..self }
     }
 
     pub fn transfer(&self) -> TransferId {
-        TransferId::of(self.manifest)
+        self.checked.map_or_else(|| TransferId::of(self.manifest), |checked| checked.transfer)
     }
 
     /// Every frame of a transfer has the same one, so it need be read only once.
@@ -123,7 +128,7 @@ impl<'a> ShareFrame<'a> {
     }
 
     pub fn is_tagged_by(&self, key: &TagKey) -> bool {
-        key.verify(self.tagged, self.tag)
+        self.checked.is_some_and(|checked| checked.key == key.id()) || key.verify(self.tagged, self.tag)
     }
 
     /// For tests that play a stolen office. An office sends shares only by [`Self::forward`].

@@ -9,6 +9,7 @@ mod health;
 mod manifest;
 mod parcel;
 mod report;
+mod tag_checker;
 
 pub use bits::Bits;
 pub(crate) use body::Progress;
@@ -23,3 +24,4 @@ pub use health::Health;
 pub use manifest::{Manifest, Spend, TransferId};
 pub use parcel::{Address, Docket, Item, Opened, PairSecret, Receipt};
 pub use report::LinkReport;
+pub use tag_checker::{GoodTag, TagChecker};

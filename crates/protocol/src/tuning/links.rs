@@ -178,7 +178,7 @@ impl Default for DialTuning {
             ahead: ms(500),
             busy_parts: 4,
             failures_of_lost_operator: 4,
-            grace: seconds(40),
+            grace: seconds(48),
             retry: Backoff { shortest: ms(250), percent: 12, longest: seconds(60) },
             useful_life: seconds(10),
             after_waste: Backoff { shortest: ms(250), percent: 100, longest: seconds(600) },

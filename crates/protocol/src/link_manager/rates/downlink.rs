@@ -109,6 +109,8 @@ impl Downlink {
         while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
             let is_late = round.delay > self.controller.most_delay(tuning);
             self.queue = (if is_uplink_quiet { round.delay } else { Time::ZERO }, now);
+            // One late round may only show that this office or its host stood still for a moment.
+            let is_confirmed = self.late_since.is_some();
             self.late_since = self.late_since.or(Some(now)).filter(|_| is_late && self.meter.last.is_some());
             let Some((arriving_kbit_s, measured_from)) = self.meter.last else { continue };
             // Peers may have had little to send, so only a delay that lasts shows that this was all that would fit.
@@ -137,7 +139,8 @@ impl Downlink {
                 is_saturated: has_lasted && is_fresh || is_late && self.controller.is_on_trial(),
                 is_lossy: false,
                 is_far_below: false,
-                is_to_blame: is_uplink_quiet || delivered_kbit_s >= self.controller.proven_kbit_s() / 3 * 2,
+                is_to_blame: is_confirmed && is_uplink_quiet
+                    || delivered_kbit_s >= self.controller.proven_kbit_s() / 3 * 2,
             };
             self.controller.on_round(now, seen, tuning);
             if self.controller.kbit_s() != before {

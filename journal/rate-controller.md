@@ -1,0 +1,64 @@
+# One rate controller for both directions
+
+**Decision.** Pings are judged in rounds by the order in which they were *sent*. A late round puts the rate under what the link
+has delivered, and delay that this does not cure is someone else's. [docs/links.md](../docs/links.md#rates) has the design. This
+replaces the controllers of [link-rates.md](link-rates.md), whose reasons for pings and for the handshakes' estimate still hold.
+
+## The problem
+
+Over real packets the old uplink took 2.4 to 3.6 times the link's own time behind a queue of 50 ms, and beside one upload it got slower
+with each file: 0.8, 2.1 and 3.3 times plain TCP's time. Three causes:
+
+- A round was the first 13 pongs to *arrive*. Those are the ones that met no loss.
+- Any growth of delay lowered the rate to what got through, and what got through was never more than the rate. Another flow's queue ratcheted it down.
+- A downlink had no rate until 180 ms had queued, which a queue of 50 ms never shows.
+
+The lab's shaper sits above TCP, so it showed none of this. We wrote a model in packets (`rates/tests/model.rs`: a queue that drops,
+resends by timeout, a Reno rival), which runs 100 cases in a second, and checked each version on real packets.
+
+## Versions, in the order tried
+
+"Own times" are the model's, for 2.9 MB on 2/8 Mbit/s and 600 ms. Each version was dropped for the fault beside it.
+
+| version | what broke it |
+| --- | --- |
+| Rounds by sending order. Late means over half a round trip. What is delivered counts at all times. | After a loss, one resent packet completes a whole frame, so arrivals read twice the link's rate. The downlink settled at 50% loss. |
+| Late means 25 ms. Delay that is steady for two rounds of draining is someone else's. | The office's own queue passed for another's whenever the lowered rate happened to equal the link's. Queues of 4 to 67 s. |
+| The same, but halve the rate before deciding, and lower what is proven if that cures it | A window-based rival's queue shrinks when we back off, so it always "cured" it. The rival got 95%, and a file took 26 own times. |
+| Drain until a deadline, and call what is left foreign | The queue grows for a round trip after the verdict, so the deadline came early. Queues of 13 s. |
+| **Compare two rounds at the lowered rate. Forget what is proven only after three shortfalls.** | Kept. 1.2 to 1.6 own times up, 1.0 to 1.9 down. |
+
+Real packets then found what the model lacked:
+
+| found | cure | gain by itself (`short-queue`, up, over the link's own time) |
+| --- | --- | --- |
+| After one loss, Reno's window is 5 to 9 packets, so every later frame on that connection takes two flights. Pongs were a round trip late at 280 kbit/s on 2 Mbit/s, and the rate never came back. | A pong that is late by just one round trip is not late. | With the next two rows: Reno from 3.0, 5.8, 8.0 to 2.4, 1.9, 1.8. |
+| BBR spreads a frame over a quarter of a round trip, which read as a queue of 100 ms. | On the uplink, late is at least a third of a round trip. | BBR from 2.2, 1.7, 1.7 to 1.4, 1.5, 1.5. We did not separate the three. |
+| The first rate was twice the handshakes' rate, which was itself 24% over the link's. | If many handshakes were held up by a second, start at 80% of theirs. | |
+
+The simulator's tests found two more. With 900 ms of jitter on every packet, chance growth passed for a shortfall and the rate sank to 100 kbit/s; growth now
+counts only beyond the scatter of the round. And a declared rate that is exactly right never drained the queue that handshakes had left; it does now.
+
+## Options not built
+
+| option | why not |
+| --- | --- |
+| The kernel's count of resends | Exact and quick, but behind a proxy it describes the near side, so pings would still be needed beside it. |
+| A ping on another link than the share's, which no window can delay | It would miss an overflow in a queue that is limited in bytes, where a small packet still fits, and the rate would run away. |
+| Asking relays for filler, to time the downlink at a start | It would give a true first rate, for a new frame at relays and 50 KB a start. The guess of three times the uplink's is wrong on a symmetric link. |
+| Choosing BBR for our sockets | It cures the bursts that Reno overflows with. But it is often not loaded, and it adds a quarter of a round trip to every large frame. |
+| A loss threshold low enough to be fair to Reno | At 2% of random loss it would fire all the time. So beside a rival in a long queue, a backlog of minutes takes 35 to 90% of the link. |
+
+## Slack that follows loss
+
+With six jammers a first wave has two shares to spare, and 2% loss makes about ten of 240 late by a resend. The office counts pongs that later ones overtook,
+one outcome for each link, and reports a loss rate once over six links agree. The planner adds the expected number of late shares and one standard deviation,
+unless that takes over 15% of the message's pieces: on a long message a resend is a small part of the wait.
+
+| `loss-with-jammers`, 256 KB, median of 21 | `0be0663` | now |
+| --- | --- | --- |
+| from the field office: with 2% loss, over none | 2.06 | 1.03, for 9% more share bytes |
+| to it | 1.93 | 1.01 |
+
+A fixed slack of 6 would cost every office 1 to 3% for ever. We first meant to learn loss from idle pings alone, which would have taken ten minutes; now each
+loss makes the next 64 pings follow closely.

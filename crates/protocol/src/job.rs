@@ -8,7 +8,7 @@ pub use buffer::{HeapScratch, Scratch, Spilled};
 pub(crate) use gathered::Gathered;
 
 use crate::store::Content;
-use crate::wire::{Address, Docket, PairSecret};
+use crate::wire::{Address, PairSecret, SealedHeader};
 use bytes::Bytes;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Entropy, Error, Key, Shares, Threads, Train};
@@ -53,7 +53,7 @@ pub(crate) struct Sealing {
     pub address: Address,
     /// The recipient's.
     pub public: Vec<u8>,
-    pub mail: Vec<(Docket, Content)>,
+    pub mail: Vec<(SealedHeader, Content)>,
 }
 
 pub(crate) type Stock = Vec<Vec<u8>>;
@@ -103,7 +103,7 @@ impl Job {
             }
             Work::Seal(sealing) => {
                 let Sealing { secret, address, public, mail } = *sealing;
-                let seal = |(docket, content)| secret.seal_mail((address, &public), (&docket, &content), entropy);
+                let seal = |(header, content)| secret.seal_mail((address, &public), (&header, &content), entropy);
                 Output::Sealed(mail.into_iter().map(seal).collect())
             }
             Work::Join(train, stripes) => {

@@ -12,6 +12,7 @@ mod job;
 mod link_manager;
 mod links;
 mod machine;
+mod mailbox;
 mod office;
 mod order;
 mod pacer;

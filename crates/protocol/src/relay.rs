@@ -6,7 +6,7 @@ mod tests;
 
 use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
 use crate::tuning::MeshTuning;
-use crate::wire::{Frame, MuteTarget};
+use crate::wire::{Body, Frame, MuteTarget};
 use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, Warning};
 use offices::{NoRoute, Offices};
 use rustc_hash::FxHashMap;
@@ -139,6 +139,11 @@ impl Relay {
 
     fn on_member_frame(&mut self, now: Time, link: LinkId, member: Member, frame: Frame) {
         match (member, frame) {
+            (Member::Office(from), Frame::Forward { to, via: None, body: Body::SEEK }) => {
+                if let Err(NoRoute::NotLinked) = self.offices.route(now, (from, None), to, Body::SEEK) {
+                    self.forward((link, from), Ok(link), &Frame::Deliver { from: to, via: None, body: Body::ABSENT });
+                }
+            }
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
                 None => self.deliver(now, link, (from, None), to, body),
                 Some(via) => {

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Reader, Sim, uniform_workload};
-use splitmesh_lab::workload::{Action, Node, Priority, Workload};
+use splitmesh_lab::workload::{Action, Jam, Node, Priority, Workload};
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
@@ -349,4 +349,22 @@ fn a_mailbox_drops_expired_parcels_for_an_office_that_never_returns() {
     assert_eq!(sim.unsettled(MAILBOX).count(), 0);
     (0..3).for_each(|_| day(&mut sim));
     assert_all_delivered(&mut sim, seconds(1));
+}
+
+/// A round trip between two offices takes about 100 ms.
+#[test]
+fn mail_for_an_office_that_shut_down_is_held_in_a_few_round_trips_despite_jammers() {
+    for (has_just_written, jammers) in [(false, 0), (true, 0), (false, 6)] {
+        let mut workload = workload();
+        workload.delays_ms = vec![vec![20.0]];
+        let mut sim = up(&workload);
+        act(&mut sim, (0..jammers).map(|relay| Action::Jam { relay, jam: Jam::Drop { fraction: 1.0 } }));
+        sim.run_for(seconds(10));
+        introduce(&mut sim);
+        act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+        sim.run_for(if has_just_written { seconds(1) } else { minutes(60) });
+        let (start, row) = (sim.now(), sim.send(SENDER, RECIPIENT, 4_000));
+        await_held(&mut sim, &[row]);
+        assert!(sim.now() - start < ms(if has_just_written { 800 } else { 400 }), "{:?}", sim.now() - start);
+    }
 }

@@ -5,9 +5,10 @@ use super::context::{Context, Event};
 use super::keys::Keys;
 use super::peer_links::{Basis, PeerLinks};
 use super::receive::{ArrivingUse, DownlinkUse, Intake, Receiver};
-use super::send::{MemoryUse, Path, SealingTurn, Sender, ShareOut};
+use super::send::{MemoryUse, Path, Sender, ShareOut};
 use super::session::Session;
 use crate::job::{Extent, Output};
+use crate::mailbox::{Absence, SealingTurn};
 use crate::pacer::Pacer;
 use crate::store::{
     Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
@@ -73,6 +74,7 @@ pub(crate) struct Conversation {
     pub(super) keys: Option<Keys>,
     pub(super) session: Session,
     pub(super) asking: Asking,
+    pub(super) absence: Option<Box<Absence>>,
     pub(super) sender: Sender,
     pub(super) receiver: Receiver,
     pub(super) their_links: PeerLinks,
@@ -117,6 +119,7 @@ impl Conversation {
             keys,
             session: Session::new(term),
             asking: Asking::default(),
+            absence: None,
             sender: Sender::new(now, tuning.links.pace_ahead, term, rng.u64(..)),
             receiver: Receiver::default(),
             their_links: PeerLinks::default(),
@@ -243,9 +246,7 @@ impl Conversation {
         match change {
             Change::Withdrawn(row) => self.sender.on_withdrawn(row),
             Change::Collected(row) => self.on_collected(cx, row),
-            Change::Deposited { queue, position, is_held } => {
-                self.sender.on_deposited(cx, (*queue, *position), *is_held)
-            }
+            Change::Deposited { queue, position, is_held } => self.sender.on_deposited(cx, *queue, *position, *is_held),
             Change::Damaged(row) => self.receiver.on_damaged(cx, row),
             Change::Accepted(_) | Change::Refused(_) | Change::Parcel { .. } | Change::Deadlines(_) => {}
             Change::Leased(..) => {}
@@ -253,10 +254,7 @@ impl Conversation {
     }
 
     pub fn on_loaded(&mut self, cx: &mut Context, request: &Load, loaded: Option<Loaded>) {
-        match self.keys.as_ref().filter(|_| self.sender.awaits_load_to_seal(request.ticket)) {
-            Some(keys) => self.sender.on_loaded_to_seal(cx, keys, request.queue, loaded),
-            None => self.sender.on_loaded(cx, request, loaded),
-        }
+        self.sender.route_load(cx, self.keys.as_ref(), request, loaded);
     }
 
     pub fn on_done(&mut self, cx: &mut Context, ticket: u64, output: Output) {

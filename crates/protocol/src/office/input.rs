@@ -181,7 +181,7 @@ impl Office {
             memory_bytes: self.send_memory.used() + self.receive_memory.used() + self.stock_memory.used(),
             memory_budget_bytes: self.memory_bytes,
             counters,
-            mailbox: self.mailbox_status(),
+            mailbox: self.mailroom.status(self.id(), links),
         }
     }
 
@@ -228,6 +228,14 @@ impl Office {
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),
+            Ok(Body::Absent) if self.conversations.contains_key(&from) => {
+                // No tag vouches for it, so it does not count as a frame from the office.
+                if self.call(from, |it, _| it.on_absent(back)) {
+                    self.waiting.woken.insert(from);
+                }
+                Intake::Spare
+            }
+            Ok(Body::Seek | Body::Absent) => Intake::Spare,
             Ok(Body::Unknown) => {
                 self.links.note_unknown_kind(from, body[0]);
                 Intake::Useless

@@ -9,7 +9,6 @@ mod inbox_room;
 mod input;
 mod line;
 mod mailbox;
-mod mailroom;
 mod member;
 mod pool;
 mod probes;

@@ -6,7 +6,6 @@ use super::epoch::Claims;
 use super::grant_queue::GrantQueue;
 use super::inbox_room::InboxRoom;
 use super::line::Line;
-use super::mailroom::Mailroom;
 use super::probes::{Allowance, Debt, Probes};
 use super::receive_memory::ReceiveMemory;
 use super::send_memory::SendMemory;
@@ -18,6 +17,7 @@ use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, 
 use crate::health::HealthReports;
 use crate::ids::short_hash;
 use crate::link_manager::{LinkConfig, LinkManager};
+use crate::mailbox::Mailroom;
 use crate::order::Lineage;
 use crate::pacer::time_to_send;
 use crate::store::{Command, Standing, Start, Stored, inbox_disk_for};

@@ -163,7 +163,7 @@ impl Cursors {
         self.last_command = cx.apply(Command::Heal { id, content });
     }
 
-    pub fn deliver(&mut self, cx: &mut Context, due: Due, (id, content): (MessageId, Content), era: Era) {
+    pub fn deliver(&mut self, cx: &mut Context, due: Due, id: MessageId, content: Content, era: Era) {
         let channel = self.known_channel(due.place.0).unwrap_or_else(|| Stream::by_name(&content.envelope));
         let rank = self.pass(due.place, channel, Latest { incarnation: id.incarnation, seq: id.seq, era });
         self.rebook(due.place.0, |bytes| bytes + inbox_disk_for(content.body.len()));

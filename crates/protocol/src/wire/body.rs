@@ -19,6 +19,8 @@ const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
 const HEALTH: u8 = 2;
 const STOCK: u8 = 3;
+const SEEK: u8 = 5;
+const ABSENT: u8 = 6;
 /// Added to the token of shares that bear one.
 const SHARES_WITH_TOKEN: u8 = 128;
 /// Control frames are padded to a multiple of this, so that their length says little of the numbers in them.
@@ -36,17 +38,26 @@ pub enum Body<'a> {
     Control(SealedControl<'a>),
     Health(SealedHealth<'a>),
     Stock(StockFrame<'a>),
+    /// Asks a relay whether the office is linked to it. Only a relay of an older version passes it on.
+    Seek,
+    /// The relay's answer, in that office's name, if it is not. These two have no tag.
+    Absent,
     /// From a newer node. It is skipped.
     Unknown,
 }
 
 impl<'a> Body<'a> {
+    pub(crate) const SEEK: &'static [u8] = &[SEEK];
+    pub(crate) const ABSENT: &'static [u8] = &[ABSENT];
+
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
             (&(SHARES | SHARES_WITH_TOKEN..), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
             (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
+            (&SEEK, []) => Ok(Self::Seek),
+            (&ABSENT, []) => Ok(Self::Absent),
             _ => Ok(Self::Unknown),
         }
     }

@@ -84,6 +84,6 @@ pub mod postcard_bytes {
     }
 }
 
-pub(super) fn append(value: &impl minicbor::Encode<()>, bytes: &mut Vec<u8>) {
+pub(crate) fn append(value: &impl minicbor::Encode<()>, bytes: &mut Vec<u8>) {
     minicbor::encode(value, bytes).expect("a vector takes all that is written");
 }

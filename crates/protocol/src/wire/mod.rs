@@ -2,15 +2,15 @@
 
 mod bits;
 mod body;
-mod cbor;
+pub(crate) mod cbor;
 mod control;
 mod frame;
 mod health;
 mod manifest;
-mod parcel;
 mod report;
 mod tag_checker;
 
+pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedHeader};
 pub use bits::Bits;
 pub(crate) use body::Progress;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, Token, tag_key};
@@ -22,6 +22,5 @@ pub(crate) use frame::cost_on_link;
 pub use frame::{Frame, FrameError, Malformed, MuteTarget, Post, Refusal, forward_header};
 pub use health::Health;
 pub use manifest::{Manifest, Spend, TransferId};
-pub use parcel::{Address, Docket, Item, Opened, PairSecret, Receipt};
 pub use report::LinkReport;
 pub use tag_checker::{GoodTag, TagChecker};

@@ -9,7 +9,7 @@ use crate::{NETWORK, assert_friend_is_served, field_office};
 use arbitrary::Unstructured;
 use bytes::Bytes;
 use splitmesh_protocol::store::{Content, Era};
-use splitmesh_protocol::wire::{Address, Docket, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt};
+use splitmesh_protocol::wire::{Address, Greeting, Item, Offer, PairSecret, QueueOffer, Receipt, SealedHeader};
 use splitmesh_protocol::{Incarnation, OfficeConfig, StoreId, Stream, Time};
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Envelope, KemKey, Priority, Shape};
@@ -44,10 +44,10 @@ impl Carrier {
         }
     }
 
-    fn docket(&self, item: Item) -> Docket {
+    fn header(&self, item: Item) -> SealedHeader {
         let (round, predecessor, follows, began, epoch) = Default::default();
         let (stream, incarnation) = (Stream::DEFAULT, Incarnation(7));
-        Docket {
+        SealedHeader {
             settled_below: None,
             withdraws_in: None,
             store: self.store,
@@ -64,8 +64,8 @@ impl Carrier {
         }
     }
 
-    fn seal(&mut self, address: Address, docket: &Docket, content: &Content) -> Bytes {
-        self.secret.seal_mail((address, &self.public), (docket, content), &mut self.entropy).unwrap()
+    fn seal(&mut self, address: Address, header: &SealedHeader, content: &Content) -> Bytes {
+        self.secret.seal_mail((address, &self.public), (header, content), &mut self.entropy).unwrap()
     }
 
     fn carry(&mut self, world: &mut World, body: Bytes) {
@@ -80,10 +80,10 @@ impl Carrier {
 fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
     let mut world = field_office();
     let mut carrier = Carrier::new(&mut world, &NETWORK);
-    let (docket, content) = (carrier.docket(Item::Message { seq: 0, in_doubt: false }), content(1, 100));
-    let forged = carrier.seal(Address { from: FRIEND, to: VICTIM }, &docket, &content);
+    let (header, content) = (carrier.header(Item::Message { seq: 0, in_doubt: false }), content(1, 100));
+    let forged = carrier.seal(Address { from: FRIEND, to: VICTIM }, &header, &content);
     carrier.carry(&mut world, forged);
-    let sound = carrier.seal(FROM_THIEF, &docket, &content);
+    let sound = carrier.seal(FROM_THIEF, &header, &content);
     for at in (0..sound.len()).step_by(7) {
         let mut altered = sound.to_vec();
         altered[at] ^= 1;
@@ -99,7 +99,7 @@ fn a_parcel_is_released_only_under_its_makers_name_unaltered_and_once() {
 fn an_office_that_is_nobodys_mailbox_holds_no_parcel() {
     let mut world = field_office();
     let mut carrier = Carrier::new(&mut world, &NETWORK);
-    let parcel = carrier.seal(Address { from: STOLEN, to: FRIEND }, &carrier.docket(Item::Inquiry), &content(0, 0));
+    let parcel = carrier.seal(Address { from: STOLEN, to: FRIEND }, &carrier.header(Item::Inquiry), &content(0, 0));
     carrier.carry(&mut world, parcel);
     let refused = world.victim.tables.open().cursors.iter().map(|(_, cursor)| cursor.lost.count()).sum::<u64>();
     assert_eq!((refused, world.victim.tables.header.outbox_messages), (1, 0));
@@ -109,7 +109,7 @@ fn an_office_that_is_nobodys_mailbox_holds_no_parcel() {
 fn endless_inquiries_get_few_receipts_and_hold_up_no_mail() {
     let mut world = field_office();
     let (mut carrier, mut ticks) = (Carrier::new(&mut world, &NETWORK), 0);
-    let inquiry = carrier.seal(FROM_THIEF, &carrier.docket(Item::Inquiry), &content(0, 0));
+    let inquiry = carrier.seal(FROM_THIEF, &carrier.header(Item::Inquiry), &content(0, 0));
     assert_friend_is_served(&mut world, 100_000, |world| {
         ticks += 1;
         // Just far enough apart for each to be answered by itself.
@@ -140,17 +140,17 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         2 => Item::Inquiry,
         _ => Item::Message { seq: draw.number(), in_doubt: draw.any() },
     };
-    let docket = Docket {
+    let header = SealedHeader {
         incarnation: draw.incarnation(),
         predecessor: draw.maybe(place),
         follows: Vec::from_iter(draw.maybe(Draw::incarnation)),
         began: Era { key: draw.number(), epoch: draw.number() as u32 },
         epoch: draw.number() as u32,
         asks: Vec::from_iter(draw.maybe(place)),
-        ..carrier.docket(item)
+        ..carrier.header(item)
     };
     let envelope = Envelope { position: draw.maybe(Draw::number), ..Envelope::default() };
-    carrier.seal(FROM_THIEF, &docket, &Content { envelope, ..content(0, 10) })
+    carrier.seal(FROM_THIEF, &header, &Content { envelope, ..content(0, 10) })
 }
 
 #[test]

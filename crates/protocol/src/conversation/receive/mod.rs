@@ -1,25 +1,23 @@
 //! The recipient's side of a conversation: gathers shares, grants credit, and delivers each stream in order.
 
 mod allowance;
-mod arrival;
 mod grants;
 mod intake;
+mod mailbox;
 mod pace;
-mod parcels;
 mod partial;
-mod sealed;
-mod sealed_state;
 mod space;
 mod stock;
 mod transfers;
 
-pub(crate) use arrival::Arrival;
 pub(crate) use grants::DownlinkUse;
 pub(crate) use intake::Intake;
+pub(crate) use mailbox::Arrival;
 pub(crate) use space::ArrivingUse;
 
 use super::context::{Context, Event, LinkHint};
 use crate::job::Output;
+use crate::mailbox::Opener;
 use crate::order::{Cursors, Due, Place};
 use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
@@ -28,7 +26,6 @@ use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
 use grants::Grants;
 use pace::Pace;
-use sealed_state::SealedMail;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Priority;
 use stock::HeldStock;
@@ -66,7 +63,7 @@ pub(super) struct Receiver {
     offer: Option<Box<StandingOffer>>,
     /// The highest priority that has no disk, and the body that did not fit.
     full: Option<(Priority, u64)>,
-    sealed: Option<Box<SealedMail>>,
+    opener: Option<Box<Opener>>,
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
     pub ack_at: Option<Time>,
@@ -115,7 +112,7 @@ impl Receiver {
 
     /// Nothing that came under the sender's old key counts.
     pub fn on_new_key(&mut self) {
-        (self.offer, self.grants, self.stock, self.transfers, self.allowance, self.sealed) = Default::default();
+        (self.offer, self.grants, self.stock, self.transfers, self.allowance, self.opener) = Default::default();
     }
 
     pub fn on_collected(&mut self, cx: &Context, message: &Incoming) {
@@ -316,7 +313,7 @@ impl Receiver {
         }
         let Some((seq, content)) = self.transfers.take(place) else { return false };
         cx.room.inbox -= disk;
-        self.cursors.deliver(cx, due, (incoming_id(cx, place, seq), content), era);
+        self.cursors.deliver(cx, due, incoming_id(cx, place, seq), content, era);
         true
     }
 

@@ -1,6 +1,6 @@
 //! All that a sender holds for one recipient: what it offers, and what the recipient's word makes of it.
 
-mod sealed;
+mod chain;
 
 use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
@@ -12,7 +12,7 @@ use crate::{Incarnation, QueueId, Ranges, StoreId};
 const IDLE_QUEUES_KEPT: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     /// By stream, and within one in the order of delivery.
     queues: Vec<Queue>,
     /// As it is stored.

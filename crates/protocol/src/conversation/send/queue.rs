@@ -1,6 +1,6 @@
 //! One queue of a sender's outbox. Its messages stay on disk, and only their positions are kept here.
 
-mod sealed;
+mod copies;
 
 use crate::Task;
 use crate::conversation::context::Context;
@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 /// Ranges of positions in one load.
 const LOAD_RANGES: usize = 256;
 
-pub(super) struct Queue {
+pub(crate) struct Queue {
     pub id: QueueId,
     rows: StoredQueue,
     end: u64,
@@ -60,7 +60,7 @@ struct Fates {
 
 /// What an ack did to a queue.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Effect {
+pub(crate) struct Effect {
     pub is_news: bool,
     /// The recipient needs a new offer, or has more to tell.
     pub needs_ask: bool,

@@ -1,6 +1,5 @@
 //! What a sender has under way, which share goes next, and when to ask after it all.
 
-use super::deposit_state::Deposits;
 use super::outbox::Outbox;
 use super::planning::Planning;
 use super::queue::Queue;
@@ -11,6 +10,7 @@ use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
 use crate::conversation::routes::Routes;
 use crate::links::backoff;
+use crate::mailbox::Depositor;
 use crate::pacer::{Pacer, bytes_in};
 use crate::store::{Contact, Content, Outgoing, Reason, StoredQueue};
 use crate::throughput::Throughput;
@@ -54,7 +54,7 @@ pub(crate) struct Sender {
     pub(super) transfers: Vec<Transfer>,
     pub(super) planning: Planning,
     pub(super) stock: OwnStock,
-    pub(super) deposits: Option<Box<Deposits>>,
+    pub(super) depositor: Option<Box<Depositor>>,
     pub(super) window: FirstWindow,
     /// From the newest ack, and when that came.
     pub(super) token: Token,
@@ -95,7 +95,7 @@ impl Sender {
             transfers: Vec::new(),
             planning: Planning::default(),
             stock: OwnStock::new(term),
-            deposits: None,
+            depositor: None,
             window: FirstWindow::default(),
             token: Token::default(),
             acked_at: now,

@@ -8,7 +8,7 @@ use super::{Cursors, Queue, queue_id};
 use crate::conversation::Context;
 use crate::order::QueueKey;
 use crate::store::{Command, Floor, Watermark};
-use crate::wire::{Docket, Latest, Offer};
+use crate::wire::{Latest, Offer, SealedHeader};
 use crate::{Incarnation, Stream, Warning};
 use std::collections::BTreeMap;
 
@@ -56,19 +56,19 @@ impl Cursors {
         self.forget_settled(cx, living, settled.below_seq);
     }
 
-    /// Call once the docket's message has been delivered. Unlike an offer, a docket may be older than mail that came
+    /// Call once the header's message has been delivered. Unlike an offer, a header may be older than mail that came
     /// before it, so it must follow all of that.
-    pub fn on_released(&mut self, cx: &mut Context, docket: &Docket, sender_key: u64) {
-        let Some(below_seq) = docket.settled_below.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else {
+    pub fn on_released(&mut self, cx: &mut Context, header: &SealedHeader, sender_key: u64) {
+        let Some(below_seq) = header.settled_below.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else {
             return;
         };
         let floor_rank = self.watermark().floor.map_or(0, |floor| floor.rank);
         let is_earlier = |((_, incarnation), queue): (&QueueKey, &Queue)| match queue.cursor.rank {
-            0 => queue.cursor.next == 0 || docket.names(*incarnation),
-            rank => rank <= floor_rank || follows(docket, *incarnation, queue.cursor.era, sender_key),
+            0 => queue.cursor.next == 0 || header.names(*incarnation),
+            rank => rank <= floor_rank || follows(header, *incarnation, queue.cursor.era, sender_key),
         };
-        if self.each().all(is_earlier) && self.watermark().above.keys().all(|other| docket.names(*other)) {
-            self.forget_settled(cx, docket.incarnation, below_seq);
+        if self.each().all(is_earlier) && self.watermark().above.keys().all(|other| header.names(*other)) {
+            self.forget_settled(cx, header.incarnation, below_seq);
         }
     }
 

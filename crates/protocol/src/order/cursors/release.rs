@@ -5,7 +5,7 @@ use super::Cursors;
 use crate::conversation::Context;
 use crate::order::{Place, QueueKey};
 use crate::store::Era;
-use crate::wire::{Docket, Latest, QueueOffer};
+use crate::wire::{Latest, QueueOffer, SealedHeader};
 use crate::{Incarnation, Stream};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Envelope;
@@ -109,8 +109,8 @@ impl Cursors {
         offered.owed.iter().any(|positions| skipped.within(positions).next().is_some())
     }
 
-    pub fn has_predecessor(&self, docket: &Docket) -> bool {
-        docket.predecessor.is_none_or(|(incarnation, position)| self.next((docket.stream, incarnation)) > position)
+    pub fn has_predecessor(&self, header: &SealedHeader) -> bool {
+        header.predecessor.is_none_or(|(incarnation, position)| self.next((header.stream, incarnation)) > position)
             || is_planted(Bug::IgnorePredecessor)
     }
 
@@ -118,32 +118,32 @@ impl Cursors {
     pub fn judge(
         &mut self,
         cx: &mut Context,
-        docket: &Docket,
+        header: &SealedHeader,
         seq: u64,
         envelope: &Envelope,
         sender_key: u64,
     ) -> Release {
-        let key = (docket.stream, docket.incarnation);
+        let key = (header.stream, header.incarnation);
         if envelope.position.unwrap_or(seq) < self.next(key) {
             return Release::Passed;
         }
         if self.may_be_forgotten(key, seq) {
             return Release::Forgotten;
         }
-        if !self.has_predecessor(docket) || self.ensure_cursor(cx, key).is_none() {
+        if !self.has_predecessor(header) || self.ensure_cursor(cx, key).is_none() {
             return Release::Refused;
         }
         // A refusal then names the right rival, which the sender can prove that it follows.
         let channel = self.known_channel(key.0).unwrap_or_else(|| Stream::by_name(envelope));
         self.queues.entry(key).or_default().cursor.channel = Some(channel);
         let is_later =
-            self.rival_in(channel).is_none_or(|rival| follows(docket, rival.incarnation, rival.era, sender_key));
+            self.rival_in(channel).is_none_or(|rival| follows(header, rival.incarnation, rival.era, sender_key));
         if is_later && !self.is_overtaken(key) { Release::Due } else { Release::Refused }
     }
 
-    /// Skips what lies before `position` in the docket's queue. `None` if there is no room for its cursor.
-    pub fn skip_for(&mut self, cx: &mut Context, docket: &Docket, position: u64) -> Option<()> {
-        let key = (docket.stream, docket.incarnation);
+    /// Skips what lies before `position` in the header's queue. `None` if there is no room for its cursor.
+    pub fn skip_for(&mut self, cx: &mut Context, header: &SealedHeader, position: u64) -> Option<()> {
+        let key = (header.stream, header.incarnation);
         self.ensure_cursor(cx, key)?;
         if position > self.next(key) {
             // A parcel is at least 4 KiB for one skip, so it needs no limit of its own.
@@ -154,10 +154,10 @@ impl Cursors {
     }
 }
 
-/// Whether the docket's incarnation is `other` or a later one.
-pub(super) fn follows(docket: &Docket, other: Incarnation, era: Era, sender_key: u64) -> bool {
+/// Whether the header's incarnation is `other` or a later one.
+pub(super) fn follows(header: &SealedHeader, other: Incarnation, era: Era, sender_key: u64) -> bool {
     // A key that has been replaced never comes back.
     let is_later_era =
-        if era.key == docket.began.key { docket.began.epoch > era.epoch } else { docket.began.key == sender_key };
-    other == docket.incarnation || docket.follows.contains(&other) || is_later_era
+        if era.key == header.began.key { header.began.epoch > era.epoch } else { header.began.key == sender_key };
+    other == header.incarnation || header.follows.contains(&other) || is_later_era
 }

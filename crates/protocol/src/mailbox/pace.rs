@@ -1,6 +1,6 @@
 //! How fast the mail of one priority goes to a mailbox. Each has its own, so that a full quota holds up no urgent mail.
 
-use crate::conversation::context::Context;
+use crate::conversation::Context;
 use crate::links::backoff;
 use crate::pacer::time_to_send;
 use crate::store::Loaded;

@@ -1,10 +1,10 @@
-//! The outbox on the route through a mailbox: the dockets that chain its mail, and the receipts that settle it.
+//! The outbox on the route through a mailbox: the headers that chain its mail, and the receipts that settle it.
 
 use super::{Outbox, was_offered};
 use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
 use crate::store::{Contact, Round, Route};
-use crate::wire::{Docket, Item, Receipt};
+use crate::wire::{Item, Receipt, SealedHeader};
 use crate::{QueueId, Ranges, StoreId, Stream};
 
 /// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
@@ -44,7 +44,7 @@ impl Outbox {
     }
 
     /// For an item at `position` in the queue at `at`.
-    pub fn docket(&self, cx: &Context, (at, position): (usize, u64), item: Item) -> Option<Docket> {
+    pub fn header(&self, cx: &Context, (at, position): (usize, u64), item: Item) -> Option<SealedHeader> {
         let queue = &self.queues[at];
         let last_in = |queue: &Queue, end| Some((queue.id.incarnation, queue.last_offered_before(end)?));
         let own = last_in(queue, position);
@@ -52,7 +52,7 @@ impl Outbox {
         let earlier = start.into_iter().flat_map(|start| cx.lineage.before(start));
         let proof_len = match item {
             Item::Message { .. } if own.is_some() => SHORT_PROOF,
-            Item::Message { .. } => Docket::MAX_FOLLOWS,
+            Item::Message { .. } => SealedHeader::MAX_FOLLOWS,
             Item::Tombstone(_) | Item::Inquiry => 0,
         };
         // Those with pending mail come first, since nothing after them can settle before they do.
@@ -62,7 +62,7 @@ impl Outbox {
         let is_first_unsettled = queue.id.incarnation == cx.incarnation()
             && self.queues.iter().all(|other| other.id.incarnation == cx.incarnation() || other.is_empty());
         let their_epoch = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
-        Some(Docket {
+        Some(SealedHeader {
             settled_below: is_first_unsettled.then(|| self.least_seq(cx.incarnation())),
             withdraws_in: (item != Item::Inquiry && in_stream().any(Queue::has_withdrawn)).then_some(their_epoch),
             store: self.round()?.route.recipient,
@@ -76,7 +76,7 @@ impl Outbox {
             epoch: cx.lineage.highest_epoch?,
             knew: self.contact.incarnation,
             asks: (asked.filter_map(|other| Some((other.id.incarnation, other.first_unsettled()?))))
-                .take(Docket::MAX_ASKS)
+                .take(SealedHeader::MAX_ASKS)
                 .collect(),
         })
     }

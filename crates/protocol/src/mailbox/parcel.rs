@@ -1,12 +1,12 @@
 //! Parcels: what passes between two offices by way of a mailbox, which can read only the address.
 //!
 //! ```text
-//! mail:    from: u32 LE | to: u32 LE | 0 | capsule | encrypted(docket | envelope | body) | tag
+//! mail:    from: u32 LE | to: u32 LE | 0 | capsule | encrypted(header | envelope | body) | tag
 //! receipt: from: u32 LE | to: u32 LE | 1 | encrypted(receipt) | tag
 //! ```
 
-use super::{Control, QueueAck, cbor};
 use crate::store::{Content, Era};
+use crate::wire::{Control, QueueAck, cbor};
 use crate::{Incarnation, StoreId, Stream};
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
@@ -28,7 +28,7 @@ pub struct Address {
 /// What a sender says of one item of mail. It stands in for the offer that no living sender is there to make.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(map)]
-pub struct Docket {
+pub struct SealedHeader {
     /// No other store of the recipient acts on it.
     #[n(0)]
     pub store: StoreId,
@@ -96,7 +96,7 @@ pub struct Receipt {
     /// The streams whose mail it lacks or could not release, each with the round in which it found that.
     #[n(2)]
     pub refused: Vec<(Stream, u32)>,
-    /// Answers a docket's `knew`: whether this store holds all that that incarnation did.
+    /// Answers a header's `knew`: whether this store holds all that that incarnation did.
     #[n(3)]
     pub vouches: Option<(Incarnation, bool)>,
 }
@@ -104,7 +104,7 @@ pub struct Receipt {
 #[allow(clippy::large_enum_variant, reason = "most parcels are mail")]
 pub enum Opened {
     /// Only a message has content.
-    Mail(Docket, Content),
+    Mail(SealedHeader, Content),
     Receipt(Receipt),
 }
 
@@ -126,7 +126,7 @@ impl Address {
     }
 }
 
-impl Docket {
+impl SealedHeader {
     /// These keep the largest message within the largest parcel.
     pub const MAX_FOLLOWS: usize = 128;
     pub const MAX_ASKS: usize = 32;
@@ -147,13 +147,13 @@ impl PairSecret {
     pub fn seal_mail(
         &self,
         (address, public): (Address, &[u8]),
-        (docket, content): (&Docket, &Content),
+        (header, content): (&SealedHeader, &Content),
         entropy: &mut dyn Entropy,
     ) -> Result<Bytes, Error> {
         let (capsule, encapsulated) = encapsulate(public, entropy)?;
         let mut parcel = [&address.begin(MAIL)[..], &capsule].concat();
         let (key, start) = (self.key(&parcel, &encapsulated), parcel.len());
-        cbor::append(&(docket, <&ByteSlice>::from(&content.envelope.encode()?[..])), &mut parcel);
+        cbor::append(&(header, <&ByteSlice>::from(&content.envelope.encode()?[..])), &mut parcel);
         parcel.reserve_exact(content.body.len() + TAG_LEN);
         parcel.extend_from_slice(&content.body);
         key.seal(&[], &mut parcel, start);
@@ -192,11 +192,11 @@ impl PairSecret {
 
 fn read_mail(plain: Bytes) -> Option<Opened> {
     let mut decoder = Decoder::new(&plain[..plain.len().min(crate::MAX_FRAME)]);
-    let (docket, envelope): (Docket, &ByteSlice) = decoder.decode().ok()?;
+    let (header, envelope): (SealedHeader, &ByteSlice) = decoder.decode().ok()?;
     let content = Content { envelope: Envelope::decode(envelope)?, body: plain.slice(decoder.position()..) };
-    let is_in_stream = !matches!(docket.item, Item::Message { .. }) || Stream::of(&content.envelope) == docket.stream;
-    let is_within_limits = docket.follows.len() <= Docket::MAX_FOLLOWS
-        && docket.asks.len() <= Docket::MAX_ASKS
+    let is_in_stream = !matches!(header.item, Item::Message { .. }) || Stream::of(&content.envelope) == header.stream;
+    let is_within_limits = header.follows.len() <= SealedHeader::MAX_FOLLOWS
+        && header.asks.len() <= SealedHeader::MAX_ASKS
         && content.body.len() <= MAX_BODY;
-    (is_in_stream && is_within_limits && !docket.stream.is_of_parcels()).then_some(Opened::Mail(docket, content))
+    (is_in_stream && is_within_limits && !header.stream.is_of_parcels()).then_some(Opened::Mail(header, content))
 }

@@ -2,12 +2,12 @@
 
 use super::context::Context;
 use super::receive::Arrival;
-use super::send::parcel_for;
 use super::state::{Announcement, Conversation, Needs};
 use crate::Time;
 use crate::ids::short_hash;
+use crate::mailbox::{Address, Opened, SealedMail, parcel_for};
 use crate::store::{Command, Handling, Incoming};
-use crate::wire::{Address, Opened};
+use splitmesh_flow::Lane;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{KemKey, Priority};
@@ -34,11 +34,12 @@ impl Conversation {
             None => {}
             Some(Opened::Receipt(receipt)) => self.sender.on_receipt(cx, &receipt),
             // Its sender seals it again once it sees this store's epoch.
-            Some(Opened::Mail(docket, _))
-                if Some(docket.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
-            Some(Opened::Mail(docket, content)) => {
-                let (incarnation, key) = (docket.incarnation, short_hash(&keys.theirs.0));
-                let is_released = self.receiver.on_sealed(cx, (docket, content), came_by, key);
+            Some(Opened::Mail(header, _))
+                if Some(header.store) != cx.lineage.store && !is_planted(Bug::IgnoreSealedEpoch) => {}
+            Some(Opened::Mail(header, content)) => {
+                let (incarnation, sender_key) = (header.incarnation, short_hash(&keys.theirs.0));
+                let is_released =
+                    self.receiver.on_sealed(cx, SealedMail { header, content, mailbox: came_by, sender_key });
                 self.is_acquainted |= is_released;
                 // The adopted incarnation may have ended, and its offer must not bring older mail after this.
                 let is_adopted = self.session.adopted().is_none_or(|serial| serial.incarnation == incarnation);
@@ -60,12 +61,30 @@ impl Conversation {
         }
     }
 
+    /// The relay at the start of `back` says that the peer is not linked to it. Returns whether that is news.
+    pub fn on_absent(&mut self, back: Lane) -> bool {
+        self.absence.as_mut().is_some_and(|absence| absence.on_absent(back.first))
+    }
+
+    /// A peer that has been heard lately costs no question to the relays, until an ask has timed out.
+    fn is_away(&mut self, cx: &mut Context) -> bool {
+        let (tries, is_unreachable) = (self.asking.tries(), self.asking.is_unreachable());
+        let is_in_doubt = tries > 1 || tries == 1 && self.is_stranger(cx.now, cx.tuning);
+        if is_unreachable || !is_in_doubt || !self.sender.would_deposit(cx) {
+            self.absence = None;
+            return is_unreachable;
+        }
+        let absence = self.absence.get_or_insert_default();
+        absence.seek(cx, &self.their_links.report, tries > 1, &mut self.rng);
+        absence.is_proved(cx)
+    }
+
     /// Deposits the mail and the receipt that are due, and returns when to look again.
     pub(super) fn send_parcels(&mut self, cx: &mut Context, needs: &mut Needs) -> Time {
+        let is_away = self.is_away(cx) && cx.links.is_usable();
         let Some(keys) = &self.keys else { return Time::MAX };
         let deposit_at;
-        (deposit_at, needs.sealing) =
-            self.sender.deposit(cx, keys, self.asking.is_unreachable() && cx.links.is_usable());
+        (deposit_at, needs.sealing) = self.sender.deposit(cx, keys, is_away);
         let is_in_touch = self.heard_at.is_some_and(|at| cx.now < at + cx.tuning.direct_receipts_within);
         let (receipt, came_by) = match self.receiver.sealed_receipt(cx, is_in_touch) {
             Ok(due) => due,

@@ -1,0 +1,72 @@
+//! Connects a sender to its [`Depositor`].
+
+use super::queue::Queue;
+use super::sender::Sender;
+use crate::conversation::{Context, Keys};
+use crate::mailbox::{Depositor, Receipt, SealingTurn};
+use crate::store::{Load, Loaded};
+use crate::{QueueId, Time};
+use bytes::Bytes;
+use splitmesh_sharing::{Error, Priority};
+
+impl Sender {
+    pub fn would_deposit(&self, cx: &Context) -> bool {
+        Depositor::has_work(cx, &self.outbox)
+    }
+
+    pub fn deposit(&mut self, cx: &mut Context, keys: &Keys, is_away: bool) -> (Time, SealingTurn) {
+        Depositor::step(&mut self.depositor, cx, &mut self.outbox, keys, is_away)
+    }
+
+    /// Hands a load to whichever route asked for it. `None` if the read failed.
+    pub fn route_load(&mut self, cx: &mut Context, keys: Option<&Keys>, request: &Load, loaded: Option<Loaded>) {
+        match self.depositor.as_mut().filter(|depositor| depositor.awaits_load(request.ticket)).zip(keys) {
+            Some((depositor, keys)) => depositor.on_loaded(cx, &mut self.outbox, keys, request.queue, loaded),
+            None => self.on_loaded(cx, request, loaded),
+        }
+    }
+
+    pub fn on_sealed(&mut self, cx: &mut Context, ticket: u64, sealed: Result<Vec<Bytes>, Error>) {
+        if let Some(depositor) = &mut self.depositor {
+            depositor.on_sealed(cx, &mut self.outbox, ticket, sealed);
+        }
+    }
+
+    pub fn on_deposited(&mut self, cx: &mut Context, queue: QueueId, position: u64, is_held: bool) {
+        self.depositor.get_or_insert_default().on_deposited(cx, &mut self.outbox, queue, position, is_held);
+    }
+
+    pub fn is_refused_by_mailbox(&self, priority: Priority) -> bool {
+        self.depositor.as_ref().is_some_and(|depositor| depositor.is_refused(priority))
+    }
+
+    pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {
+        let last_round = self.outbox.round();
+        if self.outbox.on_receipt(cx, receipt) {
+            self.waiting_since = cx.now;
+            self.depositor.iter_mut().for_each(|depositor| depositor.on_news());
+        }
+        if last_round != self.outbox.round() {
+            self.depositor.get_or_insert_default().on_new_round(cx);
+        }
+        self.land();
+    }
+
+    pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool, is_news: bool) {
+        if self.outbox.queues().iter().any(Queue::is_next_held) {
+            self.depositor.get_or_insert_default().on_ack(cx, is_fetching, is_news);
+        }
+    }
+
+    pub(super) fn leaves_to_mailbox(&self, cx: &Context, queue: &Queue) -> bool {
+        queue.is_next_held() && self.depositor.as_ref().is_none_or(|depositor| depositor.leaves_held_mail(cx.now))
+    }
+
+    pub fn abandon_deposit(&mut self) {
+        self.depositor = None;
+    }
+
+    pub(super) fn is_storing_deposit(&self) -> bool {
+        self.depositor.as_ref().is_some_and(|depositor| depositor.awaits_disk())
+    }
+}

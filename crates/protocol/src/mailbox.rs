@@ -1,0 +1,24 @@
+//! Mail for an office that is away goes sealed to its mailbox, in *parcels*: messages on a channel of their own.
+//!
+//! | who | does | module |
+//! | --- | --- | --- |
+//! | the sender | finds the recipient away | `absence` |
+//! | | seals its mail, at a pace that the mailbox can take | `depositor`, `pace` |
+//! | the mailbox | holds a parcel, or refuses it | `mailroom` |
+//! | the recipient | opens mail, and answers with receipts | `opener` |
+//!
+//! `parcel` has the format. Both routes share the sender's `Outbox` and the recipient's [`crate::order::Cursors`], which
+//! decide on order and repeats. The modules named `mailbox` in `office` and `conversation` only connect these parts.
+
+mod absence;
+mod depositor;
+mod mailroom;
+mod opener;
+mod pace;
+mod parcel;
+
+pub(crate) use absence::Absence;
+pub(crate) use depositor::{Depositor, SealingTurn, parcel_for};
+pub(crate) use mailroom::{Disposal, Mailroom};
+pub(crate) use opener::{Opener, SealedMail};
+pub use parcel::{Address, Item, Opened, PairSecret, Receipt, SealedHeader};

@@ -1,0 +1,306 @@
+//! Seals mail for a recipient that is away, and hands it to the outbox as parcels for that one's mailbox.
+
+use super::pace::Pace;
+use super::{Address, Item, SealedHeader};
+use crate::conversation::{Context, Event, Keys, Outbox, Queue};
+use crate::job::{Sealing, Work};
+use crate::links::backoff;
+use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Round, Route};
+use crate::{QueueId, StoreId, Task, Time, Warning};
+use bytes::Bytes;
+use splitmesh_roster::OfficeId;
+use splitmesh_sharing::{Envelope, Error, Priority};
+
+/// Ranges of positions in one load.
+const LOAD_RANGES: usize = 64;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum SealingTurn {
+    #[default]
+    Unwanted,
+    Wanted,
+    InUse,
+}
+
+/// `None` if no mail may go, if the peer has no mailbox, or if that is this office, whose own mail can wait for the peer as it is.
+fn route(cx: &Context, outbox: &Outbox) -> Option<(OfficeId, Route)> {
+    let roster = cx.links.roster();
+    let mailbox = roster.mailbox(cx.peer).map(|named| named.office()).filter(|id| *id != cx.lineage.office)?;
+    let may_go = cx.room.may_send && cx.lineage.is_current && outbox.queues().iter().any(is_mail);
+    let sender = cx.lineage.store.filter(|_| may_go)?;
+    let (recipient, store) = (StoreId::in_roster(roster, cx.peer)?, StoreId::in_roster(roster, mailbox)?);
+    Some((mailbox, Route { sender, mailbox: store, recipient }))
+}
+
+pub(crate) fn parcel_for(cx: &Context, to: OfficeId, priority: Priority, body: Bytes) -> Draft {
+    let content = Content { envelope: Envelope::of_parcel(priority), body };
+    Draft { to, content, deadline: cx.tuning.parcel_life, retry: None, payer: Default::default() }
+}
+
+/// The message that a parcel is a sealed copy of, unless it is a tombstone or an inquiry.
+type Original = Option<(QueueId, u64)>;
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Loading(u64),
+    Sealing(u64, Vec<(Priority, Original)>),
+    /// Until this command is durable.
+    Storing(u64),
+}
+
+/// How far a sender has got with depositing one recipient's mail.
+#[derive(Default)]
+pub(crate) struct Depositor {
+    stage: Stage,
+    mailbox: Option<OfficeId>,
+    /// The round in which the batch under way was begun.
+    begun_in: Option<Round>,
+    paces: [Pace; 3],
+    paused_until: Time,
+    /// Rounds that the recipient has caused since its last news.
+    fruitless_rounds: u32,
+    inquire_at: Time,
+    inquiries: u32,
+    /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
+    left_to_mailbox_until: Option<Time>,
+}
+
+impl Depositor {
+    /// Makes one only once there is mail to deposit. Returns when it next has something to do unprompted.
+    pub fn step(
+        own: &mut Option<Box<Self>>,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        keys: &Keys,
+        is_away: bool,
+    ) -> (Time, SealingTurn) {
+        if let Some(depositor) = own {
+            match depositor.stage {
+                Stage::Idle => {}
+                Stage::Storing(command) if command <= cx.durable => depositor.stage = Stage::Idle,
+                _ => return (Time::MAX, SealingTurn::InUse),
+            }
+        }
+        let Some((mailbox, route)) = is_away.then(|| route(cx, outbox)).flatten() else {
+            return (Time::MAX, SealingTurn::Unwanted);
+        };
+        let (depositor, last_round) = (own.get_or_insert_default(), outbox.round());
+        outbox.take_route(cx, route);
+        if last_round.is_some() && last_round != outbox.round() {
+            depositor.paces = Default::default();
+            depositor.on_new_round(cx);
+        }
+        (depositor.mailbox, depositor.begun_in) = (Some(mailbox), outbox.round());
+        depositor.begin_batch(cx, outbox, keys)
+    }
+
+    /// Whether it would deposit, were the recipient away.
+    pub fn has_work(cx: &Context, outbox: &Outbox) -> bool {
+        route(cx, outbox).is_some()
+    }
+
+    /// A recipient could otherwise have all its mail sent again and again, by refusing it or by changing its mailbox.
+    pub fn on_new_round(&mut self, cx: &Context) {
+        let [first, longest] = cx.tuning.round_pauses;
+        let pause = self.fruitless_rounds.checked_sub(2).map(|rounds| backoff(first, rounds, longest));
+        (self.paused_until, self.fruitless_rounds) = (cx.now + pause.unwrap_or_default(), self.fruitless_rounds + 1);
+    }
+
+    /// A receipt has told something new.
+    pub fn on_news(&mut self) {
+        self.fruitless_rounds = 0;
+    }
+
+    fn begin_batch(&mut self, cx: &mut Context, outbox: &mut Outbox, keys: &Keys) -> (Time, SealingTurn) {
+        if cx.now < self.paused_until {
+            return (self.paused_until, SealingTurn::Unwanted);
+        }
+        // Receipts that wait at this office's own mailbox may answer all that it would ask.
+        if cx.now >= self.inquire_at && cx.room.is_fetching {
+            self.inquire_at = cx.now + cx.tuning.fetching;
+        } else if cx.now >= self.inquire_at {
+            if self.inquiries > 0 {
+                outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
+            }
+            let [first, longest] = cx.tuning.inquiry_pauses;
+            self.inquire_at = cx.now + backoff(first, self.inquiries, longest);
+            self.inquiries += 1;
+        }
+        let (notes, queue) = (self.notes(cx, outbox), self.next_to_deposit(cx.now, outbox));
+        match queue {
+            None if notes.is_empty() => {
+                let pauses = self.paces.iter().map(|pace| pace.paused_until).filter(|until| cx.now < *until);
+                return (pauses.fold(self.inquire_at, Time::min), SealingTurn::Unwanted);
+            }
+            _ if !cx.room.may_seal => return (Time::MAX, SealingTurn::Wanted),
+            Some(queue) if notes.is_empty() => {
+                let (ticket, (positions, _)) = (cx.ticket(), queue.to_deposit().excerpt(0, &mut { LOAD_RANGES }));
+                let bytes = self.paces[queue.id.stream.priority() as usize].batch_bytes(cx);
+                cx.emit(Event::Task(Task::Load(Load { ticket, queue: queue.id, positions, bytes })));
+                self.stage = Stage::Loading(ticket);
+            }
+            _ => {
+                let empty = Content { envelope: Envelope::default(), body: Bytes::new() };
+                let mail = notes.into_iter().map(|header| (header, empty.clone(), None));
+                self.seal(cx, outbox, keys, mail.collect());
+            }
+        }
+        (Time::MAX, SealingTurn::InUse)
+    }
+
+    /// The tombstones and inquiries that are due. An inquiry follows all of its stream, so that it finds any gap.
+    fn notes(&self, cx: &Context, outbox: &Outbox) -> Vec<SealedHeader> {
+        let (queues, mut notes) = (outbox.queues(), Vec::new());
+        for (at, queue) in queues.iter().enumerate().filter(|(_, queue)| is_mail(queue)) {
+            let graves = queue.to_bury();
+            let graves = graves.iter().map(|grave| ((at, grave.start), Item::Tombstone(grave.end)));
+            let is_last = !queues[at + 1..].iter().any(|later| later.id.stream == queue.id.stream && !later.is_empty());
+            let is_inquiry_due = self.inquiries > 0
+                && !queue.is_asked
+                && is_last
+                && outbox.earlier(at).chain([queue]).all(|queue| queue.to_deposit().is_empty());
+            let items = graves.chain(is_inquiry_due.then_some(((at, u64::MAX), Item::Inquiry)));
+            let room = cx.tuning.tombstones - notes.len();
+            notes.extend(items.take(room).filter_map(|(place, item)| outbox.header(cx, place, item)));
+        }
+        notes
+    }
+
+    /// The streams of one priority take turns. Within one, the oldest queue goes first.
+    fn next_to_deposit<'a>(&self, now: Time, outbox: &'a Outbox) -> Option<&'a Queue> {
+        Priority::ALL.into_iter().find_map(|priority| {
+            let own =
+                || outbox.queues().iter().filter(|queue| is_mail(queue) && queue.id.stream.priority() == priority);
+            let pace = &self.paces[priority as usize];
+            let due = || own().filter(|queue| !queue.to_deposit().is_empty());
+            let next = due().find(|queue| Some(queue.id.stream) > pace.stream).or_else(|| due().next());
+            next.filter(|_| pace.allows(now, own().map(Queue::depositing).sum()))
+        })
+    }
+
+    pub fn awaits_load(&self, ticket: u64) -> bool {
+        matches!(self.stage, Stage::Loading(own) if own == ticket)
+    }
+
+    pub fn on_loaded(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        keys: &Keys,
+        id: QueueId,
+        loaded: Option<Loaded>,
+    ) {
+        self.stage = Stage::Idle;
+        let at = outbox.queues().iter().position(|queue| queue.id == id);
+        match loaded.zip(at) {
+            None => self.paused_until = cx.now + cx.tuning.retry_pause,
+            Some((loaded, at)) => {
+                self.paces[id.stream.priority() as usize].on_loaded(id.stream, &loaded);
+                for (position, seq) in loaded.damaged {
+                    cx.emit(Event::Warn(Warning::Damaged(outbox.queues()[at].message_id(cx, seq))));
+                    outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Corrupt);
+                }
+                for position in loaded.released {
+                    outbox.withdraw(cx, id, (position..position + 1).into(), Reason::Corrupt);
+                }
+                let queue = &outbox.queues()[at];
+                let owed = loaded.messages.into_iter().filter(|message| queue.is_offered(message.position));
+                let mail = owed.filter_map(|message| {
+                    let item = Item::Message { seq: message.seq, in_doubt: message.position < queue.doubt_below };
+                    let header = outbox.header(cx, (at, message.position), item)?;
+                    Some((header, message.content, Some((id, message.position))))
+                });
+                let mail: Vec<_> = mail.collect();
+                self.seal(cx, outbox, keys, mail);
+            }
+        }
+    }
+
+    fn seal(
+        &mut self,
+        cx: &mut Context,
+        outbox: &mut Outbox,
+        keys: &Keys,
+        mail: Vec<(SealedHeader, Content, Original)>,
+    ) {
+        let Some(named) = cx.links.roster().named_mailbox(cx.peer).filter(|_| !mail.is_empty()) else { return };
+        let (mut parcels, mut items) = (Vec::new(), Vec::new());
+        for (header, content, original) in mail {
+            let mut priority = header.stream.priority();
+            if let Item::Tombstone(end) = header.item {
+                let id = QueueId { peer: cx.peer, stream: header.stream, incarnation: header.incarnation };
+                outbox.get_mut(id).into_iter().for_each(|queue| queue.note_buried(end));
+                // It may then overtake the message at the mailbox, and stop it.
+                priority = Priority::Urgent;
+            } else {
+                outbox.note_asked(header.stream);
+            }
+            parcels.push((priority, original));
+            items.push((header, content));
+        }
+        let address = Address { from: cx.lineage.office, to: cx.peer };
+        let sealing = Sealing { secret: keys.for_parcels(), address, public: named.key.clone(), mail: items };
+        self.stage = Stage::Sealing(cx.start_job(Work::Seal(Box::new(sealing))), parcels);
+    }
+
+    pub fn on_sealed(&mut self, cx: &mut Context, outbox: &mut Outbox, ticket: u64, sealed: Result<Vec<Bytes>, Error>) {
+        let Some(mailbox) = self.mailbox else { return };
+        let parcels = match std::mem::take(&mut self.stage) {
+            Stage::Sealing(own, parcels) if own == ticket => parcels,
+            other => return self.stage = other,
+        };
+        let originals = || parcels.iter().filter_map(|(_, original)| *original);
+        let is_owed = |(id, position)| outbox.get(id).is_some_and(|queue| queue.is_offered(position));
+        let sealed = sealed.inspect_err(|error| {
+            cx.emit(Event::WarnSparingly(Warning::SealingFailed(cx.peer_name(), error.to_string())));
+            self.paused_until = cx.now + cx.tuning.sealing_pause;
+        });
+        let Some(bodies) = sealed.ok().filter(|_| self.begun_in == outbox.round() && originals().all(is_owed)) else {
+            return outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
+        };
+        for (id, position) in originals() {
+            outbox.get_mut(id).into_iter().for_each(|queue| queue.note_deposited(position));
+        }
+        let draft = |(&(priority, original), body)| (parcel_for(cx, mailbox, priority, body), original);
+        let command = Command::Deposit(cx.peer, parcels.iter().zip(bodies).map(draft).collect());
+        self.stage = Stage::Storing(cx.apply(command));
+    }
+
+    pub fn on_deposited(&mut self, cx: &mut Context, outbox: &mut Outbox, id: QueueId, position: u64, is_held: bool) {
+        let pace = &mut self.paces[id.stream.priority() as usize];
+        if is_held {
+            pace.on_held();
+            self.left_to_mailbox_until = None;
+            outbox.get_mut(id).into_iter().for_each(|queue| queue.note_held(cx, position));
+        } else {
+            pace.on_refused(cx);
+            outbox.recall_from(cx, id, position);
+        }
+    }
+
+    pub fn is_refused(&self, priority: Priority) -> bool {
+        self.paces[priority as usize].is_refused()
+    }
+
+    /// The recipient has answered directly. While it fetches from its mailbox, what is held there is not sent as well.
+    pub fn on_ack(&mut self, cx: &Context, is_fetching: bool, is_news: bool) {
+        let (until, renewed) = (self.left_to_mailbox_until, cx.now + cx.tuning.longest_wait_for_mailbox);
+        self.left_to_mailbox_until =
+            Some(if is_fetching { until.filter(|_| !is_news).unwrap_or(renewed) } else { Time::ZERO });
+    }
+
+    pub fn leaves_held_mail(&self, now: Time) -> bool {
+        self.left_to_mailbox_until.is_none_or(|until| now < until)
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        matches!(self.stage, Stage::Storing(_))
+    }
+}
+
+/// A parcel is never put into another.
+fn is_mail(queue: &Queue) -> bool {
+    !queue.is_empty() && !queue.id.stream.is_of_parcels()
+}

@@ -1,0 +1,127 @@
+//! An office's part in mailboxes: it names its own, says what becomes of each parcel, and gives conversations their turns to seal.
+
+use super::{Address, SealingTurn};
+use crate::link_manager::LinkManager;
+use crate::{MailboxStatus, OfficeConfig, OfficeName, OfficeTuning, Time};
+use splitmesh_roster::{Identity, NamedMailbox, OfficeId, Roster, Update};
+use splitmesh_sharing::KemKey;
+use std::collections::VecDeque;
+
+pub(crate) enum Disposal {
+    Open { from: OfficeId },
+    Hold { to: OfficeId, quota_bytes: u64 },
+    Refuse,
+}
+
+pub(crate) struct Mailroom {
+    /// As the settings give it.
+    name: Option<String>,
+    quota_bytes: u64,
+    key: KemKey,
+    /// The roster in which its profile was last found true.
+    checked_digest: Option<u64>,
+    fetching_until: Time,
+    /// The conversation whose turn it is to seal, and those that wait.
+    sealing: Option<OfficeId>,
+    line: VecDeque<OfficeId>,
+}
+
+impl Mailroom {
+    pub fn new(identity: &Identity, config: &OfficeConfig) -> Self {
+        let (checked_digest, fetching_until, sealing, line) = Default::default();
+        let (name, quota_bytes) = (config.mailbox.clone(), config.mailbox_quota_bytes);
+        Self { name, quota_bytes, key: KemKey::derive(&identity.seed()), checked_digest, fetching_until, sealing, line }
+    }
+
+    pub fn key(&self) -> &KemKey {
+        &self.key
+    }
+
+    /// This office's own.
+    pub fn mailbox(&self, own: OfficeId, roster: &Roster) -> Option<OfficeId> {
+        self.name.as_ref().and_then(|_| roster.named_mailbox(own)).map(NamedMailbox::office)
+    }
+
+    /// Makes the office's profile name the mailbox that its settings do. One that has been renamed stays named.
+    pub fn corrected_profile(&mut self, own: OfficeId, identity: &Identity, roster: &Roster) -> Option<Update> {
+        if self.checked_digest.replace(roster.digest()) == Some(roster.digest()) {
+            return None;
+        }
+        let wanted = match &self.name {
+            Some(name) => Some(roster.office_named(name)?).filter(|mailbox| *mailbox != own),
+            None => None,
+        };
+        let is_true = wanted == roster.named_mailbox(own).map(NamedMailbox::office);
+        (!is_true)
+            .then(|| roster.sign_mailbox(identity, wanted.map(|id| NamedMailbox::new(id, self.key.public()))).ok())?
+    }
+
+    pub fn status(&self, own: OfficeId, links: &LinkManager) -> Option<MailboxStatus> {
+        let (name, roster) = (self.name.clone()?, links.roster());
+        let problem = match roster.find_office(&name) {
+            Err(error) => {
+                let earlier = roster.mailbox(own).map(|named| OfficeName::of(roster, named.office()));
+                Some(earlier.map_or_else(|| error.to_string(), |earlier| format!("{error} ({earlier} still serves)")))
+            }
+            Ok(mailbox) if mailbox == own => Some("an office cannot be its own mailbox".into()),
+            Ok(mailbox) if roster.office(mailbox).is_some_and(|entry| entry.revoked) => Some("it is revoked".into()),
+            Ok(mailbox) if !roster.may_serve(mailbox, own) => {
+                Some("the delegate has not allowed it to serve this office".into())
+            }
+            Ok(mailbox) if self.mailbox(own, roster) != Some(mailbox) || !links.roster_is_confirmed() => {
+                Some("the relays have yet to be told of it".into())
+            }
+            Ok(_) => None,
+        };
+        Some(MailboxStatus { name, problem })
+    }
+
+    /// For a parcel that `carrier` has passed on.
+    pub fn dispose(
+        &self,
+        own: OfficeId,
+        roster: &Roster,
+        carrier: OfficeId,
+        parcel: &[u8],
+        tuning: &OfficeTuning,
+    ) -> Disposal {
+        let is_known = |office| roster.office(office).is_some_and(|entry| !entry.revoked);
+        let address = Address::of(parcel).filter(|Address { from, to }| from != to && is_known(*from) && is_known(*to));
+        let Some(Address { from, to }) = address else { return Disposal::Refuse };
+        let serves = |office| roster.mailbox(office).is_some_and(|named| named.office() == own);
+        match () {
+            _ if to == own => Disposal::Open { from },
+            _ if from != carrier => Disposal::Refuse,
+            _ if serves(to) => Disposal::Hold { to, quota_bytes: self.quota_bytes },
+            _ if serves(from) => Disposal::Hold { to, quota_bytes: self.quota_bytes.min(tuning.quota_for_receipts) },
+            _ => Disposal::Refuse,
+        }
+    }
+
+    pub fn note_fetching(&mut self, until: Time) {
+        self.fetching_until = until;
+    }
+
+    pub fn may_seal(&self, peer: OfficeId) -> bool {
+        self.sealing.is_none_or(|sealing| sealing == peer)
+    }
+
+    pub fn is_fetching(&self, now: Time) -> bool {
+        now < self.fetching_until
+    }
+
+    pub fn leave(&mut self, peer: OfficeId) -> Option<OfficeId> {
+        self.line.retain(|waiting| *waiting != peer);
+        self.note_turn(peer, SealingTurn::Unwanted)
+    }
+
+    /// Returns a conversation that should be woken for its turn.
+    pub fn note_turn(&mut self, peer: OfficeId, turn: SealingTurn) -> Option<OfficeId> {
+        match turn {
+            SealingTurn::InUse => self.sealing = Some(peer),
+            SealingTurn::Wanted if !self.line.contains(&peer) => self.line.push_back(peer),
+            _ => _ = self.sealing.take_if(|sealing| *sealing == peer),
+        }
+        self.line.pop_front_if(|_| self.sealing.is_none())
+    }
+}

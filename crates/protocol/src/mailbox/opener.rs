@@ -1,0 +1,203 @@
+//! One sender's mail when it comes sealed, and the receipts that go back for it. All of this state may be lost, since the sender inquires.
+
+use super::{Item, Receipt, SealedHeader};
+use crate::conversation::Context;
+use crate::order::{Cursors, Due, Place, QueueKey, Release};
+use crate::store::{Content, Era, Incoming, inbox_disk_for};
+use crate::wire::{Control, QueueAck};
+use crate::{Incarnation, MessageId, Stream, Time, Warning};
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeMap;
+
+/// A parcel that has been opened.
+pub(crate) struct SealedMail {
+    pub header: SealedHeader,
+    pub content: Content,
+    pub mailbox: OfficeId,
+    /// [`Era::key_hash`] of the key that sealed it.
+    pub sender_key: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Opener {
+    /// Those that wait for their predecessors.
+    tombstones: Vec<SealedHeader>,
+    next_receipt: Option<NextReceipt>,
+    /// When the receipts so far will have been paid for, at one in each `sealed_receipt_gap`.
+    paid_at: Time,
+}
+
+struct NextReceipt {
+    /// The one that the mail came by, or else this office's own.
+    mailbox: OfficeId,
+    first_news_at: Time,
+    last_news_at: Time,
+    /// For each queue, the first position to tell of.
+    asked: BTreeMap<QueueKey, u64>,
+    refused: BTreeMap<Stream, u32>,
+    /// The sender has inquired, so it has not heard directly.
+    is_awaited: bool,
+    knew: Option<Incarnation>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Delivered(Place, u64),
+    Refused,
+    Noted,
+}
+
+impl Opener {
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.next_receipt.is_none() && self.tombstones.is_empty() && self.paid_at <= now
+    }
+
+    /// Returns the place and number of the message, if this delivered it.
+    pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Option<(Place, u64)> {
+        let header = &mail.header;
+        let outcome = match header.item {
+            _ if header.withdraws_in.is_some_and(|epoch| epoch < cx.lineage.living.era.epoch) => Outcome::Refused,
+            Item::Message { seq, in_doubt } => release(cx, cursors, &mail, seq, in_doubt),
+            Item::Inquiry if cursors.has_predecessor(header) && !cursors.has_damage_in(header.stream) => Outcome::Noted,
+            Item::Inquiry => Outcome::Refused,
+            Item::Tombstone(_) => {
+                let name = |of: &SealedHeader| (of.stream, of.incarnation, of.item);
+                self.tombstones.retain(|kept| name(kept) != name(header));
+                self.tombstones.truncate(cx.tuning.tombstones - 1);
+                self.tombstones.push(header.clone());
+                Outcome::Noted
+            }
+        };
+        self.apply_tombstones(cx, cursors, mail.mailbox);
+        let receipt = self.next_receipt(cx, mail.mailbox);
+        receipt.answer(cx, header);
+        if outcome == Outcome::Refused && receipt.refused.len() < Control::MAX_QUEUES {
+            receipt.refused.insert(header.stream, header.round);
+        }
+        receipt.is_awaited |= header.item == Item::Inquiry;
+        receipt.knew = header.knew;
+        if let Outcome::Delivered(place, seq) = outcome { Some((place, seq)) } else { None }
+    }
+
+    /// A tombstone can overtake the mail before it, and then waits for that.
+    fn apply_tombstones(&mut self, cx: &mut Context, cursors: &mut Cursors, mailbox: OfficeId) {
+        while let Some(at) = self.tombstones.iter().position(|header| cursors.has_predecessor(header)) {
+            let header = self.tombstones.remove(at);
+            if let Item::Tombstone(end) = header.item
+                && cursors.skip_for(cx, &header, end).is_some()
+            {
+                self.next_receipt(cx, mailbox).answer(cx, &header);
+            }
+        }
+    }
+
+    /// The sender may never be online to hear of it directly.
+    pub fn on_collected(&mut self, cx: &Context, message: &Incoming, mailbox: OfficeId) {
+        self.next_receipt(cx, mailbox).ask(cx, (message.stream, message.id.incarnation), message.position);
+    }
+
+    fn next_receipt(&mut self, cx: &Context, mailbox: OfficeId) -> &mut NextReceipt {
+        let receipt = self.next_receipt.get_or_insert(NextReceipt {
+            mailbox,
+            first_news_at: cx.now,
+            last_news_at: cx.now,
+            asked: BTreeMap::new(),
+            refused: BTreeMap::new(),
+            is_awaited: false,
+            knew: None,
+        });
+        receipt.last_news_at = cx.now;
+        receipt
+    }
+
+    /// A receipt that is due, and the mailbox that the mail came by. Otherwise when to look again.
+    pub fn receipt(
+        &mut self,
+        cx: &Context,
+        cursors: &Cursors,
+        goes_directly: bool,
+    ) -> Result<(Receipt, OfficeId), Time> {
+        let ([least, most], gap) = (cx.tuning.sealed_receipt_delays, cx.tuning.sealed_receipt_gap);
+        let NextReceipt { first_news_at, last_news_at, mailbox, .. } = *self.next_receipt.as_ref().ok_or(Time::MAX)?;
+        let quiet_at = if cx.room.is_fetching { cx.now } else { last_news_at } + least;
+        let affordable_at = self.paid_at.saturating_sub(gap * cx.tuning.sealed_receipt_burst);
+        let due = quiet_at.min(first_news_at + most).max(affordable_at);
+        if cx.now < due {
+            return Err(due);
+        }
+        let store = cx.lineage.store.filter(|_| cx.lineage.is_current).ok_or(Time::MAX)?;
+        let mut next = self.next_receipt.take().filter(|next| next.is_awaited || !goes_directly).ok_or(Time::MAX)?;
+        self.paid_at = self.paid_at.max(cx.now) + gap;
+        let queues = next.tell(cx, cursors);
+        let refused = std::mem::take(&mut next.refused).into_iter().collect();
+        let vouches = next.knew.map(|knew| (knew, knew == cx.incarnation() || cx.lineage.vouches_for(knew)));
+        self.next_receipt = Some(next).filter(|rest| !rest.asked.is_empty());
+        Ok((Receipt { store, queues, refused, vouches }, mailbox))
+    }
+}
+
+impl NextReceipt {
+    fn answer(&mut self, cx: &Context, header: &SealedHeader) {
+        header.asks.iter().for_each(|(incarnation, from)| self.ask(cx, (header.stream, *incarnation), *from));
+    }
+
+    fn ask(&mut self, cx: &Context, key: QueueKey, from: u64) {
+        if self.asked.len() < cx.tuning.most_cursors || self.asked.contains_key(&key) {
+            self.asked.entry(key).and_modify(|first| *first = from.min(*first)).or_insert(from);
+        }
+    }
+
+    /// As much as one receipt holds. The rest stays asked.
+    fn tell(&mut self, cx: &Context, cursors: &Cursors) -> Vec<QueueAck> {
+        // A refusal counts only once in a round, so its streams are told of in the same receipt.
+        let mut asked: Vec<_> = std::mem::take(&mut self.asked).into_iter().collect();
+        asked.sort_by_key(|((stream, _), _)| !self.refused.contains_key(stream));
+        let most = cx.tuning.queues_per_sealed_receipt;
+        let (mut queues, mut room) = (Vec::new(), most * Control::MAX_RANGES / Control::MAX_QUEUES);
+        for (key, from) in asked {
+            let mut rest = Some(from);
+            if queues.len() < most && room > 0 {
+                let told;
+                (told, rest) = cursors.tell(key, from, &mut room);
+                queues.push(told);
+            }
+            self.asked.extend(rest.map(|from| (key, from)));
+        }
+        queues
+    }
+}
+
+fn release(cx: &mut Context, cursors: &mut Cursors, mail: &SealedMail, seq: u64, in_doubt: bool) -> Outcome {
+    let SealedMail { header, content, sender_key, .. } = mail;
+    let position = content.envelope.position.unwrap_or(seq);
+    if position.max(seq) == u64::MAX {
+        return Outcome::Refused;
+    }
+    let place = (header.stream, header.incarnation, position);
+    let id = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: header.incarnation, seq };
+    match cursors.judge(cx, header, seq, &content.envelope, *sender_key) {
+        Release::Due => {}
+        Release::Refused => return Outcome::Refused,
+        Release::Forgotten => {
+            return cursors.skip_for(cx, header, position + 1).map_or(Outcome::Refused, |()| Outcome::Noted);
+        }
+        Release::Passed => {
+            if cursors.is_damaged(place) {
+                cursors.heal(cx, place, id, content.clone());
+            }
+            return Outcome::Noted;
+        }
+    }
+    let disk = inbox_disk_for(content.body.len());
+    if cursors.uncollected_bytes(header.stream.priority()) + disk > cx.room.inbox {
+        cx.warn_about_peer(Warning::InboxFull);
+        return Outcome::Refused;
+    }
+    if cursors.skip_for(cx, header, position).is_none() {
+        return Outcome::Refused;
+    }
+    cx.room.inbox -= disk;
+    cursors.deliver(cx, Due { place, in_doubt }, id, content.clone(), Era { key: *sender_key, epoch: header.epoch });
+    cursors.on_released(cx, header, *sender_key);
+    Outcome::Delivered(place, seq)
+}

@@ -113,7 +113,6 @@ impl Sim {
             workload,
             options,
         };
-        sim.checker.mutes.are_judged = sim.options.wide;
         (0..sim.offices()).for_each(|office| sim.add_office(office));
         (0..sim.workload.relays.len()).try_for_each(|relay| sim.add_relay(relay))?;
         Ok(sim)

@@ -1,6 +1,6 @@
 //! Networks and faults drawn from seeds. `splitmesh-lab explore --seeds N --trace` shows what one of them does.
 
-use splitmesh_lab::sim::{Findings, explore_seed};
+use splitmesh_lab::sim::{Findings, explore_seed, explore_wide_seed};
 
 pub fn explore_clean(seeds: impl IntoIterator<Item = u64>) -> Findings {
     let mut total = Findings::default();
@@ -64,5 +64,13 @@ fn a_seed_replays_exactly() {
     for seed in 0..8 {
         assert_eq!(summary(seed), summary(seed));
         assert_ne!(summary(seed), summary(seed + 1));
+    }
+}
+
+#[test]
+fn wide_seeds_keep_every_promise_and_bound() {
+    for seed in 0..48 {
+        let findings = explore_wide_seed(seed, false, &[]).unwrap();
+        assert!(findings.breaches.is_empty(), "{:#?}", findings.breaches);
     }
 }

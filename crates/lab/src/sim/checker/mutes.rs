@@ -7,8 +7,6 @@ use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub struct Mutes {
-    /// Whether the mute of an honest office is a breach.
-    pub are_judged: bool,
     /// The relays that have repeated frames, and whether the whole network has.
     pub replayers: BTreeSet<usize>,
     pub all_repeat: bool,
@@ -17,8 +15,8 @@ pub struct Mutes {
 impl Checker {
     /// More relays that repeat its frames than there are `jammers` look like a flood from the office itself.
     pub fn muted(&mut self, office: OfficeId, jammers: u16) {
-        let Mutes { are_judged, replayers, all_repeat } = &self.mutes;
-        if *are_judged && !self.offices[office.0 as usize].stolen && !all_repeat && replayers.len() <= jammers.into() {
+        let Mutes { replayers, all_repeat } = &self.mutes;
+        if !self.offices[office.0 as usize].stolen && !all_repeat && replayers.len() <= jammers.into() {
             self.breach(Promise::Progress, format_args!("office {} was muted, and is honest", office.0));
         }
     }

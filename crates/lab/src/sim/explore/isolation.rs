@@ -131,7 +131,11 @@ impl Trial<'_> {
             for (thief, victim, sends_junk) in &mut self.thieves {
                 let mbit_s = (1.25 * sim.workload().offices[*victim].down_mbit_s).min(MOST_JUNK_MBIT_S);
                 let bytes = (mbit_s * 125_000.0 * TICK.as_secs_f64()) as usize;
-                if *sends_junk { thief.send_junk(sim, bytes) } else { thief.leave_messages_incomplete(sim, bytes) }
+                match (*sends_junk, self.fleet.is_wide && thief.office().is_multiple_of(2)) {
+                    (true, _) => thief.send_junk(sim, bytes),
+                    (false, true) => thief.send_whole_messages(sim, bytes),
+                    (false, false) => thief.leave_messages_incomplete(sim, bytes),
+                }
             }
             sim.run_for(TICK);
         }

@@ -5,6 +5,7 @@ use splitmesh_protocol::Tuning;
 use std::time::Duration;
 
 const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
 
 type Shrink = fn(&mut Tuning, &mut Rng);
 
@@ -24,6 +25,11 @@ const LIMITS: &[(&str, Shrink)] = &[
     ("train_bytes", |it, random| it.office.train_bytes = random.usize(16..256) * KIB),
     ("turn_bytes", |it, random| it.office.turn_bytes = random.usize(8..128) * KIB),
     ("first_window", |it, random| it.office.first_window = random.usize(64..256) * KIB),
+    ("first_transfers", |it, random| it.office.first_transfers = random.usize(2..8)),
+    ("scratch_bytes", |it, random| it.office.scratch_bytes = 12 * MIB..=random.usize(12..24) * MIB),
+    ("sender_quota", |it, random| it.office.sender_quota = random.usize(20..32) * MIB),
+    ("idle_transfer", |it, random| it.office.idle_transfer = Duration::from_secs(random.u64(3..8))),
+    ("abandoned_after", |it, random| it.office.abandoned_after = [30, random.u64(60..600)].map(Duration::from_secs)),
     ("link_queue_bytes", |it, random| it.relay.table.link_queue_bytes = random.usize(64..512) * KIB),
     ("page_bytes", |it, random| it.relay.gossip.page_bytes = [1, random.u64(1..2_000)]),
     ("most_lanes", |it, random| it.relay.floods.most_lanes = random.usize(1..3)),

@@ -252,8 +252,7 @@ impl LinkManager {
             self.dialler.dial_soon(now);
             self.changes.lanes_closed = true;
         }
-        // While links are coming up by the hundred, once for each round of dialling is enough.
-        if self.table.is_outdated() && (self.readiness.has_settled() || now >= self.dialler.due()) {
+        if now >= self.refresh_at() {
             let had = self.table.ends().len();
             self.table.refresh(now, &self.fleet, self.jammers());
             self.changes.links |= self.reporter.set_links(&self.table);
@@ -264,6 +263,16 @@ impl LinkManager {
             self.dial(now);
         }
         self.announce(now).min(self.time_sites(now))
+    }
+
+    fn refresh_at(&self) -> Time {
+        match self.table.outdated_since_refresh() {
+            None => Time::MAX,
+            // While links are coming up by the hundred, once for each round of dialling is enough.
+            Some(_) if !self.readiness.has_settled() => self.dialler.due(),
+            Some(last) if self.dialler.is_calm() => (last + self.tuning.links.refresh_pause).min(self.dialler.due()),
+            Some(_) => Time::ZERO,
+        }
     }
 
     fn dial(&mut self, now: Time) {
@@ -326,8 +335,7 @@ impl LinkManager {
     }
 
     fn due(&self) -> Time {
-        let is_outdated = self.table.is_outdated() && self.readiness.has_settled();
-        if is_outdated { Time::ZERO } else { self.detector.due().min(self.dialler.due()) }
+        self.refresh_at().min(self.detector.due()).min(self.dialler.due())
     }
 
     pub fn take_changes(&mut self) -> Changes {

@@ -179,3 +179,22 @@ fn an_office_that_kept_a_few_links_through_a_cut_does_not_key_on_the_first_that_
     let width = record.observed.sharings().iter().find(|sharing| sharing.id == id).and_then(|sharing| sharing.n);
     assert!(width >= Some(120), "{width:?}");
 }
+
+#[test]
+fn an_operator_that_crashes_costs_no_burst_of_reports_or_handshakes() {
+    let mut sim = fleet(2);
+    introduce(&mut sim);
+    sim.run_for(minutes(2));
+    let control_bytes = |sim: &Sim| sim.status(RECIPIENT).unwrap().counters.sent_bytes.control;
+    let before = control_bytes(&sim);
+    act(&mut sim, [Action::Kill(Target::Operator(5))]);
+    sim.run_for(seconds(5));
+    assert_eq!((links_up(&sim, RECIPIENT), control_bytes(&sim)), (220, before));
+
+    act(&mut sim, [Action::Start(Target::Operator(5))]);
+    assert!(sim.run_until(seconds(10), |sim| links_up(sim, RECIPIENT) > 220));
+    sim.run_for(seconds(10));
+    assert!(links_up(&sim, RECIPIENT) <= 227, "{}", links_up(&sim, RECIPIENT));
+    assert!(is_read_within(&mut sim, (SENDER, RECIPIENT), seconds(1)));
+    assert!(sim.run_until(minutes(1), |sim| links_up(sim, RECIPIENT) == 240));
+}

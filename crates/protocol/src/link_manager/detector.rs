@@ -4,7 +4,7 @@
 //! more relays than there are jammers, since those can answer a ping that is still in the queue.
 
 use super::lateness::Lateness;
-use super::table::{LinkTable, SlotLink};
+use super::table::{LinkTable, SlotLink, State};
 use crate::Time;
 use crate::links::{Links, jitter};
 use crate::tuning::LivenessTuning;
@@ -189,9 +189,9 @@ impl FailureDetector {
         if now >= self.next_check {
             self.check(now, table, links);
         }
-        let losses = std::mem::take(&mut self.fresh_losses);
+        let mut losses = std::mem::take(&mut self.fresh_losses);
         if !losses.is_empty() {
-            self.look_for_more(now, &losses, table, links);
+            self.look_for_more(now, &mut losses, table, links);
         }
         losses
     }
@@ -255,8 +255,7 @@ impl FailureDetector {
         let quietest = |turn: usize| {
             let undoubted = operators[turn % operators.len()].iter().filter_map(|end| {
                 let entry = table.get(end.slot).filter(|entry| !entry.guesses)?;
-                let is_undoubted = self.pings.get(&end.slot).is_none_or(|ping| ping.doubt == Doubt::None);
-                is_undoubted.then_some((entry.heard_at, end.slot))
+                (!self.is_in_doubt(end.slot)).then_some((entry.heard_at, end.slot))
             });
             Some((turn, undoubted.min()?.1))
         };
@@ -346,19 +345,40 @@ impl FailureDetector {
         now >= overdue_at && lag.is_none()
     }
 
-    /// Links seldom fail alone. One that a ping found has its operator's others pinged, and more than jammers could
-    /// fake, of several operators, have all pinged. Relays that close their own links need no looking for.
-    fn look_for_more(&mut self, now: Time, losses: &[Loss], table: &LinkTable, links: &mut Links) {
+    /// Links seldom fail alone. Once more of an operator's are silent than jammers could fake, and none has spoken,
+    /// so are the rest. That many of several operators get every link pinged. Relays that close their own links need no
+    /// looking for.
+    fn look_for_more(&mut self, now: Time, losses: &mut Vec<Loss>, table: &mut LinkTable, links: &mut Links) {
         let found: BTreeMap<_, _> =
             losses.iter().filter_map(|loss| Some((loss.slot.operator, loss.pinged_at?))).collect();
         let Some(&since) = found.values().min() else { return };
         self.recent_losses.retain(|_, at| now < *at + self.tuning.memory);
         self.recent_losses.extend(losses.iter().filter(|loss| loss.pinged_at.is_some()).map(|loss| (loss.slot, now)));
+        let (quorum, mut suspects) = (links.jammers() + 1, Vec::new());
+        for (&operator, &pinged_at) in &found {
+            let siblings = table.slots_where(|slot, entry| slot.operator == operator && entry.is_live());
+            let is_silent = |slot: &Slot| table.get(*slot).is_some_and(|entry| matches!(entry.state, State::Silent(_)));
+            let silent = self.recent_losses.keys().filter(|slot| slot.operator == operator && is_silent(slot)).count();
+            if silent == 0 || siblings.iter().any(|slot| table.get(*slot).is_some_and(|it| it.heard_at > pinged_at)) {
+                suspects.extend(siblings);
+            } else if silent >= quorum {
+                siblings.iter().for_each(|slot| table.on_silence(now, *slot));
+                losses.extend(siblings.into_iter().map(|slot| Loss { slot, pinged_at: Some(pinged_at) }));
+            } else {
+                let (doubted, others): (Vec<_>, Vec<_>) =
+                    siblings.into_iter().partition(|slot| self.is_in_doubt(*slot));
+                suspects.extend(self.rng.choose_multiple(others, quorum.saturating_sub(silent + doubted.len())));
+            }
+        }
         let operators: BTreeSet<_> = self.recent_losses.keys().map(|slot| slot.operator).collect();
-        let is_widespread = self.recent_losses.len() > links.jammers() && operators.len() > 1;
-        let slots = table.ends().iter().map(|end| end.slot);
-        let suspects = slots.filter(|slot| is_widespread || found.contains_key(&slot.operator)).collect();
+        if self.recent_losses.len() >= quorum && operators.len() > 1 {
+            suspects = table.ends().iter().map(|end| end.slot).collect();
+        }
         self.ping_unheard(now, suspects, since, table, links);
+    }
+
+    fn is_in_doubt(&self, slot: Slot) -> bool {
+        self.pings.get(&slot).is_some_and(|ping| ping.doubt != Doubt::None)
     }
 }
 

@@ -53,6 +53,8 @@ struct Round<'a> {
     now: Time,
     table: &'a mut LinkTable,
     is_eager: bool,
+    /// So few links are missing that they are made one by one.
+    is_leisurely: bool,
     /// How long a dial may take, and a relay that was live may be gone, before another slot stands in.
     patience: Time,
     grace: Time,
@@ -129,6 +131,9 @@ pub(super) struct Dialler {
     eager_until: Time,
     /// The office has nearly all its links, and no mail waits for the rest.
     is_calm: bool,
+    /// It has had every link that it could get, since it last lacked many.
+    has_been_whole: bool,
+    next_leisurely_dial: Time,
     /// A loss has brought the next round forward already.
     is_prompted: bool,
     next_round: Time,
@@ -150,6 +155,8 @@ impl Dialler {
             grace: jitter(&mut rng, tuning.dialling.grace),
             eager_until: Time::ZERO,
             is_calm: false,
+            has_been_whole: false,
+            next_leisurely_dial: Time::ZERO,
             is_prompted: false,
             next_round: Time::ZERO,
             tuning,
@@ -159,6 +166,10 @@ impl Dialler {
 
     pub fn wanted_links(&self) -> Option<u16> {
         self.wanted_links
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.is_calm
     }
 
     pub fn due(&self) -> Time {
@@ -251,6 +262,7 @@ impl Dialler {
             now,
             table,
             is_eager,
+            is_leisurely: false,
             patience: tuning.prompt.max(self.dial_times.shared(now, jammers, memory) * 2),
             grace: if is_eager && !outcome.shortfall.is_ending { Time::ZERO } else { self.grace },
             longest_silence: tuning.grace,
@@ -262,6 +274,13 @@ impl Dialler {
         let (silent, under_way) = self.walk_operators(&mut round, &mut outcome.shortfall);
         let is_short = outcome.shortfall.missed * 2 > live;
         let is_needed = !has_settled || is_eager || is_short;
+        // Every office regains an operator, or looks for stand-ins, at the same time. Plans are hardly worse meanwhile.
+        let Shortfall { dialling, missed, .. } = outcome.shortfall;
+        let lacking = self.wanted_links.map_or(slots, |wanted| slots.min(wanted.into())).saturating_sub(live);
+        let lacks_few = !is_needed && lacking.max(dialling) * tuning.leisurely_parts <= live;
+        let is_whole = dialling == 0 && round.queue.is_empty() && missed <= jammers;
+        self.has_been_whole = lacks_few && (self.has_been_whole || is_whole);
+        round.is_leisurely = self.has_been_whole;
         outcome.pings = self.revival.revive(&mut round, silent, is_needed, detector, jammers, &tuning, &mut self.rng);
         self.spares.dial_demanded(&mut round, &self.tuning);
         outcome.bytes = self.dial_queued(&mut round, under_way, uplink, links);
@@ -376,10 +395,18 @@ impl Dialler {
         let window = uplink.kbit_s().map_or(first * 3 / 2, carried).max(first);
         let is_busy = uplink.free_at() > now;
         let room = (if is_busy { window.div_ceil(tuning.busy_parts) } else { window }).saturating_sub(under_way);
+        let room = match round.is_leisurely {
+            false => room,
+            true if now < self.next_leisurely_dial || round.queue.is_empty() => 0,
+            true => {
+                self.next_leisurely_dial = now + jitter(&mut self.rng, tuning.calm_pause * 3);
+                round.table.ends().len().div_ceil(tuning.few_links * 4)
+            }
+        };
         round.queue.sort_by_key(|(place, _)| *place);
         let room = room.max(round.queue.partition_point(|(place, _)| *place == 0));
         if round.queue.len() > room {
-            round.come_back_within(tuning.ahead);
+            round.come_back_within(tuning.ahead.max(self.next_leisurely_dial.saturating_sub(now)));
         }
         let mut dialled = 0;
         for (_, slot) in round.queue.drain(..).take(room) {

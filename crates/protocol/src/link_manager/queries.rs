@@ -97,8 +97,12 @@ impl LinkManager {
         let mut doubted = Vec::new();
         for ends in self.table.ends_by_operator() {
             let missing = ends.iter().map(|end| end.slot).filter(|slot| standing.has(*slot) && !theirs.has(*slot));
-            // An operator that the peer lacks altogether is usually blocked where it is. One link will tell.
-            doubted.extend(missing.take(if has_operator(ends[0].slot.operator) { usize::MAX } else { 1 }));
+            // Of an operator that the peer lacks altogether, more links than there are jammers will tell.
+            doubted.extend(missing.take(if has_operator(ends[0].slot.operator) {
+                usize::MAX
+            } else {
+                self.jammers() + 1
+            }));
         }
         self.suspect(now, Suspicion::Hearsay(doubted));
     }

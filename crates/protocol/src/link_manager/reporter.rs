@@ -54,10 +54,10 @@ impl Reporter {
         if slots == self.report.slots && !delays().any(has_moved) {
             return false;
         }
-        let before = std::mem::replace(&mut self.report.slots, slots);
-        let listed =
-            before.iter().flat_map(|(operator, bits)| bits.iter().map(|index| Slot { operator: *operator, index }));
-        self.unannounced.extend(listed);
+        for (operator, bits) in std::mem::replace(&mut self.report.slots, slots) {
+            let listed = bits.iter().map(|index| Slot { operator, index });
+            self.unannounced.extend(listed.filter(|slot| !self.report.has(*slot)));
+        }
         self.unannounced.retain(|slot| !self.report.has(*slot));
         self.report.site_delays = delays().collect();
         self.reissue_if(true)

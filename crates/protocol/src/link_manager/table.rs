@@ -34,6 +34,7 @@ pub(super) struct LinkTable {
     ends: Vec<End>,
     operators: BTreeMap<OperatorId, OperatorLinks>,
     site_delays: BTreeMap<u16, u16>,
+    refreshed_at: Time,
     is_outdated: bool,
 }
 
@@ -91,8 +92,9 @@ impl LinkTable {
         self.operators.iter().filter(|(_, links)| links.live == 0).map(|(id, links)| (*id, links.changed_at))
     }
 
-    pub fn is_outdated(&self) -> bool {
-        self.is_outdated
+    /// When it was last refreshed, if it has changed since.
+    pub fn outdated_since_refresh(&self) -> Option<Time> {
+        self.is_outdated.then_some(self.refreshed_at)
     }
 
     /// A slot's new holder starts with a clean record. Returns the slots that have one.
@@ -226,7 +228,7 @@ impl LinkTable {
         self.site_delays = site_delays(timed.iter().map(|(end, trips)| (end.site, *trips)), jammers);
         self.ends = timed.iter().map(|(end, _)| End { delay_ms: self.site_delays[&end.site], ..*end }).collect();
         self.ends.sort_unstable_by_key(|end| end.slot);
-        self.is_outdated = false;
+        (self.refreshed_at, self.is_outdated) = (now, false);
 
         let live: BTreeMap<OperatorId, usize> =
             self.ends_by_operator().map(|ends| (ends[0].slot.operator, ends.len())).collect();

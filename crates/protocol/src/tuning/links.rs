@@ -13,6 +13,8 @@ const fn seconds(count: u64) -> Time {
 pub struct LinkTuning {
     /// How much a pacer hands over ahead of its link. More means fewer wake-ups, and a longer wait for urgent frames.
     pub pace_ahead: Time,
+    /// A calm office works its list of live links out again no more often than this, since links come and go in bunches.
+    pub refresh_pause: Time,
     pub rates: RateTuning,
     pub dialling: DialTuning,
     pub start: StartTuning,
@@ -30,6 +32,7 @@ impl Default for LinkTuning {
     fn default() -> Self {
         Self {
             pace_ahead: ms(16),
+            refresh_pause: ms(100),
             rates: RateTuning::default(),
             dialling: DialTuning::default(),
             start: StartTuning::default(),
@@ -161,6 +164,8 @@ pub struct DialTuning {
     pub shortest_pause: Time,
     pub calm_pause: Time,
     pub idle_pause: Time,
+    /// While it lacks no more than one in this many of its links, an office dials one every few seconds.
+    pub leisurely_parts: usize,
     /// Between dials in place of silent links, until one works.
     pub revival_pause: Time,
     /// If it is over this soon after it was noticed, TCP resends within as long again, so connections that outlived it are not replaced.
@@ -191,6 +196,7 @@ impl Default for DialTuning {
             shortest_pause: ms(20),
             calm_pause: seconds(1),
             idle_pause: seconds(20),
+            leisurely_parts: 6,
             revival_pause: ms(700),
             short_cut: seconds(9),
             seed_pause_offline: seconds(10),

@@ -61,8 +61,15 @@ impl Revival {
         }
         rng.shuffle(&mut silent);
         // Links that were given up with no ping are untouched, and answer the moment that the path is open.
-        let most = if round.table.ends().is_empty() { usize::from(has_scout) } else { usize::MAX };
-        let pings = silent.iter().copied().filter(|slot| detector.pinged_at(*slot).is_none()).take(most).collect();
+        let mut pings: Vec<Slot> = silent.iter().copied().filter(|slot| detector.pinged_at(*slot).is_none()).collect();
+        if round.table.ends().is_empty() {
+            pings.truncate(usize::from(has_scout));
+        } else if round.is_leisurely && !is_urgent && !pings.is_empty() {
+            // Those that were pinged will tell when their operator is back.
+            pings.retain(|slot| round.table.operator(slot.operator).live > 0);
+            round.come_back_within(if pings.is_empty() { Time::MAX } else { Time::ZERO });
+            pings.truncate(tuning.first_dials[0]);
+        }
 
         self.survivors.retain(|_, at| now < *at + tuning.short_cut);
         let healed_at = self.survivors.values().min().filter(|_| self.survivors.len() > jammers);

@@ -368,3 +368,15 @@ fn mail_for_an_office_that_shut_down_is_held_in_a_few_round_trips_despite_jammer
         assert!(sim.now() - start < ms(if has_just_written { 800 } else { 400 }), "{:?}", sim.now() - start);
     }
 }
+
+#[test]
+fn a_sender_without_a_mailbox_takes_its_receipts_before_it_inquires() {
+    let mut workload = workload();
+    workload.offices[SENDER].mailbox = None;
+    let mut sim = recipient_away(&workload);
+    let rows = send_many(&mut sim, 3, 100);
+    await_held(&mut sim, &rows);
+    day(&mut sim);
+    assert_all_delivered(&mut sim, seconds(1));
+    assert_eq!(sim.status(SENDER).unwrap().counters.messages_keyed, 0);
+}

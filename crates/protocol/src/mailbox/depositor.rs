@@ -117,8 +117,8 @@ impl Depositor {
         if cx.now < self.paused_until {
             return (self.paused_until, SealingTurn::Unwanted);
         }
-        // Receipts that wait at this office's own mailbox may answer all that it would ask.
-        if cx.now >= self.inquire_at && cx.room.is_fetching {
+        // Receipts that wait at a mailbox may answer all that it would ask, so they get a moment to come.
+        if self.inquire_at == Time::ZERO || cx.now >= self.inquire_at && cx.room.is_fetching {
             self.inquire_at = cx.now + cx.tuning.fetching;
         } else if cx.now >= self.inquire_at {
             if self.inquiries > 0 {

@@ -6,7 +6,6 @@
 //!                                                      └──▶ holding, here and at other members ◀──┘
 //! ```
 
-mod announcement;
 mod applier;
 mod entries;
 mod fitness;
@@ -18,6 +17,7 @@ mod proposer;
 mod replica;
 mod running;
 mod shared;
+mod stand_ins;
 mod syncing;
 mod transfers;
 mod writing;

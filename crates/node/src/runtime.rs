@@ -6,6 +6,7 @@
 //!  └──reads the store through a connection of its own
 //! ```
 
+mod announcement;
 mod committer;
 mod driver;
 mod fellows;
@@ -19,6 +20,7 @@ mod scratch;
 mod upkeep;
 mod workers;
 
+pub use announcement::Announcement;
 pub use committer::Committer;
 pub use driver::Driver;
 pub use fellows::{Fellows, Question, Standing};
@@ -27,7 +29,7 @@ pub use heap::fit_heap_to;
 pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};
 pub use news::{News, Stall};
-pub use request::{Answer, Client, Failure, Request, Wish, answer_from};
+pub use request::{Answer, Client, Failure, Request, Wish};
 pub use scratch::ScratchFile;
 pub use upkeep::Upkeep;
 pub use workers::Workers;

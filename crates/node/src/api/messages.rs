@@ -67,8 +67,8 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     Ok(rows.iter().map(standing).collect())
 }
 
-fn message(api: &Api, row: &SentRow, (state, reason): Standing) -> Message {
-    let Envelope { filename, content_type, subject, .. } = api.office.reader().sent_envelope(row).unwrap_or_default();
+fn message(api: &Api, row: &SentRow, (state, reason): Standing, envelope: Option<Envelope>) -> Message {
+    let Envelope { filename, content_type, subject, .. } = envelope.unwrap_or_default();
     Message {
         id: row.id.to_string(),
         to: api.office.office_name(row.id.to),
@@ -89,7 +89,8 @@ fn message(api: &Api, row: &SentRow, (state, reason): Standing) -> Message {
 }
 
 pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
-    Ok(rows.iter().zip(standings(api, rows).await?).map(|(row, standing)| message(api, row, standing)).collect())
+    let each = rows.iter().zip(standings(api, rows).await?).zip(api.office.sent_envelopes(rows).await);
+    Ok(each.map(|((row, standing), envelope)| message(api, row, standing, envelope)).collect())
 }
 
 pub async fn view(api: &Api, id: MessageId) -> Result<Message> {
@@ -227,10 +228,8 @@ impl Source for Sent {
     async fn page(&self, after: Option<u64>, asked: usize) -> Result<Page<Message>> {
         let filter = Filter { after, channels: self.channels.as_deref(), ..self.filter };
         let rows = self.api.office.reader().list_sent(filter, asked)?;
-        let items = (rows.iter().zip(standings(&self.api, &rows).await?))
-            .filter(|(_, (state, _))| self.state.is_none_or(|wanted| wanted == *state))
-            .map(|(row, standing)| message(&self.api, row, standing))
-            .collect();
+        let mut items = views(&self.api, &rows).await?;
+        items.retain(|message| self.state.is_none_or(|wanted| wanted == message.state));
         Ok(Page { items, resume_after: listing::resume_after(&rows, asked, |row| row.order) })
     }
 }

@@ -1,15 +1,14 @@
 //! A member's store thread. It applies the log, and tells the office and its clients what came of it.
 
-use super::announcement::Announcement;
 use super::entries::{self, Effects, Replica};
 use super::mending::Nudge;
 use super::shared::{Checkpoints, Placement, Shared};
 use super::syncing::Syncing;
 use crate::net::Waker;
-use crate::runtime::{Event, Mailbox, News, Stall, Standing, Upkeep};
-use crate::store::{Copies, DiskKey, Error, Opened, Part, Replication, Result, Store, Survey, wait_for};
+use crate::runtime::{Announcement, Event, Mailbox, News, Stall, Standing, Upkeep};
+use crate::store::{DiskKey, Error, Replication, Result, Store, Survey};
 use splitmesh_group::{Delivery, Digest, Progress};
-use splitmesh_protocol::store::{Change, Stored};
+use splitmesh_protocol::store::Stored;
 use splitmesh_protocol::{Hand, Incarnation};
 use std::io;
 use std::mem::take;
@@ -46,7 +45,8 @@ pub struct Audience {
 
 pub struct Applier {
     store: Store,
-    replica: Replica,
+    /// The hash of the office's key.
+    key: u64,
     shared: Arc<Shared>,
     upkeep: Upkeep,
     replication: Replication,
@@ -61,10 +61,10 @@ pub struct Applier {
 }
 
 impl Applier {
-    pub fn new(store: Store, replica: Replica, shared: Arc<Shared>, process: Waker) -> Result<Self> {
+    pub fn new(store: Store, key: u64, shared: Arc<Shared>, process: Waker) -> Result<Self> {
         let (replication, upkeep) = (store.replication()?.unwrap_or_default(), Upkeep::new(&store));
         let (is_in_view, audience, hand, batch) = Default::default();
-        Ok(Self { store, replica, shared, upkeep, replication, is_in_view, audience, hand, batch, process })
+        Ok(Self { store, key, shared, upkeep, replication, is_in_view, audience, hand, batch, process })
     }
 
     /// Fails on damage to a row. The member cannot go on without it, and the others can.
@@ -80,7 +80,7 @@ impl Applier {
                 Ok(Work::Reopen(done)) => {
                     drop(syncing);
                     let survey;
-                    (self.store, survey) = self.store.reopen(self.replica.member, disk_key)?;
+                    (self.store, survey) = self.store.reopen(self.shared.member, disk_key)?;
                     self.adopt_snapshot(survey)?;
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
@@ -137,30 +137,21 @@ impl Applier {
 
     fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
         let (before, members_before) = (self.replication.clone(), self.store.members().clone());
-        let mut effects =
-            self.persist(|it| entries::apply(&mut it.store, it.replica, before.clone(), (batch, progress)))?;
+        let mut effects = self.persist(|it| {
+            entries::apply(
+                &mut it.store,
+                Replica { shared: &it.shared, key: it.key },
+                before.clone(),
+                (batch, progress),
+            )
+        })?;
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
         self.shared.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
-        self.read_parcels(&mut effects);
         let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
         self.pass_on_placements(&mut effects, have_members_changed);
         let digests = take(&mut effects.digests);
         self.announce(effects).map(|()| digests)
-    }
-
-    /// Their holders erase them once the batch is matched. One that is lost here is like one that a crash loses.
-    fn read_parcels(&self, effects: &mut Effects) {
-        if effects.parcels.is_empty() {
-            return;
-        }
-        let copies: Option<Copies> = self.shared.readers.lock().first().and_then(|it| it.lock().copies().cloned());
-        let read = copies.map(|copies| wait_for(copies.read(&effects.parcels, Part::Whole))).unwrap_or_default();
-        let mut read = read.into_iter().map(|read| read.and_then(Opened::into_content).ok());
-        effects.changes.retain_mut(|(_, change)| match change {
-            Change::Parcel { content, .. } => read.next().flatten().map(|real| *content = real).is_some(),
-            _ => true,
-        });
     }
 
     fn pass_on_placements(&self, effects: &mut Effects, have_members_changed: bool) {
@@ -196,15 +187,28 @@ impl Applier {
         }
         let (deal, is_serving) = (self.replication.deal.clone(), self.is_in_view && self.audience.is_some());
         let hand = if is_serving { deal.hand_of(self.shared.member) } else { Hand::default() };
-        let announcement = Announcement {
-            effects,
-            store_time: self.store.now(),
-            standing: Standing { is_in_view: self.is_in_view, deal, keeper_term: hand.keeper_since() },
-            hand: self.deal_hand(hand)?,
-            office: self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.news.clone())),
+        let standing = Standing { is_in_view: self.is_in_view, deal, keeper_term: hand.keeper_since() };
+        let Effects { mut applied, answers, progressed, .. } = effects;
+        if self.audience.is_some() {
+            let (store, mut told) = ((self.store.now(), self.store.totals().header), self.hand.take());
+            applied.deal(store, &mut told, hand, || self.persist(|applier| applier.store.stored()))?;
+            self.hand = told;
+        }
+        let office = self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.news.clone()));
+        let (shared, mut announcement) =
+            (self.shared.clone(), Announcement { applied, progressed, memory: Vec::new() });
+        let tell = move |is_matched: bool| {
+            if !is_matched {
+                return;
+            }
+            let replies = shared.end_waits(answers, &mut announcement);
+            shared.standing.send_if_modified(|old| std::mem::replace(old, standing.clone()) != standing);
+            if let Some((driver, news)) = office {
+                announcement.make(&driver, &news);
+                replies.iter().for_each(|(_, answer)| news.note_answer(answer));
+            }
+            replies.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
         };
-        let shared = self.shared.clone();
-        let tell = move |is_matched: bool| _ = is_matched.then(|| announcement.make(&shared));
         if self.is_in_view {
             self.shared.gate.hold(self.batch, tell)
         } else {
@@ -228,18 +232,6 @@ impl Applier {
             driver.stop();
             self.audience = None;
         }
-    }
-
-    /// Gives the event that tells the office of its hand, if that has changed.
-    fn deal_hand(&mut self, hand: Hand) -> Result<Option<Event>> {
-        if self.audience.is_none() || self.hand.as_ref() == Some(&hand) {
-            return Ok(None);
-        }
-        let stored = match hand.gains_on(&self.hand.replace(hand.clone()).unwrap_or_default()) {
-            true => self.persist(|applier| applier.store.stored())?,
-            false => Stored { header: self.store.totals().header, ..Stored::default() },
-        };
-        Ok(Some(Event::Hand(hand, stored.into())))
     }
 
     fn adopt_snapshot(&mut self, Survey { named, census, has_unadopted }: Survey) -> Result<()> {

@@ -1,12 +1,14 @@
 //! Applies a batch of the log's entries to the store, in one commit.
 
 use super::proposal::{Action, Proposal};
-use crate::runtime::{Answer, Wish, answer_from};
-use crate::store::{Commit, Error, Locator, Placements, Replication, Result, Staged, Store};
-use splitmesh_group::{Delivery, Digest, MemberId, Progress, View};
+use super::shared::Shared;
+use super::stand_ins;
+use crate::runtime::Answer;
+use crate::store::{Commit, Error, Placements, Replication, Result, Staged, Store};
+use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
-use splitmesh_protocol::store::{Change, Command, Standing};
-use splitmesh_protocol::{Incarnation, MessageId};
+use splitmesh_protocol::store::{Applied, Command};
+use splitmesh_protocol::{Deal, Incarnation, MessageId};
 
 const NO_ROOM: &str = "too few members have room for it";
 
@@ -18,15 +20,9 @@ pub struct Effects {
     pub digests: Vec<Digest>,
     /// After its last view, if it had any.
     pub is_in_view: Option<bool>,
-    /// Each with its entry's ticket, if this process proposed that. Their bodies are stand-ins.
-    pub changes: Vec<(Option<u64>, Change)>,
-    /// Where the parcels lie that have been handed to this member, in the order of their changes.
-    pub parcels: Vec<Locator>,
+    pub applied: Applied,
     /// This process's own entries, by ticket.
     pub answers: Vec<(u64, Answer)>,
-    /// Set by another member.
-    pub standing: Option<Standing>,
-    pub adds_to_inbox: bool,
     pub progressed: Vec<MessageId>,
     pub placements: Placements,
     /// Of this process's own entries, by job.
@@ -37,8 +33,8 @@ pub struct Effects {
 
 /// Who applies a batch.
 #[derive(Clone, Copy)]
-pub struct Replica {
-    pub member: MemberId,
+pub struct Replica<'a> {
+    pub shared: &'a Shared,
     /// The hash of the office's key.
     pub key: u64,
 }
@@ -109,43 +105,23 @@ impl Effects {
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
+        let apply = |commit: &mut Commit, command: &Command, deal: &Deal| {
+            stand_ins::replace(commit.apply_logged(context, command)?, (replica.shared, commit), deal, ticket)
+        };
         match proposal.action {
             Action::Fitness(is_fit) => self.replication.deal.on_fitness(from, is_fit),
             Action::Report(report) => commit.take_report(manifest, &report)?,
             Action::Adopt(items) => commit.adopt(&items)?,
             Action::Commands { deal, commands } => {
                 for command in commands.iter().filter(|command| self.replication.deal.admits(from, deal, command)) {
-                    for change in commit.apply_logged(context, command)? {
-                        match &change {
-                            Change::Deadlines(_) if !is_own => continue,
-                            Change::Parcel { from, .. }
-                                if self.replication.deal.owner_of(*from) != Some(replica.member) =>
-                            {
-                                continue;
-                            }
-                            Change::Parcel { content, .. } => self.parcels.push(commit.locate_staged(content)?),
-                            _ => {}
-                        }
-                        self.changes.push((ticket, change));
-                    }
-                    match command {
-                        Command::SetStanding(standing) => self.standing = (!is_own).then_some(*standing),
-                        command => self.adds_to_inbox |= command.adds_to_inbox(),
-                    }
+                    self.applied.note(command, is_own, apply(commit, command, &self.replication.deal)?);
                 }
             }
             Action::Client { wish, has_room } => {
                 commit.stall((!has_room).then_some(NO_ROOM));
-                let changes = match &wish {
-                    Wish::Apply(command) => commit.apply_logged(context, command)?,
-                    Wish::EditDocuments(edits) => {
-                        commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect()
-                    }
-                    Wish::Note(edits) => commit.edit_notes(edits).map(|()| Vec::new())?,
-                };
+                let apply = |commit: &mut Commit, command: &Command| apply(commit, command, &self.replication.deal);
+                let answer = wish.carry_out(commit, &mut self.applied, is_own, apply)?;
                 commit.stall(None);
-                let answer = if is_own { answer_from(&changes) } else { Ok(Vec::new()) };
-                self.changes.extend(changes.into_iter().map(|change| (ticket, change)));
                 return Ok(answer);
             }
         }

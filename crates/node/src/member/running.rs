@@ -1,7 +1,6 @@
 //! Starts and stops a member's threads.
 
 use super::applier::{Applier, Audience, Work};
-use super::entries::Replica;
 use super::fitness;
 use super::mending::{Mender, Nudge};
 use super::proposer::Proposer;
@@ -96,7 +95,7 @@ impl Member {
             (tokio::sync::mpsc::unbounded_channel(), mpsc::sync_channel(MOST_NUDGES));
         let (member, (to_applier, work)) = (seat.member, mpsc::channel());
         let (shared, key) = (Shared::new(member, (&store, survey), to_api, nudges)?, Era::key_hash(identity.public()));
-        let applier = Applier::new(store, Replica { member, key }, shared.clone(), process.clone())?;
+        let applier = Applier::new(store, key, shared.clone(), process.clone())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("member")

@@ -5,7 +5,7 @@ use super::holding::Holding;
 use super::mending::Nudge;
 use super::proposal::Proposal;
 use super::writing::Writing;
-use crate::runtime::{Answer, Failure, Question, Standing};
+use crate::runtime::{Announcement, Answer, Failure, Question, Standing};
 use crate::store::{Backups, Reader, Result, Store, Survey};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
@@ -17,6 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, SyncSender};
 use tokio::sync::{mpsc, oneshot, watch};
+
+type Reply = oneshot::Sender<Answer>;
 
 pub struct Shared {
     pub member: MemberId,
@@ -41,8 +43,6 @@ pub struct Shared {
     pub gate: Gate,
     /// The holder must hear of every batch, also of those that are matched while this process is outside the view.
     pub placement_gate: Gate,
-    /// As the office has heard it.
-    pub durable_commands: AtomicU64,
     pub standing: watch::Sender<Standing>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
@@ -68,7 +68,7 @@ pub enum Proposed {
         contents: Vec<Option<Content>>,
     },
     Client {
-        reply: Option<oneshot::Sender<Answer>>,
+        reply: Option<Reply>,
         memory: Box<dyn Send>,
         contents: Vec<Option<Content>>,
         without_room: Option<Box<Proposal>>,
@@ -116,7 +116,6 @@ impl Shared {
             tickets: AtomicU64::new(0),
             gate: Gate::default(),
             placement_gate: Gate::default(),
-            durable_commands: AtomicU64::new(0),
             standing: watch::Sender::default(),
             questions,
         }))
@@ -126,6 +125,23 @@ impl Shared {
         let ticket = self.tickets.fetch_add(1, Relaxed);
         self.proposed.lock().extend(proposed.map(|proposed| (ticket, proposed)));
         ticket
+    }
+
+    /// Takes those who wait for the entries that have these answers. The clients among them are to be answered last.
+    pub fn end_waits(&self, answers: Vec<(u64, Answer)>, announcement: &mut Announcement) -> Vec<(Reply, Answer)> {
+        let mut replies = Vec::new();
+        for (ticket, answer) in answers {
+            match self.proposed.lock().remove(&ticket) {
+                Some(Proposed::Office { commands, .. }) => announcement.applied.note_durable(commands),
+                Some(Proposed::Client { reply, memory, .. }) => {
+                    replies.extend(reply.map(|reply| (reply, answer)));
+                    announcement.memory.push(memory);
+                }
+                Some(Proposed::Mending(done)) => drop(done.send(())),
+                None => {}
+            }
+        }
+        replies
     }
 
     /// The office is not told: its commands fail only when this process leaves the view, and it then drops all that

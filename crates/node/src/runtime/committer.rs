@@ -1,13 +1,14 @@
 //! The store's thread. Whatever arrives while one commit syncs goes into the next.
 
+use super::announcement::Announcement;
 use super::mailbox::{Event, Mailbox};
 use super::news::{News, Stall};
-use super::request::{Answer, Client, Failure, Request, Wish, answer_from};
+use super::request::{Answer, Client, Failure, Request};
 use super::upkeep::Upkeep;
-use crate::store::{Error, Result, Store};
+use crate::store::{Commit, Error, Result, Store};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Change, Command, Refusal, Verdict};
+use splitmesh_protocol::store::{Applied, Command, Refusal, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -208,55 +209,36 @@ impl Committer {
 
     /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
     fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&Stall>) -> Result<()> {
-        let (mut commit, mut changes, mut answers) = (self.store.begin()?, Vec::new(), Vec::new());
+        let (mut commit, mut applied, mut answers) = (self.store.begin()?, Applied::default(), Vec::new());
         commit.stall(stall.map(|stall| &*stall.cause));
         let marks: Vec<_> = self.damaged.iter().copied().map(Command::MarkDamaged).collect();
         for command in marks.iter().chain(self.commands.range(..commands)) {
-            changes.extend(commit.apply(command)?);
+            applied.note(command, true, commit.apply(command)?);
         }
         for client in clients.iter_mut() {
-            let own = match &client.wish {
-                Wish::Apply(command) => commit.apply(command)?,
-                Wish::Note(edits) => commit.edit_notes(edits).map(|()| Vec::new())?,
-                Wish::EditDocuments(edits) => commit.edit_documents(edits)?.map(Change::Refused).into_iter().collect(),
-            };
-            let answer = match (own.first(), stall) {
-                (Some(Change::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
-                _ => answer_from(&own),
+            let answer = match (client.wish.carry_out(&mut commit, &mut applied, true, Commit::apply)?, stall) {
+                (Err(Failure::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
+                (answer, _) => answer,
             };
             if let Some(reply) = client.reply.take_if(|_| self.accepts_before_sync) {
                 let _ = reply.send(answer.clone());
             }
-            changes.extend(own.into_iter().filter(|_| answer.is_ok()));
             answers.push(answer);
         }
         let finished = commit.finish();
         self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
         let progressed = finished?;
 
-        // The office hears before the clients, so that a client's next request finds it up to date.
-        self.announce(commands, changes, clients);
-        self.news.progressed(&progressed);
+        self.damaged.clear();
+        self.commands.drain(..commands);
+        if commands > 0 {
+            self.durable_commands += commands as u64;
+            applied.note_durable(self.durable_commands);
+        }
+        let memory = clients.iter_mut().map(|client| mem::replace(&mut client.memory, Box::new(()))).collect();
+        Announcement { applied, progressed, memory }.make(&self.driver, &self.news);
         clients.drain(..).zip(answers).for_each(|(mut client, answer)| self.answer(&mut client, answer));
         Ok(())
-    }
-
-    fn announce(&mut self, commands: usize, changes: Vec<Change>, clients: &mut [Client]) {
-        self.damaged.clear();
-        self.durable_commands += commands as u64;
-        for change in &changes {
-            if let Change::Damaged(message) = change {
-                tracing::error!(id = %message.id, "a message in the inbox is damaged, and is being fetched again");
-            }
-        }
-        self.news.note_changes(&changes);
-        if self.commands.drain(..commands).filter(Command::adds_to_inbox).count() > 0 {
-            self.news.inbox.send_replace(());
-        }
-        if commands > 0 || !changes.is_empty() {
-            let memory = clients.iter_mut().map(|client| mem::replace(&mut client.memory, Box::new(()))).collect();
-            self.driver.post([Event::Durable { changes, commands: self.durable_commands, memory }]);
-        }
     }
 
     /// A client that has hung up misses its answer, and what it asked for stands.

@@ -65,20 +65,13 @@ impl Driver {
 
     fn on_event(&mut self, event: Event, now: Time) {
         match event {
-            Event::Durable { changes, commands, memory } => {
-                changes.into_iter().for_each(|change| self.office.on_change(now, change));
-                self.office.on_durable(now, commands);
-                drop(memory);
-            }
-            Event::Logged { store_time, standing } => {
-                self.office.on_store_time(now, store_time);
-                standing.into_iter().for_each(|standing| self.office.on_standing(standing));
-            }
-            Event::Hand(hand, stored) => {
-                // What it has issued so far is judged by the deal that it was issued under.
-                self.hand_out_tasks(now);
-                self.send(vec![Request::Deal(hand.number())]);
-                self.office.take_hand(now, hand, *stored);
+            Event::Applied(applied, _memory) => {
+                let rest = applied.tell(&mut self.office, now);
+                if let Some(hand) = rest.new_hand() {
+                    self.hand_out_tasks(now);
+                    self.send(vec![Request::Deal(hand.number())]);
+                }
+                rest.tell(&mut self.office, now);
             }
             Event::Loaded(request, loaded) => self.office.on_loaded(now, &request, loaded),
             Event::InboxRoom(bytes) => self.office.set_inbox_room(now, bytes),

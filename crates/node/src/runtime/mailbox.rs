@@ -1,26 +1,15 @@
 //! How other threads reach the driver.
 
 use crate::net::{Notices, Waker};
-use splitmesh_protocol::store::{Change, Load, Loaded, Standing, Stored};
-use splitmesh_protocol::{Done, Hand, Office, Time};
+use splitmesh_protocol::store::{Applied, Load, Loaded};
+use splitmesh_protocol::{Done, Office, Time};
 use std::sync::mpsc;
 
 pub type Call = Box<dyn FnOnce(&mut Office, &Notices, Time) + Send>;
 
 pub enum Event {
-    /// A commit's changes, and how many of the office's commands are now durable.
-    Durable {
-        changes: Vec<Change>,
-        commands: u64,
-        /// Keeps the clients' requests charged until the office has taken their content.
-        memory: Vec<Box<dyn Send>>,
-    },
-    /// For a member: its log's clock, and a standing that another member has set.
-    Logged {
-        store_time: Time,
-        standing: Option<Standing>,
-    },
-    Hand(Hand, Box<Stored>),
+    /// With what keeps the clients' requests charged until the office has taken their content.
+    Applied(Box<Applied>, Vec<Box<dyn Send>>),
     Loaded(Load, Option<Loaded>),
     InboxRoom(u64),
     Done(Done),

@@ -1,9 +1,9 @@
 //! What the office and its clients ask of the store.
 
-use crate::store::DocumentEdit;
+use crate::store::{self, Commit, DocumentEdit};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Admission, Change, Command, Load, Refusal};
+use splitmesh_protocol::store::{Admission, Applied, Change, Command, Load, Refusal};
 use tokio::sync::oneshot;
 
 /// There are admissions only for `Accept`.
@@ -56,17 +56,33 @@ pub enum Failure {
 }
 
 impl Wish {
+    /// `apply` carries out a command in the commit. `is_own` says whether this process's client asked.
+    pub fn carry_out<'a>(
+        &self,
+        commit: &mut Commit<'a>,
+        applied: &mut Applied,
+        is_own: bool,
+        apply: impl FnOnce(&mut Commit<'a>, &Command) -> store::Result<Vec<Change>>,
+    ) -> store::Result<Answer> {
+        let refusal = match self {
+            Self::Note(edits) => commit.edit_notes(edits).map(|()| None)?,
+            Self::EditDocuments(edits) => commit.edit_documents(edits)?,
+            Self::Apply(command) => {
+                let changes = apply(commit, command)?;
+                let admissions = match changes.first() {
+                    Some(Change::Refused(refusal)) => return Ok(Err(Failure::Refused(refusal.clone()))),
+                    Some(Change::Accepted(admissions)) if is_own => admissions.clone(),
+                    _ => Vec::new(),
+                };
+                applied.note(command, is_own, changes);
+                return Ok(Ok(admissions));
+            }
+        };
+        Ok(refusal.map_or(Ok(Vec::new()), |refusal| Err(Failure::Refused(refusal))))
+    }
+
     pub(super) fn is_accept(&self) -> bool {
         matches!(self, Self::Apply(command) if matches!(**command, Command::Accept(_)))
-    }
-}
-
-/// `changes` are those of one wish.
-pub fn answer_from(changes: &[Change]) -> Answer {
-    match changes.first() {
-        Some(Change::Refused(refusal)) => Err(Failure::Refused(refusal.clone())),
-        Some(Change::Accepted(admissions)) => Ok(admissions.clone()),
-        _ => Ok(Vec::new()),
     }
 }
 

@@ -252,9 +252,16 @@ impl Reader {
 
     /// `None` unless the members hold its content.
     pub fn locate(&self, row: &InboxRow) -> Option<Locator> {
-        Some(row.content.body())
-            .filter(|body| body.is_placed())
-            .and_then(|body| self.db.locate(body.bytes().start).ok())
+        self.locate_content(row.content)
+    }
+
+    /// `None` unless the members hold its content.
+    pub fn locate_sent(&self, row: &SentRow) -> Option<Locator> {
+        self.locate_content(row.content?)
+    }
+
+    fn locate_content(&self, content: StoredContent) -> Option<Locator> {
+        content.body().is_placed().then(|| self.db.locate(content.bytes().start).ok())?
     }
 
     fn read_inbox<T>(&self, row: &InboxRow, read: &dyn Fn(StoredContent) -> Result<T>) -> Result<Option<T>> {

@@ -4,6 +4,7 @@
 //! of its own, and says what changed. The node's tables are on disk, and the simulator's are [`MemoryTables`].
 
 mod accept;
+mod applied;
 mod apply;
 mod command;
 mod inbox;
@@ -21,6 +22,7 @@ mod tests;
 mod usage;
 mod watermark;
 
+pub use applied::{AfterChanges, Applied};
 pub use apply::apply;
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,

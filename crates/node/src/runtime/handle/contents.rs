@@ -1,7 +1,7 @@
-//! Reads the content of inbox messages in batches, wherever it is held.
+//! Reads the content of messages in batches, wherever it is held.
 
 use super::Handle;
-use crate::store::{InboxRow, Opened, Part, Reader, Result};
+use crate::store::{InboxRow, Locator, Opened, Part, Reader, Result, SentRow};
 use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,7 +22,17 @@ impl Handle {
         self.fellows.as_ref().is_some_and(|fellows| fellows.is_overloaded.load(Relaxed))
     }
 
-    /// What members hold is fetched for all rows at once, and the rest is read with `read_one`.
+    /// What messages were sent with. `None` once that has been erased, or while it cannot be read.
+    pub async fn sent_envelopes(&self, rows: &[SentRow]) -> Vec<Option<Envelope>> {
+        let (fetched, reader) = (self.fetch(rows, Part::Envelope, Reader::locate_sent).await, self.reader());
+        let finish = |(row, fetched): (&SentRow, Option<Result<Content>>)| match fetched {
+            Some(fetched) => fetched.ok().map(|content| content.envelope),
+            None => reader.sent_envelope(row),
+        };
+        rows.iter().zip(fetched).map(finish).collect()
+    }
+
+    /// `read_one` reads what the members do not hold.
     async fn read<T>(
         &self,
         rows: &[InboxRow],
@@ -30,19 +40,30 @@ impl Handle {
         read_one: fn(&Reader, &InboxRow) -> Result<Option<T>>,
         keep: fn(Content) -> T,
     ) -> Vec<Result<Option<T>>> {
-        let (copies, locators): (_, Vec<_>) = {
-            let reader = self.reader();
-            (reader.copies().cloned(), rows.iter().map(|row| reader.locate(row)).collect())
-        };
-        let is_placed: Vec<_> = locators.iter().map(Option::is_some).collect();
-        let locators: Vec<_> = locators.into_iter().flatten().collect();
-        let fetched = if let Some(copies) = copies { copies.read(&locators, part).await } else { Vec::new() };
-        let (reader, mut fetched) = (self.reader(), fetched.into_iter().map(|it| it.and_then(Opened::into_content)));
-        let finish = |(row, is_placed): (&InboxRow, bool)| match is_placed.then(|| fetched.next()).flatten() {
+        let (fetched, reader) = (self.fetch(rows, part, Reader::locate).await, self.reader());
+        let finish = |(row, fetched)| match fetched {
             Some(Ok(content)) => Ok(Some(keep(content))),
             Some(Err(error)) => reader.after_failed_read(row, error, |row| read_one(&reader, row)),
             None => read_one(&reader, row),
         };
-        rows.iter().zip(is_placed).map(finish).collect()
+        rows.iter().zip(fetched).map(finish).collect()
+    }
+
+    /// Fetches for all rows at once. `None` for one whose content the members do not hold.
+    async fn fetch<R>(
+        &self,
+        rows: &[R],
+        part: Part,
+        locate: fn(&Reader, &R) -> Option<Locator>,
+    ) -> Vec<Option<Result<Content>>> {
+        let (copies, located): (_, Vec<_>) = {
+            let reader = self.reader();
+            (reader.copies().cloned(), rows.iter().map(|row| locate(&reader, row)).collect())
+        };
+        let is_placed: Vec<_> = located.iter().map(Option::is_some).collect();
+        let locators: Vec<_> = located.into_iter().flatten().collect();
+        let read = if let Some(copies) = copies { copies.read(&locators, part).await } else { Vec::new() };
+        let mut read = read.into_iter().map(|read| read.and_then(Opened::into_content));
+        is_placed.into_iter().map(|is_placed| is_placed.then(|| read.next()).flatten()).collect()
     }
 }

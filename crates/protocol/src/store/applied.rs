@@ -1,0 +1,94 @@
+//! What an office hears of a batch of commands that its store has applied, and in which order.
+//!
+//! The batch may come from the office's own disk, from the log of its members, or from a simulator.
+
+use super::{Change, Command, Header, Standing, Stored};
+use crate::{Hand, Office, Time};
+
+/// One batch, as one process is to hear of it.
+#[derive(Default)]
+pub struct Applied {
+    changes: Vec<Change>,
+    adds_to_inbox: bool,
+    /// Set by another member.
+    standing: Option<Standing>,
+    /// The clock of a member's log.
+    store_time: Option<Time>,
+    rest: AfterChanges,
+}
+
+/// What is left to hear after a batch's changes.
+#[derive(Default)]
+#[must_use]
+pub struct AfterChanges {
+    hand: Option<(Hand, Box<Stored>)>,
+    durable_commands: Option<u64>,
+}
+
+impl Applied {
+    /// `is_own` says whether this very process issued the command, for its office or for a client.
+    pub fn note(&mut self, command: &Command, is_own: bool, changes: Vec<Change>) {
+        // Each office that asks about deadlines waits for the answer to its own question.
+        self.changes.extend(changes.into_iter().filter(|change| is_own || !matches!(change, Change::Deadlines(_))));
+        self.adds_to_inbox |= command.adds_to_inbox();
+        if let Command::SetStanding(standing) = command {
+            self.standing = (!is_own).then_some(*standing);
+        }
+    }
+
+    /// So many of the office's own commands have been applied, or passed over since their conversations had moved.
+    pub fn note_durable(&mut self, commands: u64) {
+        self.rest.durable_commands = Some(commands);
+    }
+
+    /// Call last, for a member. `told` is the hand that its office was last given, and `load` reads the whole store.
+    pub fn deal<E>(
+        &mut self,
+        (store_time, header): (Time, Header),
+        told: &mut Option<Hand>,
+        hand: Hand,
+        load: impl FnOnce() -> Result<Stored, E>,
+    ) -> Result<(), E> {
+        self.store_time = Some(store_time);
+        if told.as_ref() != Some(&hand) {
+            let gains = hand.gains_on(&told.replace(hand.clone()).unwrap_or_default());
+            let stored = if gains { load()? } else { Stored { header, ..Stored::default() } };
+            self.rest.hand = Some((hand, stored.into()));
+        }
+        Ok(())
+    }
+
+    pub fn changes(&self) -> &[Change] {
+        &self.changes
+    }
+
+    pub fn adds_to_inbox(&self) -> bool {
+        self.adds_to_inbox
+    }
+
+    /// Whether the office would hear nothing.
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty() && self.store_time.is_none() && self.rest.durable_commands.is_none()
+    }
+
+    /// The office hears of the changes, then of its hand, and only then that its commands are durable: one that came
+    /// after its conversation had moved took no effect, and that conversation must be gone before it could act on it.
+    pub fn tell(self, office: &mut Office, now: Time) -> AfterChanges {
+        self.store_time.into_iter().for_each(|store_time| office.on_store_time(now, store_time));
+        self.standing.into_iter().for_each(|standing| office.on_standing(standing));
+        self.changes.into_iter().for_each(|change| office.on_change(now, change));
+        self.rest
+    }
+}
+
+impl AfterChanges {
+    /// If there is one, first take the office's tasks: what it has issued so far is judged by the deal before.
+    pub fn new_hand(&self) -> Option<&Hand> {
+        self.hand.as_ref().map(|(hand, _)| hand)
+    }
+
+    pub fn tell(self, office: &mut Office, now: Time) {
+        self.hand.into_iter().for_each(|(hand, stored)| office.take_hand(now, hand, *stored));
+        self.durable_commands.into_iter().for_each(|commands| office.on_durable(now, commands));
+    }
+}

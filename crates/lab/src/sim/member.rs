@@ -5,25 +5,17 @@ use super::context::{Context, Event, Line, Step};
 use super::events::MILLISECOND;
 use super::office::{Entry, MemberProcess, OfficeEvent, Proposal, Proposer, run_job};
 use splitmesh_flow::Slot;
-use splitmesh_protocol::store::{Change, Load, Loaded, Standing, Stored};
+use splitmesh_protocol::store::{Applied, Load, Loaded, Stored};
 use splitmesh_protocol::{Done, Hand, HeapScratch, Office, OfficeConfig, StartError, Task, Time};
 use splitmesh_roster::{Identity, Roster};
 
 const LOOK_EVERY: u64 = 500 * MILLISECOND;
 
 pub enum News {
-    Logged {
-        store_time: Time,
-        standing: Option<Standing>,
-        changes: Vec<Change>,
-    },
-    Hand {
-        store_time: Time,
+    Applied {
         entered_in: Option<u32>,
-        hand: Hand,
-        stored: Box<Stored>,
+        applied: Box<Applied>,
     },
-    Durable(u64),
     Loaded(Load, Option<Loaded>),
     InboxRoom(u64),
     /// These two come from its own machine.
@@ -132,21 +124,18 @@ impl Process {
                 context.events.after(LOOK_EVERY, Event::Member(process.start, News::LookAtFitness));
             }
             (news, Some((_, held))) => held.push(news),
-            (News::Logged { store_time, standing, changes }, _) => {
-                self.office.on_store_time(now, store_time);
-                standing.into_iter().for_each(|standing| self.office.on_standing(standing));
-                changes.into_iter().for_each(|change| self.office.on_change(now, change));
+            (News::Applied { entered_in, applied }, _) => {
+                let rest = applied.tell(&mut self.office, now);
+                if let Some(hand) = rest.new_hand() {
+                    self.take_tasks(context)?;
+                    context.trace(|| {
+                        format!("member {} holds {:x} in deal {}", process.member, hand.shards(), hand.number())
+                    });
+                    (self.proposer.entered_in, self.proposer.deal, self.hand) =
+                        (entered_in, hand.number(), hand.clone());
+                }
+                rest.tell(&mut self.office, now);
             }
-            (News::Hand { store_time, entered_in, hand, stored }, _) => {
-                // What it has issued so far is judged by the deal that it was issued under.
-                self.take_tasks(context)?;
-                context
-                    .trace(|| format!("member {} holds {:x} in deal {}", process.member, hand.shards(), hand.number()));
-                (self.proposer.entered_in, self.proposer.deal, self.hand) = (entered_in, hand.number(), hand.clone());
-                self.office.on_store_time(now, store_time);
-                self.office.take_hand(now, hand, *stored);
-            }
-            (News::Durable(commands), _) => self.office.on_durable(now, commands),
             (News::Loaded(load, loaded), _) => self.office.on_loaded(now, &load, loaded),
             (News::InboxRoom(bytes), _) => self.office.set_inbox_room(now, bytes),
         }

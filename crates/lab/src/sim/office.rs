@@ -16,7 +16,7 @@ use super::member::News;
 use super::request::Request;
 use crate::check::Promise;
 use splitmesh_flow::Slot;
-use splitmesh_protocol::store::{self, Admission, Change, Command, Limits, Load, Loaded, Stored};
+use splitmesh_protocol::store::{self, Admission, Applied, Change, Command, Limits, Load, Loaded, Stored};
 use splitmesh_protocol::{
     Done, HeapScratch, Incarnation, Job, MessageId, Office, OfficeConfig, RoomReporter, StartError, StreamKey, Task,
 };
@@ -142,7 +142,15 @@ impl Operation {
 }
 
 /// What the machine and the clients are told once a commit is durable.
-struct Outcome(Issuer, Vec<Change>);
+struct Outcome(Issuer, Applied);
+
+impl Outcome {
+    fn of(issuer: Issuer, command: &Command, changes: Vec<Change>) -> Self {
+        let mut applied = Applied::default();
+        applied.note(command, true, changes);
+        Self(issuer, applied)
+    }
+}
 
 /// `None` fails.
 struct Randomness<'a>(Option<&'a mut fastrand::Rng>);
@@ -403,27 +411,27 @@ impl OfficeNode {
                     let what = format!("a twin of office {} did not stand down", store.office.0);
                     context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
                 }
-                Outcome(issuer, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
+                Outcome::of(issuer, &command, store::apply(&mut disk.tables, &store, &command).unwrap_or_default())
             }
             Operation::Entry(entry) => {
                 process.audience.log().into_iter().for_each(|log| log.apply(entry));
-                Outcome(Issuer::Client, Vec::new())
+                Outcome(Issuer::Client, Applied::default())
             }
             Operation::Apply(issuer, command) => {
                 let proposer = if let Issuer::Member(proposer) = issuer { Some(proposer) } else { None };
                 if process.audience.log().zip(proposer).is_some_and(|(log, by)| !log.admits(context, by, &command)) {
-                    return Outcome(issuer, Vec::new());
+                    return Outcome(issuer, Applied::default());
                 }
                 let changes = commit::apply(disk, context, &store, process.audience.roster(), &command);
                 if let Some(log) = process.audience.log() {
-                    log.announce(context, proposer.map(|proposer| proposer.process), &command, &changes);
+                    log.note(proposer.map(|proposer| proposer.process), &command, &changes);
                 }
                 if let (Issuer::Sender(row, at), [Change::Accepted(admissions)]) = (issuer, &changes[..])
                     && let [Admission::New(message, _)] = admissions[..]
                 {
                     context.report(move |checker| checker.admitted(&message, row, at));
                 }
-                Outcome(issuer, changes)
+                Outcome::of(issuer, &command, changes)
             }
         };
         let outcomes = process.queue.drain(..count).map(apply).collect();
@@ -433,29 +441,23 @@ impl OfficeNode {
 
     fn announce(&mut self, context: &mut Context, outcome: Outcome) {
         let (Some(process), now) = (&mut self.process, context.clock()) else { return };
-        let Outcome(issuer, changes) = outcome;
-        let mut accepted = None;
-        for change in changes {
-            match change {
+        let (Outcome(issuer, mut applied), mut accepted) = (outcome, None);
+        for change in applied.changes() {
+            match *change {
                 Change::Accepted(ref admissions) => accepted = admissions.first().map(Admission::id),
                 Change::Collected(message) => context.report(move |checker| checker.collected(message.id, true)),
                 _ => {}
             }
-            if let Some(office) = process.audience.office_mut() {
-                office.on_change(now, change);
-            }
         }
-        match issuer {
-            Issuer::Office => {
-                process.durable_commands += 1;
-                process
-                    .audience
-                    .office_mut()
-                    .into_iter()
-                    .for_each(|office| office.on_durable(now, process.durable_commands));
-            }
-            Issuer::Sender(row, _) => self.answer(context, row, accepted),
-            Issuer::Member(_) | Issuer::Client => {}
+        if let Issuer::Office = issuer {
+            process.durable_commands += 1;
+            applied.note_durable(process.durable_commands);
+        }
+        if let Some(office) = process.audience.office_mut() {
+            applied.tell(office, now).tell(office, now);
+        }
+        if let Issuer::Sender(row, _) = issuer {
+            self.answer(context, row, accepted);
         }
     }
 }

@@ -15,8 +15,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
-/// Space comes free with each sync of the database. Under load, a round as long as that lets new mail overwrite it.
-const ERASE_ROUND: Duration = super::syncing::SYNC_EVERY;
+/// Space comes free with each sync of the database. A round of two lets new mail overwrite nearly all of it under load.
+const ERASE_ROUND: Duration = super::syncing::SYNC_EVERY.saturating_mul(2);
 /// How long another member's backup holds back erasing, unless it asks again.
 pub const PIN_LIFE: Duration = Duration::from_secs(60);
 

@@ -4,9 +4,10 @@
 
 use crate::sim::context::{Context, Event, Line};
 use crate::sim::member::News;
-use splitmesh_protocol::store::{Change, Command, Load, MemoryTables, Stored};
+use splitmesh_protocol::store::{Admission, Applied, Change, Command, Load, MemoryTables, Outgoing};
 use splitmesh_protocol::{Deal, Hand};
 use splitmesh_roster::Roster;
+use std::convert::Infallible;
 
 /// One process of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,9 +46,9 @@ struct Listener {
     line: Line,
     entered_in: Option<u32>,
     /// As it last heard them.
-    told: (Option<u32>, Hand),
-    /// Its own commands that are through, if it has yet to hear of that.
-    durable: Option<u64>,
+    told: (Option<u32>, Option<Hand>),
+    /// What it is to hear at the end of the batch.
+    applied: Applied,
 }
 
 pub struct Log {
@@ -69,7 +70,13 @@ impl Log {
     }
 
     pub fn attach(&mut self, process: MemberProcess, line: Line) {
-        self.listeners.push(Listener { process, line, entered_in: None, told: Default::default(), durable: None });
+        self.listeners.push(Listener {
+            process,
+            line,
+            entered_in: None,
+            told: Default::default(),
+            applied: Applied::default(),
+        });
     }
 
     fn listener(&mut self, process: MemberProcess) -> Option<&mut Listener> {
@@ -114,7 +121,7 @@ impl Log {
             context.count("command from outside the view");
             return false;
         };
-        listener.durable = Some(proposer.count);
+        listener.applied.note_durable(proposer.count);
         let admits = self.deal.admits(proposer.process.member, proposer.deal, command);
         if !admits {
             context.count("command for a conversation that has moved");
@@ -123,39 +130,35 @@ impl Log {
     }
 
     /// `issuer` is none for a client's command.
-    pub fn announce(
-        &mut self,
-        context: &mut Context,
-        issuer: Option<MemberProcess>,
-        command: &Command,
-        changes: &[Change],
-    ) {
-        let store_time = context.clock();
-        self.tell_all(context, |process| {
-            let is_own = Some(process) == issuer;
-            let is_heard = |change: &&Change| is_own || !matches!(change, Change::Deadlines(_));
-            let standing = if let Command::SetStanding(standing) = command { Some(*standing) } else { None };
-            let changes = changes.iter().filter(is_heard).cloned().collect();
-            News::Logged { store_time, standing: standing.filter(|_| !is_own), changes }
-        });
+    pub fn note(&mut self, issuer: Option<MemberProcess>, command: &Command, changes: &[Change]) {
+        for listener in &mut self.listeners {
+            let is_own = Some(listener.process) == issuer;
+            // A client's message comes to one member, and the others have to load it.
+            let is_taken_here = |message: &Outgoing| issuer.map_or(message.order.is_multiple_of(2), |_| is_own);
+            let mut changes = changes.to_vec();
+            for change in &mut changes {
+                let Change::Accepted(admissions) = change else { continue };
+                for admission in admissions {
+                    if let Admission::New(message, content) = admission {
+                        content.take_if(|_| !is_taken_here(message));
+                    }
+                }
+            }
+            listener.applied.note(command, is_own, changes);
+        }
     }
 
-    /// After a batch, each member hears of its hand, and only then that its commands are through.
     pub fn end_batch(&mut self, context: &mut Context, tables: &MemoryTables) {
         for listener in &mut self.listeners {
-            let entered_in = listener.entered_in;
+            let (entered_in, mut applied) = (listener.entered_in, std::mem::take(&mut listener.applied));
             let hand = entered_in.map_or_else(Hand::default, |_| self.deal.hand_of(listener.process.member));
-            let before = std::mem::replace(&mut listener.told, (entered_in, hand.clone()));
-            if before != listener.told {
-                let stored = if hand.gains_on(&before.1) {
-                    tables.stored()
-                } else {
-                    Stored { header: tables.header, ..Stored::default() }
-                };
-                listener
-                    .tell(context, News::Hand { store_time: context.clock(), entered_in, hand, stored: stored.into() });
+            // A process that has left the view and entered it again within one batch is given its hand afresh.
+            if std::mem::replace(&mut listener.told.0, entered_in) != entered_in {
+                listener.told.1 = None;
             }
-            listener.durable.take().into_iter().for_each(|count| listener.tell(context, News::Durable(count)));
+            let load = || Ok::<_, Infallible>(tables.stored());
+            let Ok(()) = applied.deal((context.clock(), tables.header), &mut listener.told.1, hand, load);
+            listener.tell(context, News::Applied { entered_in, applied: applied.into() });
         }
     }
 }

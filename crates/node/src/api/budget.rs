@@ -26,23 +26,55 @@ pub struct Budget {
     large: Pool,
     spool_dir: PathBuf,
     spool_room: Arc<Semaphore>,
+    /// Whether a body that would wait behind those that are being stored is refused, and not spooled.
+    sheds_load: bool,
 }
 
 struct Pool {
     units: usize,
     free: Arc<Semaphore>,
+    /// Less the memory of bodies that their clients are still sending.
+    not_arriving: Arc<Semaphore>,
+}
+
+/// Counts a body's memory as waiting for its client.
+pub struct Arriving {
+    _units: Option<OwnedSemaphorePermit>,
 }
 
 impl Budget {
     pub fn new(bytes: usize, spool_dir: PathBuf) -> Self {
-        let pool = |bytes| Pool { units: bytes / UNIT, free: Arc::new(Semaphore::new(bytes / UNIT)) };
+        let all = |bytes| Arc::new(Semaphore::new(bytes / UNIT));
+        let pool = |bytes| Pool { units: bytes / UNIT, free: all(bytes), not_arriving: all(bytes) };
         let spool_room = Arc::new(Semaphore::new(MOST_SPOOLED));
-        Self { small: pool(bytes / 4), large: pool(bytes / 4 * 3), spool_dir, spool_room }
+        Self { small: pool(bytes / 4), large: pool(bytes / 4 * 3), spool_dir, spool_room, sheds_load: false }
+    }
+
+    /// For a member, whose disk binds first. Spooling would take from it the very time that the stored bodies wait for.
+    pub fn shedding_load(self, sheds_load: bool) -> Self {
+        Self { sheds_load, ..self }
+    }
+
+    fn pool(&self, bytes: usize) -> &Pool {
+        if bytes <= SMALL { &self.small } else { &self.large }
+    }
+
+    pub fn arriving(&self, bytes: usize, memory: &OwnedSemaphorePermit) -> Arriving {
+        Arriving {
+            _units: self.pool(bytes).not_arriving.clone().try_acquire_many_owned(memory.num_permits() as u32).ok(),
+        }
+    }
+
+    /// For a body that has had no memory in time. Slow clients must not shut it out, but a busy store may.
+    pub fn spool_or_shed(&self, bytes: usize) -> Result<Spooled> {
+        let Pool { units, free, not_arriving } = self.pool(bytes);
+        let being_stored = not_arriving.available_permits().saturating_sub(free.available_permits());
+        if self.sheds_load && being_stored > units / 2 { Err(overloaded()) } else { self.spool() }
     }
 
     /// What is larger than its whole pool takes all of it, and so goes alone.
     pub async fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let pool = if bytes <= SMALL { &self.small } else { &self.large };
+        let pool = self.pool(bytes);
         let units = bytes.div_ceil(UNIT).clamp(1, pool.units) as u32;
         let permit = timeout(LONGEST_QUEUE, pool.free.clone().acquire_many_owned(units)).await;
         let busy = || Error::new(Code::Busy, "other requests hold all of this office's memory: try again");
@@ -53,6 +85,10 @@ impl Budget {
         let spool = Spool::create(&self.spool_dir).map_err(spool_failed)?;
         Ok(Spooled { spool, room: take_room(&self.spool_room, 0)? })
     }
+}
+
+pub fn overloaded() -> Error {
+    Error::new(Code::Busy, "the members are storing all that they can, and nothing was changed: try again")
 }
 
 /// Until when a body may keep the memory that it has just been given.

@@ -188,9 +188,7 @@ pub fn fill(mut draft: Draft, key: Option<&[u8]>, body: Vec<u8>) -> Draft {
 
 /// Before the body is read, so that a refusal costs the office nothing.
 pub fn check_not_overloaded(api: &Api) -> Result<()> {
-    let busy =
-        || Error::new(Code::Busy, "the members are storing all that they can, and nothing was changed: try again");
-    if api.office.would_wait() { Err(busy()) } else { Ok(()) }
+    if api.office.would_wait() { Err(super::budget::overloaded()) } else { Ok(()) }
 }
 
 pub fn check_can_send(api: &Api) -> Result<()> {

@@ -45,6 +45,7 @@ impl Server {
         let budget = ((settings.memory_mb as usize) << 20).div_ceil(8).max(LEAST_BUDGET);
         let _tasks_go_here = runtime.enter();
         let outbox = Amount { messages: settings.outbox_messages, bytes: settings.outbox_mb.saturating_mul(1 << 20) };
+        let uploads = Budget::new(budget, folder.data_path()).shedding_load(office.group().is_some());
         let api = Arc::new(Api {
             claims: Index::new(office.incarnation, office.group().is_some()).into(),
             tokens: Arc::new(Tokens::open(folder, &office)?),
@@ -52,7 +53,7 @@ impl Server {
             traffic,
             folder: folder.clone(),
             changing_tokens: Default::default(),
-            uploads: Budget::new(budget, folder.data_path()),
+            uploads,
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),
             listener: Listener { address, has_tls: tls.is_some() },

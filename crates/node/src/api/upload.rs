@@ -1,6 +1,6 @@
 //! Takes in a request's body.
 
-use super::budget::{Budget, SMALL, Spooled, end_of_turn};
+use super::budget::{Arriving, Budget, SMALL, Spooled, end_of_turn};
 use super::error::{Error, Result};
 use super::types::Code;
 use axum::body::{Body, HttpBody};
@@ -35,7 +35,7 @@ pub struct Upload<'a> {
 }
 
 enum Place {
-    Memory { parts: Vec<Vec<u8>>, room: usize, memory: OwnedSemaphorePermit, until: Instant },
+    Memory { parts: Vec<Vec<u8>>, room: usize, memory: OwnedSemaphorePermit, until: Instant, _arriving: Arriving },
     Disk(Spooled),
 }
 
@@ -51,8 +51,12 @@ impl<'a> Upload<'a> {
             return Err(too_large(limit));
         }
         let place = match timeout(LONGEST_QUEUE, budget.reserve(room)).await {
-            Ok(memory) => Place::Memory { parts: Vec::new(), room, memory: memory?, until: end_of_turn(room) },
-            Err(_) => Place::Disk(budget.spool()?),
+            Ok(memory) => {
+                let memory = memory?;
+                let (until, _arriving) = (end_of_turn(room), budget.arriving(room, &memory));
+                Place::Memory { parts: Vec::new(), room, memory, until, _arriving }
+            }
+            Err(_) => Place::Disk(budget.spool_or_shed(room)?),
         };
         Ok((Self { budget, lens: Vec::new(), place }, chunks(body, limit)))
     }
@@ -163,5 +167,16 @@ mod tests {
         let all = [&[SMALL; 12][..], &[9 * MIB]].concat();
         let reserved: Option<Vec<_>> = all.into_iter().map(|bytes| budget.reserve(bytes).now_or_never()).collect();
         assert!(reserved.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_sheds_a_body_that_waits_behind_its_store_but_not_one_behind_a_slow_client() {
+        let budget = Budget::new(12 * MIB, std::env::temp_dir()).shedding_load(true);
+        let begin =
+            async || Upload::begin(&budget, Body::from(vec![0; 8 * MIB]), 8 * MIB).await.map(|(upload, _)| upload);
+        let arriving = begin().await.unwrap();
+        assert!(matches!(begin().await.unwrap().place, Place::Disk(_)));
+        let _being_stored = arriving.finish().await.unwrap();
+        assert!(begin().await.is_err_and(|error| error.to_string().contains("storing all that they can")));
     }
 }

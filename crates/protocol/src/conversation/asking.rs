@@ -116,7 +116,9 @@ impl Asking {
 
     /// A fresh frame has echoed the one numbered `echoed`.
     pub fn on_heard(&mut self, now: Time, echoed: u64, tuning: &OfficeTuning) {
-        let timed = self.timed.take_if(|(count, _)| echoed >= *count).filter(|(count, _)| echoed == *count);
+        // The peer is there, so a wide ask that it has not answered before this is at least so late.
+        let timed = self.timed.filter(|(count, _)| echoed <= *count);
+        self.timed.take_if(|(count, _)| echoed >= *count);
         // One late answer may only mean a pause or a cut, so the estimate at most doubles.
         let most = (self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag);
         let proven = timed.map_or(Time::ZERO, |(_, expected_at)| now.saturating_sub(expected_at).min(most));

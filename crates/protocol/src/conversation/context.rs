@@ -65,6 +65,8 @@ pub(crate) struct ReceiveRoom {
     /// The downlink's rate, and how long a share waits before it is decoded.
     pub downlink_kbit_s: u32,
     pub downlink_queue: Time,
+    /// The highest rate that a sender may still be going by.
+    pub highest_kbit_s: u32,
     /// One sender's part of what grants leave: of the downlink, and of memory.
     pub first_window_kbit_s: u32,
     pub widest_window: usize,

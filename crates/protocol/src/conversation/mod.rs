@@ -20,6 +20,6 @@ mod state;
 
 pub(crate) use context::{Claim, Context, Event, Events, LinkHint, Portion, ReceiveRoom, Room};
 pub(crate) use keys::Keys;
-pub(crate) use receive::{ArrivingUse, DownlinkUse, Intake};
+pub(crate) use receive::{ArrivingUse, DownlinkUse, FlowUse, Intake};
 pub(crate) use send::{MemoryUse, Outbox, Queue};
 pub(crate) use state::Conversation;

@@ -292,8 +292,8 @@ impl Conversation {
         self.receiver.excuses(cx, len)
     }
 
-    pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) -> u64 {
-        self.receiver.grant(cx, priority, kbit_s)
+    pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) {
+        self.receiver.grant(cx, priority, kbit_s);
     }
 
     pub fn shed(&mut self, cx: &Context) {

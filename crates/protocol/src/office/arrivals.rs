@@ -1,9 +1,12 @@
 //! Shares the downlink, memory and the scratch disk among the senders whose mail is arriving.
 
+use super::grant_queue::Capacity;
 use super::state::Office;
 use crate::conversation::ReceiveRoom;
 use crate::job::{Job, Scratch, Work};
+use crate::pacer::kbit_s;
 use crate::throughput::Throughput;
+use crate::wire::cost_on_link;
 use crate::{Task, Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
@@ -15,10 +18,12 @@ pub(super) struct Downlink {
     kbit_s: u32,
     /// How long a share waits before it is decoded, on the link and in this office.
     queue: Time,
-    /// What grants may add up to.
-    capacity_kbit_s: u32,
-    /// Shares that were of use, while its rate is unknown.
+    capacity: Capacity,
+    /// The highest `kbit_s` in this life of a link report and in the last, and when this one ends.
+    highest: ([u32; 2], Time),
+    /// The bytes that have lately arrived, and those since the last turn.
     arrived: Throughput,
+    just_arrived: usize,
 }
 
 impl Office {
@@ -29,25 +34,33 @@ impl Office {
     }
 
     pub(super) fn review_downlink(&mut self) {
-        let (tuning, memory) = (&self.tuning.office, &self.receive_memory);
+        let (now, tuning, downlink) = (self.now, &self.tuning.office, &mut self.downlink);
+        downlink.arrived.add(now, tuning.horizon, std::mem::take(&mut downlink.just_arrived));
+        let rate_of = |bytes: usize| u64::from(kbit_s(bytes as u64, tuning.horizon));
+        let arriving = rate_of(downlink.arrived.bytes(now, tuning.horizon));
         // A link whose rate is unknown is granted four times what it has lately carried, as in a slow start.
-        let arrived = self.downlink.arrived;
-        let guess = (4 * arrived.bytes(self.now, tuning.horizon)).max(tuning.first_window) as u128 * 8;
-        let guess = u32::try_from(guess / tuning.horizon.as_millis().max(1)).unwrap_or(u32::MAX);
-        let kbit_s = self.links.downlink_kbit_s().unwrap_or(guess).clamp(8, u32::MAX / 2);
-        let (on_link, backlog) = (self.links.downlink_queue(self.now), memory.backlog(self.now));
-        // With no queue, a quarter more is granted than the link carries, since some senders are busy elsewhere. Draining
-        // a queue on the link is left to its rate, which falls by itself. A backlog here cuts grants in proportion.
-        let (queue, target) = (on_link + backlog, tuning.queue_target);
-        let delay = target * 4 + on_link.min(target) + backlog;
-        let capacity = u128::from(kbit_s) * (target * 5).as_micros() / delay.as_micros();
-        self.downlink = Downlink { kbit_s, queue, capacity_kbit_s: capacity.max(8) as u32, arrived };
+        let guess = (4 * arriving).max(rate_of(tuning.first_window));
+        let rate = self.links.downlink_kbit_s().map_or(guess, u64::from).clamp(8, u64::from(u32::MAX / 2));
+        let (on_link, backlog) = (self.links.downlink_queue(now), self.receive_memory.backlog(now));
+        // Some senders are busy elsewhere, so while the link is not full more is granted than it carries. Once it is,
+        // a little less is, so that a queue drains. Mail that waits to be decoded cuts grants in proportion.
+        let drained = rate - rate / 10;
+        let alone = if on_link > tuning.queue_target * 2 { drained } else { rate };
+        let shared = (drained + 3 * alone.saturating_sub(arriving)).min(rate + rate / 4);
+        let target = tuning.queue_target * 4;
+        let cut =
+            |kbit_s: u64| (u128::from(kbit_s) * target.as_micros() / (target + backlog).as_micros()).max(8) as u32;
+        downlink.capacity = Capacity { shared_kbit_s: cut(shared), alone_kbit_s: cut(alone) };
+        (downlink.kbit_s, downlink.queue) = (rate as u32, on_link + backlog);
+        let ([highest, before], ends_at) = downlink.highest;
+        downlink.highest = match now < ends_at {
+            true => ([highest.max(downlink.kbit_s), before], ends_at),
+            false => ([downlink.kbit_s, highest], now + tuning.report_life),
+        };
     }
 
-    pub(super) fn note_arrival(&mut self, bytes: usize) {
-        if self.links.downlink_kbit_s().is_none() {
-            self.downlink.arrived.add(self.now, self.tuning.office.horizon, bytes);
-        }
+    pub(super) fn note_arrival(&mut self, frame_len: usize) {
+        self.downlink.just_arrived += cost_on_link(frame_len);
     }
 
     fn space_limit(&self) -> usize {
@@ -61,7 +74,7 @@ impl Office {
     pub(super) fn receive_room_for(&self, peer: OfficeId) -> ReceiveRoom {
         let (tuning, memory, space_limit) = (&self.tuning.office, &self.receive_memory, self.space_limit());
         let (space, spare_space) = memory.space_for(peer, space_limit);
-        let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity_kbit_s);
+        let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
         let is_crowded = self.is_behind() || self.downlink.queue > tuning.queue_target * 4;
         ReceiveRoom {
             has_room_for_shares: memory.has_room_for_shares(),
@@ -70,6 +83,7 @@ impl Office {
             spare_space,
             space_limit,
             downlink_kbit_s: self.downlink.kbit_s,
+            highest_kbit_s: self.downlink.highest.0.into_iter().fold(0, u32::max),
             downlink_queue: self.downlink.queue,
             first_window_kbit_s: if is_crowded { 0 } else { spare_kbit_s / senders.max(1) as u32 },
             is_unused: senders == 0 && self.grant_queue.is_empty(),
@@ -79,14 +93,13 @@ impl Office {
     }
 
     fn next_grant(&self) -> Option<(OfficeId, Priority, u32)> {
-        self.grant_queue.next(self.downlink.capacity_kbit_s).filter(|_| !self.is_behind())
+        self.grant_queue.next(self.downlink.capacity, self.tuning.office.turn_costs).filter(|_| !self.is_behind())
     }
 
     /// Grants the downlink to the head of the queue, while some of it is free.
     pub(super) fn grant_downlink(&mut self) {
         while let Some((peer, priority, kbit_s)) = self.next_grant() {
-            let bytes = self.wake(peer, |it, cx| it.grant(cx, priority, kbit_s));
-            self.grant_queue.charge(priority, bytes * self.tuning.office.turn_costs[priority as usize]);
+            self.wake(peer, |it, cx| it.grant(cx, priority, kbit_s));
         }
     }
 
@@ -117,9 +130,8 @@ impl Office {
                 break;
             }
         }
-        // Capacity comes back as a queue drains, of which nothing else tells.
-        let awaits_drain = !self.grant_queue.is_empty() && self.downlink.queue > Time::ZERO;
-        if awaits_drain { self.now + self.tuning.office.queue_target } else { Time::MAX }
+        // Capacity comes back as the link empties, of which nothing else tells.
+        if self.grant_queue.is_empty() { Time::MAX } else { self.now + self.tuning.office.queue_target }
     }
 
     pub(super) fn on_spilled(&mut self, peer: OfficeId, bytes: usize, result: std::io::Result<()>) {

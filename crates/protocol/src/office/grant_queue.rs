@@ -1,24 +1,37 @@
-//! Who is granted the downlink next. Priorities share it by weight, and within one the earliest turn goes first.
+//! Who is granted the downlink next. Each priority has what the higher ones leave, and its earliest turn goes first.
 //!
-//! A grant looks only at the head of the queue, so its work does not grow with the number of senders who wait.
+//! A grant looks only at the head of a queue, so its work does not grow with the number of senders who wait.
 
-use super::uplink::Turns;
-use crate::conversation::DownlinkUse;
+use super::line::Line;
+use crate::Time;
+use crate::conversation::{DownlinkUse, FlowUse};
 use rustc_hash::FxHashMap;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 
-/// A sender that could use more than this part of the downlink starts on that much.
-const LEAST_PART: u64 = 8;
+/// A sender that could use more than this part of its priority's rate starts on that much.
+const LEAST_PART: u64 = 4;
+
+/// One priority's queue, and the sums over its senders.
+#[derive(Default)]
+struct Class {
+    line: Line<Time>,
+    held_kbit_s: u64,
+    wanted_kbit_s: u64,
+}
 
 #[derive(Default)]
 pub(super) struct GrantQueue {
     accounts: FxHashMap<OfficeId, DownlinkUse>,
-    /// The sums over all accounts.
-    held_kbit_s: u64,
-    urgent_kbit_s: u64,
+    classes: [Class; 3],
     active: usize,
-    turns: Turns,
+}
+
+/// What grants may add up to, and what a sender that is alone may have.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Capacity {
+    pub shared_kbit_s: u32,
+    pub alone_kbit_s: u32,
 }
 
 impl GrantQueue {
@@ -26,45 +39,86 @@ impl GrantQueue {
         let is_idle = usage == DownlinkUse::default();
         let old =
             if is_idle { self.accounts.remove(&peer) } else { self.accounts.insert(peer, usage) }.unwrap_or_default();
-        self.held_kbit_s = self.held_kbit_s - u64::from(old.kbit_s) + u64::from(usage.kbit_s);
-        self.urgent_kbit_s = self.urgent_kbit_s - u64::from(old.urgent_kbit_s) + u64::from(usage.urgent_kbit_s);
         self.active = self.active - usize::from(old.is_active) + usize::from(usage.is_active);
-        if old.waiting != usage.waiting {
-            self.turns.set(peer, usage.waiting.map(|waiting| waiting.map(|(turn, _)| turn)));
+        for (class, (old, new)) in self.classes.iter_mut().zip(old.flows.into_iter().zip(usage.flows)) {
+            class.held_kbit_s = class.held_kbit_s - u64::from(old.held_kbit_s) + u64::from(new.held_kbit_s);
+            class.wanted_kbit_s = class.wanted_kbit_s - u64::from(old.wanted_kbit_s) + u64::from(new.wanted_kbit_s);
+            if old.turn != new.turn {
+                class.line.set(peer, new.turn);
+            }
         }
     }
 
-    /// The next grant, and the rate that is free for it, out of `capacity_kbit_s`.
-    pub fn next(&self, capacity_kbit_s: u32) -> Option<(OfficeId, Priority, u32)> {
-        let capacity = u64::from(capacity_kbit_s);
-        let serve = |peer: OfficeId, priority: Priority| {
-            let own = self.accounts[&peer];
-            let mut free = capacity.saturating_sub(self.held_kbit_s - u64::from(own.kbit_s));
-            // Urgent mail does not wait for others' grants to run out, and leaves them a part.
-            if priority == Priority::Urgent {
-                free = free.max((capacity / 2).saturating_sub(self.urgent_kbit_s - u64::from(own.urgent_kbit_s)));
-            }
-            let (_, usable) = own.waiting[priority as usize]?;
-            (free >= u64::from(usable).min(capacity / LEAST_PART)).then_some((peer, priority, free as u32))
-        };
-        let (priority, peer, _) = self.turns.next()?;
-        serve(peer, priority).or_else(|| serve(self.turns.first(Priority::Urgent)?, Priority::Urgent))
+    /// Each priority's part of `capacity`. A lower one keeps what its weight gives it, so that nothing starves.
+    fn budgets(&self, capacity: u64, turn_costs: [u64; 3]) -> [u64; 3] {
+        let kept = |at: usize| self.classes[at].wanted_kbit_s.min(capacity * turn_costs[0] / turn_costs[at]);
+        let mut left = capacity;
+        [0, 1, 2].map(|at| {
+            let budget = left.saturating_sub((at + 1..3).map(kept).sum());
+            left -= budget.min(self.classes[at].wanted_kbit_s);
+            budget
+        })
     }
 
-    pub fn charge(&mut self, priority: Priority, cost: u64) {
-        self.turns.charge(priority, cost);
+    /// The next grant, and the rate that is free for it.
+    pub fn next(&self, capacity: Capacity, turn_costs: [u64; 3]) -> Option<(OfficeId, Priority, u32)> {
+        Priority::ALL.into_iter().find_map(|priority| {
+            let class = &self.classes[priority as usize];
+            let (_, peer) = class.line.first()?;
+            let FlowUse { held_kbit_s, wanted_kbit_s, .. } = self.accounts[&peer].flows[priority as usize];
+            let all_wanted: u64 = self.classes.iter().map(|class| class.wanted_kbit_s).sum();
+            let budget = match all_wanted == u64::from(wanted_kbit_s) {
+                true => capacity.alone_kbit_s.into(),
+                false => self.budgets(capacity.shared_kbit_s.into(), turn_costs)[priority as usize],
+            };
+            let free = budget.saturating_sub(class.held_kbit_s - u64::from(held_kbit_s));
+            (free >= u64::from(wanted_kbit_s).min(budget / LEAST_PART)).then_some((peer, priority, free.max(1) as u32))
+        })
     }
 
-    /// The rate that grants leave of `capacity_kbit_s`, and how many senders have a part in it.
-    pub fn spare(&self, capacity_kbit_s: u32) -> (u32, usize) {
-        (u64::from(capacity_kbit_s).saturating_sub(self.held_kbit_s) as u32, self.active)
+    /// The rate that grants leave of `capacity`, and how many senders have a part in it.
+    pub fn spare(&self, capacity: Capacity) -> (u32, usize) {
+        let wanted = self.classes.iter().map(|class| class.wanted_kbit_s).sum();
+        (u64::from(capacity.shared_kbit_s).saturating_sub(wanted) as u32, self.active)
     }
 
     pub fn trim(&mut self) {
         self.accounts.shrink_to_fit();
+        self.classes.iter_mut().for_each(|class| class.line.trim());
     }
 
     pub fn is_empty(&self) -> bool {
-        self.turns.next().is_none()
+        self.classes.iter().all(|class| class.line.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: Capacity = Capacity { shared_kbit_s: 6400, alone_kbit_s: 6400 };
+
+    /// The rate that each priority is granted, with a sender for each that is given and could use the whole link.
+    fn rates(priorities: &[Priority]) -> Vec<u32> {
+        let (mut queue, costs) = (GrantQueue::default(), crate::OfficeTuning::default().turn_costs);
+        let book = |queue: &mut GrantQueue, priority: Priority, held_kbit_s, turn| {
+            let mut usage = DownlinkUse::default();
+            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s: 6400, turn };
+            queue.book(OfficeId(priority as u32), usage);
+        };
+        priorities.iter().for_each(|priority| book(&mut queue, *priority, 0, Some(Time::ZERO)));
+        let next = || {
+            let (_, priority, kbit_s) = queue.next(CAPACITY, costs)?;
+            book(&mut queue, priority, kbit_s, None);
+            Some(kbit_s)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn a_higher_priority_takes_nearly_all_of_the_downlink_and_no_lower_one_starves() {
+        assert_eq!(rates(&Priority::ALL), [5900, 400, 100]);
+        assert_eq!(rates(&Priority::ALL[1..]), [6300, 100]);
+        assert_eq!(rates(&[Priority::Bulk]), [6400]);
     }
 }

@@ -208,6 +208,7 @@ impl Office {
 
     fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, tag: Option<GoodTag>) {
         self.counters.received_frames += 1;
+        self.note_arrival(body.len());
         let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
             _ if !is_enrolled => Intake::Useless,
@@ -221,7 +222,6 @@ impl Office {
                         self.teach_tag_checker(from);
                     }
                     self.note_share_from(from);
-                    self.note_arrival(body.len());
                 }
                 intake
             }

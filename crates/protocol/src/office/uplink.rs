@@ -26,10 +26,6 @@ impl Turns {
         Some((priority, self.lines[priority as usize].first()?.1, waiting().count() > 1))
     }
 
-    pub fn first(&self, priority: Priority) -> Option<OfficeId> {
-        self.lines[priority as usize].first().map(|(_, peer)| peer)
-    }
-
     pub fn charge(&mut self, priority: Priority, cost: u64) {
         self.level = self.served[priority as usize].max(self.level);
         self.served[priority as usize] = self.level + cost;

@@ -195,9 +195,12 @@ pub struct OfficeTuning {
 }
 
 impl OfficeTuning {
+    /// Two satellite hops each way. An office that reports more gains no wider window by it.
+    pub(crate) const LONGEST_ROUND_TRIP: Time = Time::from_secs(2);
+
     /// A grant takes up to two round trips to come, and a first window keeps the path full meanwhile.
     pub(crate) fn first_window_time(&self, round_trip: Time) -> Time {
-        (round_trip + self.queue_target) * 2
+        (round_trip.min(Self::LONGEST_ROUND_TRIP) + self.queue_target) * 2
     }
 
     /// The widest first window that a sender assumes before an ack names one.

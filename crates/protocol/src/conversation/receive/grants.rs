@@ -18,13 +18,19 @@ const LARGEST_PEAK: usize = 2 * MAX_BODY + MAX_SHARES as usize * STRIPE_LEN;
 /// What a sender holds of the recipient's downlink, and what it waits for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DownlinkUse {
-    pub kbit_s: u32,
-    /// The part of that which is for urgent mail.
-    pub urgent_kbit_s: u32,
-    /// For each priority that waits for a grant: its place in the queue, and the rate that it could use.
-    pub waiting: [Option<(Time, u32)>; 3],
+    /// By priority.
+    pub flows: [FlowUse; 3],
     /// Its shares have lately been arriving.
     pub is_active: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FlowUse {
+    pub held_kbit_s: u32,
+    /// What it would hold if the downlink were free.
+    pub wanted_kbit_s: u32,
+    /// Its place in the queue, while it waits for a grant.
+    pub turn: Option<Time>,
 }
 
 /// A transfer that its sender has asked for. Offsets count all the bytes of shares that it has sent, repairs too.
@@ -37,6 +43,8 @@ struct Wanted {
     seen: u64,
     granted: u64,
     end: u64,
+    /// How far repairs have moved its end. That counts against its turn, or one that never ended would always be first.
+    extended: u64,
 }
 
 impl Wanted {
@@ -103,6 +111,7 @@ impl Grants {
                 seen: known.map_or(0, |known| known.seen).max(seen),
                 granted: known.map_or(0, |known| known.granted),
                 end: want.end,
+                extended: known.map_or(0, |known| known.extended.saturating_add(want.end.saturating_sub(known.end))),
             });
         }
         // A queue that grants have built lengthens the round trip, and must not widen them in turn.
@@ -276,11 +285,12 @@ impl Grants {
 
     /// Only priorities that `may_go` wait for grants.
     pub fn usage(&mut self, cx: &Context, may_go: impl Fn(Priority) -> bool) -> DownlinkUse {
-        let (mut usage, path_kbit_s) = (DownlinkUse::default(), self.path_kbit_s(cx));
-        let downlink_kbit_s = cx.room.receiving.downlink_kbit_s;
+        let (mut usage, downlink_kbit_s) = (DownlinkUse::default(), cx.room.receiving.downlink_kbit_s);
+        // No one sender counts for all of the downlink, so one that lies about its pace or its progress stops no other.
+        let mut most = self.path_kbit_s(cx).min(downlink_kbit_s - downlink_kbit_s / 8);
         self.review_in = u64::MAX;
         for priority in Priority::ALL {
-            let head = self.head(priority).map(|head| (head.id, head.end - head.seen));
+            let head = self.head(priority).map(|head| (head.id, head.extended.saturating_add(head.end - head.seen)));
             let flow = &mut self.flows[priority as usize];
             flow.head = head.map(|(id, _)| flow.head.filter(|(known, _)| *known == id).unwrap_or((id, cx.now)));
             flow.is_blocked &= head.is_some();
@@ -288,27 +298,24 @@ impl Grants {
             // While more is to come it keeps its rate. The last of a grant frees it a round trip ahead, for the next.
             let is_steady = head.is_some() && usable > flow.refill_at;
             let held = if is_steady { flow.kbit_s } else { flow.kbit_s.min(self.rate_for(usable, cx.tuning)) };
-            if cx.now < (flow.due_at + grace(cx)).min(self.quiet_at(cx)) {
-                usage.kbit_s = usage.kbit_s.saturating_add(held);
-            }
-            if priority == Priority::Urgent {
-                usage.urgent_kbit_s = usage.kbit_s;
-            }
+            let is_holding = cx.now < (flow.due_at + grace(cx)).min(self.quiet_at(cx));
             if usable > 0 {
                 let tail = bytes_in(self.round_trip + cx.tuning.queue_target, flow.kbit_s) as u64;
                 let next = if is_steady { flow.refill_at } else { usable.min(tail).saturating_sub(tail / 3) };
                 self.review_in = self.review_in.min(usable - next);
             }
-            if let (Some((_, since)), Some((_, left)), true) = (flow.head, head, is_waiting && may_go(priority)) {
-                let turn =
-                    since + time_to_send(left.min(u32::MAX.into()) as usize, downlink_kbit_s) * cx.tuning.patience;
-                let all = self.of(priority).map(|wanted| wanted.outstanding() + wanted.ungranted()).sum();
-                usage.waiting[priority as usize] = Some((turn, self.rate_for(all, cx.tuning).min(path_kbit_s)));
-            }
+            let turn = flow.head.zip(head).filter(|_| is_waiting && may_go(priority)).map(|((_, since), (_, left))| {
+                since + time_to_send(left.min(u32::MAX.into()) as usize, downlink_kbit_s) * cx.tuning.patience
+            });
+            let held_kbit_s = if is_holding { held.min(most) } else { 0 };
+            let all = self.of(priority).map(|wanted| wanted.outstanding() + wanted.ungranted()).sum();
+            let could_use = self.rate_for(all, cx.tuning).min(most).min(flow.most_kbit_s.unwrap_or(u32::MAX));
+            let wants_more = turn.is_some() || is_steady && is_holding;
+            let wanted_kbit_s = if wants_more { could_use.max(held_kbit_s) } else { held_kbit_s };
+            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s, turn };
+            most -= wanted_kbit_s.min(most - most / 16);
         }
-        // No one sender holds it all, so one that lies about its pace or its progress can stop no other.
-        let most = path_kbit_s.min(downlink_kbit_s / 4 * 3);
-        DownlinkUse { kbit_s: usage.kbit_s.min(most), urgent_kbit_s: usage.urgent_kbit_s.min(most), ..usage }
+        usage
     }
 
     pub fn ack(&self) -> Vec<Grant> {

@@ -3,11 +3,11 @@
 use super::allowance::{PERIOD, Unexplained};
 use super::partial::Partial;
 use super::{Receiver, StandingOffer};
-use crate::Incarnation;
 use crate::conversation::context::{Context, Event};
 use crate::link_manager::{Excess, Kind};
 use crate::pacer::bytes_in;
 use crate::wire::{Control, Manifest, Serial, ShareFrame, StockFrame, Token, TransferId};
+use crate::{Incarnation, OfficeTuning};
 use splitmesh_flow::Lane;
 use splitmesh_sharing::{Priority, STRIPE_LEN, TagKey};
 
@@ -179,11 +179,12 @@ impl Receiver {
             first_windows * tuning.first_transfers_for(Priority::Urgent) as u64
                 + if inherits { Control::MAX_TRANSFERS as u64 } else { 0 }
         } else {
-            let assumed =
-                tuning.widest_first_window_at(cx.links.downlink_kbit_s(), self.round_trip).max(tuning.first_window);
+            let assumed = tuning
+                .widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP)
+                .max(tuning.first_window);
             let granted = self.grants.as_ref().filter(|_| kind == Kind::Late).map_or(0, |grants| grants.outstanding());
             let inherited =
-                if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.downlink_kbit_s) } else { 0 };
+                if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
             earned + granted + first_windows * (assumed + tuning.urgent_window) as u64 + inherited as u64
         };
         Excess { allowed, kind, has_heard: self.met_at.is_some() }

@@ -10,7 +10,7 @@ mod space;
 mod stock;
 mod transfers;
 
-pub(crate) use grants::DownlinkUse;
+pub(crate) use grants::{DownlinkUse, FlowUse};
 pub(crate) use intake::Intake;
 pub(crate) use mailbox::Arrival;
 pub(crate) use space::ArrivingUse;
@@ -22,7 +22,7 @@ use crate::order::{Cursors, Due, Place};
 use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
 use crate::wire::{Ack, Demand, Latest, Offer, Serial, Want};
-use crate::{Incarnation, MessageId, QueueId, Stream, Time, Warning};
+use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
 use grants::Grants;
 use pace::Pace;
@@ -30,9 +30,6 @@ use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Priority;
 use stock::HeldStock;
 use transfers::Transfers;
-
-/// Two satellite hops each way. A sender that reports more gains no wider window by it.
-const LONGEST_ROUND_TRIP: Time = Time::from_secs(2);
 
 /// The newest offer of the sender's living incarnation. Nothing is delivered without one.
 struct StandingOffer {
@@ -161,13 +158,13 @@ impl Receiver {
 
     /// Call before each offer.
     pub fn set_round_trip(&mut self, round_trip: Time) {
-        self.round_trip = round_trip.min(LONGEST_ROUND_TRIP);
+        self.round_trip = round_trip.min(OfficeTuning::LONGEST_ROUND_TRIP);
     }
 
     fn on_demand(&mut self, cx: &Context, demand: Option<Demand>) {
         let Some(demand) = demand else { return self.grants = None };
         // An offer can overtake shares, so what was sent before it is lost only if no more is arriving.
-        let expected_since = self.pace.expected_since(cx.now, cx.tuning);
+        let expected_since = self.pace.expected_since(cx);
         let seen = |want: &Want| match self.transfers.get(want.id) {
             None if self.pace.has_had_share_since(expected_since) => Some(0),
             None => Some(want.sent),
@@ -193,8 +190,8 @@ impl Receiver {
         }
     }
 
-    /// It is this sender's turn, and `kbit_s` of the downlink is free. Returns the bytes granted.
-    pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) -> u64 {
+    /// It is this sender's turn, and `kbit_s` of the downlink is free.
+    pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) {
         let mut granted = 0;
         while let Some((id, space)) = self.grants.as_mut().and_then(|it| it.grant(cx, priority, kbit_s, &mut granted))
             && self.admit(cx, id, space, priority == Priority::Urgent)
@@ -205,7 +202,6 @@ impl Receiver {
             self.allowance.get_or_insert_default().earn(cx.now, granted);
             self.ack_by(cx.now);
         }
-        granted
     }
 
     pub fn downlink_use(&mut self, cx: &Context) -> DownlinkUse {
@@ -328,7 +324,7 @@ impl Receiver {
             None => Vec::new(),
         };
         self.ack_at = (self.cursors.has_news() && self.offer.is_some()).then_some(now);
-        let expected_since = self.pace.expected_since(now, tuning);
+        let expected_since = self.pace.expected_since(cx);
         let transfers = self.transfers.acks(expected_since);
         if is_answer && transfers.iter().any(|transfer| transfer.is_stalled) {
             cx.emit(Event::Links(LinkHint::Sweep));
@@ -338,7 +334,7 @@ impl Receiver {
         if is_answer && cx.room.receiving.is_unused && self.offer.as_deref().is_some_and(owes_mail) {
             self.invited_at = Some(now);
         }
-        let window = self.is_active(cx).then(|| self.first_window(cx));
+        let window = if self.is_active(cx) { Some(self.first_window(cx)) } else { self.grants.as_ref().map(|_| 0) };
         self.unacked = 0;
         Ack {
             answers: self.offer.as_ref().filter(|_| is_answer).map(|standing| standing.serial.count),

@@ -1,5 +1,6 @@
 //! How often a sender's shares have been arriving, which tells a stall from a slow path.
 
+use crate::conversation::context::Context;
 use crate::{OfficeTuning, Time};
 
 #[derive(Default)]
@@ -17,9 +18,9 @@ impl Pace {
         }
     }
 
-    /// A transfer that has gained no share since then has stalled.
-    pub fn expected_since(&self, now: Time, tuning: &OfficeTuning) -> Time {
-        now.saturating_sub(self.gap * 3 + tuning.stall)
+    /// A transfer that has gained no share since then has stalled. In a queue, a sender's shares come in bursts.
+    pub fn expected_since(&self, cx: &Context) -> Time {
+        cx.now.saturating_sub(self.gap * 3 + cx.tuning.stall + cx.room.receiving.downlink_queue)
     }
 
     pub fn has_had_share_since(&self, since: Time) -> bool {

@@ -92,7 +92,7 @@ impl Sender {
             let round_trip = Routes::new(cx, &path.links.report).least_delay() * 2;
             // A stranger may be absent, so it is sent no more than the least.
             let carried =
-                if path.is_stranger { 0 } else { bytes_in(tuning.first_window_time(round_trip), path_kbit_s) };
+                if path.is_stranger { 0 } else { bytes_in(round_trip * 2 + tuning.receipt_grace, path_kbit_s) };
             carried.max(tuning.first_window).min(tuning.widest_first_window_at(downlink_kbit_s, round_trip))
         });
     }

@@ -135,6 +135,14 @@ impl Asking {
         self.state = State::Idle;
     }
 
+    /// The peer says that frames wait so long to reach it. That explains a late answer, with no need for jammers.
+    pub fn on_delay_told(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
+        (self.lag, self.wide_until) = (self.lag.max(delay).min(tuning.longest_lag), Time::ZERO);
+        if let State::Asking { retry_at, .. } = &mut self.state {
+            *retry_at = (*retry_at).max(now + self.lag);
+        }
+    }
+
     /// The peer is still receiving shares, so the ask is behind them in a queue, and the peer is not gone.
     pub fn on_queue_seen(&mut self, now: Time, tuning: &OfficeTuning) {
         if let State::Asking { since, tries, retry_at, .. } = &mut self.state {

@@ -62,9 +62,9 @@ pub(crate) struct ReceiveRoom {
     pub space: Portion,
     pub spare_space: usize,
     pub space_limit: usize,
-    /// The downlink's rate, and how long a share waits before it is decoded.
+    /// The downlink's rate, and how long a share may wait before it is decoded.
     pub downlink_kbit_s: u32,
-    pub downlink_queue: Time,
+    pub delay: Time,
     /// The highest rate that a sender may still be going by.
     pub highest_kbit_s: u32,
     /// One sender's part of what grants leave: of the downlink, and of memory.

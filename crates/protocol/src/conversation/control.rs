@@ -69,6 +69,9 @@ impl Conversation {
 
     fn on_fresh(&mut self, cx: &mut Context, frame: Control, owed: Owed, key: u64) {
         self.asking.on_heard(cx.now, frame.echo.map_or(0, |echo| echo.count), cx.tuning);
+        if let Some(delay_ms) = frame.delay_ms {
+            self.asking.on_delay_told(cx.now, Time::from_millis(delay_ms.into()), cx.tuning);
+        }
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
         if self.session.adopted() == Some(frame.serial) {
@@ -175,7 +178,9 @@ impl Conversation {
     fn next_frame(&mut self, cx: &Context, echo: Option<Serial>) -> Control {
         self.has_told_of_budget = cx.room.is_budget_spent;
         let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
-        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), ..bare }
+        let delay = Some(cx.room.receiving.delay).filter(|delay| *delay > cx.tuning.queue_target * 2);
+        let delay_ms = delay.map(|delay| u16::try_from(delay.as_millis()).unwrap_or(u16::MAX));
+        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), delay_ms, ..bare }
     }
 
     /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
@@ -249,7 +254,8 @@ impl Conversation {
         let (routes, tuning) = (Routes::new(cx, &self.their_links.report), cx.tuning);
         let slowest = lanes.iter().map(|lane| routes.delay(*lane)).max().unwrap_or_default();
         let unknown = if self.their_links.report.version == 0 { tuning.unknown_distance } else { Time::ZERO };
-        let round_trip = slowest * 2 + unknown + cx.links.uplink().free_at().saturating_sub(cx.now);
+        let queued = cx.links.uplink().free_at().saturating_sub(cx.now) + cx.room.receiving.delay;
+        let round_trip = slowest * 2 + unknown + queued;
         let longest =
             if self.is_acquainted { tuning.longest_probe_of_acquaintance } else { tuning.longest_probe_of_stranger };
         if self.asking.tries() == 0 {

@@ -4,7 +4,7 @@ use super::grant_queue::Capacity;
 use super::state::Office;
 use crate::conversation::ReceiveRoom;
 use crate::job::{Job, Scratch, Work};
-use crate::pacer::kbit_s;
+use crate::pacer::{kbit_s, time_to_send};
 use crate::throughput::Throughput;
 use crate::wire::cost_on_link;
 use crate::{Task, Time, Warning};
@@ -18,6 +18,8 @@ pub(super) struct Downlink {
     kbit_s: u32,
     /// How long a share waits before it is decoded, on the link and in this office.
     queue: Time,
+    /// The same, or how long all first windows that have begun will take if that is longer.
+    delay: Time,
     capacity: Capacity,
     /// The highest `kbit_s` in this life of a link report and in the last, and when this one ends.
     highest: ([u32; 2], Time),
@@ -52,6 +54,8 @@ impl Office {
             |kbit_s: u64| (u128::from(kbit_s) * target.as_micros() / (target + backlog).as_micros()).max(8) as u32;
         downlink.capacity = Capacity { shared_kbit_s: cut(shared), alone_kbit_s: cut(alone) };
         (downlink.kbit_s, downlink.queue) = (rate as u32, on_link + backlog);
+        // Pings pass the shares that wait at relays, and tell of a crowd only when it has come.
+        downlink.delay = downlink.queue.max(time_to_send(self.grant_queue.unscheduled(), downlink.kbit_s));
         let ([highest, before], ends_at) = downlink.highest;
         downlink.highest = match now < ends_at {
             true => ([highest.max(downlink.kbit_s), before], ends_at),
@@ -75,7 +79,7 @@ impl Office {
         let (tuning, memory, space_limit) = (&self.tuning.office, &self.receive_memory, self.space_limit());
         let (space, spare_space) = memory.space_for(peer, space_limit);
         let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
-        let is_crowded = self.is_behind() || self.downlink.queue > tuning.queue_target * 4;
+        let is_crowded = self.is_behind() || self.downlink.delay > tuning.queue_target * 4;
         ReceiveRoom {
             has_room_for_shares: memory.has_room_for_shares(),
             for_jobs: memory.for_jobs(peer),
@@ -84,7 +88,7 @@ impl Office {
             space_limit,
             downlink_kbit_s: self.downlink.kbit_s,
             highest_kbit_s: self.downlink.highest.0.into_iter().fold(0, u32::max),
-            downlink_queue: self.downlink.queue,
+            delay: self.downlink.delay,
             first_window_kbit_s: if is_crowded { 0 } else { spare_kbit_s / senders.max(1) as u32 },
             is_unused: senders == 0 && self.grant_queue.is_empty(),
             widest_window: (memory.limit() / 2).min(spare_space) / senders.max(1),

@@ -25,6 +25,7 @@ pub(super) struct GrantQueue {
     accounts: FxHashMap<OfficeId, DownlinkUse>,
     classes: [Class; 3],
     active: usize,
+    unscheduled: usize,
 }
 
 /// What grants may add up to, and what a sender that is alone may have.
@@ -40,6 +41,7 @@ impl GrantQueue {
         let old =
             if is_idle { self.accounts.remove(&peer) } else { self.accounts.insert(peer, usage) }.unwrap_or_default();
         self.active = self.active - usize::from(old.is_active) + usize::from(usage.is_active);
+        self.unscheduled = self.unscheduled - old.unscheduled + usage.unscheduled;
         for (class, (old, new)) in self.classes.iter_mut().zip(old.flows.into_iter().zip(usage.flows)) {
             class.held_kbit_s = class.held_kbit_s - u64::from(old.held_kbit_s) + u64::from(new.held_kbit_s);
             class.wanted_kbit_s = class.wanted_kbit_s - u64::from(old.wanted_kbit_s) + u64::from(new.wanted_kbit_s);
@@ -80,6 +82,11 @@ impl GrantQueue {
     pub fn spare(&self, capacity: Capacity) -> (u32, usize) {
         let wanted = self.classes.iter().map(|class| class.wanted_kbit_s).sum();
         (u64::from(capacity.shared_kbit_s).saturating_sub(wanted) as u32, self.active)
+    }
+
+    /// The bytes that are still to come of transfers that began with no grant.
+    pub fn unscheduled(&self) -> usize {
+        self.unscheduled
     }
 
     pub fn trim(&mut self) {

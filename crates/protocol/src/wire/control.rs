@@ -63,6 +63,9 @@ pub struct Control {
     /// Protocol 2 leaves it out.
     #[n(9)]
     pub protocol: Option<u8>,
+    /// Frames to the speaker may wait this long in a queue, which is no reason to send them again.
+    #[n(10)]
+    pub delay_ms: Option<u16>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -357,6 +360,7 @@ impl Control {
             ack: None,
             is_budget_spent: None,
             protocol: Some(Self::PROTOCOL),
+            delay_ms: None,
         }
     }
 

@@ -22,6 +22,8 @@ pub(crate) struct DownlinkUse {
     pub flows: [FlowUse; 3],
     /// Its shares have lately been arriving.
     pub is_active: bool,
+    /// What is still to come of the transfers that it has begun with no grant.
+    pub unscheduled: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,6 +67,9 @@ struct Flow {
     due_at: Time,
     /// The rate that its sender is told to keep to, unless its path holds it to less.
     pace_kbit_s: Option<u32>,
+    /// That rate is reviewed then, though the grant may last much longer.
+    renew_at: Option<Time>,
+    is_renewal_due: bool,
     /// When its first share should have come, how much has since, and when the last did.
     begins_at: Time,
     used: u64,
@@ -117,6 +122,10 @@ impl Grants {
         // A queue that grants have built lengthens the round trip, and must not widen them in turn.
         self.round_trip = if before.is_empty() { round_trip } else { round_trip.min(self.round_trip) };
         self.sender_kbit_s = demand.kbit_s;
+    }
+
+    pub fn pace_kbit_s(&self, priority: Priority) -> Option<u32> {
+        self.flows[priority as usize].pace_kbit_s
     }
 
     pub fn is_empty(&self) -> bool {
@@ -180,7 +189,8 @@ impl Grants {
 
     fn is_waiting(&self, priority: Priority) -> bool {
         let flow = &self.flows[priority as usize];
-        !flow.is_blocked && self.head(priority).is_some() && self.usable(priority) <= flow.refill_at
+        !flow.is_blocked
+            && (self.head(priority).is_some() && self.usable(priority) <= flow.refill_at || flow.is_renewal_due)
     }
 
     fn path_kbit_s(&self, cx: &Context) -> u32 {
@@ -219,7 +229,8 @@ impl Grants {
         let refill_at = carried(self.round_trip + tuning.horizon / 2).max(self.frame_len * (LEAST_FRAMES - 1));
         let target = refill_at + carried(tuning.horizon / 2).max(self.frame_len).max(1);
         let begins_at = if self.usable(priority) > 0 { cx.now } else { cx.now + self.round_trip };
-        let (mut left, mut is_blocked) = (target, false);
+        let is_short = self.usable(priority) <= refill_at.max(self.flows[priority as usize].refill_at);
+        let (mut left, mut is_blocked, granted_before) = (if is_short { target } else { 0 }, false, *granted);
         for wanted in self.wanted.iter_mut().filter(|wanted| wanted.priority == priority) {
             left = left.saturating_sub(wanted.outstanding());
             let more = wanted.ungranted().min(left);
@@ -232,10 +243,27 @@ impl Grants {
                 (left, *granted) = (left - more, *granted + more);
             }
         }
+        let (before, is_more) = (self.flows[priority as usize], *granted > granted_before);
         let due_at = cx.now + self.round_trip + time_to_send(self.usable(priority) as usize, kbit_s);
+        let due_at = if is_more || kbit_s < before.kbit_s { due_at } else { before.due_at };
+        let renew_at = pace_kbit_s.map(|_| cx.now + tuning.horizon);
         let flow = &mut self.flows[priority as usize];
-        *flow = Flow { kbit_s, pace_kbit_s, due_at, begins_at, used: 0, most_kbit_s, refill_at, is_blocked, ..*flow };
-        (self.expected_at, self.is_repeated) = (cx.now + self.round_trip, false);
+        *flow = Flow {
+            kbit_s,
+            pace_kbit_s,
+            renew_at,
+            is_renewal_due: false,
+            due_at,
+            begins_at,
+            used: 0,
+            most_kbit_s,
+            refill_at,
+            is_blocked,
+            ..*flow
+        };
+        if is_more {
+            (self.expected_at, self.is_repeated) = (cx.now + self.round_trip, false);
+        }
         debug_assert!(!self.is_waiting(priority), "a grant takes its sender out of the queue");
         self.blocked(priority)
     }
@@ -254,7 +282,8 @@ impl Grants {
 
     /// When the sender counts as having stopped.
     fn quiet_at(&self, cx: &Context) -> Time {
-        let fastest = self.flows.iter().map(|flow| flow.kbit_s).max().unwrap_or(0);
+        let under_way = Priority::ALL.into_iter().filter(|priority| self.usable(*priority) > 0);
+        let fastest = under_way.map(|priority| self.flows[priority as usize].kbit_s).max().unwrap_or(u32::MAX);
         let frames = time_to_send((self.frame_len * LEAST_FRAMES) as usize, fastest);
         self.expected_at + frames + grace(cx)
     }
@@ -273,7 +302,9 @@ impl Grants {
     /// When a grant next stops holding its rate.
     pub fn lapses_at(&self, cx: &Context) -> Time {
         let holding = Priority::ALL.into_iter().filter(|priority| self.usable(*priority) > 0);
-        let ends = holding.flat_map(|priority| [self.flows[priority as usize].due_at + grace(cx), self.quiet_at(cx)]);
+        let ends = holding
+            .map(|priority| &self.flows[priority as usize])
+            .flat_map(|flow| [flow.due_at + grace(cx), self.quiet_at(cx), flow.renew_at.unwrap_or(Time::MAX)]);
         ends.filter(|at| cx.now < *at).min().unwrap_or(Time::MAX)
     }
 
@@ -291,22 +322,26 @@ impl Grants {
         self.review_in = u64::MAX;
         for priority in Priority::ALL {
             let head = self.head(priority).map(|head| (head.id, head.extended.saturating_add(head.end - head.seen)));
+            let (usable, quiet_at) = (self.usable(priority), self.quiet_at(cx));
             let flow = &mut self.flows[priority as usize];
             flow.head = head.map(|(id, _)| flow.head.filter(|(known, _)| *known == id).unwrap_or((id, cx.now)));
             flow.is_blocked &= head.is_some();
-            let (flow, usable, is_waiting) = (*flow, self.usable(priority), self.is_waiting(priority));
+            let is_holding = cx.now < (flow.due_at + grace(cx)).min(quiet_at);
+            flow.is_renewal_due = is_holding && usable > 0 && flow.renew_at.is_some_and(|at| cx.now >= at);
+            let (flow, is_waiting) = (*flow, self.is_waiting(priority));
             // While more is to come it keeps its rate. The last of a grant frees it a round trip ahead, for the next.
             let is_steady = head.is_some() && usable > flow.refill_at;
             let held = if is_steady { flow.kbit_s } else { flow.kbit_s.min(self.rate_for(usable, cx.tuning)) };
-            let is_holding = cx.now < (flow.due_at + grace(cx)).min(self.quiet_at(cx));
             if usable > 0 {
                 let tail = bytes_in(self.round_trip + cx.tuning.queue_target, flow.kbit_s) as u64;
                 let next = if is_steady { flow.refill_at } else { usable.min(tail).saturating_sub(tail / 3) };
                 self.review_in = self.review_in.min(usable - next);
             }
-            let turn = flow.head.zip(head).filter(|_| is_waiting && may_go(priority)).map(|((_, since), (_, left))| {
+            // One that is all granted is as near to its end as any, and is only having its rate reviewed.
+            let turn = flow.head.zip(head).map_or(Time::ZERO, |((_, since), (_, left))| {
                 since + time_to_send(left.min(u32::MAX.into()) as usize, downlink_kbit_s) * cx.tuning.patience
             });
+            let turn = (is_waiting && may_go(priority)).then_some(turn);
             let held_kbit_s = if is_holding { held.min(most) } else { 0 };
             let all = self.of(priority).map(|wanted| wanted.outstanding() + wanted.ungranted()).sum();
             let could_use = self.rate_for(all, cx.tuning).min(most).min(flow.most_kbit_s.unwrap_or(u32::MAX));
@@ -332,5 +367,5 @@ impl Grants {
 
 /// How much later than expected a share may be.
 fn grace(cx: &Context) -> Time {
-    cx.tuning.queue_target * 2 + cx.room.receiving.downlink_queue
+    cx.tuning.queue_target * 2 + cx.room.receiving.delay
 }

@@ -192,13 +192,14 @@ impl Receiver {
 
     /// It is this sender's turn, and `kbit_s` of the downlink is free.
     pub fn grant(&mut self, cx: &mut Context, priority: Priority, kbit_s: u32) {
-        let mut granted = 0;
+        let pace = |it: &Self| it.grants.as_ref().and_then(|grants| grants.pace_kbit_s(priority)).unwrap_or(u32::MAX);
+        let (mut granted, pace_before) = (0, pace(self));
         while let Some((id, space)) = self.grants.as_mut().and_then(|it| it.grant(cx, priority, kbit_s, &mut granted))
             && self.admit(cx, id, space, priority == Priority::Urgent)
         {
             self.grants.iter_mut().for_each(|grants| grants.set_admitted(id));
         }
-        if granted > 0 {
+        if granted > 0 || pace(self).abs_diff(pace_before) > pace_before / 8 {
             self.allowance.get_or_insert_default().earn(cx.now, granted);
             self.ack_by(cx.now);
         }
@@ -207,7 +208,13 @@ impl Receiver {
     pub fn downlink_use(&mut self, cx: &Context) -> DownlinkUse {
         let may_go = |priority| self.full.is_none_or(|(from, _)| priority < from);
         let usage = self.grants.as_mut().map(|grants| grants.usage(cx, may_go)).unwrap_or_default();
-        DownlinkUse { is_active: self.takes_part(cx), ..usage }
+        let is_active = self.takes_part(cx);
+        let unscheduled = self
+            .transfers
+            .iter()
+            .filter(|(id, _)| is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(*id).is_none()));
+        let unscheduled = unscheduled.map(|(_, partial)| partial.to_come()).sum::<usize>().min(cx.tuning.first_window);
+        DownlinkUse { is_active, unscheduled, ..usage }
     }
 
     fn is_active(&self, cx: &Context) -> bool {

@@ -20,7 +20,7 @@ impl Pace {
 
     /// A transfer that has gained no share since then has stalled. In a queue, a sender's shares come in bursts.
     pub fn expected_since(&self, cx: &Context) -> Time {
-        cx.now.saturating_sub(self.gap * 3 + cx.tuning.stall + cx.room.receiving.downlink_queue)
+        cx.now.saturating_sub(self.gap * 3 + cx.tuning.stall + cx.room.receiving.delay)
     }
 
     pub fn has_had_share_since(&self, since: Time) -> bool {

@@ -77,6 +77,12 @@ impl Partial {
         self.received
     }
 
+    /// Roughly, the bytes of shares that it still needs.
+    pub fn to_come(&self) -> usize {
+        let needed = self.manifest.train.shape().needed() * self.manifest.train.width();
+        if self.is_arriving() { needed.saturating_sub(self.received as usize) } else { 0 }
+    }
+
     fn payload_bytes(&self) -> usize {
         usize::from(self.manifest.train.shape().k) * self.manifest.train.width()
     }

@@ -10,8 +10,6 @@ use crate::{OfficeTuning, Time};
 use splitmesh_sharing::Priority;
 
 const PACE_SLACK: Time = Time::from_millis(20);
-/// Between two shares, whatever rate a grant names.
-const LONGEST_PAUSE: Time = Time::from_secs(5);
 
 /// One transfer's offsets, which count all the bytes of shares that it has sent.
 #[derive(Default)]
@@ -20,8 +18,8 @@ pub(super) struct Credit {
     /// All before this was granted or has arrived, so it takes nothing of a first window.
     covered: u64,
     grant: Option<Grant>,
-    /// When what it has sent would have left at its grant's rate.
-    paced_until: Time,
+    /// When its last share was due at its grant's rate, and what that cost on the link.
+    last_paced: (Time, usize),
 }
 
 impl Credit {
@@ -50,17 +48,16 @@ impl Credit {
 
     /// When its next share may leave, at its grant's rate.
     pub fn ready_at(&self) -> Time {
-        if self.has_grant() { self.paced_until } else { Time::ZERO }
+        let (due_at, on_link) = self.last_paced;
+        let kbit_s = self.grant.and_then(|grant| grant.kbit_s).filter(|_| self.has_grant());
+        kbit_s.map_or(Time::ZERO, |kbit_s| due_at + time_to_send(on_link, kbit_s))
     }
 
     /// A share of `len` bytes leaves, and costs `on_link`. Returns whether a grant covers it.
     pub fn spend(&mut self, now: Time, len: usize, on_link: usize) -> bool {
         let is_granted = self.has_grant();
-        if let Some(kbit_s) = self.grant.and_then(|grant| grant.kbit_s).filter(|_| is_granted) {
-            // Some time may be made up, or each wait for the uplink would lower the rate.
-            self.paced_until =
-                self.paced_until.max(now.saturating_sub(PACE_SLACK)) + time_to_send(on_link, kbit_s).min(LONGEST_PAUSE);
-        }
+        // Some time may be made up, or each wait for the uplink would lower the rate.
+        self.last_paced = (self.ready_at().max(now.saturating_sub(PACE_SLACK)), on_link);
         self.sent += len as u64;
         self.covered = self.covered.max(if is_granted { self.sent } else { 0 });
         is_granted
@@ -69,9 +66,6 @@ impl Credit {
     /// A transfer that was launched before goes on from the offset that the recipient knows.
     fn on_ack(&mut self, grant: Option<Grant>, received: u64) {
         let seen = grant.map_or(0, |grant| grant.seen).max(received).min(Control::MAX_OFFSET / 2);
-        if grant.and_then(|grant| grant.kbit_s).is_none() {
-            self.paced_until = Time::ZERO;
-        }
         (self.grant, self.sent) = (grant, self.sent.max(seen));
         self.covered = self.covered.max(seen).max(self.granted().min(self.sent));
     }

@@ -8,8 +8,10 @@ enum Basis {
     /// A backlog goes by grants, or all who come back together would bury their recipient.
     #[default]
     Backlog,
-    /// Since mail came after a time with none. The size follows from the path.
+    /// Mail came then, after a time with none. The size follows from the path.
     Assumed(Time),
+    /// The same, but the office has been offline since, and none of the mail has left.
+    Delayed(Time),
     /// When the recipient last named the size.
     Told(Time),
 }
@@ -46,8 +48,9 @@ impl FirstWindow {
 
     /// All mail goes back to the disk. It is a backlog, unless it is new and none of it has left.
     pub fn suspend(&mut self) {
-        if self.spent > 0 || !self.is_assumed() {
-            (self.size, self.basis) = (0, Basis::Backlog);
+        match self.basis {
+            Basis::Assumed(since) | Basis::Delayed(since) if self.spent == 0 => self.basis = Basis::Delayed(since),
+            _ => (self.size, self.basis) = (0, Basis::Backlog),
         }
     }
 
@@ -67,8 +70,10 @@ impl FirstWindow {
     /// Takes the size that `assumed` gives, unless the recipient has named one or the mail has become a backlog.
     pub fn assume(&mut self, now: Time, tuning: &OfficeTuning, assumed: impl FnOnce() -> usize) {
         match self.basis {
-            Basis::Assumed(since) if now < since + tuning.window_life || self.spent > 0 => self.size = assumed(),
-            Basis::Assumed(_) => (self.size, self.basis) = (0, Basis::Backlog),
+            Basis::Delayed(since) if now >= since + tuning.window_life => (self.size, self.basis) = (0, Basis::Backlog),
+            Basis::Assumed(since) | Basis::Delayed(since) => {
+                (self.size, self.basis) = (assumed(), Basis::Assumed(since))
+            }
             Basis::Backlog | Basis::Told(_) => {}
         }
     }

@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 
-/// A sender that could use more than this part of its priority's rate starts on that much.
-const LEAST_PART: u64 = 4;
+/// A sender that could use more than this part of its priority's rate starts on that much, and rises by as much.
+const LEAST_PART: u64 = 8;
 
 /// One priority's queue, and the sums over its senders.
 #[derive(Default)]
@@ -67,14 +67,15 @@ impl GrantQueue {
         Priority::ALL.into_iter().find_map(|priority| {
             let class = &self.classes[priority as usize];
             let (_, peer) = class.line.first()?;
-            let FlowUse { held_kbit_s, wanted_kbit_s, .. } = self.accounts[&peer].flows[priority as usize];
+            let FlowUse { held_kbit_s, wanted_kbit_s, is_due, .. } = self.accounts[&peer].flows[priority as usize];
             let all_wanted: u64 = self.classes.iter().map(|class| class.wanted_kbit_s).sum();
             let budget = match all_wanted == u64::from(wanted_kbit_s) {
                 true => capacity.alone_kbit_s.into(),
                 false => self.budgets(capacity.shared_kbit_s.into(), turn_costs)[priority as usize],
             };
             let free = budget.saturating_sub(class.held_kbit_s - u64::from(held_kbit_s));
-            (free >= u64::from(wanted_kbit_s).min(budget / LEAST_PART)).then_some((peer, priority, free.max(1) as u32))
+            let least = if is_due { budget / LEAST_PART } else { u64::from(held_kbit_s) + budget / LEAST_PART + 1 };
+            (free >= least.min(wanted_kbit_s.into())).then_some((peer, priority, free.max(1) as u32))
         })
     }
 
@@ -110,7 +111,7 @@ mod tests {
         let (mut queue, costs) = (GrantQueue::default(), crate::OfficeTuning::default().turn_costs);
         let book = |queue: &mut GrantQueue, priority: Priority, held_kbit_s, turn| {
             let mut usage = DownlinkUse::default();
-            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s: 6400, turn };
+            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s: 6400, turn, is_due: true };
             queue.book(OfficeId(priority as u32), usage);
         };
         priorities.iter().for_each(|priority| book(&mut queue, *priority, 0, Some(Time::ZERO)));

@@ -31,8 +31,10 @@ pub(crate) struct FlowUse {
     pub held_kbit_s: u32,
     /// What it would hold if the downlink were free.
     pub wanted_kbit_s: u32,
-    /// Its place in the queue, while it waits for a grant.
+    /// Its place in the queue, while it waits for a grant or for a higher rate.
     pub turn: Option<Time>,
+    /// It needs a grant, even at the rate that it has.
+    pub is_due: bool,
 }
 
 /// A transfer that its sender has asked for. Offsets count all the bytes of shares that it has sent, repairs too.
@@ -341,13 +343,14 @@ impl Grants {
             let turn = flow.head.zip(head).map_or(Time::ZERO, |((_, since), (_, left))| {
                 since + time_to_send(left.min(u32::MAX.into()) as usize, downlink_kbit_s) * cx.tuning.patience
             });
-            let turn = (is_waiting && may_go(priority)).then_some(turn);
             let held_kbit_s = if is_holding { held.min(most) } else { 0 };
             let all = self.of(priority).map(|wanted| wanted.outstanding() + wanted.ungranted()).sum();
             let could_use = self.rate_for(all, cx.tuning).min(most).min(flow.most_kbit_s.unwrap_or(u32::MAX));
-            let wants_more = turn.is_some() || is_steady && is_holding;
-            let wanted_kbit_s = if wants_more { could_use.max(held_kbit_s) } else { held_kbit_s };
-            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s, turn };
+            // One that has less than it could use keeps its place, so that no later turn takes what comes free.
+            let is_short = is_steady && is_holding && held_kbit_s < could_use;
+            let turn = ((is_waiting || is_short) && may_go(priority)).then_some(turn);
+            let wanted_kbit_s = if turn.is_some() { could_use.max(held_kbit_s) } else { held_kbit_s };
+            usage.flows[priority as usize] = FlowUse { held_kbit_s, wanted_kbit_s, turn, is_due: is_waiting };
             most -= wanted_kbit_s.min(most - most / 16);
         }
         usage

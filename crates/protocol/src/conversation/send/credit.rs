@@ -105,6 +105,9 @@ impl Sender {
         let uncovered = under_way.map(|it| (it.priority(), (it.credit.sent - it.credit.covered) as usize));
         self.window.on_ack(cx.now, ack.first_window, uncovered);
         self.token = ack.token;
+        // A want that crossed its transfer's receipt would hold credit that the next transfers need.
+        let is_stale = |grant: &Grant| grant.seen < grant.end && self.transfers.iter().all(|it| it.id != grant.id);
+        self.outbox.is_outdated |= ack.grants.iter().flatten().any(is_stale);
         is_granted_more
     }
 

@@ -28,4 +28,4 @@ pub use members::{MemberId, Members, Session, View};
 pub use repair::{Repairer, Step};
 pub use scrub::Scrubber;
 pub use space::{BLOCK, Space, blocks};
-pub use writer::{Action, Failure, Job, Kind, Outcome, WINDOW_BYTES, Write, Writer};
+pub use writer::{Action, Failure, Job, Kind, Outcome, Write, Writer};

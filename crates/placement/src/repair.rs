@@ -4,7 +4,7 @@ use crate::catalog::{Address, Blob, Report, Shelf};
 use crate::census::Census;
 use crate::members::{MemberId, Members};
 use crate::space::BLOCK;
-use crate::writer::{WINDOW_BYTES, Write};
+use crate::writer::Write;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use std::time::Duration;
 const GRACE: Duration = Duration::from_secs(30);
 /// Rows of the catalog that one step looks at.
 pub(crate) const PAGE: usize = 1024;
-const STEP_BYTES: u64 = 2 * WINDOW_BYTES;
+const STEP_BYTES: u64 = 2 << 20;
 
 /// What one step of repairing or scrubbing comes to.
 pub enum Step {

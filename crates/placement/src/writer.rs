@@ -12,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
-pub use line::WINDOW_BYTES;
-
 /// Before a job that found too few holders asks them all again.
 const RETRY: Duration = Duration::from_millis(250);
 /// How long a client's request waits for enough holders.
@@ -360,8 +358,9 @@ impl Writer {
 
     fn send_puts(&mut self, now: Duration) {
         let Some(writer) = self.session else { return };
+        let (writers, is_wanted) = (self.lines.len() as u64, |slot: &Slot| self.placing.contains_key(&slot.job));
         for line in self.lines.values_mut() {
-            while let Some(slots) = line.begin_put(now, self.next_put, |slot| self.placing.contains_key(&slot.job)) {
+            while let Some(slots) = line.begin_put(now, self.next_put, writers, is_wanted) {
                 let bytes = slots.iter().map(|it| self.placing[&it.job].job.writes[it.write].bytes.clone()).collect();
                 let (is_new_mail, blobs) = (slots[0].is_new_mail, slots.iter().map(|it| (it.job, it.len)).collect());
                 let put = Put { writer, holder: line.holder(), is_new_mail, blobs };
@@ -371,3 +370,6 @@ impl Writer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

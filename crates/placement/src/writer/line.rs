@@ -5,11 +5,13 @@ use crate::members::Session;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// Under way to one holder at once. More would only queue ahead of the log's messages on the same link.
-pub const WINDOW_BYTES: u64 = 1 << 20;
+/// Under way to one holder at once, from all writers. More would only queue ahead of the log's messages on its link.
+const WINDOW_BYTES: u64 = 12 << 20;
+const LEAST_WINDOW_BYTES: u64 = 1 << 20;
 /// A put takes no more blobs once it has this much, so that the holder's disk works while the next is on the link.
-const PUT_BYTES: u64 = WINDOW_BYTES / 4;
-/// A holder is late after this, and the time that a slow link needs for what is under way.
+const PUT_BYTES: u64 = 256 << 10;
+/// A holder is late once it has answered nothing for this long, for as long as a slow link needs for the next put, and
+/// for twice as long as its answers have lately taken. One that is merely busy must not have its work done twice.
 const PATIENCE: Duration = Duration::from_millis(100);
 const SLOW_BYTES_A_MS: u64 = 16 << 10;
 /// A holder that has failed a put is not chosen for this long.
@@ -27,8 +29,8 @@ pub struct Slot {
 
 struct UnderWay {
     slots: Vec<Slot>,
-    /// `None` once it is late.
-    late_at: Option<Duration>,
+    sent_at: Duration,
+    is_late: bool,
 }
 
 pub struct Line {
@@ -40,6 +42,9 @@ pub struct Line {
     /// Breaks ties, so that idle holders fill evenly.
     bytes_ever: u64,
     rests_until: Duration,
+    answered_at: Duration,
+    /// A moving average.
+    answer_time: Duration,
 }
 
 fn total(slots: &[Slot]) -> u64 {
@@ -49,7 +54,18 @@ fn total(slots: &[Slot]) -> u64 {
 impl Line {
     pub fn new(holder: Session) -> Self {
         let (waiting, waiting_bytes, puts, bytes_under_way, bytes_ever, rests_until) = Default::default();
-        Self { holder, waiting, waiting_bytes, puts, bytes_under_way, bytes_ever, rests_until }
+        let (answered_at, answer_time) = Default::default();
+        Self {
+            holder,
+            waiting,
+            waiting_bytes,
+            puts,
+            bytes_under_way,
+            bytes_ever,
+            rests_until,
+            answered_at,
+            answer_time,
+        }
     }
 
     pub fn holder(&self) -> Session {
@@ -57,7 +73,7 @@ impl Line {
     }
 
     pub fn is_ready(&self, now: Duration) -> bool {
-        self.rests_until <= now && self.puts.values().all(|put| put.late_at.is_some())
+        self.rests_until <= now && self.puts.values().all(|put| !put.is_late)
     }
 
     /// The least loaded line takes the next blob.
@@ -74,10 +90,16 @@ impl Line {
         self.waiting.push_back(slot);
     }
 
-    /// `None` if the window is full, or nothing that `is_wanted` waits.
-    pub fn begin_put(&mut self, now: Duration, id: u64, is_wanted: impl Fn(&Slot) -> bool) -> Option<Vec<Slot>> {
+    /// `None` if the window is full, or nothing that `is_wanted` waits. So many `writers` share the holder.
+    pub fn begin_put(
+        &mut self,
+        now: Duration,
+        id: u64,
+        writers: u64,
+        is_wanted: impl Fn(&Slot) -> bool,
+    ) -> Option<Vec<Slot>> {
         let (mut slots, mut bytes) = (Vec::<Slot>::new(), 0);
-        while self.bytes_under_way < WINDOW_BYTES
+        while self.bytes_under_way < (WINDOW_BYTES / writers).max(LEAST_WINDOW_BYTES)
             && bytes < PUT_BYTES
             && let Some(slot) =
                 self.waiting.pop_front_if(|next| slots.first().is_none_or(|it| it.is_new_mail == next.is_new_mail))
@@ -90,14 +112,16 @@ impl Line {
         }
         slots.first()?;
         self.bytes_under_way += bytes;
-        let late_at = Some(now + PATIENCE + Duration::from_millis(self.bytes_under_way / SLOW_BYTES_A_MS));
-        self.puts.insert(id, UnderWay { slots: slots.clone(), late_at });
+        self.puts.insert(id, UnderWay { slots: slots.clone(), sent_at: now, is_late: false });
         Some(slots)
     }
 
     /// `None` if the put is not this line's.
     pub fn end_put(&mut self, now: Duration, id: u64, refusal: Option<&Refusal>) -> Option<Vec<Slot>> {
-        let UnderWay { slots, .. } = self.puts.remove(&id)?;
+        let UnderWay { slots, sent_at, is_late } = self.puts.remove(&id)?;
+        // A holder that was paused says nothing about how long it takes when it runs.
+        let took = if is_late { (now - sent_at).min(self.answer_time * 2 + PATIENCE) } else { now - sent_at };
+        (self.answered_at, self.answer_time) = (now, (self.answer_time * 7 + took) / 8);
         self.bytes_under_way -= total(&slots);
         if refusal == Some(&Refusal::Unable) {
             self.rests_until = now + REST;
@@ -106,13 +130,18 @@ impl Line {
     }
 
     pub fn late_at(&self) -> Option<Duration> {
-        self.puts.values().filter_map(|put| put.late_at).min()
+        let next = self.puts.values().find(|put| !put.is_late)?;
+        let on_the_link = Duration::from_millis(total(&next.slots) / SLOW_BYTES_A_MS);
+        Some(next.sent_at.max(self.answered_at) + PATIENCE + on_the_link + self.answer_time * 2)
     }
 
     /// If a put has become late, gives all that is under way or waits, for other holders to take.
     pub fn take_late(&mut self, now: Duration) -> Option<Vec<Slot>> {
         self.late_at().filter(|at| *at <= now)?;
-        let late = self.puts.values_mut().filter_map(|put| put.late_at.take().map(|_| put.slots.clone()));
+        let late = self
+            .puts
+            .values_mut()
+            .filter_map(|put| (!std::mem::replace(&mut put.is_late, true)).then(|| put.slots.clone()));
         self.waiting_bytes = 0;
         Some(late.flatten().chain(self.waiting.drain(..)).collect())
     }

@@ -1,0 +1,61 @@
+use super::*;
+use crate::View;
+
+const MS: Duration = Duration::from_millis(1);
+
+/// Member 1 of three that serve.
+fn writer() -> Writer {
+    let (mut members, mut writer) = (Members::default(), Writer::new(1));
+    let serving = &[(1, 1), (2, 1), (3, 1)];
+    members.on_view(View { number: 1, incarnation: 0, serving, members: &[1, 2, 3], leaving: &[], copies: 2 });
+    writer.on_members(Duration::ZERO, &members, true);
+    writer
+}
+
+/// A message that member 2 is to send on.
+fn submit(writer: &mut Writer, now: Duration, bytes: usize) {
+    let writes = vec![Write { bytes: vec![0; bytes].into(), reader: Some(2), ..Write::default() }];
+    writer.submit(now, Job { ticket: 0, kind: Kind::Request, entry: Bytes::new(), writes });
+}
+
+/// Member 1 stores at once. Gives the puts that go to the others, each with its holder.
+fn puts(writer: &mut Writer, now: Duration) -> Vec<(MemberId, u64)> {
+    let mut puts = Vec::new();
+    while let Some(action) = writer.poll(now) {
+        match action {
+            Action::Put { id, put, .. } if put.holder.member == 1 => writer.on_stored(now, id, Ok(vec![0])),
+            Action::Put { id, put, .. } => puts.push((put.holder.member, id)),
+            _ => {}
+        }
+    }
+    puts
+}
+
+#[test]
+fn a_silent_holder_is_passed_over_until_it_answers() {
+    let mut writer = writer();
+    submit(&mut writer, Duration::ZERO, 1000);
+    let [(2, first)] = puts(&mut writer, Duration::ZERO)[..] else { panic!("its reader holds it") };
+    assert_eq!(writer.due_at(), Some(100 * MS));
+    assert!(matches!(puts(&mut writer, 100 * MS)[..], [(3, _)]));
+    submit(&mut writer, 101 * MS, 1000);
+    assert!(matches!(puts(&mut writer, 101 * MS)[..], [(3, _)]));
+    writer.on_stored(102 * MS, first, Ok(vec![0]));
+    submit(&mut writer, 102 * MS, 1000);
+    assert!(matches!(puts(&mut writer, 102 * MS)[..], [(2, _)]));
+}
+
+#[test]
+fn a_busy_holder_has_one_window_under_way_and_nothing_is_written_twice() {
+    let mut writer = writer();
+    (0..64).for_each(|_| submit(&mut writer, Duration::ZERO, 256 << 10));
+    let mut under_way = VecDeque::from(puts(&mut writer, Duration::ZERO));
+    assert_eq!(under_way.len(), 16);
+    for turn in 1..=64 {
+        let (now, (holder, id)) = (turn * 80 * MS, under_way.pop_front().unwrap());
+        assert_eq!(holder, 2);
+        under_way.extend(puts(&mut writer, now));
+        writer.on_stored(now, id, Ok(vec![0]));
+    }
+    assert!(under_way.is_empty() && !writer.is_placing());
+}

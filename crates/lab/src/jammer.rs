@@ -2,7 +2,7 @@
 //! pings, and leaves roster frames alone. It is seeded and does no I/O, so the simulator uses it too.
 
 mod memory;
-mod parcel;
+mod outbound;
 mod stall;
 mod tamper;
 #[cfg(test)]
@@ -11,7 +11,7 @@ mod tests;
 use crate::tap::{KnowsMembers, Tampering};
 use crate::workload::Jam;
 use memory::Memory;
-use parcel::Parcel;
+use outbound::Outbound;
 use splitmesh_protocol::wire::Frame;
 use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, Relay, Time};
 use splitmesh_roster::{Member, OfficeId, PublicKey};
@@ -68,7 +68,7 @@ pub struct Jammer {
     links: BTreeMap<Member, LinkId>,
     pressured: BTreeSet<LinkId>,
     /// With the time at which each was taken.
-    held: VecDeque<(Time, Parcel)>,
+    held: VecDeque<(Time, Outbound)>,
     held_bytes: usize,
     /// The links on which it streams answers, and until when.
     awaiting_ping: BTreeMap<LinkId, Time>,
@@ -122,7 +122,7 @@ impl Jammer {
             LinkAction::Send { link, frame } => {
                 let target = self.members.get(&link).and_then(|&to| Some((to, Forwarded::of(&frame, to)?)));
                 match target.filter(|(_, forwarded)| self.jamming.pick.is_none_or(|pair| forwarded.is_between(pair))) {
-                    Some((to, forwarded)) => self.jam(link, Parcel { to, frame }, forwarded),
+                    Some((to, forwarded)) => self.jam(link, Outbound { to, frame }, forwarded),
                     None => self.actions.push_back(LinkAction::Send { link, frame }),
                 }
             }
@@ -131,7 +131,7 @@ impl Jammer {
         Some(())
     }
 
-    fn jam(&mut self, link: LinkId, parcel: Parcel, forwarded: Forwarded) {
+    fn jam(&mut self, link: LinkId, outbound: Outbound, forwarded: Forwarded) {
         let Jamming { drop, alter, hold, replay, forge, misroute, .. } = self.jamming;
         let drop = if forwarded.is_control { drop.max(self.jamming.drop_control) } else { drop };
         let stalled = forwarded.is_control && self.jamming.stall;
@@ -139,35 +139,40 @@ impl Jammer {
         self.jammed += u64::from(dropped || altered || misroute || replay || forge || stalled || !hold.is_zero());
 
         if forge {
-            let forged = tamper::forge(&parcel.frame, self.relay.roster(), &mut self.rng);
+            let forged = tamper::forge(&outbound.frame, self.relay.roster(), &mut self.rng);
             // First, so that it would take the real share's place if it could.
-            self.send(Parcel { to: parcel.to, frame: labelled(parcel.to, Tampering::Invented, forged) });
+            self.send(Outbound { to: outbound.to, frame: labelled(outbound.to, Tampering::Invented, forged) });
         }
         if replay {
             if let Some(old) = self.memory.recall(&mut self.rng) {
                 self.send(old);
             }
-            self.memory.remember(&parcel, &mut self.rng);
+            self.memory.remember(&outbound, &mut self.rng);
         }
         if dropped {
             return;
         }
-        let Some(parcel) = self.tampered(parcel, altered, misroute) else { return };
-        let passed = if self.jamming.stall { self.stall.take(self.now, forwarded, parcel) } else { Some(parcel) };
-        let Some(parcel) = passed else { return };
+        let Some(outbound) = self.tampered(outbound, altered, misroute) else { return };
+        let passed = if self.jamming.stall { self.stall.take(self.now, forwarded, outbound) } else { Some(outbound) };
+        let Some(outbound) = passed else { return };
         if !hold.is_zero() {
-            self.hold(parcel);
+            self.hold(outbound);
         } else if misroute {
-            self.send(parcel);
+            self.send(outbound);
         } else {
-            self.actions.push_back(LinkAction::Send { link, frame: parcel.frame });
+            self.actions.push_back(LinkAction::Send { link, frame: outbound.frame });
         }
     }
 
     /// `None` if it should be misrouted, and there is nobody else to hand it to.
-    fn tampered(&mut self, Parcel { mut to, mut frame }: Parcel, altered: bool, misrouted: bool) -> Option<Parcel> {
+    fn tampered(
+        &mut self,
+        Outbound { mut to, mut frame }: Outbound,
+        altered: bool,
+        misrouted: bool,
+    ) -> Option<Outbound> {
         if !altered && !misrouted {
-            return Some(Parcel { to, frame });
+            return Some(Outbound { to, frame });
         }
         if misrouted {
             let others = self.links.len().checked_sub(1).filter(|others| *others > 0)?;
@@ -177,24 +182,24 @@ impl Jammer {
         }
         let alteration = altered.then(|| tamper::alter(&mut frame, &mut self.rng));
         let tampering = alteration.filter(|_| !misrouted).unwrap_or(Tampering::Invented);
-        Some(Parcel { to, frame: labelled(to, tampering, frame) })
+        Some(Outbound { to, frame: labelled(to, tampering, frame) })
     }
 
-    fn hold(&mut self, parcel: Parcel) {
-        if self.held_bytes + parcel.frame.len() <= MAX_HELD_BYTES {
-            self.held_bytes += parcel.frame.len();
-            self.held.push_back((self.now, parcel));
+    fn hold(&mut self, outbound: Outbound) {
+        if self.held_bytes + outbound.frame.len() <= MAX_HELD_BYTES {
+            self.held_bytes += outbound.frame.len();
+            self.held.push_back((self.now, outbound));
         }
     }
 
     fn release_held(&mut self) {
-        while let Some((_, parcel)) = self.held.pop_front_if(|(taken, _)| *taken + self.jamming.hold <= self.now) {
-            self.held_bytes -= parcel.frame.len();
-            self.send(parcel);
+        while let Some((_, outbound)) = self.held.pop_front_if(|(taken, _)| *taken + self.jamming.hold <= self.now) {
+            self.held_bytes -= outbound.frame.len();
+            self.send(outbound);
         }
         let until = if self.jamming.stall { self.now } else { Time::MAX };
-        while let Some(parcel) = self.stall.release(until) {
-            self.send(parcel);
+        while let Some(outbound) = self.stall.release(until) {
+            self.send(outbound);
         }
     }
 
@@ -219,7 +224,7 @@ impl Jammer {
     }
 
     /// These frames have bypassed the relay's queues, so they are dropped rather than piled on a full link.
-    fn send(&mut self, Parcel { to, frame }: Parcel) {
+    fn send(&mut self, Outbound { to, frame }: Outbound) {
         if let Some(&link) = self.links.get(&to).filter(|link| !self.pressured.contains(link)) {
             self.actions.push_back(LinkAction::Send { link, frame });
         }

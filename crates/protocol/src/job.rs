@@ -103,7 +103,7 @@ impl Job {
             }
             Work::Seal(sealing) => {
                 let Sealing { secret, address, public, mail } = *sealing;
-                let seal = |(header, content)| secret.seal_mail((address, &public), (&header, &content), entropy);
+                let seal = |(header, content)| secret.seal_mail(address, &public, &header, &content, entropy);
                 Output::Sealed(mail.into_iter().map(seal).collect())
             }
             Work::Join(train, stripes) => {

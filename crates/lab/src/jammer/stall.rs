@@ -5,7 +5,7 @@
 //! that jammers on different lanes keep in step. A second ask while an answer is held gives the timeout away, and
 //! the hold then drops to just short of it.
 
-use super::Parcel;
+use super::Outbound;
 use super::tamper::Forwarded;
 use splitmesh_protocol::Time;
 use splitmesh_roster::OfficeId;
@@ -37,13 +37,18 @@ pub struct Stall {
     /// By the two offices, the lower first.
     conversations: BTreeMap<[OfficeId; 2], Conversation>,
     /// By when each goes out, and then in the order taken.
-    held: BTreeMap<(Time, u64), Parcel>,
+    held: BTreeMap<(Time, u64), Outbound>,
     taken: u64,
 }
 
 impl Stall {
     /// Gives back what it lets pass.
-    pub fn take(&mut self, now: Time, Forwarded { from, to, is_control }: Forwarded, parcel: Parcel) -> Option<Parcel> {
+    pub fn take(
+        &mut self,
+        now: Time,
+        Forwarded { from, to, is_control }: Forwarded,
+        outbound: Outbound,
+    ) -> Option<Outbound> {
         let new = Conversation {
             sender: from,
             hold: FIRST_HOLD,
@@ -56,15 +61,15 @@ impl Stall {
         conversation.grow(now);
         if !is_control {
             (conversation.sender, conversation.asked_at) = (from, None);
-            return Some(parcel);
+            return Some(outbound);
         }
         if from == conversation.sender {
             conversation.note_ask(now);
-            return Some(parcel);
+            return Some(outbound);
         }
         if std::mem::take(&mut conversation.is_answer_due) && self.held.len() < MOST_HELD {
             conversation.answer_held_until = now + conversation.hold;
-            self.held.insert((conversation.answer_held_until, self.taken), parcel);
+            self.held.insert((conversation.answer_held_until, self.taken), outbound);
             self.taken += 1;
         }
         None
@@ -74,7 +79,7 @@ impl Stall {
         self.held.first_key_value().map_or(Time::MAX, |((at, _), _)| *at)
     }
 
-    pub fn release(&mut self, until: Time) -> Option<Parcel> {
+    pub fn release(&mut self, until: Time) -> Option<Outbound> {
         self.held.first_entry().filter(|first| first.key().0 <= until).map(|first| first.remove())
     }
 }
@@ -102,8 +107,8 @@ mod tests {
 
     fn passes(stall: &mut Stall, now: Time, from: u32) -> bool {
         let (from, to) = (OfficeId(from), OfficeId(1 - from));
-        let parcel = Parcel { to: Member::Office(to), frame: Vec::new() };
-        stall.take(now, Forwarded { from, to, is_control: true }, parcel).is_some()
+        let outbound = Outbound { to: Member::Office(to), frame: Vec::new() };
+        stall.take(now, Forwarded { from, to, is_control: true }, outbound).is_some()
     }
 
     /// The holds that a sender meets, which asks again once it has an answer or after `timeout` of its last wait.

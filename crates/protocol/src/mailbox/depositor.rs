@@ -155,15 +155,15 @@ impl Depositor {
         let (queues, mut notes) = (outbox.queues(), Vec::new());
         for (at, queue) in queues.iter().enumerate().filter(|(_, queue)| is_mail(queue)) {
             let graves = queue.to_bury();
-            let graves = graves.iter().map(|grave| ((at, grave.start), Item::Tombstone(grave.end)));
+            let graves = graves.iter().map(|grave| (grave.start, Item::Tombstone(grave.end)));
             let is_last = !queues[at + 1..].iter().any(|later| later.id.stream == queue.id.stream && !later.is_empty());
             let is_inquiry_due = self.inquiries > 0
                 && !queue.is_asked
                 && is_last
                 && outbox.earlier(at).chain([queue]).all(|queue| queue.to_deposit().is_empty());
-            let items = graves.chain(is_inquiry_due.then_some(((at, u64::MAX), Item::Inquiry)));
+            let items = graves.chain(is_inquiry_due.then_some((u64::MAX, Item::Inquiry)));
             let room = cx.tuning.tombstones - notes.len();
-            notes.extend(items.take(room).filter_map(|(place, item)| outbox.header(cx, place, item)));
+            notes.extend(items.take(room).filter_map(|(position, item)| outbox.header(cx, at, position, item)));
         }
         notes
     }
@@ -209,7 +209,7 @@ impl Depositor {
                 let owed = loaded.messages.into_iter().filter(|message| queue.is_offered(message.position));
                 let mail = owed.filter_map(|message| {
                     let item = Item::Message { seq: message.seq, in_doubt: message.position < queue.doubt_below };
-                    let header = outbox.header(cx, (at, message.position), item)?;
+                    let header = outbox.header(cx, at, message.position, item)?;
                     Some((header, message.content, Some((id, message.position))))
                 });
                 let mail: Vec<_> = mail.collect();

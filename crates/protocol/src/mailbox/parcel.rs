@@ -146,8 +146,10 @@ impl PairSecret {
     /// `public` is the key in the recipient's profile.
     pub fn seal_mail(
         &self,
-        (address, public): (Address, &[u8]),
-        (header, content): (&SealedHeader, &Content),
+        address: Address,
+        public: &[u8],
+        header: &SealedHeader,
+        content: &Content,
         entropy: &mut dyn Entropy,
     ) -> Result<Bytes, Error> {
         let (capsule, encapsulated) = encapsulate(public, entropy)?;

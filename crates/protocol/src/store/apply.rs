@@ -18,7 +18,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Deposit(_, parcels) => return parcels::deposit(tables, context, parcels),
         Command::Recall(queue, positions) => return parcels::recall(tables, context, *queue, positions),
         Command::TakeParcel { parcel, rank, era, handling } => {
-            return parcels::take(tables, context, parcel, (*rank, *era), handling);
+            return parcels::take(tables, context, parcel, *rank, *era, handling);
         }
         Command::Collect(ids) => return inbox::collect(tables, ids),
         Command::Lease(edits) => return leases::edit(tables, edits),
@@ -33,7 +33,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
         Command::Key { keyings, exposure } => outbox::key(tables, keyings, exposure)?,
         Command::SetContact(peer, contact) => tables.put_contact(*peer, contact)?,
         Command::Deliver { id, content, in_doubt, rank, era } => {
-            inbox::deliver(tables, context, (*id, content), *in_doubt, (*rank, *era))?;
+            inbox::deliver(tables, context, *id, content, *in_doubt, *rank, *era)?;
         }
         Command::Heal { id, content } => inbox::heal(tables, *id, content)?,
         Command::Skip(queue, position) => inbox::change_cursor(tables, *queue, |cursor| cursor.skip_to(*position))?,

@@ -18,9 +18,11 @@ pub fn change_cursor<T: Tables>(
 pub fn deliver<T: Tables>(
     tables: &mut T,
     context: &Context,
-    (id, content): (MessageId, &Content),
+    id: MessageId,
+    content: &Content,
     in_doubt: bool,
-    (rank, era): (u64, Era),
+    rank: u64,
+    era: Era,
 ) -> Result<(), T::Error> {
     let (stream, position) = (Stream::of(&content.envelope), content.envelope.position.unwrap_or(id.seq));
     let queue = QueueId { peer: id.from, stream, incarnation: id.incarnation };

@@ -174,7 +174,7 @@ fn set_progress<T: Tables>(
     tables.update_outgoing(row)?;
     match carriage {
         Carriage::CopyOf(queue, position) if progress.is_settled() => {
-            end_deposit(tables, id, (queue, position), progress == Progress::Collected)
+            end_deposit(tables, id, queue, position, progress == Progress::Collected)
         }
         _ => Ok(None),
     }
@@ -183,7 +183,8 @@ fn set_progress<T: Tables>(
 fn end_deposit<T: Tables>(
     tables: &mut T,
     parcel: MessageId,
-    (queue, position): (QueueId, u64),
+    queue: QueueId,
+    position: u64,
     is_held: bool,
 ) -> Result<Option<Change>, T::Error> {
     let original = tables.queued(queue, position..position + 1, 1)?.pop();

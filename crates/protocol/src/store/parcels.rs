@@ -66,7 +66,8 @@ pub fn take<T: Tables>(
     tables: &mut T,
     context: &Context,
     parcel: &Incoming,
-    (rank, era): (u64, Era),
+    rank: u64,
+    era: Era,
     handling: &Handling,
 ) -> Result<Vec<Change>, T::Error> {
     let mut cursor = tables.cursor(parcel.queue())?.unwrap_or_default();
@@ -76,7 +77,7 @@ pub fn take<T: Tables>(
     cursor.deliver(parcel.stream, parcel.id.seq, rank, era);
     let mut changes = Vec::new();
     if let Handling::Forward(draft, quota) = handling
-        && has_room(tables, context, (parcel.id.from, draft), *quota)?
+        && has_room(tables, context, parcel.id.from, draft, *quota)?
     {
         let carriage = Carriage::HeldFor(parcel.id.from);
         changes.push(Change::Accepted(vec![admit(tables, context, Draft::clone(draft), carriage, None)?]));
@@ -98,7 +99,8 @@ pub fn take<T: Tables>(
 fn has_room<T: Tables>(
     tables: &mut T,
     context: &Context,
-    (sender, draft): (OfficeId, &Draft),
+    sender: OfficeId,
+    draft: &Draft,
     quota: u64,
 ) -> Result<bool, T::Error> {
     let (disk, header, limits) = (inbox_disk_for(draft.content.body.len()), *tables.header(), context.limits);

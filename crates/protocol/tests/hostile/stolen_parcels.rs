@@ -65,7 +65,7 @@ impl Carrier {
     }
 
     fn seal(&mut self, address: Address, header: &SealedHeader, content: &Content) -> Bytes {
-        self.secret.seal_mail((address, &self.public), (header, content), &mut self.entropy).unwrap()
+        self.secret.seal_mail(address, &self.public, header, content, &mut self.entropy).unwrap()
     }
 
     fn carry(&mut self, world: &mut World, body: Bytes) {

@@ -285,6 +285,29 @@ fn a_channel_keeps_its_number_while_it_has_mail_from_before_the_upgrade() {
     }
 }
 
+/// An upgrade in place writes only to the log, so a crash leaves some first part of that.
+#[test]
+fn a_crash_at_any_point_of_an_upgrade_in_place_loses_nothing() {
+    let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
+    let db = Database::unlock(database::connect(dir.path()).unwrap(), &fixture.key()).unwrap();
+    db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    let before = FILES.map(|file| fs::read(dir.path().join(file)).unwrap());
+    crate::store::upgrade::format_3::upgrade(&db, Some(dir.path())).unwrap();
+    let log = fs::read(dir.path().join(database::LOG_FILE)).unwrap();
+
+    let mut formats = Vec::new();
+    for cut in (0..log.len()).step_by(log.len() / 4).chain([log.len() - 1, log.len()]) {
+        let crashed = tempfile::tempdir().unwrap();
+        FILES.iter().zip(&before).for_each(|(file, bytes)| fs::write(crashed.path().join(file), bytes).unwrap());
+        fs::write(crashed.path().join(database::LOG_FILE), &log[..cut]).unwrap();
+        formats.push(database::format(&database::connect(crashed.path()).unwrap()).unwrap());
+        let (mut store, stored) = fixture.open(&crashed).unwrap();
+        fixture.assert_is_whole(&mut store, &stored);
+    }
+    formats.dedup();
+    assert_eq!(formats, [3, 4]);
+}
+
 /// Packing writes only to the log, so a crash leaves some first part of that.
 #[test]
 fn a_crash_at_any_point_of_packing_loses_nothing() {

@@ -44,7 +44,7 @@ impl Outbox {
     }
 
     /// For an item at `position` in the queue at `at`.
-    pub fn header(&self, cx: &Context, (at, position): (usize, u64), item: Item) -> Option<SealedHeader> {
+    pub fn header(&self, cx: &Context, at: usize, position: u64, item: Item) -> Option<SealedHeader> {
         let queue = &self.queues[at];
         let last_in = |queue: &Queue, end| Some((queue.id.incarnation, queue.last_offered_before(end)?));
         let own = last_in(queue, position);

@@ -4,7 +4,7 @@ use splitmesh_roster::Member;
 
 /// A frame on its way out. Links come and go while a frame is held or remembered, so it names the member.
 #[derive(Clone)]
-pub struct Parcel {
+pub struct Outbound {
     pub to: Member,
     pub frame: Vec<u8>,
 }

@@ -73,7 +73,9 @@ impl Group {
             let process = process.await;
             let own = process.as_ref().ok().cloned();
             _ = launched.send(process);
-            if let (Some(process), Ok(())) = (own, stopping.await) {
+            if let Some(process) = own
+                && stopping.await.is_ok()
+            {
                 member::leave(&process).await;
             }
         };

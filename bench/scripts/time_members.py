@@ -49,10 +49,12 @@ def size_of_message(draw: random.Random) -> int:
     return int(min(max(draw.lognormvariate(9.95, 1.85), 4096), len(NOISE)))
 
 
-def call(connection: http.client.HTTPConnection, token: str, method: str, path: str, body: Any = None) -> Any:
+def call(
+    connection: http.client.HTTPConnection, token: str, method: str, path: str, body: memoryview | None = None
+) -> tuple[int, dict[str, str]]:
     connection.request(method, path, body, {"Authorization": f"Bearer {token}"})
     answer = connection.getresponse()
-    return answer.status, json.loads(answer.read() or "null")
+    return answer.status, json.loads(answer.read() or "{}")
 
 
 def client(load: Load, number: int) -> list[Sent]:
@@ -139,6 +141,10 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
     for other in others:
         os.kill(other["pid"], signal.SIGTERM)
     members = office.get("members") or [office]
+    if options.tolerate:
+        subprocess.run(
+            [options.binary, "member", "tolerate", str(options.tolerate), "--dir", office["dir"]], check=True
+        )
     time.sleep(2)
     addresses = [member["api"].removeprefix("http://") for member in members]
     load = Load(addresses, office["token"], options.seconds, options.clients, options.rate * (options.case != "flood"))
@@ -154,6 +160,7 @@ def main() -> None:
     parser.add_argument("case", choices=["accept", "flood", "repair"])
     parser.add_argument("--binary", default="target/release/splitmesh")
     parser.add_argument("--dir", help="where the members keep their data")
+    parser.add_argument("--tolerate", type=int, help="lost members; default: the most possible")
     for name, default in ("members", 3), ("rate", 77), ("clients", 32), ("seconds", 20), ("gigabytes", 4):
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     options = parser.parse_args()

@@ -171,8 +171,10 @@ impl Store {
         outbox_reading::load(&self.db, &self.file, request)
     }
 
+    /// A member leaves this to its syncer and lets the log grow long, unless its disk is short.
     pub fn is_checkpoint_due(&self) -> bool {
-        !self.is_replica() && self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
+        let has_long_log = matches!(self.role, Role::Replica { member, .. } if !self.members.is_full(member));
+        !has_long_log && self.totals.commits >= self.checkpointed + COMMITS_TO_CHECKPOINT
     }
 
     /// Copies the log into the database, so that the next commit starts it afresh.

@@ -53,7 +53,7 @@ impl Ledger {
 
     /// Exact for any ledger that has passed the check once, under these rules or older ones.
     pub fn exposure(&self, rules: &Rules) -> Exposure {
-        let by_operator = self.shares_by(|operator| operator).into_iter().collect();
+        let by_operator = self.shares_by(|operator| operator);
         Exposure { z: self.z, k: self.k, worst_coalition: self.worst_coalition(rules), by_operator }
     }
 
@@ -106,20 +106,27 @@ impl Ledger {
     }
 
     fn largest_owner(&self, rules: &Rules) -> u16 {
-        self.shares_by(|operator| rules.owner(operator)).into_values().max().unwrap_or(0)
+        self.shares_by(|operator| rules.owner(operator)).into_iter().map(|(_, shares)| shares).max().unwrap_or(0)
     }
 
-    /// Counts the shares that touch each party. A lane with both relays at one party counts once.
-    fn shares_by(&self, party_of: impl Fn(OperatorId) -> OperatorId) -> BTreeMap<OperatorId, u16> {
-        let mut shares = BTreeMap::<OperatorId, u16>::new();
+    /// Counts the shares that touch each party, by rising id. A lane with both relays at one party counts once.
+    fn shares_by(&self, party_of: impl Fn(OperatorId) -> OperatorId) -> Vec<(OperatorId, u16)> {
+        // Most lanes have one operator, so those are counted first, and each operator's party is looked up once.
+        let (mut alone, mut shares) = (Vec::<usize>::new(), BTreeMap::<OperatorId, usize>::new());
         for lane in &self.lanes {
-            let first = party_of(lane.first.operator);
-            let second = lane.second.map(|slot| party_of(slot.operator)).filter(|&party| party != first);
-            for party in std::iter::once(first).chain(second) {
-                let count = shares.entry(party).or_default();
-                *count = count.saturating_add(1);
+            let (first, last) = (lane.first.operator, lane.last().operator);
+            if first == last {
+                alone.resize(alone.len().max(usize::from(first.0) + 1), 0);
+                alone[usize::from(first.0)] += 1;
+            } else {
+                let (first, last) = (party_of(first), party_of(last));
+                *shares.entry(first).or_default() += 1;
+                *shares.entry(last).or_default() += usize::from(last != first);
             }
         }
-        shares
+        for (count, operator) in alone.into_iter().zip(0..=u16::MAX).filter(|(count, _)| *count > 0) {
+            *shares.entry(party_of(OperatorId(operator))).or_default() += count;
+        }
+        shares.into_iter().map(|(party, count)| (party, count.try_into().unwrap_or(u16::MAX))).collect()
     }
 }

@@ -17,7 +17,7 @@ pub struct Slot {
 
 impl Slot {
     /// The slot's place in order, as one number, which sorts faster than two.
-    pub(crate) fn rank(self) -> u32 {
+    pub fn rank(self) -> u32 {
         u32::from(self.operator.0) << 16 | u32::from(self.index)
     }
 }

@@ -11,6 +11,8 @@ use crate::{MAX_SHARES, Policy, Request};
 pub struct Prices {
     /// A kilobyte on the sender's uplink, beyond the time that it takes.
     pub kilobyte: f64,
+    /// A millisecond of the slower office link, which other mail may wait for. It makes thin links lean.
+    pub link_time: f64,
     /// The whole message's length once more on the uplink. It keeps small messages lean, whose bytes cost little.
     pub copy: f64,
     /// The processor time that one share takes through one relay. A second relay adds half.
@@ -19,7 +21,7 @@ pub struct Prices {
 
 impl Default for Prices {
     fn default() -> Self {
-        Self { kilobyte: 2.0, copy: 60.0, frame: 1.5 }
+        Self { kilobyte: 2.0, link_time: 2.5, copy: 40.0, frame: 1.5 }
     }
 }
 
@@ -99,7 +101,9 @@ pub fn choose(request: &Request, policy: Policy, prices: Prices, loss: f64, rout
         loss,
         most_share_bytes: least_bytes + (least_bytes * MOST_ADDED).max(BYTES_ALWAYS_AFFORDED),
         ms_per_byte_sent,
-        ms_per_byte_spent: prices.kilobyte / 1000.0 + prices.copy / payload_len as f64,
+        ms_per_byte_spent: prices.link_time * ms_per_byte_sent
+            + prices.kilobyte / 1000.0
+            + prices.copy / payload_len as f64,
         ms_per_frame: prices.frame * (1.0 + 0.5 * two_relay as f64 / routes.all.len() as f64),
         slow_code_ms: prices.frame * payload_len as f64 / SLOW_CODE_BYTES_PER_FRAME,
     };

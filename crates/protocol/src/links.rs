@@ -60,6 +60,8 @@ pub(crate) struct LinkCounters {
 
 pub(crate) struct Links {
     own_key: PublicKey,
+    /// What the roster says of that key. The driver asks in every turn.
+    own: Option<Member>,
     roster: Roster,
     tuning: Arc<Tuning>,
     /// How many links the node has sockets for.
@@ -97,6 +99,7 @@ impl Links {
     pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
         Self {
             witnesses: Witnesses::new(roster.member(&own_key), &tuning.relay.gossip),
+            own: roster.member(&own_key),
             own_key,
             roster,
             most_links: usize::MAX,
@@ -150,7 +153,7 @@ impl Links {
     }
 
     pub fn is_member(&self) -> bool {
-        self.roster.member(&self.own_key).is_some()
+        self.own.is_some()
     }
 
     pub fn queued_bytes(&self) -> usize {

@@ -45,6 +45,8 @@ struct Args {
     nearest_first: bool,
     #[arg(long, default_value_t = Prices::default().kilobyte)]
     kilobyte: f64,
+    #[arg(long, default_value_t = Prices::default().link_time)]
+    link_time: f64,
     #[arg(long, default_value_t = Prices::default().copy)]
     copy: f64,
     #[arg(long, default_value_t = Prices::default().frame)]
@@ -81,7 +83,7 @@ fn send(args: &Args, network: &Network) -> anyhow::Result<(Vec<Outcome>, Vec<Vec
     if args.blind {
         ends.iter_mut().flatten().for_each(|end| end.delay_ms = 0);
     }
-    let prices = Prices { kilobyte: args.kilobyte, copy: args.copy, frame: args.frame };
+    let prices = Prices { kilobyte: args.kilobyte, link_time: args.link_time, copy: args.copy, frame: args.frame };
     let mut planners: Vec<_> = (0..offices).map(|_| Planner::with_prices(prices)).collect();
     let mut uplink_free_ms = vec![0.0_f64; offices];
     let (mut outcomes, mut arrivals) = (Vec::new(), vec![Vec::new(); offices]);

@@ -24,11 +24,18 @@ impl<'a> Routes<'a> {
 
     /// By slot.
     pub fn their_ends(&self) -> Vec<End> {
-        let (fleet, mut ends) = (self.own.fleet().ends(), Vec::with_capacity(self.own.fleet().ends().len()));
+        let (mut fleet, mut ends) = (self.own.fleet().ends(), Vec::with_capacity(self.own.fleet().ends().len()));
         for (operator, linked) in &self.theirs.slots {
-            let start = fleet.partition_point(|end| end.slot.operator < *operator);
-            let slots = fleet[start..].iter().take_while(|end| end.slot.operator == *operator);
-            ends.extend(slots.filter(|end| linked.contains(end.slot.index)));
+            fleet = &fleet[fleet.partition_point(|end| end.slot.operator < *operator)..];
+            let slots = &fleet[..fleet.partition_point(|end| end.slot.operator == *operator)];
+            // Which slots are linked cannot be predicted, so all are copied, and the unlinked ones overwritten.
+            let mut kept = ends.len();
+            ends.extend_from_slice(slots);
+            for end in slots {
+                ends[kept] = *end;
+                kept += usize::from(linked.contains(end.slot.index));
+            }
+            ends.truncate(kept);
         }
         ends.iter_mut().for_each(|end: &mut End| end.delay_ms = self.their_delay(end.site));
         ends

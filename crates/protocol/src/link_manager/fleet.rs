@@ -81,7 +81,7 @@ impl Fleet {
 
 /// `ends` must be in order of slot.
 pub(crate) fn find_end(ends: &[End], slot: Slot) -> Option<End> {
-    ends.binary_search_by_key(&slot, |end| end.slot).ok().map(|at| ends[at])
+    ends.binary_search_by_key(&slot.rank(), |end| end.slot.rank()).ok().map(|at| ends[at])
 }
 
 #[cfg(test)]

@@ -156,7 +156,7 @@ impl Links {
     }
 
     fn is_relay(&self) -> bool {
-        matches!(self.roster.member(&self.own_key), Some(Member::Relay(_)))
+        matches!(self.own, Some(Member::Relay(_)))
     }
 
     fn charge_for_answer(&mut self, now: Time, member: Member, bytes: u64) {

@@ -178,7 +178,7 @@ impl Sender {
             return Some(stored_plan(cx, ready));
         }
         let (was_waiting, kbit_s) = (self.planning.awaits_links(), self.kbit_s(cx));
-        let plan = self.planning.plan(cx, path.links, ready, kbit_s, self.rng.u64(..));
+        let plan = self.planning.plan(cx, path.links, &self.outbox.queues()[at], kbit_s, self.rng.u64(..));
         // The answer to an offer brings the recipient's newest report.
         self.outbox.is_outdated |= plan.is_none() && !was_waiting;
         plan.map(Ok)

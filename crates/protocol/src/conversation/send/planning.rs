@@ -1,5 +1,6 @@
 //! Picks the messages of the next train, and the checked ledger that they travel under.
 
+use super::queue::Queue;
 use crate::Time;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::peer_links::{Basis, PeerLinks};
@@ -7,7 +8,7 @@ use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Message, Reason};
 use crate::wire::Manifest;
-use splitmesh_flow::{Checked, End, Request};
+use splitmesh_flow::{Checked, End, Request, wire_bytes};
 use splitmesh_sharing::{Shape, Train, payload_len};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -48,6 +49,15 @@ pub(super) fn train_limit(cx: &Context, kbit_s: u32) -> usize {
     bytes_in(cx.tuning.train_time, kbit_s).min(cx.tuning.train_bytes)
 }
 
+/// A train's messages wait for its end, and all behind it wait for its headers. For a backlog of B bytes and headers
+/// of H, trains of √(2HB) make the sum of those waits least. Trains under half the limit would cost
+/// more in bytes than they save in time, and so would those that a fast link sends within `key_lead`.
+fn best_train_len(cx: &Context, queue: &Queue, kbit_s: u32) -> usize {
+    let headers = wire_bytes(0) * cx.links.ends().len().min(u8::MAX.into());
+    let (best, longest) = (queue.backlog_bytes().saturating_mul(2 * headers).isqrt(), train_limit(cx, kbit_s));
+    best.max(longest / 2).max(bytes_in(cx.tuning.key_lead, kbit_s)).min(longest)
+}
+
 /// As many of `shapes` as can travel together.
 fn longest_train(shapes: impl Iterator<Item = Shape>) -> Option<Train> {
     let mut width = 0;
@@ -84,9 +94,14 @@ pub(super) fn find_ledger(
 ) -> Option<Checked> {
     let (links, on_card) = (cx.links, theirs.basis == Basis::Card);
     let reported = Routes::new(cx, &theirs.report).their_ends();
-    // The peer may not have noticed yet what this office has.
-    let is_trusted = |end: &End| !links.is_known_dead(end.slot) && links.has_operator(end.slot.operator);
-    let sure: Vec<End> = reported.iter().copied().filter(is_trusted).collect();
+    // The peer may not have noticed yet what this office has. Both lists are by slot, and a live link needs no look-up.
+    let mut live = links.ends().iter().map(|end| end.slot.rank()).peekable();
+    let is_trusted = |end: &End| {
+        while live.next_if(|live| *live < end.slot.rank()).is_some() {}
+        live.peek() == Some(&end.slot.rank()) || !links.is_known_dead(end.slot) && links.has_operator(end.slot.operator)
+    };
+    let mut sure = reported.clone();
+    sure.retain(is_trusted);
     let choices = match links.lost_operators().count() {
         _ if on_card || sure.len() == reported.len() => vec![&sure],
         0..=2 => vec![&sure, &reported],
@@ -123,18 +138,18 @@ impl Planning {
         if let State::AwaitingLinks { until, .. } = self.state { until } else { Time::MAX }
     }
 
-    /// For the unkeyed messages at the front of `ready`.
+    /// For the unkeyed messages at the front of the queue.
     pub fn plan(
         &mut self,
         cx: &mut Context,
         theirs: &PeerLinks,
-        ready: &VecDeque<Message>,
+        queue: &Queue,
         kbit_s: Option<u32>,
         seed: u64,
     ) -> Option<Plan> {
-        let rate = kbit_s.unwrap_or(cx.tuning.nominal_kbit_s);
+        let (ready, rate) = (&queue.ready, kbit_s.unwrap_or(cx.tuning.nominal_kbit_s));
         let (limit, largest) =
-            (train_limit(cx, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.largest_in_train));
+            (best_train_len(cx, queue, rate), bytes_in(cx.tuning.key_lead, rate).max(cx.tuning.largest_in_train));
         let mut total = 0;
         let joins = |len: &usize| {
             let joins = total == 0 || *len <= largest && total + len <= limit;

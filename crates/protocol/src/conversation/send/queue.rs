@@ -148,6 +148,12 @@ impl Queue {
         self.loading.is_some()
     }
 
+    /// All that waits to be launched. What is on disk is taken to be like what is in memory.
+    pub fn backlog_bytes(&self) -> usize {
+        let mean = self.ready_bytes / self.ready.len().max(1);
+        self.ready_bytes.saturating_add(mean.saturating_mul(self.unloaded.count() as usize))
+    }
+
     pub fn ready_bytes(&self) -> usize {
         self.ready_bytes
     }

@@ -60,7 +60,8 @@ fn a_damaged_message_fails_by_name_and_the_other_99_go_on() {
 fn a_full_disk_refuses_keeps_its_backlog_through_a_restart_and_resumes_unaided() {
     for full in [SENDER, RECIPIENT] {
         let mut sim = network(2);
-        let backlog = send_many(&mut sim, 20, 50_000);
+        // More than is keyed ahead, since keyed mail needs no more of its sender's disk.
+        let backlog = send_many(&mut sim, 60, 50_000);
         sim.run_for(ms(150));
         sim.set_faults(full, |office| office.disk_full = true);
         let refused = sim.send(full, 1 - full, 10);

@@ -26,6 +26,14 @@ fn is_kept(office: &Office, id: &str) -> bool {
     office.message(id)["filename"] == "f"
 }
 
+/// How many messages of that length the office takes for one that is away.
+fn fill(client: &Client, len: usize) -> usize {
+    let statuses = std::iter::repeat_with(|| client.post("/v1/messages?to=office-2", &[], &noise(1, len)).status);
+    let (accepted, refusal) = statuses.enumerate().find(|(_, status)| *status != 202).unwrap();
+    assert_eq!(refusal, 507);
+    accepted
+}
+
 fn status(office: &Office) -> Value {
     office.get("/v1/status").json(200)
 }
@@ -70,23 +78,27 @@ fn one_token_cannot_fill_the_outbox_and_every_refusal_shows() {
     let network = Network::start(SAFE_FLEET);
     let office = with_outbox(&network, 6, 100);
     eventually("it can send", || status(&office)["can_send"] == true);
-    let fill = |client: &Client| {
-        let answers = std::iter::repeat_with(|| client.post("/v1/messages?to=office-2", &[], &noise(1, MIB)).status);
-        answers.take_while(|status| *status != 507).count()
-    };
     let small = Scope { can: [Right::Send].into(), channels: None, outbox_mb: Some(1) };
     let small = Client::new(office.address, office.tokens().create("small", small).unwrap());
     let usual = office.scoped("usual", &[Right::Send], &[]);
-    assert_eq!((fill(&small), fill(&usual)), (1, 3));
+    assert_eq!((fill(&small, MIB), fill(&usual, MIB)), (1, 3));
     assert_eq!(usual.get("/v1/token").json(200)["can_send"], false);
     let for_others = status(&office);
     assert!(for_others["can_send"] == true && text(&for_others["store"]["outbox_refusal"]).contains("token's part"));
 
-    assert_eq!(fill(&office), 2);
+    assert_eq!(fill(&office, MIB), 2);
     let full = status(&office);
     assert!(full["can_send"] == false && text(&full["why_not"]).contains("outbox is full"), "{full}");
     assert!(String::from_utf8(office.get("/metrics").bytes(200)).unwrap().contains("splitmesh_outbox_full 1"));
     office.delete(&format!("/v1/messages/{}", text(&office.list("/v1/messages")[0]["id"]))).json(200);
     office.send("office-2", b"room again");
     assert_eq!(status(&office)["can_send"], true);
+}
+
+#[test]
+fn one_token_cannot_fill_a_recipients_part_of_the_outbox() {
+    let settings = OfficeSettings { outbox_messages_per_recipient: Some(16), ..Default::default() };
+    let office = Network::start(0).office_with(0, settings);
+    let [greedy, modest] = ["greedy", "modest"].map(|name| office.scoped(name, &[Right::Send], &[]));
+    assert_eq!((fill(&greedy, 0), fill(&modest, 0)), (14, 2));
 }

@@ -1,8 +1,8 @@
 //! Takes new messages into the outbox: idempotency keys, limits and numbering.
 
 use super::{
-    Account, Admission, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering, Outgoing,
-    Payer, Progress, Refusal, Tables, outbox,
+    Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering,
+    Outgoing, Payer, Progress, Refusal, Tables, outbox,
 };
 use crate::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
@@ -86,8 +86,14 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]
     }
     for (to, (messages, bytes, mut streams)) in by_recipient {
         let backlog = tables.backlog(to);
-        if exceeds(backlog.messages + messages, limits.messages_per_recipient)
-            || exceeds(backlog.bytes + bytes, limits.bytes_per_recipient)
+        let overflows = |used: Amount, part: fn(u64) -> u64| {
+            exceeds(used.messages + messages, part(limits.messages_per_recipient))
+                || exceeds(used.bytes + bytes, part(limits.bytes_per_recipient))
+        };
+        // Most offices write to one recipient, so a token that filled that one's part would shut out all the others.
+        let own = backlog.undelivered.get(&account).filter(|_| account != Account::OFFICE);
+        if overflows(backlog.undelivered.values().copied().sum(), |limit| limit)
+            || own.is_some_and(|own| overflows(*own, |limit| limit - limit / 8))
         {
             return Ok(Some(Refusal::RecipientFull(to)));
         }

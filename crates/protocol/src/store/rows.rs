@@ -1,6 +1,6 @@
 //! What the tables hold. Enums are stored by position, so new variants go at the end.
 
-use super::Charge;
+use super::{Account, Amount, Charge};
 use crate::ids::short_hash;
 use crate::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, StreamKey, Time};
 use bytes::Bytes;
@@ -254,9 +254,8 @@ pub struct Keying {
 /// What one recipient has in the outbox. A start works it out from the rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
-    /// These two leave out spares.
-    pub messages: u64,
-    pub bytes: u64,
+    /// What is not yet delivered, by the length of each body.
+    pub(super) undelivered: BTreeMap<Account, Amount>,
     pub numbering: Numbering,
     /// The streams that have unsettled messages, and how many.
     pub(super) streams: BTreeMap<Stream, u64>,
@@ -274,21 +273,25 @@ pub struct Numbering {
 
 impl Backlog {
     pub(super) fn add(&mut self, message: &Outgoing) {
-        if !message.is_spare() {
-            (self.messages, self.bytes) = (self.messages + 1, self.bytes + u64::from(message.body_len));
-        }
+        self.book_undelivered(message, u64::saturating_add);
         *self.streams.entry(message.stream).or_default() += 1;
         self.book_parcel(message, u64::saturating_add);
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
-        if !message.is_spare() {
-            (self.messages, self.bytes) = (self.messages - 1, self.bytes - u64::from(message.body_len));
-        }
+        self.book_undelivered(message, u64::saturating_sub);
         if *self.streams.entry(message.stream).and_modify(|messages| *messages -= 1).or_default() == 0 {
             self.streams.remove(&message.stream);
         }
         self.book_parcel(message, u64::saturating_sub);
+    }
+
+    fn book_undelivered(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
+        if !message.is_spare() {
+            let Amount { messages, bytes } = self.undelivered.remove(&message.charge.account).unwrap_or_default();
+            let amount = Amount { messages: change(messages, 1), bytes: change(bytes, message.body_len.into()) };
+            self.undelivered.extend((amount.messages > 0).then_some((message.charge.account, amount)));
+        }
     }
 
     fn book_parcel(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {

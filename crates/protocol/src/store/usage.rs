@@ -43,6 +43,12 @@ pub struct Amount {
     pub bytes: u64,
 }
 
+impl std::iter::Sum for Amount {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |a, b| Self { messages: a.messages + b.messages, bytes: a.bytes + b.bytes })
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OutboxUsage {
     accounts: BTreeMap<Account, Amount>,

@@ -3,8 +3,9 @@
 import shutil
 import signal
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
@@ -30,7 +31,7 @@ class MemberFaults(Faults):
     def of_one(self) -> list[Strike]:
         """None of these is a restart of the office, so none excuses anything."""
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
-        deck += [self.slow_and_wipe, self.depose, self.wipe_in_turn] * 2 + [self.zero_bodies]
+        deck += [self.slow_and_wipe, self.depose, self.wipe_in_turn] * 2 + [self.zero_bodies, self.part_followers]
         deck += [self.wipe_two] * 3 * (self.count >= 5)
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
         deck += [self.fill_disk] * 2 * bool(self.group.disk_mib)
@@ -129,6 +130,25 @@ class MemberFaults(Faults):
 
     def cut_one_link(self, victim: Node) -> None:
         self.cut(self.both_ways(victim, self.others(victim)[:1]))
+
+    def refusal(self, node: Node, method: str, path: str) -> bytes | None:
+        with closing(HTTPConnection(node.api.removeprefix("http://"), timeout=30)) as connection:
+            connection.request(method, path, headers={"Authorization": f"Bearer {self.group.office.token}"})
+            try:
+                answer = connection.getresponse()
+            except TimeoutError:
+                raise RuntimeError(f"{node.name} gives no answer to {path}") from None
+            return None if answer.status == 200 else answer.read()
+
+    def part_followers(self, _: Node) -> None:
+        """Each of two that cannot reach each other answers claims and the page, or tells the load balancer."""
+        first, second = self.random.sample(self.others(self.group.await_health()), 2)
+        with self.group.held(self.both_ways(first, [second]), reset=self.random.random() < 0.5):
+            sleep(4)
+            for node in first, second:
+                for method, path in ("POST", "/v1/inbox/claim?channel=unused"), ("GET", "/v1/mail?folder=drafts"):
+                    if (refusal := self.refusal(node, method, path)) and not self.refusal(node, "GET", "/healthz"):
+                        raise RuntimeError(f"{node.name} is healthy, and refuses {path}: {refusal!r}")
 
     def cut_from_relays(self, victim: Node) -> None:
         assert victim.proxy

@@ -115,6 +115,11 @@ impl Group {
         self.0.process.vouch_for_reads().await
     }
 
+    /// Whether that member answers this one's pulses.
+    pub fn hears(&self, member: MemberId) -> bool {
+        !self.0.process.is_silent(member)
+    }
+
     /// Waits for the other replica's answer for as long as its member answers pulses.
     pub async fn ask(&self, member: MemberId, question: Bytes) -> Result<Bytes> {
         let process = &self.0.process;

@@ -30,16 +30,22 @@ const LONGEST_BODY: usize = 32 << 20;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Sent by position, so new variants go at the end.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Question {
-    Request { method: String, uri: String, message: Message },
+    Request {
+        method: String,
+        uri: String,
+        message: Message,
+    },
     Activities(Vec<(MessageId, Priority)>),
     Undelivered,
     Reports,
     Listener,
+    /// For the member named, which the asker cannot reach.
+    Relayed(u16, Box<Question>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Message {
     headers: Vec<(String, Vec<u8>)>,
     #[serde(with = "serde_bytes")]
@@ -102,7 +108,7 @@ pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Res
     let (body, _memory) = api.uploads.read(body, splitmesh_sharing::MAX_BODY).await?;
     let (method, uri, message) = (head.method.to_string(), head.uri.to_string(), Message::new(&head.headers, body));
     let unknown = || Error::refused(Failure::NotServing { may_have_effect: true }, &api.office);
-    let answer = fellows.ask(keeper, &Question::Request { method, uri, message }).await;
+    let answer = ask(fellows, keeper, Question::Request { method, uri, message }).await;
     let (status, Message { headers, body }): (u16, _) = answer.ok_or_else(unknown)?;
     let response = headers
         .into_iter()
@@ -110,8 +116,19 @@ pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Res
     response.body(body.into()).map_err(|_| unknown())
 }
 
+/// Two members that serve may be cut off from each other, and both still reach the leader.
+async fn ask<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: Question) -> Option<T> {
+    let is_leader = |it: &&splitmesh_group::Member| it.role == splitmesh_group::Role::Leader;
+    let leader = fellows.group.status().borrow().members.iter().find(is_leader).map(|leader| leader.id);
+    let go_between = leader.filter(|leader| !fellows.group.hears(member) && ![member, fellows.own_id].contains(leader));
+    let Some(leader) = go_between else { return fellows.ask(member, &question).await };
+    let relayed = postcard::to_stdvec(&Question::Relayed(member, question.into())).ok()?;
+    let answer = fellows.group.ask(leader, relayed.into()).await.ok()?;
+    postcard::from_bytes(&answer).ok()
+}
+
 async fn ask_briefly<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: &Question) -> Option<T> {
-    tokio::time::timeout(PATIENCE, fellows.ask(member, question)).await.ok()?
+    tokio::time::timeout(PATIENCE, ask(fellows, member, question.clone())).await.ok()?
 }
 
 async fn ask_all<T: DeserializeOwned>(api: &Api, question: &Question) -> Vec<T> {
@@ -186,6 +203,10 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
         Question::Reports => {
             let reports = office.ask(|office, _, _| office.health_reports().clone()).await.ok()?;
             postcard::to_stdvec(&serde_json::to_string(&reports).ok()?)
+        }
+        Question::Relayed(member, question) => {
+            let question = postcard::to_stdvec(&question).ok()?;
+            return office.group()?.ask(member, question.into()).await.ok().map(Vec::from);
         }
         Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),
         Question::Request { method, uri, message } => {

@@ -74,6 +74,8 @@ impl Transfers {
 impl Peers for Transfers {
     fn sort_sources(&self, copies: &mut Vec<Location>) {
         self.shared.placement.lock().members.sort_sources(copies, self.shared.member);
+        // A holder may serve and yet be cut off from this member, and each read would then wait for it in vain.
+        copies.sort_by_key(|copy| copy.member != self.shared.member && !self.group.hears(copy.member));
     }
 
     fn read(&self, member: MemberId, ranges: Vec<Range<u64>>) -> BoxFuture<'static, Option<Bytes>> {

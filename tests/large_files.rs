@@ -184,3 +184,17 @@ fn a_files_state_is_that_of_all_its_pieces_also_once_they_have_settled() {
     common::eventually("they have settled", || (sent(sender)[2]["state"] == "collected").then_some(()));
     assert_eq!(sender.get(&format!("/v1/messages/{id}"))["state"], "failed");
 }
+
+#[test]
+fn pieces_of_the_last_release_are_joined() {
+    let network = Network::small();
+    let ((sender, recipient), body) = (network.pair(), seeded_bytes(7, PIECE + 1));
+    for (index, bytes) in body.chunks(PIECE).enumerate() {
+        let piece = format!("application/vnd.splitmesh.piece; file=1; index={index}; size={}", body.len());
+        let sent =
+            sender.http("POST", &format!("/v1/messages?to={}", recipient.name), &[("Content-Type", &piece)], bytes);
+        sender.assert_delivered(sent.json()["id"].as_str().unwrap());
+    }
+    assert!(recipient.http("GET", &format!("/v1/files/{}", recipient.inbox_ids()[0]), &[], b"").body == body);
+    assert!(recipient.run(&["recv"]).ok().0.stdout == body);
+}

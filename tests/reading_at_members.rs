@@ -94,7 +94,7 @@ fn workers_at_all_members_share_the_inbox_and_one_that_has_gone_takes_nothing() 
 }
 
 #[test]
-fn the_parts_that_the_members_name_cover_the_inbox_and_a_member_that_is_cut_off_never_says_that_nothing_came() {
+fn the_parts_that_the_members_name_cover_the_inbox() {
     let (network, members) = group();
     send_numbers(&network, 3);
     let parts = eventually("each member has parts", || {
@@ -105,9 +105,13 @@ fn the_parts_that_the_members_name_cover_the_inbox_and_a_member_that_is_cut_off_
         member.get(&format!("/v1/inbox?part={}", home["part"].as_str().unwrap()))["messages"].as_array().unwrap().len()
     };
     assert_eq!(parts.iter().zip(&members).map(listed).sum::<usize>(), 3);
+}
 
+#[test]
+fn a_member_that_is_cut_off_never_says_that_nothing_came() {
+    let (_network, members) = group();
     let polls = ["GET /v1/inbox?", "GET /v1/inbox/bodies?", "POST /v1/inbox/claim?"];
-    let polls = polls.map(|line| begin(&members[0], &format!("{line}channel=quiet&wait_s=60")));
+    let polls = polls.map(|line| begin(&members[0], &format!("{line}channel=quiet&wait_s=30")));
     members[1..].iter().for_each(|member| member.stop_with(Signal::KILL));
     for mut poll in polls {
         let mut answer = String::new();

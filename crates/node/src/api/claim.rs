@@ -16,14 +16,14 @@ use super::long_poll::LongPoll;
 use super::params::{self, Query, Seconds};
 use super::parts::Part;
 use super::types::{InboxEntry, Messages};
-use super::{Api, App, leases, peers};
+use super::{Api, App, leases};
 use crate::store::InboxRow;
 use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
 use futures_util::future::select;
 use grant::{Change, Grant};
-use queues::Candidate;
+use queues::{Candidate, Ready};
 use serde::Deserialize;
 use splitmesh_protocol::store::{InboxQueue, Lease};
 use splitmesh_protocol::{OfficeName, Warning};
@@ -38,7 +38,7 @@ const DEFAULT_LIMIT: usize = 100;
 const LARGEST_LIMIT: usize = 10_000;
 const DEFAULT_LEASE: Duration = Duration::from_secs(60);
 const LONGEST_LEASE: Duration = Duration::from_secs(24 * 3600);
-/// How long a queue is left to the workers at the member that stores its mail, so that members seldom race for one.
+/// How long a worker with nothing else to take leaves a queue to the workers at another member.
 const HEAD_START: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
@@ -97,16 +97,12 @@ impl Claim<'_> {
     fn choose(&self, api: &Api, is_last_look: bool) -> Result<(Vec<Take>, Duration)> {
         let (mut index, now) = (api.claims.lock(), leases::now(api));
         index.refresh(api)?;
-        let is_anothers = |candidate: &Candidate| {
-            let owner = peers::owner_of(api, candidate.queue.from).filter(|_| self.selection.is_of_all_senders());
-            owner.is_some_and(|owner| index.is_claiming_elsewhere(owner, &candidate.queue.channel))
-        };
-        let (ready, limit) = (|| index.queues.ready(&self.selection), self.limit);
-        let mut takes = self.take_from(api, ready().filter(|candidate| !is_anothers(candidate)))?;
+        let is_anothers = index.left_to_others(api, &self.selection);
+        let mut takes = self.take_from(api, index.queues.ready(&self.selection, |it| !is_anothers(it.from)))?;
         let mut look_again_in = index.queues.next_expiry().map_or(Duration::MAX, |until| until.saturating_sub(now));
-        if takes.is_empty() && ready().next().is_some() {
-            let is_left_over = |candidate: &Candidate| is_last_look || now >= candidate.ready_since + HEAD_START;
-            takes = self.take_from(api, ready().filter(is_left_over).take(limit))?;
+        if takes.is_empty() && index.queues.ready(&self.selection, |_| true).next().is_some() {
+            let is_left_over = |ready: &Ready| is_last_look || now >= ready.since + HEAD_START;
+            takes = self.take_from(api, index.queues.ready(&self.selection, is_left_over))?;
             look_again_in = look_again_in.min(HEAD_START);
         }
         if index.queues.holders().next().is_some() {
@@ -118,17 +114,18 @@ impl Claim<'_> {
     fn take_from<'a>(&self, api: &Api, candidates: impl Iterator<Item = Candidate<'a>>) -> Result<Vec<Take>> {
         let (mut takes, mut room, until) = (Vec::new(), self.limit, Some(leases::now(api) + self.lease));
         let blank = Lease { until, ..leases::new_lease(api, self.holder)? };
-        for Candidate { queue, lease: earlier, .. } in candidates {
-            let mut rows = index::first_of(api, queue, room)?;
-            let Some(head) = rows.first().map(|row| row.message.order) else { continue };
+        for Candidate { queue, head, lease: earlier } in candidates {
             let lapsed_through = earlier.map_or(0, |lease| queues::lapsed_through(lease, api.office.incarnation));
             // It may be what killed a worker, and must not take other mail down with it again.
             let has_lapsed = head <= lapsed_through;
             if has_lapsed && !takes.is_empty() {
                 continue;
             }
-            rows.truncate(if has_lapsed { 1 } else { room });
-            let last = rows[rows.len() - 1].message.order;
+            let rows = index::first_of(api, queue, if has_lapsed { 1 } else { room })?;
+            let Some((first, last)) = rows.first().zip(rows.last()) else { continue };
+            // The index may have yet to hear that its head has been collected.
+            let (head, last) = (first.message.order, last.message.order);
+            let has_lapsed = head <= lapsed_through;
             let attempts = queues::count_attempt(earlier.map_or(&[], |lease| &lease.attempts), head..=last);
             let lease = Lease { last, lapsed_through, attempts, ..blank.clone() };
             room = if has_lapsed { 0 } else { room - rows.len() };

@@ -53,9 +53,11 @@ impl Selection {
     }
 
     pub fn has(&self, sender: OfficeId, channel: &Channel) -> bool {
-        self.from.is_none_or(|from| from == sender)
-            && self.part.as_ref().is_none_or(|part| part.has(sender))
-            && self.channels.as_ref().is_none_or(|channels| channels.contains(channel))
+        self.has_sender(sender) && self.channels.as_ref().is_none_or(|channels| channels.contains(channel))
+    }
+
+    pub fn has_sender(&self, sender: OfficeId) -> bool {
+        self.from.is_none_or(|from| from == sender) && self.part.as_ref().is_none_or(|part| part.has(sender))
     }
 
     pub fn is_of_all_senders(&self) -> bool {

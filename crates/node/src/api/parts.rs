@@ -11,7 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 /// As many as the office's conversations are dealt in, so that one member stores all the mail of each.
-const SHARDS: u32 = u64::BITS;
+pub const SHARDS: u32 = u64::BITS;
+
+pub fn shard_of(sender: OfficeId) -> usize {
+    (sender.0 % SHARDS) as usize
+}
 
 /// `I/N`, or several of the N, as in `3,8,41/64`.
 #[derive(Clone, Deserialize)]

@@ -4,11 +4,13 @@
 
 use super::queues::Queues;
 use crate::api::error::Result;
-use crate::api::params::Channel;
+use crate::api::inbox::Selection;
+use crate::api::parts::{SHARDS, shard_of};
 use crate::api::{Api, leases, peers};
 use crate::store::{InboxFilter, InboxRow};
 use splitmesh_protocol::Incarnation;
 use splitmesh_protocol::store::{Change, InboxQueue, LeaseKey};
+use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,13 +27,21 @@ pub struct Index {
     events: Option<Receiver<Vec<Change>>>,
     /// The order of the last arrival that the table has.
     arrived: u64,
-    /// When each other member last granted a lease on each channel.
-    grants: BTreeMap<Channel, BTreeMap<u16, Instant>>,
+    /// When each other member last granted a lease.
+    grants: BTreeMap<u16, Instant>,
+    /// The head of the oldest queue that a claim has left to another member, and when one first did.
+    left: Option<(u64, Instant)>,
 }
 
 impl Index {
     pub fn new(incarnation: Incarnation, is_logged: bool) -> Self {
-        Self { queues: Queues::new(incarnation, is_logged), events: None, arrived: 0, grants: BTreeMap::new() }
+        Self {
+            queues: Queues::new(incarnation, is_logged),
+            events: None,
+            arrived: 0,
+            grants: BTreeMap::new(),
+            left: None,
+        }
     }
 
     /// While a member does not serve, a snapshot may replace its store, with no event.
@@ -43,8 +53,22 @@ impl Index {
         }
     }
 
-    pub(super) fn is_claiming_elsewhere(&self, member: u16, channel: &Channel) -> bool {
-        self.grants.get(channel).is_some_and(|grants| grants.contains_key(&member))
+    /// Says which senders a claim should leave to the workers at the members that store their mail, so that members
+    /// seldom race for a queue. Those workers may want other channels, so none is left while the oldest does not move.
+    pub(super) fn left_to_others(&mut self, api: &Api, selection: &Selection) -> impl Fn(OfficeId) -> bool + use<> {
+        let mut is_left = [false; SHARDS as usize];
+        if selection.is_of_all_senders() && !self.grants.is_empty() {
+            let has_workers =
+                |shard| peers::owner_of(api, OfficeId(shard)).is_some_and(|it| self.grants.contains_key(&it));
+            is_left = std::array::from_fn(|shard| has_workers(shard as u32));
+            let oldest = self.queues.ready(selection, |_| true).next().filter(|it| is_left[shard_of(it.queue.from)]);
+            if let Some(head) = oldest.map(|oldest| oldest.head) {
+                let (_, since) =
+                    *self.left.insert(self.left.filter(|left| left.0 == head).unwrap_or((head, Instant::now())));
+                is_left = is_left.map(|is_left| is_left && since.elapsed() < CLAIMING_FOR);
+            }
+        }
+        move |sender| is_left[shard_of(sender)]
     }
 
     pub(super) fn refresh(&mut self, api: &Api) -> Result<()> {
@@ -55,10 +79,7 @@ impl Index {
             None => self.read_afresh(api)?,
         };
         self.events = Some(events);
-        self.grants.retain(|_, grants| {
-            grants.retain(|_, at| at.elapsed() < CLAIMING_FOR);
-            !grants.is_empty()
-        });
+        self.grants.retain(|_, at| at.elapsed() < CLAIMING_FOR);
         let revoked: Vec<_> = self.queues.holders().filter(|holder| api.tokens.is_revoked(holder)).cloned().collect();
         revoked.iter().for_each(|holder| self.queues.end_leases_of(holder));
         Ok(())
@@ -79,7 +100,7 @@ impl Index {
                     Change::Leased(LeaseKey::Queue(queue), lease) => {
                         if let Some(member) = lease.as_ref().map(|it| it.member).filter(|it| *it != peers::own_id(api))
                         {
-                            self.grants.entry(queue.channel.clone()).or_default().insert(member, Instant::now());
+                            self.grants.insert(member, Instant::now());
                         }
                         self.queues.set_lease(&queue, lease);
                     }

@@ -4,6 +4,7 @@ use crate::api::inbox::Selection;
 use crate::api::params::Channel;
 use splitmesh_protocol::store::{InboxQueue, Lease, LeaseEdit, LeaseKey};
 use splitmesh_protocol::{Incarnation, Time};
+use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -19,9 +20,8 @@ pub struct Queues {
     all: BTreeMap<InboxQueue, State>,
     /// The rest is derived from `all`, and names a queue by the order of its head.
     heads: BTreeMap<u64, InboxQueue>,
-    /// Each with the time since which it has been.
-    ready: BTreeMap<u64, Time>,
-    ready_by_channel: BTreeSet<(Channel, u64)>,
+    ready: BTreeMap<u64, Ready>,
+    ready_by_channel: BTreeMap<(Channel, u64), Ready>,
     held_until: BTreeSet<(Time, u64)>,
     /// How many queues each scoped token holds.
     holders: BTreeMap<String, usize>,
@@ -37,11 +37,19 @@ struct State {
     reservations: u32,
 }
 
+/// All that it takes to pass a queue over, so that doing so costs no lookup.
+#[derive(Clone, Copy)]
+pub struct Ready {
+    pub head: u64,
+    pub from: OfficeId,
+    pub since: Time,
+}
+
 pub struct Candidate<'a> {
     pub queue: &'a InboxQueue,
     /// Its last, which holds nothing any more.
     pub lease: Option<&'a Lease>,
-    pub ready_since: Time,
+    pub head: u64,
 }
 
 impl Queues {
@@ -75,20 +83,25 @@ impl Queues {
     }
 
     /// Oldest first. It looks only at the queues of the one sender or channel that `selection` may name.
-    pub fn ready<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = Candidate<'a>> {
-        let heads: Box<dyn Iterator<Item = u64>> = match (selection.from, selection.channels.as_deref()) {
+    pub fn ready<'a>(
+        &'a self,
+        selection: &'a Selection,
+        is_wanted: impl Fn(&Ready) -> bool,
+    ) -> impl Iterator<Item = Candidate<'a>> {
+        let ready: Box<dyn Iterator<Item = &Ready>> = match (selection.from, selection.channels.as_deref()) {
             (Some(from), _) => {
                 let queues = self.all.range(InboxQueue { from, channel: None }..).take_while(|(it, _)| it.from == from);
-                Box::new(queues.filter_map(|(_, state)| state.head).collect::<BTreeSet<_>>().into_iter())
+                let heads: BTreeSet<_> = queues.filter_map(|(_, state)| state.head).collect();
+                Box::new(heads.into_iter().filter_map(|head| self.ready.get(&head)))
             }
             (None, Some([channel])) => {
                 Box::new(self.ready_by_channel.range((channel.clone(), 0)..=(channel.clone(), u64::MAX)).map(|it| it.1))
             }
-            (None, _) => Box::new(self.ready.keys().copied()),
+            (None, _) => Box::new(self.ready.values()),
         };
-        heads.filter_map(|head| {
-            let queue = Some(&self.heads[&head]).filter(|queue| selection.has(queue.from, &queue.channel))?;
-            Some(Candidate { queue, ready_since: *self.ready.get(&head)?, lease: self.lease(queue) })
+        ready.filter(move |ready| is_wanted(ready) && selection.has_sender(ready.from)).filter_map(|ready| {
+            let queue = Some(&self.heads[&ready.head]).filter(|queue| selection.has(queue.from, &queue.channel))?;
+            Some(Candidate { queue, head: ready.head, lease: self.lease(queue) })
         })
     }
 
@@ -125,14 +138,15 @@ impl Queues {
     }
 
     /// With no `leases`, those of the table stay.
-    pub fn replace(&mut self, heads: BTreeMap<InboxQueue, u64>, mut leases: Option<BTreeMap<InboxQueue, Lease>>) {
-        let leased = leases.iter().flat_map(BTreeMap::keys);
-        for queue in self.all.keys().chain(heads.keys()).chain(leased).cloned().collect::<BTreeSet<_>>() {
-            self.change(&queue, |state| {
-                state.head = heads.get(&queue).copied();
-                leases.iter_mut().for_each(|leases| state.lease = leases.remove(&queue));
-            });
+    pub fn replace(&mut self, heads: Vec<(InboxQueue, u64)>, leases: Option<Vec<(InboxQueue, Lease)>>) {
+        let blank = Self { now: self.now, ..Self::new(self.incarnation, self.is_logged) };
+        let old = std::mem::replace(self, blank);
+        heads.iter().for_each(|(queue, head)| self.set_head(queue, Some(*head)));
+        for (queue, State { lease, reservations, .. }) in old.all {
+            let lease = lease.filter(|_| leases.is_none());
+            self.change(&queue, |state| (state.lease, state.reservations) = (lease, reservations));
         }
+        leases.into_iter().flatten().for_each(|(queue, lease)| self.set_lease(&queue, Some(lease)));
     }
 
     /// Edits that delete the leases of some empty queues, if there are too many.
@@ -171,7 +185,8 @@ impl Queues {
         {
             self.holders.extend((count > 1).then(|| (holder, count - 1)));
         }
-        self.ready.remove(&head).inspect(|_| _ = self.ready_by_channel.remove(&(queue.channel.clone(), head)))
+        self.ready.remove(&head)?;
+        self.ready_by_channel.remove(&(queue.channel.clone(), head)).map(|ready| ready.since)
     }
 
     fn file(&mut self, queue: &InboxQueue, state: &State, ready_since: Time) {
@@ -182,8 +197,9 @@ impl Queues {
             self.held_until.insert((*until, head));
             holder.iter().for_each(|holder| *self.holders.entry(holder.clone()).or_default() += 1);
         } else if state.reservations == 0 {
-            self.ready.insert(head, ready_since);
-            self.ready_by_channel.insert((queue.channel.clone(), head));
+            let ready = Ready { head, from: queue.from, since: ready_since };
+            self.ready.insert(head, ready);
+            self.ready_by_channel.insert((queue.channel.clone(), head), ready);
         }
     }
 }

@@ -28,8 +28,8 @@ Only the last was built.
 Safety rests on the watermark alone. The sender's word only decides whether forgetting is free. So the second option remains as the fallback, at 4,096 cursors,
 for a sender whose word never comes because one message is never collected.
 
-With that fallback alone, and a table of 24 to 48, none of 1,100 seeds repeated or reordered a message. But 70 failed mail that could have arrived, and 23 stalled because one offer had more
-queues than the table. With the sender's word, and 4 to 12 cursors kept, no seed did either. The real table holds twelve offers.
+With that fallback alone, and a table of 24 to 48, none of 1,100 seeds repeated or reordered a message. But 70 failed mail that could have arrived, and 23 stalled, most likely on an offer with more
+queues than the table. With the sender's word, and 4 to 12 cursors kept, none of 2,750 seeds did either, but for the price below. The real table holds twelve offers.
 
 ## Details that mattered
 

@@ -23,7 +23,7 @@ mod workers;
 pub use announcement::Announcement;
 pub use committer::Committer;
 pub use driver::Driver;
-pub use fellows::{Fellows, Question, Standing};
+pub use fellows::{Fellows, Question, ViewState};
 pub use handle::{Handle, Stopping};
 pub use heap::fit_heap_to;
 pub use loader::Loader;

@@ -1,6 +1,6 @@
 //! What an office's store holds durably. A snapshot is a clone.
 
-use splitmesh_protocol::store::{Draft, MemoryTables, Outgoing, Progress, Standing, Tables};
+use splitmesh_protocol::store::{Draft, EpochState, MemoryTables, Outgoing, Progress, Tables};
 use splitmesh_protocol::{MessageId, Stream, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +41,7 @@ impl Disk {
     /// An empty one, in the folder of an office that has run before.
     pub fn replacement() -> Self {
         let mut disk = Self::default();
-        disk.tables.header.standing = Standing::New;
+        disk.tables.header.epoch_state = EpochState::New;
         disk
     }
 

@@ -38,10 +38,10 @@ fn exposure_view(exposure: &Exposure, roster: &Roster) -> ExposureView {
     ExposureView { z: exposure.z, k: exposure.k, worst_coalition: exposure.worst_coalition, by_operator }
 }
 
-type Standing = (State, Option<&'static str>);
+type StateAndReason = (State, Option<&'static str>);
 
 /// Durable states come from the rows. Only the protocol knows whether a pending message is moving.
-async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
+async fn states(api: &Api, rows: &[SentRow]) -> Result<Vec<StateAndReason>> {
     let pending = rows.iter().filter(|row| row.progress == Progress::Pending && !row.is_held);
     let pending: Vec<_> = pending.map(|row| (row.id, row.priority)).collect();
     let mut activities = Vec::new();
@@ -51,7 +51,7 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
     }
     super::peers::vouch(api).await?;
     let mut activities = activities.into_iter();
-    let standing = |row: &SentRow| match row.progress {
+    let state = |row: &SentRow| match row.progress {
         Progress::Pending if row.is_held => (State::Held, None),
         Progress::Pending => match activities.next() {
             Some(Activity::Waiting(reason)) => (State::Waiting, Some(reason.code())),
@@ -64,10 +64,10 @@ async fn standings(api: &Api, rows: &[SentRow]) -> Result<Vec<Standing>> {
         Progress::Collected => (State::Collected, None),
         Progress::Failed { reason, .. } => (State::Failed, Some(reason.code())),
     };
-    Ok(rows.iter().map(standing).collect())
+    Ok(rows.iter().map(state).collect())
 }
 
-fn message(api: &Api, row: &SentRow, (state, reason): Standing, envelope: Option<Envelope>) -> Message {
+fn message(api: &Api, row: &SentRow, (state, reason): StateAndReason, envelope: Option<Envelope>) -> Message {
     let Envelope { filename, content_type, subject, .. } = envelope.unwrap_or_default();
     Message {
         id: row.id.to_string(),
@@ -89,8 +89,8 @@ fn message(api: &Api, row: &SentRow, (state, reason): Standing, envelope: Option
 }
 
 pub async fn views(api: &Api, rows: &[SentRow]) -> Result<Vec<Message>> {
-    let each = rows.iter().zip(standings(api, rows).await?).zip(api.office.sent_envelopes(rows).await);
-    Ok(each.map(|((row, standing), envelope)| message(api, row, standing, envelope)).collect())
+    let each = rows.iter().zip(states(api, rows).await?).zip(api.office.sent_envelopes(rows).await);
+    Ok(each.map(|((row, state), envelope)| message(api, row, state, envelope)).collect())
 }
 
 pub async fn view(api: &Api, id: MessageId) -> Result<Message> {

@@ -5,7 +5,7 @@ use super::mending::Nudge;
 use super::shared::{Checkpoints, Placement, Shared};
 use super::syncing::Syncing;
 use crate::net::Waker;
-use crate::runtime::{Announcement, Event, Mailbox, News, Stall, Standing, Upkeep};
+use crate::runtime::{Announcement, Event, Mailbox, News, Stall, Upkeep, ViewState};
 use crate::store::{DiskKey, Error, Replication, Result, Store, Survey};
 use splitmesh_group::{Delivery, Digest, Progress};
 use splitmesh_protocol::store::Stored;
@@ -187,7 +187,7 @@ impl Applier {
         }
         let (deal, is_serving) = (self.replication.deal.clone(), self.is_in_view && self.audience.is_some());
         let hand = if is_serving { deal.hand_of(self.shared.member) } else { Hand::default() };
-        let standing = Standing { is_in_view: self.is_in_view, deal, keeper_term: hand.keeper_since() };
+        let standing = ViewState { is_in_view: self.is_in_view, deal, keeper_term: hand.keeper_since() };
         let Effects { mut applied, answers, progressed, .. } = effects;
         if self.audience.is_some() {
             let (store, mut told) = ((self.store.now(), self.store.totals().header), self.hand.take());

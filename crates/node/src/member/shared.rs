@@ -5,7 +5,7 @@ use super::holding::Holding;
 use super::mending::Nudge;
 use super::proposal::Proposal;
 use super::writing::Writing;
-use crate::runtime::{Announcement, Answer, Failure, Question, Standing};
+use crate::runtime::{Announcement, Answer, Failure, Question, ViewState};
 use crate::store::{Backups, Reader, Result, Store, Survey};
 use parking_lot::Mutex;
 use splitmesh_group::MemberId;
@@ -43,7 +43,7 @@ pub struct Shared {
     pub gate: Gate,
     /// The holder must hear of every batch, also of those that are matched while this process is outside the view.
     pub placement_gate: Gate,
-    pub standing: watch::Sender<Standing>,
+    pub standing: watch::Sender<ViewState>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
 

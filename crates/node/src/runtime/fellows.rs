@@ -15,7 +15,7 @@ pub type Question = (Bytes, oneshot::Sender<Bytes>);
 
 /// Where this member stands, by the entries that it has applied.
 #[derive(Clone, Default, PartialEq)]
-pub struct Standing {
+pub struct ViewState {
     pub is_in_view: bool,
     pub deal: Deal,
     pub keeper_term: Option<u32>,
@@ -24,7 +24,7 @@ pub struct Standing {
 pub struct Fellows {
     pub own_id: MemberId,
     pub group: Group,
-    pub standing: watch::Receiver<Standing>,
+    pub standing: watch::Receiver<ViewState>,
     pub is_overloaded: Arc<AtomicBool>,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
 }
@@ -33,7 +33,7 @@ impl Fellows {
     pub fn new(
         own_id: MemberId,
         group: Group,
-        standing: watch::Receiver<Standing>,
+        standing: watch::Receiver<ViewState>,
         is_overloaded: Arc<AtomicBool>,
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
@@ -53,7 +53,7 @@ impl Fellows {
     /// Asks another member's API. `None` if it fails, or has lost its conversations before it answers.
     pub async fn ask<T: DeserializeOwned>(&self, member: MemberId, question: &impl Serialize) -> Option<T> {
         let mut standing = self.standing.clone();
-        let is_gone = |standing: &Standing| !standing.is_in_view || !standing.deal.owners().contains(&member);
+        let is_gone = |standing: &ViewState| !standing.is_in_view || !standing.deal.owners().contains(&member);
         let gone = std::pin::pin!(async { drop(standing.wait_for(is_gone).await) });
         let answer = std::pin::pin!(self.group.ask(member, postcard::to_stdvec(question).ok()?.into()));
         let futures_util::future::Either::Left((answer, _)) = futures_util::future::select(answer, gone).await else {

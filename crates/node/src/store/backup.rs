@@ -11,7 +11,7 @@ use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::MemberId;
-use splitmesh_protocol::store::Standing;
+use splitmesh_protocol::store::EpochState;
 use splitmesh_roster::{NetworkId, OfficeId};
 use std::fs;
 use std::io::{self, BufReader, Read, Write};
@@ -189,7 +189,7 @@ pub fn restore(
     let restored = fill(backup, dir).and_then(|(new, db)| {
         if database::format(&db)? < upgrade::FIRST_ENCRYPTED {
             new.finish(db)?;
-            return upgrade::connect(dir, owner, key, Standing::Old).map(drop);
+            return upgrade::connect(dir, owner, key, EpochState::Old).map(drop);
         }
         let db = Database::unlock(db, recovery_key.unwrap_or(key))?;
         upgrade::format_3::upgrade(&db, None)?;
@@ -197,7 +197,7 @@ pub fn restore(
         if totals.owner != owner {
             return Err(Error::Foreign);
         }
-        totals.header.standing = Standing::Old;
+        totals.header.epoch_state = EpochState::Old;
         db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
         let needs_rebuilding = recovery_key.is_some() || db.has_blobs()?;
         new.finish(db.into_connection())?;

@@ -13,7 +13,7 @@ use rusqlite::Row;
 use rusqlite::types::ValueRef;
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::Incarnation;
-use splitmesh_protocol::store::{Standing, Stored};
+use splitmesh_protocol::store::{EpochState, Stored};
 use splitmesh_roster::{NetworkId, OfficeId};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -64,7 +64,7 @@ impl Store {
     fn connect(dir: &Path, (owner, key): ((NetworkId, OfficeId), &DiskKey)) -> Result<Database> {
         rebuild::resume(dir)?;
         ensure_database(dir, owner, key)?;
-        let db = Database::unlock(upgrade::connect(dir, owner, key, Standing::First)?, key)?;
+        let db = Database::unlock(upgrade::connect(dir, owner, key, EpochState::First)?, key)?;
         upgrade::format_3::upgrade(&db, Some(dir))?;
         if db.totals()?.owner == owner { Ok(db) } else { Err(Error::Foreign) }
     }
@@ -86,8 +86,8 @@ impl Store {
         let is_copy = totals.file.replace(file).is_some_and(|written_in| written_in != file);
         // A member's store may be behind the others', so one that goes on alone is old too.
         if matches!(role, Role::Plain { .. }) && (is_copy || db.replication()?.is_some()) {
-            totals.header.standing = Standing::Old;
-            stored.header.standing = Standing::Old;
+            totals.header.epoch_state = EpochState::Old;
+            stored.header.epoch_state = EpochState::Old;
         }
         rebuild::shred(&dir.join(FIRST_STORE_MARK))?;
         database::make_log_durable(dir)?;
@@ -137,7 +137,7 @@ fn ensure_database(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey) -> R
     let db = Database::lock(db, key)?;
     let mut totals = Totals::new(owner);
     totals.header.stream_key = db.cipher.stream_key();
-    totals.header.standing = if len(FIRST_STORE_MARK)?.is_some() { Standing::First } else { Standing::New };
+    totals.header.epoch_state = if len(FIRST_STORE_MARK)?.is_some() { EpochState::First } else { EpochState::New };
     db.change("INSERT INTO totals VALUES (?)", [db.cipher.seal(&totals)])?;
     new.finish(db.into_connection())
 }

@@ -10,7 +10,7 @@ mod upgrade;
 use super::*;
 use splitmesh_flow::{End, Planner, Request};
 use splitmesh_protocol::store::{
-    Admission, Change, Command, Content, Draft, Keying, Outgoing, Refusal, Standing, Stored, Tables, Verdict,
+    Admission, Change, Command, Content, Draft, EpochState, Keying, Outgoing, Refusal, Stored, Tables, Verdict,
 };
 use splitmesh_protocol::{MessageId, QueueId, Ranges, Stream};
 use splitmesh_roster::NetworkId;

@@ -18,7 +18,7 @@ use conversations::{Conversations, RecordKey};
 use released::{BodyFile, RetryRow};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension};
-use splitmesh_protocol::store::{Charge, Deadline, Header, Incoming, Outgoing, RetryKey, Standing};
+use splitmesh_protocol::store::{Charge, Deadline, EpochState, Header, Incoming, Outgoing, RetryKey};
 use splitmesh_protocol::{Incarnation, Stream};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::Shape;
@@ -34,8 +34,8 @@ struct Copy<'a> {
     new: &'a mut NewStore,
 }
 
-/// Connects to the database in `dir`, encrypting it first if need be. It then gets this `standing`.
-pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, standing: Standing) -> Result<Connection> {
+/// Connects to the database in `dir`, encrypting it first if need be. It then gets this `epoch_state`.
+pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, epoch_state: EpochState) -> Result<Connection> {
     let old = database::connect(dir)?;
     let format = database::format(&old)?;
     if format >= FIRST_ENCRYPTED {
@@ -57,7 +57,7 @@ pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, standing
         outbox_bytes,
         inbox_messages,
         inbox_bytes,
-        standing,
+        epoch_state,
         ..Header::default()
     };
     let totals = Totals { header, commits: counts.commits, running_time: counts.running_time, ..Totals::new(owner) };

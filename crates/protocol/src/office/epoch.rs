@@ -6,13 +6,13 @@
 use crate::conversation::Events;
 use crate::link_manager::LinkManager;
 use crate::order::Lineage;
-use crate::store::{Command, Epoch, Standing};
+use crate::store::{Command, Epoch, EpochState};
 use crate::wire::Latest;
 use crate::{OfficeTuning, StoreId, Time};
 use splitmesh_roster::Identity;
 
 pub(super) struct Claims {
-    standing: Standing,
+    epoch_state: EpochState,
     /// This incarnation has claimed one, so no peer's word can make it claim another.
     has_claimed: bool,
     /// The id for its next claim.
@@ -24,15 +24,15 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    pub fn new(now: Time, standing: Standing, seed: u64) -> Self {
-        Self { standing, has_claimed: false, next_id: seed, stays: None, started_at: now }
+    pub fn new(now: Time, epoch_state: EpochState, seed: u64) -> Self {
+        Self { epoch_state, has_claimed: false, next_id: seed, stays: None, started_at: now }
     }
 
     /// Until when new mail waits for the claim, if it does. Mail that was accepted without one could not be shown to
     /// be the later after a restart. An office that reaches no relay must still accept, so the wait is bounded.
     pub fn awaited_until(&self, now: Time, links: &LinkManager, tuning: &OfficeTuning) -> Option<Time> {
         let patience = if links.can_reach_roster() { tuning.claim_wait_online } else { tuning.claim_wait_offline };
-        let is_unclaimed = matches!(self.standing, Standing::New | Standing::Old | Standing::Claiming(_));
+        let is_unclaimed = matches!(self.epoch_state, EpochState::New | EpochState::Old | EpochState::Claiming(_));
         Some(self.started_at + patience).filter(|until| is_unclaimed && now < *until)
     }
 
@@ -40,27 +40,29 @@ impl Claims {
     pub fn on_unknown_incarnation(&mut self, latest: Latest, lineage: &Lineage, events: &mut Events) {
         let era = lineage.living.era;
         let is_provably_earlier = latest.era.key != era.key || latest.era.epoch < era.epoch;
-        if !is_provably_earlier && !self.has_claimed && matches!(self.standing, Standing::First | Standing::Holding(_))
+        if !is_provably_earlier
+            && !self.has_claimed
+            && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))
         {
             self.stays = self.held_store();
-            self.set(Standing::Old, events);
+            self.set(EpochState::Old, events);
         }
     }
 
-    /// Takes the standing that another member has stored.
-    pub fn adopt(&mut self, standing: Standing, lineage: &mut Lineage) {
-        self.standing = standing;
-        self.has_claimed |= matches!(standing, Standing::Claiming(_));
-        if let Standing::Holding(epoch) = standing {
+    /// Takes the epoch state that another member has stored.
+    pub fn adopt(&mut self, epoch_state: EpochState, lineage: &mut Lineage) {
+        self.epoch_state = epoch_state;
+        self.has_claimed |= matches!(epoch_state, EpochState::Claiming(_));
+        if let EpochState::Holding(epoch) = epoch_state {
             lineage.living.era.epoch = epoch.number;
         }
     }
 
     fn held_store(&self) -> Option<u32> {
-        match self.standing {
-            Standing::First => Some(Epoch::store(None)),
-            Standing::Holding(epoch) => Some(Epoch::store(Some(epoch))),
-            Standing::New | Standing::Old | Standing::Claiming(_) => self.stays,
+        match self.epoch_state {
+            EpochState::First => Some(Epoch::store(None)),
+            EpochState::Holding(epoch) => Some(Epoch::store(Some(epoch))),
+            EpochState::New | EpochState::Old | EpochState::Claiming(_) => self.stays,
         }
     }
 
@@ -68,9 +70,9 @@ impl Claims {
         self.held_store().map(|store| StoreId::new(identity.public(), store))
     }
 
-    fn set(&mut self, standing: Standing, events: &mut Events) {
-        self.standing = standing;
-        events.apply(Command::SetStanding(standing));
+    fn set(&mut self, epoch_state: EpochState, events: &mut Events) {
+        self.epoch_state = epoch_state;
+        events.apply(Command::SetEpochState(epoch_state));
     }
 
     /// Of an office's members, only the one with `signer` claims.
@@ -84,10 +86,10 @@ impl Claims {
     ) {
         let in_roster = links.roster().epoch(lineage.office);
         let highest = in_roster.map_or(0, |epoch| epoch.number).max(lineage.living.era.epoch);
-        let is_current = match self.standing {
-            Standing::First => in_roster.is_none(),
-            Standing::Holding(epoch) => in_roster == Some(epoch),
-            Standing::New | Standing::Old | Standing::Claiming(_) => false,
+        let is_current = match self.epoch_state {
+            EpochState::First => in_roster.is_none(),
+            EpochState::Holding(epoch) => in_roster == Some(epoch),
+            EpochState::New | EpochState::Old | EpochState::Claiming(_) => false,
         };
         lineage.highest_epoch = lineage.highest_epoch.map(|known| known.max(highest));
         lineage.is_current = is_current && lineage.highest_epoch.is_some();
@@ -99,11 +101,11 @@ impl Claims {
         }
         (lineage.highest_epoch, lineage.is_current) = (Some(highest), is_current);
         let Some(identity) = signer else { return };
-        match self.standing {
+        match self.epoch_state {
             _ if is_current => {}
-            Standing::Claiming(epoch) if in_roster == Some(epoch) => {
+            EpochState::Claiming(epoch) if in_roster == Some(epoch) => {
                 lineage.living.era.epoch = epoch.number;
-                self.set(Standing::Holding(epoch), events);
+                self.set(EpochState::Holding(epoch), events);
             }
             // A thief who has claimed the last number leaves none, until the key is replaced.
             _ if highest == u32::MAX => {}
@@ -113,7 +115,7 @@ impl Claims {
                 let id = self.stays.map_or(self.next_id, |store| u64::from(store) << 32 | self.next_id >> 32);
                 let epoch = Epoch { number: highest + 1, id };
                 (self.has_claimed, self.next_id) = (true, self.next_id.wrapping_add(1 << 32));
-                self.set(Standing::Claiming(epoch), events);
+                self.set(EpochState::Claiming(epoch), events);
                 if let Ok(update) = links.roster().sign_epoch(identity, epoch) {
                     // If it is refused, the roster does not show it, and it is made again.
                     let _ = links.submit_update(now, &update);

@@ -1,7 +1,7 @@
 //! An office as one of several members: it holds the conversations that are dealt to it, and no others.
 
 use super::state::Office;
-use crate::store::{Standing, Stored};
+use crate::store::{EpochState, Stored};
 use crate::wire::Post;
 use crate::{Hand, Time};
 use splitmesh_roster::OfficeId;
@@ -20,7 +20,7 @@ impl Office {
         }
         self.announce_post();
         self.deadlines.look_again(&stored.header);
-        self.claims.adopt(stored.header.standing, &mut self.lineage);
+        self.claims.adopt(stored.header.epoch_state, &mut self.lineage);
 
         stored.retain(|peer| has_moved(peer) && hand.holds(peer));
         self.restore(stored);
@@ -41,8 +41,8 @@ impl Office {
     }
 
     /// Another member has set it.
-    pub fn on_standing(&mut self, standing: Standing) {
-        self.claims.adopt(standing, &mut self.lineage);
+    pub fn on_epoch_state(&mut self, epoch_state: EpochState) {
+        self.claims.adopt(epoch_state, &mut self.lineage);
     }
 
     pub(super) fn announce_post(&mut self) {

@@ -20,7 +20,7 @@ use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::Lineage;
 use crate::pacer::time_to_send;
-use crate::store::{Command, Standing, Start, Stored, inbox_disk_for};
+use crate::store::{Command, EpochState, Start, Stored, inbox_disk_for};
 use crate::wire::{TagChecker, forward_header};
 use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
@@ -154,13 +154,13 @@ impl Office {
         let mut office = Self {
             member: None,
             hand: Hand::all(),
-            has_predecessor: stored.header.start.is_some() || stored.header.standing == Standing::New,
+            has_predecessor: stored.header.start.is_some() || stored.header.epoch_state == EpochState::New,
             identity: identity.clone(),
             memory_bytes,
             now,
             links: LinkManager::new(now, id, identity, roster, link_config, tuning.clone(), rng.u64(..)),
             lineage: Lineage::new(id, stored, living, former_keys),
-            claims: Claims::new(now, stored.header.standing, rng.u64(..)),
+            claims: Claims::new(now, stored.header.epoch_state, rng.u64(..)),
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
@@ -191,7 +191,7 @@ impl Office {
             rng,
         };
         office.review_downlink();
-        if stored.header.standing == Standing::New {
+        if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);
         }
         Ok(office)

@@ -2,7 +2,7 @@
 //!
 //! The batch may come from the office's own disk, from the log of its members, or from a simulator.
 
-use super::{Change, Command, Header, Standing, Stored};
+use super::{Change, Command, EpochState, Header, Stored};
 use crate::{Hand, Office, Time};
 
 /// One batch, as one process is to hear of it.
@@ -11,7 +11,7 @@ pub struct Applied {
     changes: Vec<Change>,
     adds_to_inbox: bool,
     /// Set by another member.
-    standing: Option<Standing>,
+    epoch_state: Option<EpochState>,
     /// The clock of a member's log.
     store_time: Option<Time>,
     rest: AfterChanges,
@@ -31,8 +31,8 @@ impl Applied {
         // Each office that asks about deadlines waits for the answer to its own question.
         self.changes.extend(changes.into_iter().filter(|change| is_own || !matches!(change, Change::Deadlines(_))));
         self.adds_to_inbox |= command.adds_to_inbox();
-        if let Command::SetStanding(standing) = command {
-            self.standing = (!is_own).then_some(*standing);
+        if let Command::SetEpochState(epoch_state) = command {
+            self.epoch_state = (!is_own).then_some(*epoch_state);
         }
     }
 
@@ -75,7 +75,7 @@ impl Applied {
     /// after its conversation had moved took no effect, and that conversation must be gone before it could act on it.
     pub fn tell(self, office: &mut Office, now: Time) -> AfterChanges {
         self.store_time.into_iter().for_each(|store_time| office.on_store_time(now, store_time));
-        self.standing.into_iter().for_each(|standing| office.on_standing(standing));
+        self.epoch_state.into_iter().for_each(|epoch_state| office.on_epoch_state(epoch_state));
         self.changes.into_iter().for_each(|change| office.on_change(now, change));
         self.rest
     }

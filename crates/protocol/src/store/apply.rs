@@ -1,6 +1,6 @@
 //! Carries out one command.
 
-use super::{Change, Command, Context, Era, Standing, Start, Tables, accept, inbox, leases, outbox, parcels};
+use super::{Change, Command, Context, EpochState, Era, Start, Tables, accept, inbox, leases, outbox, parcels};
 
 /// A start that accepted no mail is remembered for this many more, to vouch for its clean stop.
 const IDLE_STARTS_KEPT: u64 = 256;
@@ -27,7 +27,7 @@ pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) ->
 
         Command::Start { key } => start(tables, context, *key)?,
         Command::Stop => tables.header().start.iter_mut().for_each(|start| start.stopped_cleanly = true),
-        Command::SetStanding(standing) => set_standing(tables, *standing),
+        Command::SetEpochState(epoch_state) => set_epoch_state(tables, *epoch_state),
         Command::SetClock { until: Some(until), .. } if context.now > *until => {}
         Command::SetClock { offset, .. } => tables.header().clock_offset = Some((*offset, true)),
         Command::Key { keyings, exposure } => outbox::key(tables, keyings, exposure)?,
@@ -61,10 +61,10 @@ fn start<T: Tables>(tables: &mut T, context: &Context, key: u64) -> Result<(), T
     Ok(())
 }
 
-fn set_standing<T: Tables>(tables: &mut T, standing: Standing) {
+fn set_epoch_state<T: Tables>(tables: &mut T, epoch_state: EpochState) {
     let header = tables.header();
-    header.standing = standing;
-    if let (Standing::Holding(epoch), Some(start)) = (standing, &mut header.start) {
+    header.epoch_state = epoch_state;
+    if let (EpochState::Holding(epoch), Some(start)) = (epoch_state, &mut header.start) {
         start.era.epoch = epoch.number;
     }
 }

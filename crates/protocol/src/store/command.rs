@@ -1,7 +1,7 @@
 //! What can be asked of a store, and what it answers.
 
 use super::{
-    Contact, Content, Deadline, Era, Incoming, Keying, Lease, LeaseEdit, LeaseKey, Outgoing, Payer, Reason, Standing,
+    Contact, Content, Deadline, EpochState, Era, Incoming, Keying, Lease, LeaseEdit, LeaseKey, Outgoing, Payer, Reason,
     Watermark, outline,
 };
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time};
@@ -31,7 +31,7 @@ pub enum Command {
     },
     /// An incarnation's last command, once the office has been dropped and all that it issued is applied.
     Stop,
-    SetStanding(Standing),
+    SetEpochState(EpochState),
     /// Network time, less running time.
     /// A member may have read the store's clock late, so its word counts only `until` that clock has moved on.
     SetClock {
@@ -138,7 +138,7 @@ impl Command {
             Self::TakeParcel { handling: Handling::HandOver(_, content), .. } => visit(Secret::Content(content)),
             Self::TakeParcel { .. } | Self::Recall(..) | Self::Lease(_) | Self::Release { .. } => {}
             Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) | Self::Start { .. } | Self::Stop => {}
-            Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
+            Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } | Self::SetContact(..) => {}
             Self::Withdraw { .. } | Self::Settle { .. } | Self::Skip(..) | Self::ForgetCursor(_) => {}
             Self::SetWatermark(..) => {}
         }
@@ -173,7 +173,7 @@ impl Command {
             Self::Deliver { id, .. } | Self::Heal { id, .. } => Some(id.from),
             Self::Accept(_) | Self::Cancel(_) | Self::Collect(_) | Self::MarkDamaged(_) => None,
             Self::Lease(_) | Self::Release { .. } => None,
-            Self::Start { .. } | Self::Stop | Self::SetStanding(_) | Self::SetClock { .. } | Self::Expire { .. } => {
+            Self::Start { .. } | Self::Stop | Self::SetEpochState(_) | Self::SetClock { .. } | Self::Expire { .. } => {
                 None
             }
         }

@@ -26,7 +26,7 @@ pub struct Header {
     pub inbox_bytes: u64,
     /// The present incarnation, or the last.
     pub start: Option<Start>,
-    pub standing: Standing,
+    pub epoch_state: EpochState,
     /// Network time less running time, when it was last known, and whether this incarnation has known it.
     pub clock_offset: Option<(Time, bool)>,
     /// Whoever makes the tables draws it.
@@ -42,7 +42,7 @@ impl Header {
 
 /// How a store stands to the epoch in the office's card.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum EpochState {
     /// The first store of its key, which needs no claim.
     #[default]
     First,

@@ -3,7 +3,7 @@
 use super::{Checker, Report};
 use crate::check::Promise;
 use crate::sim::disk::Disk;
-use splitmesh_protocol::store::{Era, Progress, Standing, Stored};
+use splitmesh_protocol::store::{EpochState, Era, Progress, Stored};
 use splitmesh_protocol::{Incarnation, MessageId};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,7 +38,7 @@ pub fn report_of_start(office: OfficeId, disk: &Disk, stored: &Stored, incarnati
 impl Checker {
     pub fn rolled_back(&mut self, office: usize, to: &Disk) {
         self.offices[office].went_back_after = Some(self.offices[office].starts);
-        self.offices[office].copied_back |= !matches!(to.tables.header.standing, Standing::New | Standing::Old);
+        self.offices[office].copied_back |= !matches!(to.tables.header.epoch_state, EpochState::New | EpochState::Old);
         for (id, facts) in &mut self.messages {
             facts.recipient_went_back |= id.to.0 as usize == office && facts.delivered.is_some();
             if id.from.0 as usize == office {

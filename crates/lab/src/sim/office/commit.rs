@@ -39,7 +39,7 @@ pub fn apply(
             context.report(move |checker| checker.progressed(id, before, progress));
         }
     }
-    if let (Command::Start { .. } | Command::SetStanding(_), Some(start)) = (command, disk.tables.header.start) {
+    if let (Command::Start { .. } | Command::SetEpochState(_), Some(start)) = (command, disk.tables.header.start) {
         context.report(move |checker| checker.took_era(start.incarnation, start.era));
     }
     changes

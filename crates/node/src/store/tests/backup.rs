@@ -41,7 +41,7 @@ fn a_backup_is_the_store_as_it_was_though_it_changes_meanwhile() {
     restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap();
     let (mut restored, stored) = open(copy.path(), 2).unwrap();
     assert!(unsettled(&stored).len() == 20 && sent.iter().all(|&id| is_intact(&mut restored, id)));
-    assert_eq!(stored.header.standing, Standing::Old);
+    assert_eq!(stored.header.epoch_state, EpochState::Old);
     let reader = restored.reader().unwrap();
     assert_eq!(reader.body(&reader.in_inbox(incoming(1)).unwrap().unwrap()).unwrap().unwrap(), content(1001).body);
     assert!(matches!(accept(&mut restored, &[draft(3)]).unwrap()[..], [Admission::Repeat(id)] if id == sent[3]));

@@ -193,19 +193,19 @@ fn a_train_has_one_ledger_until_its_last_message_is_packed() {
 
 #[test]
 fn a_store_knows_whether_it_is_the_first_a_replacement_or_a_copy() {
-    let standing = |dir: &Path| {
+    let epoch_state = |dir: &Path| {
         let (mut store, stored) = open(dir, 1).unwrap();
         apply(&mut store, [Command::Start { key: 1 }]);
-        stored.header.standing
+        stored.header.epoch_state
     };
     let [first, copy, empty] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     fs::write(first.path().join(FIRST_STORE_MARK), "").unwrap();
-    assert_eq!([standing(first.path()), standing(first.path())], [Standing::First; 2]);
+    assert_eq!([epoch_state(first.path()), epoch_state(first.path())], [EpochState::First; 2]);
     for file in fs::read_dir(first.path()).unwrap().map(|file| file.unwrap()) {
         assert_ne!(file.file_name(), FIRST_STORE_MARK);
         fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
     }
-    assert_eq!([standing(copy.path()), standing(empty.path())], [Standing::Old, Standing::New]);
+    assert_eq!([epoch_state(copy.path()), epoch_state(empty.path())], [EpochState::Old, EpochState::New]);
 }
 
 #[test]

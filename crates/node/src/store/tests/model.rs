@@ -68,7 +68,7 @@ fn command(seed: u64, step: u64, model: &mut MemoryTables) -> Command {
 fn the_same_commands_give_the_same_changes_and_the_same_start() {
     for seed in 0..4 {
         let (dir, mut model) = (tempfile::tempdir().unwrap(), MemoryTables::default());
-        model.header.standing = Standing::New;
+        model.header.epoch_state = EpochState::New;
         model.header.stream_key = open(dir.path(), 0).unwrap().1.header.stream_key;
         for start in 0..6 {
             let (mut store, stored) = open(dir.path(), start).unwrap();

@@ -182,7 +182,7 @@ fn a_released_store_opens_whole_is_packed_and_expires() {
         let dir = fixture.store();
         let (mut store, stored) = fixture.open(&dir).unwrap();
         // Format 3 can tell that it has been copied.
-        assert_eq!(stored.header.standing, if fixture.is_encrypted() { Standing::Old } else { Standing::First });
+        assert_eq!(stored.header.epoch_state, if fixture.is_encrypted() { EpochState::Old } else { EpochState::First });
         fixture.assert_is_whole(&mut store, &stored);
         pass(&mut store, 13 * HOUR);
         assert_eq!(count(&store, UNPACKED), 0);
@@ -220,7 +220,7 @@ fn a_released_backup_restores_and_so_does_one_of_its_upgraded_store() {
             restore(&backup[..], dir.path(), (fixture.owner(), &fixture.key()), None).unwrap();
             assert!(position(&fs::read(dir.path().join(bodies::FILE)).unwrap(), b"body 1").is_none());
             let (mut store, stored) = fixture.open(&dir).unwrap();
-            assert_eq!(stored.header.standing, Standing::Old);
+            assert_eq!(stored.header.epoch_state, EpochState::Old);
             fixture.assert_is_whole(&mut store, &stored);
             pass(&mut store, Duration::ZERO);
             backup.clear();

@@ -9,7 +9,7 @@ use crate::store::rows::{self, Filed, Record, StoredKeying};
 use crate::store::{Error, Result};
 use serde::Deserialize;
 use splitmesh_protocol::store::{
-    self, Carriage, Charge, Deadline, Era, Floor, OutboxUsage, Progress, Standing, Start, Watermark,
+    self, Carriage, Charge, Deadline, EpochState, Era, Floor, OutboxUsage, Progress, Start, Watermark,
 };
 use splitmesh_protocol::{MessageId, QueueId, Ranges, Stream, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
@@ -30,7 +30,7 @@ struct Totals {
     inbox_messages: u64,
     inbox_bytes: u64,
     start: Option<Start>,
-    standing: Standing,
+    epoch_state: EpochState,
     clock_offset: Option<(Time, bool)>,
     commits: u64,
     owner: (NetworkId, OfficeId),
@@ -88,7 +88,15 @@ pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
     db.execute_batch("SAVEPOINT upgrade")?;
     let (outbox_bytes, watermarks) = (rewrite_outbox(db)?, rewrite_cursors(db)?);
     let Totals {
-        accepted, received, outbox_messages, inbox_messages, inbox_bytes, start, standing, clock_offset, ..
+        accepted,
+        received,
+        outbox_messages,
+        inbox_messages,
+        inbox_bytes,
+        start,
+        epoch_state,
+        clock_offset,
+        ..
     } = old;
     let header = store::Header {
         accepted,
@@ -98,7 +106,7 @@ pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
         inbox_messages,
         inbox_bytes,
         start,
-        standing,
+        epoch_state,
         clock_offset,
         stream_key: db.cipher.stream_key(),
     };

@@ -9,6 +9,7 @@ use crate::workload::{Action, Jam, Node, Priority as Mark, Target};
 use anyhow::Result;
 use fastrand::Rng;
 use splitmesh_flow::Policy;
+use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Progress;
 use splitmesh_sharing::Priority;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use std::time::Duration;
 const HUB: usize = 0;
 const MIB: usize = 1 << 20;
 const LARGEST: usize = 8 * MIB;
+/// Bytes of shares for a byte of message, with all relays there.
+const USUAL_COST: f64 = 2.3;
 const TICK: Duration = Duration::from_millis(200);
 /// With nothing wrong, for pacing and polls. After a fault, also to notice it and to link again.
 const CALM_SLACK: Duration = Duration::from_secs(10);
@@ -63,7 +66,7 @@ pub fn play(options: Options, mut random: Rng) -> Result<Sim> {
     Ok(sim)
 }
 
-/// Its plans cost at most 2.3 times a message, so that the largest fits the default memory.
+/// Its plans cost at most [`USUAL_COST`], so that the largest fits the default memory.
 fn draw_network(mut options: Options, random: &mut Rng) -> Result<Sim> {
     let (policy, operators, each) = match random.u8(..20) {
         0 => (Policy::default(), 12, 6),
@@ -280,12 +283,17 @@ impl Trial {
     }
 }
 
+/// A message that is keyed while relays are away can cost far more, and its shares must exist whole.
 fn check_memory(sim: &mut Sim) {
     for office in 0..sim.offices() {
         let Some((held, budget)) = sim.status(office).map(|it| (it.memory_bytes, it.memory_budget_bytes)) else {
             continue;
         };
-        if held > budget {
+        let beyond_usual = |(id, wave): (MessageId, u64)| {
+            let body_len = sim.office_node(office).disk.tables.sent[&id].message.body_len;
+            wave.saturating_sub((f64::from(body_len) * USUAL_COST) as u64) as usize
+        };
+        if held > budget + pending_waves(sim, office, Priority::Bulk).map(beyond_usual).max().unwrap_or(0) {
             sim.checker
                 .breach(Promise::Progress, format_args!("office {office} holds {held} bytes, over its {budget}"));
         }

@@ -118,9 +118,6 @@ impl Office {
 
     /// Spills while memory is short, and drops idle transfers while space is. Returns when to look again.
     pub(super) fn relieve_receive_memory(&mut self) -> Time {
-        while let Some(peer) = self.receive_memory.next_to_drop() {
-            self.wake(peer, |it, cx| it.evict_all(cx));
-        }
         while let Some(peer) = self.receive_memory.next_to_spill() {
             let (extents, bytes) = self.call_and_book(peer, |it, _| it.begin_spill());
             self.receive_memory.begin_spill(bytes);

@@ -1,7 +1,7 @@
 //! The memory and scratch disk for messages that are arriving.
 //!
-//! Nothing is spilled. The oldest transfer that is gaining has its whole peak set aside, and the youngest are evicted
-//! for it. Decoding takes memory for a moment, in turn.
+//! A transfer is admitted with space for its peak, in memory and on the scratch disk together. What does not fit in
+//! memory is spilled, so no transfer waits for another to finish. Decoding takes memory for a moment, in turn.
 
 use super::line::Line;
 use super::pool::Pool;
@@ -33,8 +33,6 @@ pub(super) struct ReceiveMemory {
     space: Pool,
     /// By when each sender's idlest transfer last moved.
     idlest: Line<Time>,
-    /// By when each sender's oldest transfer that is gaining began.
-    youngest: Line<Reverse<Time>>,
     /// Delivered, and waiting for the disk: each command's number and bytes.
     unsynced: VecDeque<(u64, usize)>,
     unsynced_bytes: usize,
@@ -42,20 +40,8 @@ pub(super) struct ReceiveMemory {
 
 impl ReceiveMemory {
     pub fn new(limit: usize) -> Self {
-        let (accounts, largest, jobs, space, idlest, youngest, unsynced) = Default::default();
-        Self {
-            limit,
-            accounts,
-            buffered: 0,
-            spilling: 0,
-            largest,
-            jobs,
-            space,
-            idlest,
-            youngest,
-            unsynced,
-            unsynced_bytes: 0,
-        }
+        let (accounts, largest, jobs, space, idlest, unsynced) = Default::default();
+        Self { limit, accounts, buffered: 0, spilling: 0, largest, jobs, space, idlest, unsynced, unsynced_bytes: 0 }
     }
 
     pub fn limit(&self) -> usize {
@@ -71,7 +57,6 @@ impl ReceiveMemory {
         self.jobs.book(now, peer, usage.jobs);
         self.space.book(now, peer, usage.space);
         self.idlest.set(peer, usage.idle_since);
-        self.youngest.set(peer, usage.begun_at.map(Reverse));
     }
 
     /// Between bookings, a share has taken more memory.
@@ -98,15 +83,10 @@ impl ReceiveMemory {
         self.used() < self.limit.max(LARGEST_JOB + self.limit / 4 * 3)
     }
 
-    /// While buffers crowd out jobs and new shares: the youngest sender, unless it is the head too.
-    pub fn next_to_drop(&self) -> Option<OfficeId> {
-        let is_short = self.buffered > self.limit && self.youngest.iter().nth(1).is_some();
-        self.youngest.first().filter(|_| is_short).map(|(_, peer)| peer)
-    }
-
     /// While buffers crowd out jobs and new shares, the sender that holds most.
     pub fn next_to_spill(&self) -> Option<OfficeId> {
-        self.largest.first().filter(|_| self.buffered > usize::MAX / 2).map(|(_, peer)| peer)
+        let passing = (self.jobs.used() + self.unsynced_bytes).min(self.limit / 4);
+        self.largest.first().filter(|_| self.buffered + passing > self.limit / 4 * 3).map(|(_, peer)| peer)
     }
 
     pub fn begin_spill(&mut self, bytes: usize) {
@@ -128,8 +108,7 @@ impl ReceiveMemory {
     /// Memory and scratch disk together, when the inbox may take `inbox_room` more.
     pub fn space_limit(&self, inbox_room: u64, tuning: &OfficeTuning) -> usize {
         let scratch = usize::try_from(inbox_room / 2).unwrap_or(usize::MAX);
-        // What is left once the head has its peak.
-        self.limit.saturating_sub(LARGEST_JOB).max(self.limit / 4).min(scratch.max(*tuning.scratch_bytes.start()))
+        self.limit / 2 + scratch.clamp(*tuning.scratch_bytes.start(), *tuning.scratch_bytes.end())
     }
 
     /// What `peer` may take in its turn, and what small and urgent transfers may take out of turn.

@@ -37,24 +37,13 @@ pub(super) struct Partial {
     /// Once it is whole, how many of its messages are still needed.
     waiting: usize,
     pub progress_at: Time,
-    pub begun_at: Time,
 }
 
 impl Partial {
     pub fn new(now: Time, manifest: Manifest) -> Self {
         let stripes = std::iter::repeat_with(|| StripeState::Empty).take(manifest.train.stripes()).collect();
         let stage = Stage::Arriving(stripes);
-        Self {
-            manifest,
-            stage,
-            stock: Vec::new(),
-            job: None,
-            shares: 0,
-            received: 0,
-            waiting: 0,
-            progress_at: now,
-            begun_at: now,
-        }
+        Self { manifest, stage, stock: Vec::new(), job: None, shares: 0, received: 0, waiting: 0, progress_at: now }
     }
 
     /// Takes the stock that its manifest spends. Rows that are whole shares count as arrived.
@@ -106,7 +95,7 @@ impl Partial {
             StripeState::Gathering(gathered) => gathered.bytes(),
             _ => pieces * self.manifest.train.columns(at).len(),
         });
-        stored.sum::<usize>().max(self.spillable())
+        self.manifest.peak_bytes().max(stored.sum())
     }
 
     /// The memory that a spill would free.

@@ -20,15 +20,12 @@ pub(crate) struct ArrivingUse {
     pub space: Claim,
     /// When its idlest transfer last moved.
     pub idle_since: Option<Time>,
-    /// When its oldest transfer began. One that has stopped counts as just begun.
-    pub begun_at: Option<Time>,
 }
 
 impl Receiver {
     /// Each transfer that has space, and how much: those that have begun, and those that are only granted.
     fn holders(&self) -> impl Iterator<Item = (TransferId, usize)> {
-        let granted =
-            self.grants.iter().flat_map(|grants| grants.admitted()).map(|(id, space)| (id, space.min(384 << 10)));
+        let granted = self.grants.iter().flat_map(|grants| grants.admitted());
         let begun = self.transfers.iter().map(|(id, partial)| (id, partial.space()));
         begun.chain(granted.filter(|(id, _)| self.transfers.get(*id).is_none()))
     }
@@ -49,8 +46,6 @@ impl Receiver {
 
     /// Sets `space` aside for a transfer, unless it has as much already.
     pub(super) fn admit(&mut self, cx: &mut Context, id: TransferId, space: usize, is_urgent: bool) -> bool {
-        // It is let in on its first shares alone.
-        let space = space.min(384 << 10);
         let has = self.holders().find(|(holder, _)| *holder == id).map(|(_, has)| has);
         let Some(more) = space.checked_sub(has.unwrap_or(0)).filter(|more| *more > 0 || has.is_none()) else {
             return true;
@@ -145,13 +140,10 @@ impl Receiver {
         (self.transfers.begin_spill(), bytes)
     }
 
-    pub fn memory_use(&self, cx: &Context) -> ArrivingUse {
+    pub fn memory_use(&self) -> ArrivingUse {
         let mut usage = ArrivingUse::default();
         for (_, partial) in self.transfers.iter() {
             usage.spillable += partial.spillable();
-            let has_stopped = cx.now >= partial.progress_at + cx.tuning.idle_transfer;
-            let begun_at = if has_stopped { cx.now } else { partial.begun_at };
-            usage.begun_at = Some(usage.begun_at.map_or(begun_at, |oldest| oldest.min(begun_at)));
             usage.pinned += partial.pinned();
             usage.jobs.held += partial.working();
             usage.jobs.wanted = partial.next_job_bytes().into_iter().chain(usage.jobs.wanted).min();

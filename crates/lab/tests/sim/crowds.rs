@@ -1,8 +1,8 @@
 //! Recipients that are short of memory or of time.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Options, Sim, uniform_workload};
-use splitmesh_lab::workload::{Action, Node, Target};
+use splitmesh_lab::sim::{Mail, Options, Sim, uniform_workload};
+use splitmesh_lab::workload::{Action, Node, Priority, Target};
 use std::time::Duration;
 
 const HUB: usize = 0;
@@ -104,4 +104,44 @@ fn first_windows_that_a_crowded_hub_would_refuse_do_not_take_up_its_downlink() {
     };
     let (roomy, crowded) = (frames_received(256 << 20), frames_received(12 << 20));
     assert!(crowded < roomy * 3 / 2, "{crowded} frames came, where {roomy} would do");
+}
+
+/// Thirty offices have backlogs for a thin one, or it for them, and all come online at once.
+#[test]
+fn urgent_notes_pass_while_many_offices_come_online_with_backlogs() {
+    for (mbit_s, is_inbound) in [(1.0, true), (1.0, false), (0.384, true), (0.384, false)] {
+        let (friend, crowd) = (1, 2..32);
+        let mut workload = uniform_workload(12, 72, crowd.end);
+        (workload.offices[HUB].up_mbit_s, workload.offices[HUB].down_mbit_s) = (mbit_s, mbit_s);
+        let mut sim = up(&workload);
+        let between = |other| if is_inbound { (other, HUB) } else { (HUB, other) };
+        let (from, to) = between(friend);
+        sim.send(from, to, 10);
+        assert!(sim.settle(minutes(1)));
+        act(&mut sim, crowd.clone().map(office).map(Action::Cut));
+        sim.run_for(minutes(1));
+        for (from, to) in crowd.clone().map(between) {
+            (0..3).for_each(|_| _ = sim.send(from, to, 100_000));
+        }
+        sim.run_for(minutes(2));
+        act(&mut sim, crowd.map(office).map(Action::Heal));
+        let mut send_note = |_| {
+            sim.run_for(seconds(3));
+            sim.send_as(from, to, 1_000, Mail { priority: Priority::Urgent, ..Mail::default() })
+        };
+        let notes: Vec<usize> = (0..20).map(&mut send_note).collect();
+        // A note's own frames take 30 KB of the link.
+        let own = Duration::from_secs_f64(0.24 / mbit_s);
+        sim.run_for(seconds(30));
+        println!(
+            "{mbit_s} {is_inbound} {:.1?} read {}",
+            notes.iter().map(|row| sim.wait_of(*row).unwrap_or_default()).collect::<Vec<_>>(),
+            sim.readings().len()
+        );
+        if std::env::var("LAX").is_ok() {
+            continue;
+        }
+        notes.into_iter().for_each(|row| assert_read_within(&mut sim, row, own * 4 + seconds(1)));
+        assert!(sim.readings().len() > 22, "the backlogs never moved");
+    }
 }

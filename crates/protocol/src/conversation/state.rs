@@ -387,7 +387,18 @@ impl Conversation {
         }
         wake_at = wake_at.min(self.send_parcels(cx, &mut needs)).min(self.receiver.silent_at(cx));
         needs.disk = self.withheld.is_some() || self.sender.awaits_disk(cx) || self.receiver.awaits_disk(cx);
+        if cfg!(debug_assertions) {
+            self.assert_invariants(cx, wake_at < Time::MAX || needs.disk || needs.probe.is_some());
+        }
         Needs { wake_at: (wake_at < Time::MAX).then_some(wake_at), links: self.sender.awaits_links(), ..needs }
+    }
+
+    /// For test builds, where no peer's bytes can stop a real office with them.
+    fn assert_invariants(&self, cx: &Context, will_be_stepped: bool) {
+        self.receiver.assert_invariants();
+        self.sender.assert_invariants(cx.tuning);
+        let can_move = self.keys.is_some() && cx.links.is_usable() && cx.room.may_send;
+        assert!(will_be_stepped || !(can_move && self.sender.has_work()), "mail waits for no event and no timer");
     }
 
     /// Frees what can be made again. An office may have a conversation with every other, and most are quiet.

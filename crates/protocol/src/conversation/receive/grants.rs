@@ -356,6 +356,15 @@ impl Grants {
         usage
     }
 
+    /// A priority that lacks grants is in the queue, waits for space, or has credit that its sender can use.
+    pub fn assert_invariants(&self) {
+        assert!(self.wanted.iter().all(|wanted| wanted.is_admitted || wanted.granted == 0), "a grant has no space");
+        for priority in Priority::ALL.into_iter().filter(|priority| self.head(*priority).is_some()) {
+            let has_way_on = self.is_waiting(priority) || self.blocked(priority).is_some() || self.usable(priority) > 0;
+            assert!(has_way_on, "{priority:?} mail would never be granted");
+        }
+    }
+
     pub fn ack(&self) -> Vec<Grant> {
         let grant = |&Wanted { id, priority, seen, granted, end, .. }: &Wanted| Grant {
             id,

@@ -73,6 +73,10 @@ impl Partial {
         self.shares as usize
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
     pub fn received(&self) -> u64 {
         self.received
     }

@@ -140,6 +140,13 @@ impl Receiver {
         (self.transfers.begin_spill(), bytes)
     }
 
+    /// For test builds.
+    pub fn assert_invariants(&self) {
+        self.transfers.assert_invariants();
+        self.grants.iter().for_each(|grants| grants.assert_invariants());
+        assert!(self.holders().count() <= Control::MAX_TRANSFERS, "a sender holds space for too many transfers");
+    }
+
     pub fn memory_use(&self) -> ArrivingUse {
         let mut usage = ArrivingUse::default();
         for (_, partial) in self.transfers.iter() {

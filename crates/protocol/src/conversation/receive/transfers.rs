@@ -71,7 +71,17 @@ impl Transfers {
 
     pub fn begin(&mut self, id: TransferId, partial: Partial) {
         self.partials.insert(id, Box::new(partial));
-        debug_assert!(self.partials.len() <= Control::MAX_TRANSFERS, "an ack lists every transfer");
+    }
+
+    /// Each transfer is arriving, being decoded, or held for whole messages that wait for their turn.
+    pub fn assert_invariants(&self) {
+        assert!(self.partials.len() <= Control::MAX_TRANSFERS, "an ack lists every transfer");
+        let waiting: usize = self.iter().map(|(_, partial)| partial.waiting()).sum();
+        assert_eq!(waiting, self.whole.len(), "each whole message is held by one transfer");
+        for (id, partial) in self.iter() {
+            let is_decoding = partial.working() > 0 || partial.next_job_bytes().is_some();
+            assert!(partial.is_arriving() || is_decoding || partial.waiting() > 0, "nothing would end {id:?}");
+        }
     }
 
     /// Starts the jobs that the office has memory for, smallest first.

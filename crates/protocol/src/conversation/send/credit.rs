@@ -131,6 +131,17 @@ impl Sender {
         self.transfers.iter().any(is_unheard) && self.needs_grants(tuning)
     }
 
+    /// For test builds. A transfer that cannot send has asked for a grant, or is about to.
+    pub fn assert_invariants(&self, tuning: &OfficeTuning) {
+        assert!(self.transfers.len() <= Control::MAX_TRANSFERS, "a demand lists every transfer");
+        assert!(self.transfers.iter().all(|it| it.credit.covered <= it.credit.sent), "more is covered than was sent");
+        let fronts = Priority::ALL.into_iter().filter_map(|priority| Some(&self.transfers[self.front(priority)?]));
+        for transfer in fronts.filter(|transfer| !self.has_credit_for(transfer, tuning)) {
+            let is_heard = transfer.credit.grant.is_some_and(|grant| grant.end > transfer.credit.sent);
+            assert!(is_heard || self.has_unheard_wants(tuning), "{:?} would never ask for a grant", transfer.id);
+        }
+    }
+
     pub(super) fn demand(&self, cx: &Context) -> Option<Demand> {
         let unfinished = || self.transfers.iter().filter(|transfer| transfer.has_unsent());
         let want = |transfer: &Transfer| Want {

@@ -5,7 +5,7 @@ use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{
     self, Admission, Change, Command, Content, Context, Draft, Limits, MemoryTables, Sent,
 };
-use splitmesh_protocol::{Incarnation, LinkId, MessageId, Office, OfficeConfig, Task, Time};
+use splitmesh_protocol::{Incarnation, LinkId, MessageId, Office, OfficeConfig, Task, Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Entropy, Envelope, Error};
@@ -31,6 +31,7 @@ pub fn content(number: u64, len: usize) -> Content {
 pub struct Driver {
     pub office: Office,
     _scratch: ScratchDisk,
+    pub warnings: Vec<Warning>,
     pub links: BTreeMap<Slot, LinkId>,
     pub due: Time,
     pub tables: MemoryTables,
@@ -56,6 +57,7 @@ impl Driver {
                 .unwrap()
                 .with_scratch(scratch.clone()),
             _scratch: scratch,
+            warnings: Vec::new(),
             links: BTreeMap::new(),
             due: Time::ZERO,
             tables,

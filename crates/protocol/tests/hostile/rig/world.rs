@@ -5,7 +5,7 @@ use super::thief::Thief;
 use super::until_idle;
 use splitmesh_flow::Slot;
 use splitmesh_protocol::wire::{Body, Frame};
-use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, MessageId, OfficeConfig, Time};
+use splitmesh_protocol::{LinkAction, LinkId, MAX_FRAME, Machine, MessageId, Notice, OfficeConfig, Time};
 use splitmesh_roster::founding::Founded;
 use splitmesh_roster::{OfficeId, Roster};
 use std::collections::VecDeque;
@@ -104,7 +104,11 @@ impl World {
                 told |= matches!(action, LinkAction::Dial { .. });
                 self.act(office, action);
             }
-            while self.driver(office).office.poll_notice().is_some() {}
+            while let Some(notice) = self.driver(office).office.poll_notice() {
+                if let Notice::Warning(warning) = notice {
+                    self.driver(office).warnings.push(warning);
+                }
+            }
             if told { now } else { due }
         });
         self.driver(office).due = due;

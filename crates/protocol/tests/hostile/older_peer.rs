@@ -1,0 +1,34 @@
+//! An office that still speaks protocol 2.
+
+use crate::rig::thief::queue_offer;
+use crate::rig::world::{STOLEN, VICTIM, World};
+use crate::{NETWORK, TICK};
+use splitmesh_protocol::wire::Offer;
+use splitmesh_protocol::{Incarnation, OfficeConfig, Time};
+use splitmesh_sharing::Shape;
+
+#[test]
+fn an_older_office_is_named_and_mail_waits_until_it_is_upgraded() {
+    let mut world = World::new(&NETWORK, OfficeConfig::default());
+    let offer_message = |world: &mut World, is_upgraded: bool| {
+        for _ in 0..3 {
+            let body = world.thief.control(|control| {
+                let offer = Offer { queues: vec![queue_offer(None, 0..1, 1)], epoch: Some(0), ..Offer::default() };
+                (control.ask, control.greeting, control.offer) = (1, Some(Default::default()), Some(offer));
+                control.protocol = control.protocol.filter(|_| is_upgraded);
+            });
+            world.inject(&body);
+            world.run_for(TICK);
+        }
+        let bodies = world.thief.message(Incarnation(0), 0, Shape::new(3, 1, 2, 4096).unwrap(), 100);
+        bodies.iter().for_each(|body| world.inject(body));
+        world.run_for(Time::from_secs(1));
+    };
+    world.send(VICTIM, STOLEN, 100);
+    offer_message(&mut world, false);
+    let named: Vec<String> = world.victim.warnings.iter().map(ToString::to_string).collect();
+    assert_eq!(named, ["office-2 runs splitmesh 0.3, so mail to and from it waits until it is upgraded"]);
+    assert!(world.victim.inbox.is_empty() && world.thief.offer_heard.is_none());
+    offer_message(&mut world, true);
+    assert!(world.victim.inbox.len() == 1 && world.thief.offer_heard.is_some());
+}

@@ -106,7 +106,7 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();
     let want = |id| Want { id: TransferId(id), priority: 0, sent: 0, end: Control::MAX_OFFSET, space: u32::MAX };
     let wants = (0..Control::MAX_TRANSFERS as u64).map(want).collect();
-    Offer { queues, demand: Some(Demand { wants, kbit_s: Some(u32::MAX) }), ..Offer::default() }
+    Offer { queues, demand: Some(Demand { wants, kbit_s: Some(u32::MAX), share_len: u16::MAX }), ..Offer::default() }
 }
 
 #[test]

@@ -200,7 +200,8 @@ impl Conversation {
     fn send_frame(&mut self, cx: &mut Context, asks: bool, is_probe: bool) {
         let (now, tuning, owed, echo) = (cx.now, cx.tuning, self.owed.take(), self.session.adopted());
         let ask = if asks { self.asking.lanes(now, tuning) } else { 0 };
-        let unasked = if now < self.wide_until { Control::MAX_LANES } else { tuning.few_lanes };
+        let is_wide = std::mem::take(&mut self.receiver.repeats_grant) || now < self.wide_until;
+        let unasked = if is_wide { Control::MAX_LANES } else { tuning.few_lanes };
         let width = owed.map_or(if asks { ask } else { unasked }, |owed| owed.lanes.max(ask));
         let lanes = self.pick_lanes(cx, owed, width, asks && self.asking.tries() > 0);
 

@@ -144,6 +144,9 @@ pub struct Demand {
     /// The sender's uplink.
     #[n(1)]
     pub kbit_s: Option<u32>,
+    /// The length of the first share that it would send.
+    #[n(2)]
+    pub share_len: u16,
 }
 
 /// A transfer's offsets count all the bytes of shares that it has sent, so a repair moves its end on.

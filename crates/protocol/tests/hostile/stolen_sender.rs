@@ -14,7 +14,7 @@ const LIVING: Incarnation = Incarnation(0);
 
 fn offer(world: &mut World, queues: impl IntoIterator<Item = QueueOffer>, bytes: u32) {
     let want = Want { id: TransferId(0), priority: 1, sent: 0, end: bytes.into(), space: bytes };
-    let demand = (bytes > 0).then_some(Demand { wants: vec![want], kbit_s: None });
+    let demand = (bytes > 0).then_some(Demand { wants: vec![want], kbit_s: None, share_len: 0 });
     let offer = Offer { queues: queues.into_iter().collect(), demand, epoch: Some(0), ..Offer::default() };
     let body = world.thief.control(|control| (control.offer, control.ask) = (Some(offer), 1));
     world.inject(&body);

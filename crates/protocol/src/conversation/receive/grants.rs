@@ -123,7 +123,7 @@ impl Grants {
         }
         // A queue that grants have built lengthens the round trip, and must not widen them in turn.
         self.round_trip = if before.is_empty() { round_trip } else { round_trip.min(self.round_trip) };
-        self.sender_kbit_s = demand.kbit_s;
+        (self.sender_kbit_s, self.frame_len) = (demand.kbit_s, demand.share_len.into());
     }
 
     pub fn pace_kbit_s(&self, priority: Priority) -> Option<u32> {
@@ -282,7 +282,7 @@ impl Grants {
         }
     }
 
-    /// When the sender counts as having stopped.
+    /// When its last grant may have been lost, if nothing has come.
     fn quiet_at(&self, cx: &Context) -> Time {
         let under_way = Priority::ALL.into_iter().filter(|priority| self.usable(*priority) > 0);
         let fastest = under_way.map(|priority| self.flows[priority as usize].kbit_s).max().unwrap_or(u32::MAX);
@@ -324,11 +324,11 @@ impl Grants {
         self.review_in = u64::MAX;
         for priority in Priority::ALL {
             let head = self.head(priority).map(|head| (head.id, head.extended.saturating_add(head.end - head.seen)));
-            let (usable, quiet_at) = (self.usable(priority), self.quiet_at(cx));
+            let usable = self.usable(priority);
             let flow = &mut self.flows[priority as usize];
             flow.head = head.map(|(id, _)| flow.head.filter(|(known, _)| *known == id).unwrap_or((id, cx.now)));
             flow.is_blocked &= head.is_some();
-            let is_holding = cx.now < (flow.due_at + grace(cx)).min(quiet_at);
+            let is_holding = cx.now < flow.due_at + grace(cx);
             flow.is_renewal_due = is_holding && usable > 0 && flow.renew_at.is_some_and(|at| cx.now >= at);
             let (flow, is_waiting) = (*flow, self.is_waiting(priority));
             // While more is to come it keeps its rate. The last of a grant frees it a round trip ahead, for the next.

@@ -64,6 +64,8 @@ pub(super) struct Receiver {
     /// The last step found a parcel next in its stream.
     pub has_parcel: bool,
     pub ack_at: Option<Time>,
+    /// Jammers may have dropped the last ack, so the next takes more lanes than there are jammers.
+    pub repeats_grant: bool,
     /// Shares wait for an offer, which the sender is then asked for.
     pub ask_at: Option<Time>,
 }
@@ -268,8 +270,9 @@ impl Receiver {
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
-            // An ask is repeated on more lanes until it is answered, and each one carries the grant.
-            self.ask_at = self.ask_at.or(grants.needs_repeating(cx).then_some(now));
+            if grants.needs_repeating(cx) {
+                (self.repeats_grant, self.ack_at) = (true, Some(now));
+            }
             wake_at = wake_at.min(grants.lapses_at(cx));
         }
         wake_at

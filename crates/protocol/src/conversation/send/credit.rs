@@ -152,6 +152,11 @@ impl Sender {
             space: u32::try_from(transfer.manifest.peak_bytes()).unwrap_or(u32::MAX),
         };
         let is_needed = self.needs_grants(cx.tuning) || unfinished().any(|transfer| transfer.credit.grant.is_some());
-        is_needed.then(|| Demand { wants: unfinished().map(want).collect(), kbit_s: cx.links.uplink().kbit_s() })
+        let share_len = unfinished().next().map_or(0, |first| first.next_len() as u16);
+        is_needed.then(|| Demand {
+            wants: unfinished().map(want).collect(),
+            kbit_s: cx.links.uplink().kbit_s(),
+            share_len,
+        })
     }
 }

@@ -127,8 +127,11 @@ impl<'a> Draw<'a> {
             queues,
             epoch: self.maybe(|draw| draw.number() as u32),
             settled_below: self.number(),
-            demand: self
-                .maybe(|draw| Demand { wants: draw.some(Self::want), kbit_s: draw.maybe(|draw| draw.number() as u32) }),
+            demand: self.maybe(|draw| Demand {
+                share_len: draw.number() as u16,
+                wants: draw.some(Self::want),
+                kbit_s: draw.maybe(|draw| draw.number() as u32),
+            }),
             please_link: self.maybe(|draw| draw.some(|draw| (draw.number() as u16, draw.number() as u16))),
         }
     }

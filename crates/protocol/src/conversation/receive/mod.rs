@@ -211,11 +211,13 @@ impl Receiver {
         let may_go = |priority| self.full.is_none_or(|(from, _)| priority < from);
         let usage = self.grants.as_mut().map(|grants| grants.usage(cx, may_go)).unwrap_or_default();
         let is_active = self.takes_part(cx);
+        // A sender can begin transfers and never end them, so one alone does not make a crowd.
+        let most = bytes_in(cx.tuning.queue_target * 2, cx.room.receiving.downlink_kbit_s).min(cx.tuning.first_window);
         let unscheduled = self
             .transfers
             .iter()
             .filter(|(id, _)| is_active && self.grants.as_ref().is_none_or(|it| it.last_moved(*id).is_none()));
-        let unscheduled = unscheduled.map(|(_, partial)| partial.to_come()).sum::<usize>().min(cx.tuning.first_window);
+        let unscheduled = unscheduled.map(|(_, partial)| partial.to_come()).sum::<usize>().min(most);
         DownlinkUse { is_active, unscheduled, ..usage }
     }
 

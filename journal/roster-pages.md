@@ -25,6 +25,11 @@ news as it sent, so a jammer cannot end an honest fetch by dribbling.
 
 An office is a source at length only until seven relays have shown its lists. Otherwise six jammers could each draw megabytes from a thin uplink in one burst.
 
+## Result
+
+30,000 offices were imported into one office's folder before its first start, with 44 relays and one other office as real processes on loopback. With `0be0663`, after 60 s none
+of the 45 had the roster, and the office held 1,250. With pages all had it after 9.7 s, on a busy machine. One run of each.
+
 ## Other caps on a reply
 
 | cap | at the limit |

@@ -211,7 +211,7 @@ impl LinkManager {
     fn on_down(&mut self, now: Time, link: LinkId) {
         self.unguard_link(link);
         if let Some((slot, was_live)) = self.table.on_down(now, link, &self.tuning.links.dialling) {
-            self.detector.on_closed(slot, was_live);
+            self.detector.on_closed(now, slot, was_live);
             self.dialler.dial_soon(now);
         }
     }
@@ -248,7 +248,9 @@ impl LinkManager {
     fn maintain(&mut self, now: Time) -> Time {
         let losses = self.detector.advance(now, &mut self.table, &mut self.links);
         if !losses.is_empty() {
-            self.reporter.on_losses(&losses);
+            if losses.iter().any(|loss| self.table.get(loss.slot).is_some_and(|entry| entry.link().is_some())) {
+                self.reporter.on_silence(now);
+            }
             self.dialler.dial_soon(now);
             self.changes.lanes_closed = true;
         }

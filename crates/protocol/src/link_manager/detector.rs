@@ -9,7 +9,7 @@ use crate::Time;
 use crate::links::{Links, jitter};
 use crate::tuning::LivenessTuning;
 use rustc_hash::FxHashMap;
-use splitmesh_flow::Slot;
+use splitmesh_flow::{End, OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Up to this many pings of one instant count as sent together, and so are compared with each other.
@@ -73,6 +73,8 @@ pub(super) struct FailureDetector {
     /// Each with when it was found, and those that nothing has been done about.
     recent_losses: BTreeMap<Slot, Time>,
     fresh_losses: Vec<Loss>,
+    /// The operator whose links have just been closing unprompted, and until when that counts.
+    closing: Option<(OperatorId, Time)>,
     /// When hearsay may next have each slot pinged.
     next_hearsay: FxHashMap<Slot, Time>,
     next_check: Time,
@@ -97,6 +99,7 @@ impl FailureDetector {
             unanswered_since: None,
             recent_losses: BTreeMap::new(),
             fresh_losses: Vec::new(),
+            closing: None,
             next_hearsay: FxHashMap::default(),
             next_check: Time::ZERO,
             next_round: Time::ZERO,
@@ -132,7 +135,7 @@ impl FailureDetector {
             Suspicion::MissingShares if now < self.next_sweep => return,
             Suspicion::MissingShares => {
                 self.next_sweep = now + self.tuning.sweep_pause;
-                let latest = |ends: &[splitmesh_flow::End]| ends.iter().map(|end| end.slot).max_by_key(heard_at);
+                let latest = |ends: &[End]| ends.iter().map(|end| end.slot).max_by_key(heard_at);
                 table.ends_by_operator().filter_map(latest).collect()
             }
             Suspicion::Hearsay(mut slots) => {
@@ -160,8 +163,15 @@ impl FailureDetector {
         self.pings.remove(&slot);
     }
 
-    pub fn on_closed(&mut self, slot: Slot, was_live: bool) {
+    /// A relay that has lost power resets a link only when it is used, so a ping may have found that. Among links that
+    /// close unprompted, a ping that happened to be out has found nothing.
+    pub fn on_closed(&mut self, now: Time, slot: Slot, was_live: bool) {
         let pinged_at = self.pings.remove(&slot).map(|ping| ping.sent_at);
+        if was_live && pinged_at.is_none() {
+            self.closing = Some((slot.operator, now + self.tuning.probe_wait));
+        }
+        let pinged_at =
+            pinged_at.filter(|_| self.closing.is_none_or(|(it, until)| it != slot.operator || now >= until));
         self.fresh_losses.extend(was_live.then_some(Loss { slot, pinged_at }));
     }
 

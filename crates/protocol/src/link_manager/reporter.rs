@@ -5,7 +5,6 @@
 //! lost than that, or when the office's own mail has run into relays that fell silent, which is slow to find by idle
 //! pings. The busiest offices run into them first, and know most others. Any other loss is told at leisure.
 
-use super::detector::Loss;
 use super::table::LinkTable;
 use crate::Time;
 use crate::tuning::LivenessTuning;
@@ -17,8 +16,8 @@ pub(super) struct Reporter {
     report: LinkReport,
     /// Slots that peers may still take for linked.
     unannounced: BTreeSet<Slot>,
-    /// A ping found one of those.
-    has_silence: bool,
+    /// When a ping last found a link silent, and when mail last stalled.
+    silence_at: Option<Time>,
     mail_stalled_at: Option<Time>,
     leisurely_at: Option<Time>,
     announcing_since: Time,
@@ -31,7 +30,7 @@ impl Reporter {
         Self {
             report: LinkReport { downlink_kbit_s, ..LinkReport::default() },
             unannounced: BTreeSet::new(),
-            has_silence: false,
+            silence_at: None,
             mail_stalled_at: None,
             leisurely_at: None,
             announcing_since: Time::ZERO,
@@ -80,8 +79,8 @@ impl Reporter {
         has_changed
     }
 
-    pub fn on_losses(&mut self, losses: &[Loss]) {
-        self.has_silence |= losses.iter().any(|loss| loss.pinged_at.is_some());
+    pub fn on_silence(&mut self, now: Time) {
+        self.silence_at = Some(now);
     }
 
     pub fn on_mail_stalled(&mut self, now: Time) {
@@ -92,12 +91,13 @@ impl Reporter {
     pub fn announce_at(&mut self, now: Time, table: &LinkTable, jammers: usize, tuning: &LivenessTuning) -> Time {
         let is_whole = |operator: OperatorId| table.operator(operator).live == 0;
         if self.unannounced.len() <= jammers && !self.unannounced.iter().any(|slot| is_whole(slot.operator)) {
-            (self.leisurely_at, self.has_silence) = (None, self.has_silence && !self.unannounced.is_empty());
+            self.leisurely_at = None;
             return Time::MAX;
         }
         let operator = |slot: Option<&Slot>| slot.map(|slot| slot.operator);
         let is_one_operator = operator(self.unannounced.first()) == operator(self.unannounced.last());
-        let has_met_it = self.has_silence && self.mail_stalled_at.is_some_and(|at| now < at + tuning.memory);
+        let is_recent = |time: Option<Time>| time.is_some_and(|at| now < at + tuning.memory);
+        let has_met_it = is_recent(self.silence_at) && is_recent(self.mail_stalled_at);
         // Relays that close their links are found at once by all who use them.
         let is_beyond_reserve = !is_one_operator && self.unannounced.len() * 8 > table.ends().len();
         let longest = tuning.announcing.longest;
@@ -111,6 +111,6 @@ impl Reporter {
         }
         self.next_announcement = now + tuning.announcing.pause_after(now - self.announcing_since);
         self.unannounced.clear();
-        (self.leisurely_at, self.has_silence) = (None, false);
+        self.leisurely_at = None;
     }
 }

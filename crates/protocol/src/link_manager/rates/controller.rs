@@ -120,6 +120,10 @@ impl Controller {
         self.standing_delay + own.max(frame).max(self.jitter).max(self.standing_delay)
     }
 
+    pub fn own_part_of(&self, delay: Time) -> Time {
+        delay.saturating_sub(self.standing_delay)
+    }
+
     pub fn set_jitter(&mut self, jitter: Time) {
         self.jitter = (self.jitter * 7 + jitter) / 8;
     }

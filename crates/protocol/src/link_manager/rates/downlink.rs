@@ -79,8 +79,10 @@ impl Downlink {
 
     /// It may be only the uplink that handshakes fill. But a burst into a thin downlink costs more than a slow start.
     pub fn on_handshakes(&mut self, bound: Bound, tuning: &RateTuning) {
-        let proven_kbit_s = self.controller.proven_kbit_s().max(bound.kbit_s).max(tuning.least_kbit_s);
-        let kbit_s = proven_kbit_s.saturating_mul(if bound.is_tight { 1 } else { tuning.asymmetry });
+        let bound_kbit_s = bound.kbit_s.max(tuning.least_kbit_s);
+        // Handshakes that end in bunches overstate it.
+        let proven_kbit_s = percent_of(bound_kbit_s, if bound.is_tight { 100 } else { 67 });
+        let kbit_s = bound_kbit_s.saturating_mul(if bound.is_tight { 1 } else { tuning.asymmetry });
         let rise = if bound.is_tight || bound.was_congested { DOUBLE / 4 } else { DOUBLE };
         self.controller.guess(proven_kbit_s, Some(kbit_s).filter(|kbit_s| *kbit_s < tuning.fast_kbit_s), rise);
     }
@@ -108,7 +110,7 @@ impl Downlink {
     pub fn review(&mut self, now: Time, is_uplink_quiet: bool, jammers: usize, tuning: &RateTuning) {
         while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
             let is_late = round.delay > self.controller.most_delay(tuning);
-            self.queue = (if is_uplink_quiet { round.delay } else { Time::ZERO }, now);
+            self.queue = (if is_uplink_quiet { self.controller.own_part_of(round.delay) } else { Time::ZERO }, now);
             // One late round may only show that this office or its host stood still for a moment.
             let is_confirmed = self.late_since.is_some();
             self.late_since = self.late_since.or(Some(now)).filter(|_| is_late && self.meter.last.is_some());

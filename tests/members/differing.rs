@@ -18,6 +18,28 @@ fn flip_a_bit_in_the_index_of_keys(member: &Office) {
 }
 
 #[test]
+fn two_members_that_differ_stop_and_say_which_is_damaged_until_the_third_decides() {
+    let mut group = Group::up();
+    let (members, field) = (group.members.clone(), group.field.clone());
+    let sent = send(&members[2..], &field, 0);
+    members[2].wait_for_state(&sent, "delivered");
+    group.stop(2, Signal::TERM);
+    flip_a_bit_in_the_index_of_keys(&members[2]);
+    group.start(2);
+    wait_until_serving(&members[2], 3);
+    group.stop(0, Signal::KILL);
+    let repeat = || members[2].http("POST", "/v1/messages?to=office-2", &[("Idempotency-Key", "0")], &body(0)).status;
+    eventually("the two left say which is damaged", || {
+        assert_eq!(repeat(), 503);
+        let said = members[1].run(&["member", "list"]).stdout();
+        let says = |member, what| said.lines().any(|line| line.contains(member) && line.contains(what));
+        (says("member 3 has", "it is damaged") && says("member 2 has", "passes its own check")).then_some(())
+    });
+    group.start(0);
+    assert_eq!(send(&members[2..], &field, 0), sent);
+}
+
+#[test]
 fn a_member_with_a_flipped_bit_confirms_nothing_wrong_and_copies_its_database_afresh() {
     let mut group = Group::up();
     let (members, field) = (group.members.clone(), group.field.clone());

@@ -93,12 +93,20 @@ pub struct Holdings {
     pub needed: Vec<MemberId>,
     /// Those that are short of disk.
     pub full: Vec<MemberId>,
+    /// New bodies wait long for this member.
+    pub is_overloaded: bool,
 }
 
 /// Of a replica that holds no bodies.
 impl Default for Holdings {
     fn default() -> Self {
-        Self { fewest_copies: u8::MAX, fewest_made: u8::MAX, needed: Vec::new(), full: Vec::new() }
+        Self {
+            fewest_copies: u8::MAX,
+            fewest_made: u8::MAX,
+            needed: Vec::new(),
+            full: Vec::new(),
+            is_overloaded: false,
+        }
     }
 }
 
@@ -124,6 +132,9 @@ pub trait Replica: Send + Sync + 'static {
 
     /// A majority has matched the batches up to this one, but for those from before an `install`. It must not block.
     fn confirm(&self, batch: u64);
+
+    /// Checks the whole replica for damage, to tell an operator which of two that differ to trust.
+    fn is_intact(&self) -> impl Future<Output = bool> + Send;
 
     /// False while its disk fails.
     fn is_whole(&self) -> bool;
@@ -151,6 +162,7 @@ pub(crate) trait AnyReplica: Send + Sync {
     fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> BoxFuture<'_, Vec<Digest>>;
     fn confirm(&self, batch: u64);
     fn holdings(&self) -> Holdings;
+    fn is_intact(&self) -> BoxFuture<'_, bool>;
     fn is_whole(&self) -> bool;
     fn write_snapshot(&self, out: &mut dyn Write) -> io::Result<()>;
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()>;
@@ -175,6 +187,10 @@ impl<R: Replica> AnyReplica for Boxing<R> {
 
     fn holdings(&self) -> Holdings {
         self.0.holdings()
+    }
+
+    fn is_intact(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.0.is_intact())
     }
 
     fn is_whole(&self) -> bool {

@@ -21,8 +21,8 @@ pub struct Status {
     pub tolerates: u8,
     /// How often this process has found that its replica differed from the majority's.
     pub times_outvoted: u32,
-    /// It serves, but has been behind the log for longer than a member may be silent.
-    pub is_lagging: bool,
+    /// While it is `Disputed`: whether its replica passes its own check, once that is known.
+    pub is_intact: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub struct Member {
     pub role: Role,
     pub is_serving: bool,
     pub is_leaving: bool,
+    /// It is behind the log for longer than a member may be silent, or is overloaded.
+    pub is_strained: bool,
     pub is_disk_full: bool,
     /// Log entries that it has yet to apply, as of the last contact.
     pub lag: Option<u64>,

@@ -21,6 +21,7 @@ mod effects;
 mod error;
 mod filter;
 mod history;
+mod integrity;
 mod keys;
 mod leases;
 mod outbox_reading;

@@ -23,6 +23,22 @@ fn scattered() -> impl Iterator<Item = usize> {
 /// One process of a member: the member's id, and the view in which it entered.
 pub type Holder = (u16, u32);
 
+/// What a member says of its power to carry conversations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fitness {
+    Unfit,
+    /// It has the links for a safe plan.
+    Fit,
+    /// It has more than it can carry, and passes one shard to this member.
+    Strained(u16),
+}
+
+impl From<bool> for Fitness {
+    fn from(is_fit: bool) -> Self {
+        if is_fit { Self::Fit } else { Self::Unfit }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deal {
     number: u32,
@@ -40,13 +56,29 @@ impl Deal {
         self.deal_to(staying);
     }
 
-    /// A member is fit while it has the links for a safe plan. The last owner keeps all, fit or not.
-    pub fn on_fitness(&mut self, member: u16, is_fit: bool) {
+    /// The last owner keeps all, fit or not.
+    pub fn on_fitness(&mut self, member: u16, fitness: impl Into<Fitness>) {
+        let is_fit = match fitness.into() {
+            Fitness::Strained(taker) => return self.pass_one(member, taker),
+            fitness => fitness == Fitness::Fit,
+        };
         let takes_part = |holder: &Holder| if holder.0 == member { is_fit } else { self.load_of(*holder) > 0 };
         let holders: Vec<_> = self.serving.iter().copied().filter(takes_part).collect();
         if !holders.is_empty() {
             self.deal_to(holders);
         }
+    }
+
+    /// The giver keeps its last shard. The next change of owners deals evenly again.
+    fn pass_one(&mut self, giver: u16, taker: u16) {
+        let owners = &self.owners;
+        let owned = |member| move |shard: &usize| owners.get(*shard).is_some_and(|((id, _), _)| *id == member);
+        let (Some(given), Some(takers)) = (scattered().filter(owned(giver)).nth(1), scattered().find(owned(taker)))
+        else {
+            return;
+        };
+        self.number += 1;
+        self.owners[given] = (self.owners[takers].0, self.number);
     }
 
     fn load_of(&self, holder: Holder) -> usize {

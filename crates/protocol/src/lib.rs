@@ -24,7 +24,7 @@ mod tuning;
 mod warning;
 pub mod wire;
 
-pub use deal::{Deal, Hand, Holder, MAX_MEMBERS};
+pub use deal::{Deal, Fitness, Hand, Holder, MAX_MEMBERS};
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream, StreamKey};
 pub use job::{Done, HeapScratch, Job, Scratch, Spilled};

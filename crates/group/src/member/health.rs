@@ -22,6 +22,7 @@ pub struct Health {
     pub has_quorum: bool,
     /// Whether its replica differs from another.
     pub is_disputed: bool,
+    pub is_overloaded: bool,
     applying: Stall,
     matching: Stall,
     /// What was committed at each recent tick, as far as the replica has yet to reach it.
@@ -71,6 +72,7 @@ impl Health {
             heartbeat_in_hand,
             owed,
             is_disputed: false,
+            is_overloaded: false,
             applying,
             matching,
         }

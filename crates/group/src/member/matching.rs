@@ -9,6 +9,7 @@ use crate::entry::{LogId, Membership};
 use crate::net::peers::Lane;
 use crate::net::wire::{Reply, Request, Testimony};
 use crate::replica::Digest;
+use crate::task::spawn;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -40,6 +41,8 @@ struct State {
     unconfirmed: VecDeque<(u64, Option<LogId>)>,
     batches: u64,
     dispute: Option<Dispute>,
+    /// As found when the last split began.
+    is_intact: Option<bool>,
     times_outvoted: u32,
 }
 
@@ -81,6 +84,11 @@ impl Matching {
 
     pub fn dispute(&self) -> Option<Dispute> {
         self.state.lock().dispute
+    }
+
+    pub fn is_intact(&self) -> Option<bool> {
+        let state = self.state.lock();
+        state.is_intact.filter(|_| state.dispute == Some(Dispute::Split))
     }
 
     pub fn times_outvoted(&self) -> u32 {
@@ -134,7 +142,7 @@ pub async fn run(process: Arc<Process>) {
 }
 
 /// Ends with a verdict, or once a later entry is more likely to give one.
-async fn compare(process: &Process, entry: LogId) {
+async fn compare(process: &Arc<Process>, entry: LogId) {
     let (matching, membership) = (&process.matching, process.membership());
     let ask = |voter, is_repeat: bool| {
         let first = (!is_repeat).then(|| process.peers.tell(voter, Lane::Control, &Request::Match(entry)));
@@ -188,12 +196,18 @@ async fn compare(process: &Process, entry: LogId) {
     }
 }
 
-fn note_stalemate(process: &Process, tally: &Tally, entry: LogId) {
+fn note_stalemate(process: &Arc<Process>, tally: &Tally, entry: LogId) {
     let dispute = tally.differs().then_some(Dispute::Split);
     if std::mem::replace(&mut process.matching.state.lock().dispute, dispute).is_none() && dispute.is_some() {
         tracing::error!(
             "the members' databases differ and no majority agrees, so this member stops; it erases nothing"
         );
+        let process = process.clone();
+        process.matching.state.lock().is_intact = None;
+        spawn(async move {
+            let is_intact = process.replica.is_intact().await;
+            process.matching.state.lock().is_intact = Some(is_intact);
+        });
     }
     let dead = process.standing.lock().declared_dead.clone();
     // A leader that most voters cannot follow without a copy has committed nothing, so the rest get no further either.

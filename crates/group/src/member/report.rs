@@ -20,6 +20,7 @@ pub fn own_pulse(process: &Process) -> Pulse {
         is_fit: health.is_fit() && !has_given_up,
         is_ready: is_able && health.keeps_up() && health.broken == 0,
         now: process.now(),
+        is_strained: health.is_overloaded || health.ticks_behind() > process.tuning.silence,
     }
 }
 
@@ -68,6 +69,7 @@ fn status(process: &Process) -> Status {
             },
             is_serving: is_serving(id),
             is_disk_full: holdings.full.contains(&id),
+            is_strained: pulse.is_none_or(|pulse| pulse.is_strained),
             is_leaving: applied.roll.is_leaving(id),
             lag: pulse.map(|pulse| {
                 pulse.committed.max(if Some(id) == leader { 0 } else { committed }).saturating_sub(pulse.applied)
@@ -93,6 +95,6 @@ fn status(process: &Process) -> Status {
         failures_to_spare: spare.min().unwrap_or(0).min(spare_writers).min(spare_copies),
         tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
         times_outvoted: process.matching.times_outvoted(),
-        is_lagging: is_own && health.ticks_behind() > process.tuning.silence,
+        is_intact: process.matching.is_intact(),
     }
 }

@@ -212,6 +212,8 @@ pub struct Pulse {
     pub is_ready: bool,
     #[n(5)]
     pub now: Duration,
+    #[n(6)]
+    pub is_strained: bool,
 }
 
 /// What a member tells one that is starting.

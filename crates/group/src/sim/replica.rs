@@ -140,6 +140,10 @@ impl Replica for Toy {
         Holdings::default()
     }
 
+    async fn is_intact(&self) -> bool {
+        !self.with_store(|store| store.is_corrupt())
+    }
+
     fn is_whole(&self) -> bool {
         self.can_write()
     }

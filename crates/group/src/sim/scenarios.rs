@@ -336,7 +336,7 @@ fn a_slow_replica_holds_up_nobody_says_that_it_lags_and_stays_in_the_view() {
             assert!(start.elapsed() < Duration::from_millis(100), "{:?}", start.elapsed());
             pause(100..=100).await;
         }
-        assert!(world.node(slow).unwrap().process.status.borrow().is_lagging);
+        assert!(world.node(slow).unwrap().process.status.borrow().members[slow].is_strained);
         assert_eq!(view(&world, 0), before);
     });
 }

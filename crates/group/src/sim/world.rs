@@ -266,12 +266,11 @@ impl World {
         computer.is_weak = true;
     }
 
-    /// Whether this is the wrong one of two replicas that differ, and the voter that would decide is behind the log.
+    /// Whether this one of two replicas that differ says that it is damaged, and the voter that would decide is behind the log.
     fn is_in_a_tie(&self, site: Site, node: &Node) -> bool {
         let Some(leader) = self.leader().and_then(|leader| self.node(leader)) else { return false };
         let mut others = self.members().into_iter().filter(|&other| other != site).filter_map(|other| self.node(other));
-        node.process.status.borrow().phase == Phase::Disputed
-            && node.toy.with_store(|store| store.wrong_since.is_some())
+        node.process.status.borrow().is_intact == Some(false)
             && others.any(|other| {
                 leader.process.membership().is_voter(other.process.me)
                     && other.process.log.last() < leader.process.log.purged()

@@ -18,6 +18,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// rustls would otherwise make a system call for every 4 KiB that it reads.
 const SOCKET_BUFFER: usize = 128 << 10;
+#[cfg(target_os = "linux")]
+const KERNEL_UNSENT: u32 = 4 << 20;
 const FRAMES_AHEAD: usize = 64;
 /// Bounds what strangers can make a member hold.
 const HANDSHAKES: usize = 256;
@@ -70,6 +72,9 @@ impl Sockets {
 
     fn prepare(&self, stream: TcpStream) -> io::Result<impl Socket + use<>> {
         stream.set_nodelay(true)?;
+        // A link to a relay keeps little unsent, to queue fairly. Here that would only wake the writer for every few packets.
+        #[cfg(target_os = "linux")]
+        SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_UNSENT)?;
         // Only the end that dials has timeouts of its own.
         let probes =
             TcpKeepalive::new().with_time(self.tuning.replica_patience).with_interval(self.tuning.disk_patience);

@@ -52,6 +52,10 @@ impl Replica for Ledger {
         Holdings::default()
     }
 
+    async fn is_intact(&self) -> bool {
+        true
+    }
+
     fn is_whole(&self) -> bool {
         true
     }

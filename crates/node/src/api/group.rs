@@ -20,6 +20,8 @@ pub struct GroupStatus {
     pub tolerates: u8,
     /// How often since its start this member's database has differed from the majority's.
     pub times_outvoted: u32,
+    /// While it is `disputed`, whether its database passes its own check. `None` until that is known.
+    pub intact: Option<bool>,
     pub members: Vec<MemberStatus>,
 }
 
@@ -93,6 +95,7 @@ impl From<group::Status> for GroupStatus {
             refusal,
             failures_to_spare: status.failures_to_spare,
             tolerates: status.tolerates,
+            intact: status.is_intact,
             times_outvoted: status.times_outvoted,
             members: status.members.into_iter().map(member).collect(),
         }
@@ -110,7 +113,14 @@ impl GroupStatus {
             Phase::CatchingUp => "is catching up with the others".into(),
             Phase::CutOff => "does not reach a majority of the members".into(),
             Phase::Outvoted => "has a database that differs from the majority's, and is copying it afresh".into(),
-            Phase::Disputed => "has a database that differs from another member's, and no majority agrees".into(),
+            Phase::Disputed => {
+                let check = match self.intact {
+                    Some(true) => "passes its own check",
+                    Some(false) => "is damaged",
+                    None => "is being checked",
+                };
+                format!("has a database that differs from another member's, and no majority agrees; it {check}")
+            }
             Phase::Removed => "has been removed".into(),
             Phase::Refused => format!("refuses to run: {}", self.refusal.as_deref().unwrap_or_default()),
         };

@@ -1,22 +1,77 @@
-//! Asks for a share of the conversations while this member can carry them, and gives them up when it cannot.
+//! Asks for a share of the conversations while this member can carry them, gives them up when it cannot, and passes
+//! them on a shard at a time while it is strained and another is not.
 
 use super::proposal::Action;
 use super::proposer::Proposer;
 use crate::runtime::Mailbox;
+use splitmesh_group::MemberId;
+use splitmesh_protocol::{Deal, Fitness};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Looks for which a member is strained before it passes on a shard, and between two shards.
+const STRAINED_LOOKS: u32 = 2;
+/// Looks for which another has not been strained before it is given one.
+const CALM_LOOKS: u32 = 6;
 
 pub async fn run(proposer: Proposer, driver: Mailbox) {
-    let member = proposer.shared.member;
+    let (member, mut strain) = (proposer.shared.member, Strain::default());
     while let Some(is_fit) = driver.ask(|office, _, _| office.is_fit()).await {
         let is_fit = is_fit && proposer.shared.placement.lock().can_own_conversations(member);
         let standing = proposer.shared.standing.borrow().clone();
         let owners = standing.deal.owners();
+        let taker = strain.look(member, &proposer.shared.writing.strain(), &standing.deal);
         // The last owner keeps all, so there is nothing to say.
-        if standing.is_in_view && is_fit != owners.contains(&member) && owners != [member] {
-            proposer.propose_aside(Action::Fitness(is_fit));
+        let has_changed = is_fit != owners.contains(&member) && owners != [member];
+        let report = if has_changed { Some(is_fit.into()) } else { taker.map(Fitness::Strained) };
+        if let Some(report) = report.filter(|_| standing.is_in_view) {
+            proposer.propose_aside(Action::Fitness(report));
         }
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+#[derive(Default)]
+struct Strain {
+    own_looks: u32,
+    calm_looks: BTreeMap<MemberId, u32>,
+}
+
+impl Strain {
+    /// Gives the member that is to take a shard now. When all are strained, moving one would only add work.
+    fn look(&mut self, me: MemberId, strained: &BTreeMap<MemberId, bool>, deal: &Deal) -> Option<MemberId> {
+        let calm = strained.iter().filter(|(_, is_strained)| !**is_strained);
+        self.calm_looks =
+            calm.map(|(id, _)| (*id, self.calm_looks.get(id).map_or(1, |n| n.saturating_add(1)))).collect();
+        self.own_looks = if strained.get(&me) == Some(&true) { self.own_looks + 1 } else { 0 };
+        (self.own_looks >= STRAINED_LOOKS).then_some(())?;
+        self.own_looks = 0;
+        let takers = deal.owners().into_iter().filter(|id| self.calm_looks.get(id) >= Some(&CALM_LOOKS));
+        takers.min_by_key(|id| deal.hand_of(*id).shards().count_ones())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each member's shards after 10 s in which these are strained.
+    fn shards_after(strained: [bool; 3]) -> [u32; 3] {
+        let (mut deal, mut strain, strained) = (Deal::default(), Strain::default(), (0..).zip(strained).collect());
+        deal.on_view(&[(0, 1), (1, 1), (2, 1)]);
+        (1..3).for_each(|member| deal.on_fitness(member, true));
+        for _ in 0..20 {
+            strain.look(0, &strained, &deal).into_iter().for_each(|to| deal.on_fitness(0, Fitness::Strained(to)));
+        }
+        [0, 1, 2].map(|member| deal.hand_of(member).shards().count_ones())
+    }
+
+    #[test]
+    fn a_strained_member_passes_a_shard_a_second_to_those_that_are_not() {
+        assert_eq!(shards_after([true, false, false]), [14, 25, 25]);
+        assert_eq!(shards_after([true, true, false]), [14, 21, 29]);
+        assert_eq!(shards_after([true, true, true]), [22, 21, 21]);
+        assert_eq!(shards_after([false, true, false]), [22, 21, 21]);
     }
 }

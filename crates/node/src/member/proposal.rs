@@ -5,8 +5,8 @@ use crate::store::{Item, Slot, stand_ins};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::{Manifest, Report};
-use splitmesh_protocol::Time;
 use splitmesh_protocol::store::{Command, Limits};
+use splitmesh_protocol::{Fitness, Time};
 use std::time::SystemTime;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub enum Action {
         wish: Wish,
         has_room: bool,
     },
-    Fitness(bool),
+    Fitness(Fitness),
     Report(Report),
     Adopt(Vec<Item>),
 }

@@ -39,13 +39,26 @@ impl Replica for StoreReplica {
     }
 
     fn holdings(&self) -> Holdings {
+        let is_overloaded = self.shared.writing.is_overloaded.load(Relaxed);
         let Placement { members, census, .. } = &*self.shared.placement.lock();
         let splitmesh_placement::Holdings { fewest_copies, fewest_made, needed } = census.holdings(members);
-        Holdings { fewest_copies, fewest_made, needed, full: members.ids().filter(|id| members.is_full(*id)).collect() }
+        Holdings {
+            fewest_copies,
+            fewest_made,
+            needed,
+            is_overloaded,
+            full: members.ids().filter(|id| members.is_full(*id)).collect(),
+        }
     }
 
     fn answer_transfer(&self, from: MemberId, request: Transfer) -> impl Future<Output = Transfer> + Send {
         transfers::answer(&self.shared, from, request)
+    }
+
+    async fn is_intact(&self) -> bool {
+        let backups = self.shared.backups.lock().clone();
+        let check = move || backups.reader(0).is_ok_and(|reader| reader.is_intact());
+        tokio::task::spawn_blocking(check).await.unwrap_or(false)
     }
 
     fn is_whole(&self) -> bool {

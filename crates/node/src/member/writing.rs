@@ -6,6 +6,7 @@ use crate::runtime::Failure;
 use parking_lot::Mutex;
 use splitmesh_group::{MemberId, ProposeError};
 use splitmesh_placement::{self as placement, Action, Job, Kind, Manifest, Outcome, Writer};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -40,6 +41,14 @@ impl Writing {
     pub fn connect(&self, transfers: Option<Transfers>) {
         let earlier = std::mem::replace(&mut self.state.lock().transfers, transfers);
         drop(earlier);
+    }
+
+    /// Whether each member is overloaded, or behind the log.
+    pub fn strain(&self) -> BTreeMap<MemberId, bool> {
+        let Some(status) = self.state.lock().transfers.as_ref().map(|it| it.group.status()) else {
+            return BTreeMap::new();
+        };
+        status.borrow().members.iter().map(|member| (member.id, member.is_strained)).collect()
     }
 
     pub fn submit(&self, job: Job) {

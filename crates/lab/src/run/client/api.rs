@@ -89,6 +89,11 @@ impl Api {
         self.at_a_member(self.nearest.filter(|_| self.sends_to_nearest), |member| self.ask(member, request, body)).await
     }
 
+    /// After a 503, the next member in turn is asked.
+    pub async fn send_again(&self, request: Builder, body: Bytes) -> Result<(StatusCode, Bytes)> {
+        self.at_a_member(None, |member| self.ask(member, request, body)).await
+    }
+
     /// Has `read` take the body of a successful GET as it arrives.
     pub async fn stream<T, F>(
         &self,

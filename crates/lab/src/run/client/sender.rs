@@ -128,13 +128,15 @@ async fn offer(app: &Application, batch: &[Prepared]) -> Result<()> {
 
 /// Tries until the office accepts or refuses.
 async fn insist(app: &Application, request: impl Fn() -> Builder, body: Bytes) -> (StatusCode, Bytes) {
+    let mut answer = app.api.send(request(), body.clone()).await;
     loop {
-        match app.api.send(request(), body.clone()).await {
+        match answer {
             Ok((status, answer)) if !status.is_server_error() || status == StatusCode::INSUFFICIENT_STORAGE => {
                 return (status, answer);
             }
             _ => sleep(RETRY).await,
         }
+        answer = app.api.send_again(request(), body.clone()).await;
     }
 }
 

@@ -2,9 +2,9 @@
 
 use super::process::Process;
 
-use super::start_rule::{Verdict, judge, memberships};
+use super::start_rule::{Verdict, judge, memberships, unheard_voters};
 use crate::config::MemberId;
-use crate::entry::{Ballot, Era, Term, Vote};
+use crate::entry::{Ballot, Era, Membership, Term, Vote};
 use crate::host::Traffic;
 use crate::net::link::Link;
 use crate::net::peers::Lane;
@@ -28,7 +28,7 @@ pub async fn run(process: &Arc<Process>) {
     if !process.is_founding() && process.membership().is_quorum(|member| member == process.me) {
         sleep(process.tuning.tick * 2).await;
     }
-    let mut poller = Poller { process, links: BTreeMap::new() };
+    let mut poller = Poller { process, links: BTreeMap::new(), latest: Membership::default() };
     loop {
         let (verdict, answers) = loop {
             match poller.poll().await {
@@ -107,6 +107,8 @@ async fn look_for_twin(process: &Process) {
 struct Poller<'a> {
     process: &'a Arc<Process>,
     links: BTreeMap<String, Link>,
+    /// The latest that anyone has applied, by the answers of earlier rounds.
+    latest: Membership,
 }
 
 impl Poller<'_> {
@@ -135,7 +137,7 @@ impl Poller<'_> {
                     _ => {}
                 }
                 // Learners that are down need not be waited out.
-                if judge(process.me, &answers, &BTreeSet::new()).is_ok_and(|verdict| !verdict.is_in_doubt) {
+                if self.judge(&answers, &BTreeSet::new()).is_ok_and(|verdict| !verdict.is_in_doubt) {
                     break;
                 }
             }
@@ -143,13 +145,20 @@ impl Poller<'_> {
         let declared = answers.iter().flat_map(|answer| answer.declared_dead.iter().copied());
         let has_answered = |member: &MemberId| answers.iter().any(|answer| answer.member == *member);
         process.standing.lock().declared_dead.extend(declared.filter(|member| !has_answered(member)));
-        let verdict = judge(process.me, &answers, &process.standing.lock().declared_dead);
+        let verdict = self.judge(&answers, &process.standing.lock().declared_dead);
+        let applied = answers.iter().map(|answer| &answer.applied_membership);
+        self.latest = applied.chain([&self.latest]).max_by_key(|known| known.id).cloned().unwrap_or_default();
         let knows_nobody = || memberships(&answers).iter().all(|known| known.addresses.len() == 1);
         let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty();
         let verdict = if expects_company && knows_nobody() { Err(Vec::new()) } else { verdict };
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
         process.standing.lock().waiting_for = waiting_for;
         Some((verdict.ok().filter(|_| process.fate.borrow().is_none())?, answers))
+    }
+
+    fn judge(&self, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
+        let absent = unheard_voters(&self.latest, answers, declared_dead);
+        if absent.is_empty() { judge(self.process.me, answers, declared_dead) } else { Err(absent) }
     }
 
     fn call(&mut self, address: String) -> impl Future<Output = Option<(Reply, Bytes)>> + use<> {

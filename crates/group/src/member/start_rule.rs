@@ -31,6 +31,16 @@ fn memberships_of(answer: &Answer) -> impl Iterator<Item = &Membership> {
     answer.logged_memberships.iter().chain([&answer.applied_membership])
 }
 
+/// The voters of a membership that an earlier poll told of, and that `answers` alone would let an old disk overlook.
+pub fn unheard_voters(earlier: &Membership, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Vec<MemberId> {
+    if answers.iter().any(|answer| answer.applied_membership.id >= earlier.id) {
+        return Vec::new();
+    }
+    let has_answered = |member| answers.iter().any(|answer| answer.member == member);
+    let voters: BTreeSet<MemberId> = earlier.voters.iter().flatten().copied().collect();
+    voters.difference(declared_dead).copied().filter(|&voter| !has_answered(voter)).collect()
+}
+
 /// `answers` includes that of `me`. Fails with the members that have yet to answer, or with none if it is for others to act.
 pub fn judge(me: MemberId, answers: &[Answer], declared_dead: &BTreeSet<MemberId>) -> Result<Verdict, Vec<MemberId>> {
     let sets: Vec<&BTreeSet<MemberId>> = memberships(answers).into_iter().flat_map(|known| &known.voters).collect();
@@ -107,6 +117,16 @@ mod tests {
         };
         assert_eq!(absent([true, false, false]), None);
         assert_eq!(absent([true, true, false]), Some(vec![3]));
+    }
+
+    #[test]
+    fn an_old_disk_that_has_heard_of_other_voters_waits_for_them_when_they_fall_silent() {
+        let alone = || Answer { applied_membership: of(0, &[0]), ..answer(0, 4, true) };
+        let (heard, nobody) = (of(7, &[0, 1, 2]), BTreeSet::new());
+        assert_eq!(unheard_voters(&heard, &[alone()], &nobody), [1, 2]);
+        assert_eq!(unheard_voters(&heard, &[alone()], &[2].into()), [1]);
+        let later = Answer { applied_membership: of(9, &[0, 1]), ..answer(1, 9, false) };
+        assert!(unheard_voters(&heard, &[alone(), later], &nobody).is_empty());
     }
 
     #[test]

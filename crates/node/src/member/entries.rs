@@ -109,7 +109,7 @@ impl Effects {
             stand_ins::replace(commit.apply_logged(context, command)?, (replica.shared, commit), deal, ticket)
         };
         match proposal.action {
-            Action::Fitness(is_fit) => self.replication.deal.on_fitness(from, is_fit),
+            Action::Fitness(fitness) => self.replication.deal.on_fitness(from, fitness),
             Action::Report(report) => commit.take_report(manifest, &report)?,
             Action::Adopt(items) => commit.adopt(&items)?,
             Action::Commands { deal, commands } => {

@@ -7,7 +7,7 @@ use splitmesh_protocol::Time;
 use std::collections::VecDeque;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 /// A lookup that gets no answer holds its thread for many seconds. This is enough for several whole operators' names.
 const MAX_LOOKUPS: usize = 256;
@@ -29,6 +29,8 @@ pub struct Resolver {
     /// Those that are waiting or running.
     asked: FxHashSet<String>,
     waiting: VecDeque<String>,
+    /// Joined once they have answered. To drop a handle while its thread ends can crash glibc's `pthread_detach`.
+    running: FxHashMap<String, JoinHandle<()>>,
     sender: Sender<Answer>,
     answers: Receiver<Answer>,
 }
@@ -42,6 +44,7 @@ impl Resolver {
             remembered: FxHashMap::default(),
             asked: FxHashSet::default(),
             waiting: VecDeque::new(),
+            running: FxHashMap::default(),
             sender,
             answers,
         }
@@ -66,6 +69,9 @@ impl Resolver {
         }
         let (name, addresses) = self.answers.try_recv().ok()?;
         self.asked.remove(&name);
+        if let Some(Err(_)) = self.running.remove(&name).map(JoinHandle::join) {
+            tracing::warn!(name, "a lookup failed after it had answered");
+        }
         self.start_waiting();
         if !addresses.is_empty() {
             self.make_room();
@@ -88,9 +94,12 @@ impl Resolver {
         {
             let (sender, waker, copy, look_up) = (self.sender.clone(), self.waker.clone(), name.clone(), self.look_up);
             let lookup = move || answer(&sender, &waker, look_up(copy));
-            if let Err(error) = thread::Builder::new().name("resolver".into()).spawn(lookup) {
-                tracing::warn!(%error, "cannot start a thread to look up a name");
-                answer(&self.sender, &self.waker, (name, Vec::new()));
+            match thread::Builder::new().name("resolver".into()).spawn(lookup) {
+                Ok(thread) => drop(self.running.insert(name, thread)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot start a thread to look up a name");
+                    answer(&self.sender, &self.waker, (name, Vec::new()));
+                }
             }
         }
     }

@@ -5,6 +5,8 @@ mod common;
 mod copies;
 #[path = "members/differing.rs"]
 mod differing;
+#[path = "members/pausing.rs"]
+mod pausing;
 #[path = "members/upgrading.rs"]
 mod upgrading;
 

@@ -1,9 +1,9 @@
 //! One run for each seed: a group under load and faults, which must then heal and agree.
 
-use super::chance;
 use super::faults::Nemesis;
 use super::oracle::Oracle;
 use super::world::World;
+use super::{chance, pause};
 use crate::task::simulated;
 use crate::tuning::Tuning;
 use parking_lot::Mutex;
@@ -44,6 +44,8 @@ async fn simulate() -> Summary {
     Nemesis::rage(world.clone(), fastrand::usize(2..=12)).await;
     world.note("healed");
     world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().image.store.has_flipped_bit = false);
+    // A batch with a wrong outcome may still be on its way to a disk.
+    pause(200..=200).await;
     let all_serve = || {
         let is_right = |site| !world.computer(site).disk.0.lock().image.store.is_corrupt();
         world.all_serve() && world.members().into_iter().all(is_right)

@@ -161,3 +161,30 @@ fn news_of_more_queues_than_a_receipt_holds_follows_in_the_next() {
     day(&mut sim);
     assert_all_delivered(&mut sim, seconds(1));
 }
+
+/// The channel's cursor is forgotten and made again. Then the watermark moves on to a later incarnation.
+#[test]
+fn a_cursor_that_was_made_again_does_not_pass_delivered_mail_off_as_skipped() {
+    let mut sim = recipient_away(4, 4096);
+    act(&mut sim, [Action::Stop(office(MAILBOX))]);
+    let old = send_on(&mut sim, 0..1)[0];
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Snapshot { office: SENDER }, Action::Start(office(RECIPIENT))]);
+    let send_in_turn = |sim: &mut Sim, channels: Range<usize>| {
+        for channel in channels {
+            sim.run_for(seconds(5));
+            send_on(sim, channel..channel + 1);
+        }
+        sim.run_for(seconds(5));
+    };
+    sim.run_for(minutes(1));
+    send_in_turn(&mut sim, 1..40);
+    // While its message is uncollected, the cursor stays.
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+    send_in_turn(&mut sim, 0..1);
+    restart(&mut sim, SENDER);
+    send_in_turn(&mut sim, 40..42);
+    sim.restore_backup(SENDER);
+    sim.run_for(minutes(5));
+    assert!(matches!(sim.progress(old), Some(Progress::Failed { maybe_delivered: true, .. })));
+}

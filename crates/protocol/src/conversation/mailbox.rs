@@ -70,7 +70,7 @@ impl Conversation {
     fn is_away(&mut self, cx: &mut Context) -> bool {
         let (tries, is_unreachable) = (self.asking.tries(), self.asking.is_unreachable());
         let is_in_doubt = tries > 1 || tries == 1 && self.is_stranger(cx.now, cx.tuning);
-        if is_unreachable || !is_in_doubt || !self.sender.would_deposit(cx) {
+        if is_unreachable || !is_in_doubt || !self.sender.may_deposit_early(cx) {
             self.absence = None;
             return is_unreachable;
         }

@@ -96,9 +96,9 @@ impl Depositor {
         depositor.begin_batch(cx, outbox, keys)
     }
 
-    /// Whether it would deposit, were the recipient away.
-    pub fn has_work(cx: &Context, outbox: &Outbox) -> bool {
-        route(cx, outbox).is_some()
+    /// Whether it may deposit while offers still go out. If the two named different stores, each would put the other's mail in doubt.
+    pub fn may_begin_early(cx: &Context, outbox: &Outbox) -> bool {
+        route(cx, outbox).is_some_and(|(_, route)| outbox.offers_only_to(route.recipient))
     }
 
     /// A recipient could otherwise have all its mail sent again and again, by refusing it or by changing its mailbox.

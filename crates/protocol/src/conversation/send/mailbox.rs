@@ -10,8 +10,8 @@ use bytes::Bytes;
 use splitmesh_sharing::{Error, Priority};
 
 impl Sender {
-    pub fn would_deposit(&self, cx: &Context) -> bool {
-        Depositor::has_work(cx, &self.outbox)
+    pub fn may_deposit_early(&self, cx: &Context) -> bool {
+        Depositor::may_begin_early(cx, &self.outbox)
     }
 
     pub fn deposit(&mut self, cx: &mut Context, keys: &Keys, is_away: bool) -> (Time, SealingTurn) {

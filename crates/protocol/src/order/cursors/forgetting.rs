@@ -39,7 +39,7 @@ impl Cursors {
 
     /// The watermark that may hide what became of a queue's skipped positions. Only the sender can tell if it does.
     pub(super) fn forgotten_of(&self, key: QueueKey) -> Option<Latest> {
-        let floor = self.watermark().floor.filter(|_| !self.has_delivered(key)).map(Latest::from);
+        let floor = self.watermark().floor.map(Latest::from);
         let own = self.watermark().seq_in(key.1).map(|seq| Latest { incarnation: key.1, seq, era: Default::default() });
         own.or(floor)
     }

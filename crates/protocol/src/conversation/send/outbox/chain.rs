@@ -16,6 +16,10 @@ impl Outbox {
         self.their_store = store;
     }
 
+    pub fn offers_only_to(&self, store: StoreId) -> bool {
+        self.adopted.is_none() || self.their_store == Some(store)
+    }
+
     pub fn round(&self) -> Option<Round> {
         self.contact.round.as_deref().copied()
     }

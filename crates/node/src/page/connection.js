@@ -74,8 +74,18 @@ export function randomId() {
  * @param {string} token
  */
 async function demandProof(token) {
-  const challenge = randomId();
   const name = nameOf(token);
+  // The office's own token may hold a dot too, and has no name.
+  if (!(name && (await isProven(token, name))) && !(await isProven(token))) throw new Locked();
+  proven = token;
+}
+
+/**
+ * @param {string} token
+ * @param {string} [name]
+ */
+async function isProven(token, name) {
+  const challenge = randomId();
   const query = new URLSearchParams(name ? { challenge, token: name } : { challenge });
   const { response } = await exchange(`healthz?${query}`, { method: "HEAD" });
   if (!response.ok) throw new Outage(`status ${response.status}`);
@@ -84,8 +94,7 @@ async function demandProof(token) {
   const key = await crypto.subtle.importKey("raw", secret, { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
   const signed = utf8.encode(`${challenge} ${response.headers.get("Splitmesh-Connection")}`);
   const proof = hex(new Uint8Array(await crypto.subtle.sign("HMAC", key, signed)));
-  if (proof !== response.headers.get("Splitmesh-Proof")) throw new Locked();
-  proven = token;
+  return proof === response.headers.get("Splitmesh-Proof");
 }
 
 /**

@@ -68,3 +68,13 @@ fn a_member_that_is_short_of_disk_gives_up_its_conversations_and_all_say_so() {
     fields[0].assert_delivered(&fields[0].send(&members[0], b"and back", &[]));
     members[1].assert_delivered(&members[1].send(&fields[0], &seeded_bytes(2, SIZE), &[]));
 }
+
+#[test]
+fn mail_of_which_no_member_has_a_copy_is_fetched_again_from_its_sender() {
+    let (group, ids) = filled();
+    for member in &group.members {
+        let file = fs::File::options().write(true).open(member.dir.join("data/bodies")).unwrap();
+        splitmesh_durable::erase(&file).unwrap();
+    }
+    assert_readable(&group.members[1], &ids);
+}

@@ -70,6 +70,18 @@ fn a_member_that_is_short_of_disk_gives_up_its_conversations_and_all_say_so() {
 }
 
 #[test]
+fn a_bulletin_goes_out_whole_whichever_member_sends_it_on() {
+    let group = Group::of(Network::with(&["--offices", "7", "--relays", "48", "--members", "3"]));
+    let body = seeded_bytes(1, SIZE / 4);
+    assert_eq!(insist(&group.members, "POST", "/v1/bulletins?filename=news", &[], &body).status, 202);
+    for field in &group.network.offices[1..] {
+        let entry = eventually("the bulletin has come", || field.inbox().pop());
+        assert_eq!(entry["filename"], "news");
+        assert!(field.http("GET", &format!("/v1/inbox/{}", entry["id"].as_str().unwrap()), &[], b"").body == body);
+    }
+}
+
+#[test]
 fn mail_of_which_no_member_has_a_copy_is_fetched_again_from_its_sender() {
     let (group, ids) = filled();
     for member in &group.members {

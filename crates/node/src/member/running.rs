@@ -26,6 +26,8 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::block_in_place;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// After a failover most loads wait for another member, and must not do so one after another.
+const LOADERS: usize = 16;
 /// Further suspicions are dropped. The next read of a damaged copy raises its own again.
 const MOST_NUDGES: usize = 16;
 
@@ -166,7 +168,8 @@ impl Member {
         let (proposer, shared) = (self.proposer.clone(), &self.proposer.shared);
         shared.readers.lock().push(reader);
         let sealer = shared.backups.lock().sealer();
-        let loader = Loader::sharing(new_reader(shared)?, driver.clone())?;
+        let loader =
+            Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
         let _ = self.to_applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), news }));
         self.runtime.spawn(fitness::run(proposer.clone(), driver.clone()));
         let propose = move || {

@@ -16,13 +16,14 @@ use splitmesh_placement::{FIRST_ADDRESS, MemberId, Space};
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
+use std::cell::RefCell;
 use std::fmt;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 pub use splitmesh_placement::blocks;
 
@@ -164,16 +165,31 @@ impl Source<'_> {
     }
 }
 
+struct SharedBody(Arc<Vec<u8>>);
+
+impl AsRef<[u8]> for SharedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 pub struct BodyFile {
     pub(super) file: Arc<File>,
     pub(super) cipher: Arc<Cipher>,
     /// For a member's store, with a connection to its catalog.
     placed: Option<(Copies, Database)>,
+    /// The last shared body that was read, by its address, for as long as any message holds it in memory.
+    last_shared: RefCell<(u64, Weak<Vec<u8>>)>,
 }
 
 impl BodyFile {
     pub fn open(dir: &Path, cipher: Arc<Cipher>) -> io::Result<Self> {
-        Ok(Self { file: Arc::new(database::open_private(&dir.join(FILE))?), cipher, placed: None })
+        Ok(Self {
+            file: Arc::new(database::open_private(&dir.join(FILE))?),
+            cipher,
+            placed: None,
+            last_shared: RefCell::default(),
+        })
     }
 
     /// From here on it reads placed content too: with `peers` wherever that is, and else from this member's copies.
@@ -190,6 +206,15 @@ impl BodyFile {
             Some((copies, db)) if extent.is_placed() => Ok(copies.read_one(db, extent.offset, Part::Whole)?.body),
             _ => self.read_own(Source::File(&self.file).open_body(&self.cipher, extent, what)),
         }
+    }
+
+    /// A member would otherwise fetch a bulletin once for each of its recipients.
+    pub fn read_shared(&self, extent: Extent, what: fmt::Arguments) -> Result<Bytes> {
+        let (address, last) = self.last_shared.borrow().clone();
+        let held = last.upgrade().filter(|_| extent.is_placed() && address == extent.offset);
+        let body = held.map_or_else(|| self.read(extent, what).map(Arc::new), Ok)?;
+        self.last_shared.replace((extent.offset, Arc::downgrade(&body)));
+        Ok(Bytes::from_owner(SharedBody(body)))
     }
 
     pub fn read_envelope(&self, id: MessageId, content: StoredContent) -> Result<Envelope> {
@@ -263,7 +288,7 @@ impl Bodies {
     }
 
     pub fn file(&self, cipher: Arc<Cipher>) -> BodyFile {
-        BodyFile { file: self.disk.file().clone(), cipher, placed: None }
+        BodyFile { file: self.disk.file().clone(), cipher, placed: None, last_shared: RefCell::default() }
     }
 
     pub fn add_writer(&self) -> io::Result<()> {

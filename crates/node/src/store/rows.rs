@@ -97,7 +97,7 @@ impl OutboxRow {
         let id = self.message.id;
         let mut content = bodies.read_content(id, self.content)?;
         if let Some(body) = self.shared_body {
-            content.body = bodies.read(body, format_args!("the body of message {id}"))?.into();
+            content.body = bodies.read_shared(body, format_args!("the body of message {id}"))?;
         }
         Ok(content)
     }

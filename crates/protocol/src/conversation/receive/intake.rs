@@ -29,7 +29,7 @@ impl Receiver {
     /// `back` is the lane that it came by, reversed.
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane, key: &TagKey) -> Intake {
         let (id, len) = (frame.transfer(), frame.data.len());
-        let is_new = self.transfers.get(id).is_none();
+        let (is_new, had_refused) = (self.transfers.get(id).is_none(), self.has_refused);
         let intake = self.take_share(cx, id, frame, key);
         if intake == Intake::BadTag {
             return intake;
@@ -54,7 +54,7 @@ impl Receiver {
         {
             return Intake::BadTag;
         }
-        if needs_booking { Intake::TakenWithNews } else { intake }
+        if needs_booking || self.has_refused != had_refused { Intake::TakenWithNews } else { intake }
     }
 
     /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
@@ -110,6 +110,9 @@ impl Receiver {
     /// Returns whether there is now a transfer that wants the frame.
     fn begin(&mut self, cx: &mut Context, id: TransferId, manifest: Manifest, frame: &ShareFrame) -> bool {
         if !self.admit(cx, id, manifest.peak_bytes(), false) {
+            if !std::mem::replace(&mut self.has_refused, true) {
+                self.ack_by(cx.now);
+            }
             return false;
         }
         let mut partial = Partial::new(cx.now, manifest);

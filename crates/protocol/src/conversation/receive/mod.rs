@@ -49,6 +49,8 @@ pub(super) struct Receiver {
     allowance: Option<Box<Allowance>>,
     /// When the sender first showed that it has heard from this incarnation.
     met_at: Option<Time>,
+    /// Shares have found no room since the last ack.
+    has_refused: bool,
     pace: Pace,
     /// When it was last given a first window before it had sent anything.
     invited_at: Option<Time>,
@@ -346,7 +348,13 @@ impl Receiver {
         if is_answer && cx.room.receiving.is_unused && self.offer.as_deref().is_some_and(owes_mail) {
             self.invited_at = Some(now);
         }
-        let window = if self.is_active(cx) { Some(self.first_window(cx)) } else { self.grants.as_ref().map(|_| 0) };
+        // What came with no grant while space is short would only be sent twice.
+        let is_blocked = |grants: &Grants| Priority::ALL.into_iter().any(|priority| grants.blocked(priority).is_some());
+        let window = match std::mem::take(&mut self.has_refused) || self.grants.as_deref().is_some_and(is_blocked) {
+            false if self.is_active(cx) => Some(self.first_window(cx)),
+            false if self.grants.is_none() => None,
+            _ => Some(0),
+        };
         self.unacked = 0;
         Ack {
             answers: self.offer.as_ref().filter(|_| is_answer).map(|standing| standing.serial.count),

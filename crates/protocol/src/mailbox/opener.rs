@@ -56,7 +56,7 @@ impl Opener {
     pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Option<(Place, u64)> {
         let header = &mail.header;
         let outcome = match header.item {
-            _ if header.withdraws_in.is_some_and(|epoch| epoch < cx.lineage.living.era.epoch) => Outcome::Refused,
+            _ if header.withdraws_in.is_some_and(|epoch| cx.lineage.was_found_old_since(epoch)) => Outcome::Refused,
             Item::Message { seq, in_doubt } => release(cx, cursors, &mail, seq, in_doubt),
             Item::Inquiry if cursors.has_predecessor(header) && !cursors.has_damage_in(header.stream) => Outcome::Noted,
             Item::Inquiry => Outcome::Refused,

@@ -325,7 +325,7 @@ impl Office {
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
-                self.claims.on_unknown_incarnation(latest, &self.lineage, &mut self.events);
+                self.claims.on_unknown_incarnation(latest, &mut self.lineage, &mut self.events);
             }
             Event::Buffered(bytes) => self.receive_memory.add(peer, bytes),
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),

@@ -23,3 +23,6 @@ Asking 13 at once would cost an office that is on about 1 KB at each first conta
 A recipient that loses power closes no link, and is found as before.
 
 The old delay had hidden a race. A sender inquires after held mail when it first finds the recipient away, and its receipts had always come by then. It now waits 3 s for them.
+
+A proof of absence is used only if offers and the route name the same store. Otherwise the contact's store flaps between
+the two, and each flap marks mail `redelivered` (wide seeds 51291, 51739, 51980).

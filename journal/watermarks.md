@@ -51,3 +51,9 @@ channels that had had mail. A restored sender hears `maybe_delivered` for queued
 - "A tombstone cannot be taken back, so nothing can be done." It can be tied to the recipient's epoch, which rises when a folder is found to have gone back. Delivering past the cursor would
   also cover a rollback that nobody notices, but only until later mail overtakes it, and needs a second way into the inbox.
 - "A mailbox keeps a parcel for 30 days." After a restart it kept it until the recipient gave its word, which an office that has closed never does.
+
+## Found by wide seeds afterwards
+- A cursor that was made again must still report the floor, or a restored sender reads delivered mail as skipped (51418).
+- Refusing withdrawals from before the recipient's epoch can loop. If a peer's last mail from a restored office has no
+  epoch, that office claims one at every start until it writes to the peer, and so refused every round (8001595). Such
+  a claim no longer counts. The cure at the root, not built: store that the claim has been made for that message.

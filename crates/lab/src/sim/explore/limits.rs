@@ -27,7 +27,7 @@ const LIMITS: &[(&str, Shrink)] = &[
     ("first_window", |it, random| it.office.first_window = random.usize(64..256) * KIB),
     ("first_transfers", |it, random| it.office.first_transfers = random.usize(2..8)),
     ("scratch_bytes", |it, random| it.office.scratch_bytes = 12 * MIB..=random.usize(12..24) * MIB),
-    ("sender_quota", |it, random| it.office.sender_quota = random.usize(20..32) * MIB),
+    ("sender_quota", |it, random| it.office.sender_quota = random.usize(10..16) * MIB),
     ("idle_transfer", |it, random| it.office.idle_transfer = Duration::from_secs(random.u64(3..8))),
     ("abandoned_after", |it, random| it.office.abandoned_after = [30, random.u64(60..600)].map(Duration::from_secs)),
     ("link_queue_bytes", |it, random| it.relay.table.link_queue_bytes = random.usize(64..512) * KIB),

@@ -10,7 +10,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use splitmesh_flow::Policy;
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::store::{Progress, Reason};
 use splitmesh_sharing::Priority;
 use std::time::Duration;
 
@@ -267,7 +267,10 @@ impl Trial {
     /// Each sender may also lose one first window.
     fn check_bytes(&self, sim: &mut Sim) {
         let rows = 0..sim.workload().traffic.len();
-        if let Some(row) = rows.clone().find(|row| matches!(sim.progress(*row), Some(Progress::Failed { .. }))) {
+        // A hub that was wiped may have no proof of order, which the checker judges.
+        let has_failed =
+            |row| matches!(sim.progress(row), Some(Progress::Failed { reason, .. }) if reason != Reason::Superseded);
+        if let Some(row) = rows.clone().find(|row| has_failed(*row)) {
             let what = format!("row {row} is {:?}, and every relay came back", sim.progress(row));
             sim.checker.breach(Promise::Progress, what);
         }

@@ -71,3 +71,23 @@ far more work than cores, so the commit may be blameless. It has not been bisect
 - **That a list with nothing of the reader's in it moves no cursor.** Three pieces of a file filled a list from the start, and seeds 911 and 912 failed `cursors`.
 - **That a dead server closes its connections.** In the first run on separate machines, a reader waited its whole 120 s on a machine that had lost power.
   The drain ran out with 2,087 messages delivered and uncollected, and the run failed. Its added waits were 0.5 to 1.3 s. The clients now probe their connections.
+
+## After bodies moved to two members
+
+| question | chosen | why |
+| --- | --- | --- |
+| How to catch a deposed owner | Kill a member, slow the links between the other two, and start it again | Cutting an owner off drops it from the view, and then its writes are refused for that reason. Here it stays in the view, and its conversations move while its writes are on their way. With the bug planted, all three members stopped at the first such fault, on a message that was not the next of its channel. |
+| How to bound waits under faults that never pause | Add up only the time in which neither end was down, paused, cut off or full | The longest calm stretch is 3 s, so a bound on one stretch would judge only the drain. |
+| When to take the next disk | As soon as `failures_to_spare` says so | That tests the count as well as the copies. |
+
+Before the rebuilds, these additions failed on a member whose `bodies` was zeroed, and on two `recv` that saved one file. With 16 MB of memory one pair's mail waited 46 s with nothing in its way.
+
+## On separate machines
+
+A power cut dropped all that was not synced. The first two runs had eight virtual machines of 4 AMD EPYC cores, about 2 ms apart, with three members. The others had seven of 2 or 4 cores, with four members. None was built with LTO.
+
+| run | faults | messages | result |
+| --- | --- | --- | --- |
+| `15758a7`, `--seconds 105 --flood --failover` | Each member loses power, is cut off and is paused, for 5 s each. Six of the nine strike the leader. | 275,000, or 2,600 a second | No breach. The added waits were 0.2 to 1.3 s. |
+| `bcd3ba4`, `--seconds 145`, with two mailboxes | 17 power cuts, four of them of all members at once. A member returns on an empty disk twice, and on an old one twice. 7 partitions, three of them one way. | 18,000 | No breach. |
+| `e74221c`, `--seconds 175` | 9 power cuts, three of them of all members at once. A member returns on an empty disk twice, and on an old one twice. 3 partitions, one of them one way. | 13,361 | No breach. One member's power cut added 0.7 to 0.9 s. |

@@ -47,7 +47,7 @@ With only a way to pass the tuning added to that code, 114 of seeds 0 to 479 fai
 These are matched by their symptoms, and were not traced one by one. It also found three that were not known, all at a full table of cursors: a `redelivered` on mail that
 was never shown, which was most of the 114; `superseded` with no cause; and mail that stops while a sender has more queues than the table holds.
 
-It does not draw a stale roster, which has [its own scenario](../docs/simulator.md), a jammer that replays into a quiet link, or a thief who ignores credit. The office that stopped at its free
+It does not draw a stale roster, which has [its own scenario](../docs/simulator.md), or a jammer that replays into a quiet link. The thief who ignores credit was added later. The office that stopped at its free
 disk lay in the node, outside the simulator of that time, and [ageing](ageing.md) found it.
 
 ## The excuse for mailbox marks
@@ -55,3 +55,15 @@ disk lay in the node, outside the simulator of that time, and [ageing](ageing.md
 Any mail for an office with a mailbox could be marked for ever after that office had once had another store. The first narrower rule was that it must have left before its
 sender met a start after the rollback. Two of 500 mailbox seeds failed that, 1943 and 5303. In both the sender had met the new start while that still awaited its epoch, and
 so had not been told which store it has. That mark is needed. The rule now asks that the sender knew the store as well.
+
+Wide seeds then showed what the old excuse had hidden. While a sender's roster lacks the recipient's new epoch, the store in its contact goes back and forth, and mail that
+left after it had met the new store is marked. The mark is needless and harmless, and counts as a breach.
+
+## Bounds that were changed
+
+| change | why |
+| --- | --- |
+| A sender may pass its memory budget by what one message costs beyond 2.3 times its size | **Weaker, since the product is.** A message that is keyed while relays are away can cost five times its size, and its shares must exist whole. |
+| An overload leaves `superseded` to the checker | A wiped office that restarts before it has an epoch may truly get it. Every other failure is still a breach. |
+| The shrunken `parcel_life` and `queues_per_sealed_receipt` were raised | Parcels expired between two shifts, and receipts needed more shifts than the seeds allow. Mail was moving in both. |
+| The shrunken `sender_quota` was lowered | 95,000 seeds never reached it. |

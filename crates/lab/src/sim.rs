@@ -26,9 +26,7 @@ mod world;
 
 pub use ageing::{AgeArgs, age};
 pub use context::CrashPoint;
-pub use explore::{
-    ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, has_mailboxes, reaches_limit, shrunken_limits,
-};
+pub use explore::{ExploreArgs, Findings, explore, explore_seed, explore_wide_seed, has_mailboxes};
 pub use members::Seat;
 pub use network::{Filter, Impairment};
 pub use office::{Answer, MachineFaults, Reader};

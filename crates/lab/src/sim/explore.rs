@@ -14,8 +14,7 @@ mod traffic;
 mod wide;
 
 pub use fleet::has_mailboxes;
-pub use limits::names as shrunken_limits;
-pub use wide::{explore_wide_seed, reaches_limit};
+pub use wide::explore_wide_seed;
 
 use super::world::{Options, Sim};
 use crate::check::{Breach, Promise};
@@ -60,7 +59,7 @@ pub struct ExploreArgs {
     pub only: Vec<u64>,
     /// Leave these limits as they are in production, to see what else a seed finds
     #[arg(long, requires = "wide", value_delimiter = ',', value_name = "LIMITS")]
-    #[arg(value_parser = clap::builder::PossibleValuesParser::new(shrunken_limits()))]
+    #[arg(value_parser = clap::builder::PossibleValuesParser::new(limits::names()))]
     pub lift: Vec<String>,
 }
 
@@ -138,7 +137,7 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
     let (seeds, failed) = (chosen.count(), total.breaches.len());
     println!("{seeds} seeds, {} messages, {} events: {failed} seeds with a breach", total.messages, total.events);
     let is_whole = args.wide && args.only.is_empty() && args.lift.is_empty() && seeds >= SEEDS_TO_REACH_LIMITS;
-    let missed: Vec<_> = shrunken_limits().filter(|name| is_whole && !total.limits.contains_key(name)).collect();
+    let missed: Vec<_> = limits::names().filter(|name| is_whole && !total.limits.contains_key(name)).collect();
     total.limits.iter().for_each(|(name, count)| println!("{count:>12}  seeds seen to reach {name}"));
     missed.iter().for_each(|name| println!("never reached: {name}"));
     Ok(failed == 0 && missed.is_empty())

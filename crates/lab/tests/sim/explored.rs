@@ -68,9 +68,9 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-fn wide_seeds_keep_every_promise_and_bound() {
-    for seed in 0..48 {
-        let findings = explore_wide_seed(seed, false, &[]).unwrap();
-        assert!(findings.breaches.is_empty(), "{:#?}", findings.breaches);
-    }
+fn wide_seeds_keep_every_promise_and_bound_and_reach_limits() {
+    let mut total = Findings::default();
+    (0..48).for_each(|seed| total.add(explore_wide_seed(seed, false, &[]).unwrap()));
+    assert!(total.breaches.is_empty(), "{:#?}", total.breaches);
+    assert!(total.counts.contains_key("cursor forgotten") && !total.limits.is_empty(), "{total:?}");
 }

@@ -17,6 +17,7 @@ const SLACK: Duration = Duration::from_secs(11 * 60);
 /// Runs one wide seed on this thread, with the `lifted` limits as they are in production.
 pub fn explore_wide_seed(seed: u64, trace: bool, lifted: &[String]) -> Result<Findings> {
     let (mut findings, shrunk) = play(seed, trace, lifted)?;
+    // A run has reached a limit if it goes otherwise with that one lifted. So the product need not report it.
     let tried = random_of(seed).choice(shrunk).filter(|_| seed.is_multiple_of(SEEDS_FOR_A_TRIAL) && !trace);
     if let Some(limit) = tried
         && play(seed, false, &[lifted, &[limit.into()]].concat())?.0.events != findings.events
@@ -24,14 +25,6 @@ pub fn explore_wide_seed(seed: u64, trace: bool, lifted: &[String]) -> Result<Fi
         findings.limits.insert(limit, 1);
     }
     Ok(findings)
-}
-
-/// A run has reached a limit if it goes otherwise with that one lifted. So the product need not report it.
-pub fn reaches_limit(seed: u64, limit: &str) -> Result<bool> {
-    if !limits::draw(random_of(!seed), &[]).1.contains(&limit) {
-        return Ok(false);
-    }
-    Ok(play(seed, false, &[])?.0.events != play(seed, false, &[limit.into()])?.0.events)
 }
 
 /// Of each 16 seeds, the first 12 are the ordinary kinds, one more has mailboxes, and three are overloads.

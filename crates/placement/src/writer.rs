@@ -358,7 +358,8 @@ impl Writer {
 
     fn send_puts(&mut self, now: Duration) {
         let Some(writer) = self.session else { return };
-        let (writers, is_wanted) = (self.lines.len() as u64, |slot: &Slot| self.placing.contains_key(&slot.job));
+        let (writers, is_wanted) =
+            (self.lines.len().max(2) as u64 - 1, |slot: &Slot| self.placing.contains_key(&slot.job));
         for line in self.lines.values_mut() {
             while let Some(slots) = line.begin_put(now, self.next_put, writers, is_wanted) {
                 let bytes = slots.iter().map(|it| self.placing[&it.job].job.writes[it.write].bytes.clone()).collect();

@@ -5,8 +5,8 @@ use crate::members::Session;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// Under way to one holder at once, from all writers. More would only queue ahead of the log's messages on its link.
-const WINDOW_BYTES: u64 = 12 << 20;
+/// Under way to one holder at once, from all the other members. More would only queue ahead of the log's messages on its link.
+const WINDOW_BYTES: u64 = 16 << 20;
 const LEAST_WINDOW_BYTES: u64 = 1 << 20;
 /// A put takes no more blobs once it has this much, so that the holder's disk works while the next is on the link.
 const PUT_BYTES: u64 = 256 << 10;

@@ -50,7 +50,7 @@ fn a_busy_holder_has_one_window_under_way_and_nothing_is_written_twice() {
     let mut writer = writer();
     (0..64).for_each(|_| submit(&mut writer, Duration::ZERO, 256 << 10));
     let mut under_way = VecDeque::from(puts(&mut writer, Duration::ZERO));
-    assert_eq!(under_way.len(), 16);
+    assert_eq!(under_way.len(), 32);
     for turn in 1..=64 {
         let (now, (holder, id)) = (turn * 80 * MS, under_way.pop_front().unwrap());
         assert_eq!(holder, 2);

@@ -73,10 +73,25 @@ more, and costs a second of erasing time. Punching holes was not tried: it overw
 ## The window, and who is late
 
 The plan was 1 MiB under way to each holder, and another holder after 0.1 s. On separate machines under load, a round trip and a sync took 30 to 60 ms, and a commit up to 150 ms. So with three
-members the window was below bandwidth times delay, and a holder that was merely busy could have its blobs written a third time, which makes it busier. Since `d4cc0ac` the writers share 12 MiB, and a
-holder is late only if it answers nothing for longer than it usually takes. Both changes follow from that reasoning, and were not measured apart.
+members the window was below bandwidth times delay, and a holder that was merely busy could have its blobs written a third time, which makes it busier. Three members read 1,294 messages a second
+with the plan, and 1,670 in a trial with 8 MiB and 0.4 s ([members-scale.md](members-scale.md)). Twelve did well with 1 MiB. So a holder's writers share 16 MiB, and it is late only if it answers nothing
+for longer than it usually takes. That very setting has not been run on separate machines.
 
-Past the limit, an upload that waited 1 s for memory went to a spool on the very disk that was the limit. A member now answers 503 if stored bodies hold that memory, and spools only behind slow clients.
+There six members read 3,229 a second with two copies, and 2,137 with three: two thirds, as the bytes predict.
+
+## Overload: refusing at once collapses
+
+The plan was to answer 503 before reading a body that would wait. But a client sends its body without waiting for the answer, and then sends it again, on the link that the members need for their
+copies. `time_members.py flood`, three members, with all traffic through one loopback link of 1,200 Mbit/s (`tc tbf`), on a busy machine. A refused client tries again after 0.2 s.
+
+| past the limit, a send | 64 clients, MB/s | 2,048 clients, MB/s | refused | peak memory, MB |
+| --- | --- | --- | --- | --- |
+| waits 1 s for memory and then goes to a spool; 503 while blobs wait 0.5 s for a window of 1 MiB (`854a8fe`) | 70 | 70 | 527 | 184 |
+| gets 503 after 1 s, or while blobs wait 0.5 s (`8ab7ed1`, with the larger window) | 71 | **19** | 16,200 | 141 |
+| waits unread for up to 15 s; 503 while blobs wait 5 s | | 73, 73 | 0 | 182, 183 |
+
+The first had its spool in memory. On a real disk that takes time from the very bodies that it waits for, which is why we went to the second. The third is kept: an unread body costs nothing, and holds its
+client back through TCP. Slow clients still go to the spool, since waiting behind them could last for ever.
 
 ## Repair
 

@@ -26,7 +26,7 @@ pub struct Budget {
     large: Pool,
     spool_dir: PathBuf,
     spool_room: Arc<Semaphore>,
-    /// Whether a body that would wait behind those that are being stored is refused, and not spooled.
+    /// Whether a body that would wait behind those that are being stored waits unread, and is not spooled.
     sheds_load: bool,
 }
 
@@ -65,11 +65,10 @@ impl Budget {
         }
     }
 
-    /// For a body that has had no memory in time. Slow clients must not shut it out, but a busy store may.
-    pub fn spool_or_shed(&self, bytes: usize) -> Result<Spooled> {
+    /// Whether a body of this size waits for a member's store, and not for slow clients.
+    pub fn waits_for_store(&self, bytes: usize) -> bool {
         let Pool { units, free, not_arriving } = self.pool(bytes);
-        let being_stored = not_arriving.available_permits().saturating_sub(free.available_permits());
-        if self.sheds_load && being_stored > units / 2 { Err(overloaded()) } else { self.spool() }
+        self.sheds_load && not_arriving.available_permits().saturating_sub(free.available_permits()) > units / 2
     }
 
     /// What is larger than its whole pool takes all of it, and so goes alone.

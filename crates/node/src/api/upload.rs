@@ -1,6 +1,6 @@
 //! Takes in a request's body.
 
-use super::budget::{Arriving, Budget, SMALL, Spooled, end_of_turn};
+use super::budget::{Arriving, Budget, SMALL, Spooled, end_of_turn, overloaded};
 use super::error::{Error, Result};
 use super::types::Code;
 use axum::body::{Body, HttpBody};
@@ -13,6 +13,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// Past this wait for memory, a body comes in by way of the disk, since those ahead of it may all be slow.
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
+/// An unread body holds its client back. A refused one comes all the same and then again, on the link that members share.
+const LONGEST_WAIT_FOR_STORE: Duration = Duration::from_secs(15);
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES_A_SECOND: u64 = 8 << 10;
 
@@ -50,13 +52,18 @@ impl<'a> Upload<'a> {
         if room > limit {
             return Err(too_large(limit));
         }
-        let place = match timeout(LONGEST_QUEUE, budget.reserve(room)).await {
-            Ok(memory) => {
-                let memory = memory?;
-                let (until, _arriving) = (end_of_turn(room), budget.arriving(room, &memory));
-                Place::Memory { parts: Vec::new(), room, memory, until, _arriving }
+        let (mut reserving, refused_at) = (pin!(budget.reserve(room)), Instant::now() + LONGEST_WAIT_FOR_STORE);
+        let place = loop {
+            match timeout(LONGEST_QUEUE, &mut reserving).await {
+                Ok(memory) => {
+                    let memory = memory?;
+                    let (until, _arriving) = (end_of_turn(room), budget.arriving(room, &memory));
+                    break Place::Memory { parts: Vec::new(), room, memory, until, _arriving };
+                }
+                Err(_) if !budget.waits_for_store(room) => break Place::Disk(budget.spool()?),
+                Err(_) if Instant::now() >= refused_at => return Err(overloaded()),
+                Err(_) => {}
             }
-            Err(_) => Place::Disk(budget.spool_or_shed(room)?),
         };
         Ok((Self { budget, lens: Vec::new(), place }, chunks(body, limit)))
     }

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
 /// While blobs wait this long for a holder's window, new messages are turned away before they are read.
-const LONGEST_QUEUE: Duration = Duration::from_millis(500);
+const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+const STOP_PATIENCE: Duration = Duration::from_millis(500);
 /// For an entry that nobody waits on.
 const NO_TICKET: u64 = u64::MAX;
 
@@ -57,7 +58,7 @@ impl Writing {
 
     /// Blocks until all that was submitted has been proposed, or for a short while.
     pub fn finish(&self) {
-        let end = Instant::now() + LONGEST_QUEUE;
+        let end = Instant::now() + STOP_PATIENCE;
         while self.state.lock().writer.is_placing() && Instant::now() < end {
             std::thread::sleep(Duration::from_millis(2));
         }

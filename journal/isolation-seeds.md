@@ -29,7 +29,7 @@ office's link queues beside its frames in the trace showed that this guess was w
 | closing the pongs' links, the cap on credit | 7 of 1,950 |
 | turns for the downlink, quicker mutes | 4 of 2,450 |
 
-These are seeds that we tuned on. [The simulator's page](../docs/simulator.md#results) has the figure for new ones.
+These are seeds that we tuned on. [Wide seeds](wide-explorer.md) have the figure for new ones.
 
 ## What failed
 

@@ -229,3 +229,10 @@ four that fit, so all four were read.
 
 One check was replaced since: a member's fault waited until all members *voted*. Some are now learners for good, so it waits until all serve and `failures_to_spare`
 is what the office's size allows. That is sooner for a learner, and later while bodies lack copies.
+
+## Mail that stays `delivered`
+
+Five of 20 runs of the outside check never drained. Messages stayed `delivered` though their senders' outboxes were empty. Both causes are new, and in the manual: a restored sender
+asks after mail whose fate its recipient has forgotten, and an outbox that is short of messages lets go of delivered ones. **The check is weaker, since the product is.** It
+admits this only once the sender holds nothing, and only after that sender's rollback or under `--tight`. In the second case a recipient that then loses its disk loses the message,
+and nobody is told.

@@ -88,6 +88,16 @@ def remembers_contact(facts: Facts, sender: str, recipient: str, start: float) -
     )
 
 
+def may_stay_delivered(facts: Facts, final: Report) -> bool:
+    """Its sender no longer follows it: that one ran short of room, or went back to before it heard of its end."""
+    message, kinds = facts.by_id.get(final.id), {fault.kind for fault in facts.faults_of[final.office]}
+    if message is None:
+        went_back = "rollback" in kinds
+    else:
+        went_back = facts.forgot(final.office, message.first_tried, inf)
+    return final.state == "delivered" and "emptied" in kinds and ("tight" in kinds or went_back)
+
+
 def nothing_lost(facts: Facts) -> Breaches:
     for message in facts.messages:
         final = message.final
@@ -101,7 +111,8 @@ def nothing_lost(facts: Facts) -> Breaches:
             if not facts.recipient_forgot(message):
                 yield f"{message} is reported lost by a recipient that lost nothing"
         elif final.state in ARRIVED and not message.was_read:
-            yield f"{message} ended {final.state}, but could never be read"
+            admitted = may_stay_delivered(facts, final) and facts.recipient_forgot(message)
+            yield f"{ADMITTED * admitted}{message} ended {final.state}, but could never be read"
 
 
 def once(facts: Facts) -> Breaches:
@@ -624,7 +635,7 @@ def is_settled(report: Report) -> bool:
 def liveness(facts: Facts) -> Breaches:
     for report in facts.history.reports:
         if report.final and not is_settled(report):
-            yield f"{report.id} is still {report.state} ({report.reason})"
+            yield f"{ADMITTED * may_stay_delivered(facts, report)}{report.id} is still {report.state} ({report.reason})"
     for key, send in {send.key: send for send in facts.sends if LAST in (send.key or "")}.items():
         if send.status != 202:
             yield f"{key} was sent after the last fault, and still got {send.status}"

@@ -86,6 +86,12 @@ def first_members(offices: list[Office]) -> list[Node]:
     return [office.members[0] for office in offices]
 
 
+def holds_no_mail(office: Office) -> bool:
+    """No state in its outbox will change any more."""
+    outcome, answer = call(office, "GET", "/v1/status")
+    return outcome[3] == 200 and json.loads(answer)["store"]["outbox_messages"] == 0
+
+
 class Clients:
     """The load, on a network whose faults are someone else's business."""
 
@@ -171,8 +177,13 @@ class Clients:
                     print(f"{office.name}: {call(office, 'GET', '/v1/status')[1].decode()}")
                 break
             sleep(1)
-            outboxes |= {office.name: rows for office in unsettled if (rows := self.outbox(office)) is not None}
-            unsettled = [o for o in unsettled if o.name not in outboxes or not all(map(is_settled, outboxes[o.name]))]
+            empty = [office for office in unsettled if holds_no_mail(office)]
+            fresh = {office.name: rows for office in unsettled if (rows := self.outbox(office)) is not None}
+            outboxes |= fresh
+            for office in (office for office in empty if office.name in fresh):
+                self.history.faults.append(Fault("emptied", office.name, monotonic(), monotonic()))
+            done = [o for o in unsettled if o.name in fresh and (o in empty or all(map(is_settled, fresh[o.name])))]
+            unsettled = [office for office in unsettled if office not in done]
         if len(outboxes) < len(self.offices):
             raise RuntimeError("an office does not list its outbox: see its log")
         return [replace(report, final=True) for outbox in outboxes.values() for report in outbox]

@@ -244,6 +244,10 @@ def delay_x(history: History) -> None:
     history.most_wait_s = 2.5
 
 
+def leave_x_delivered(history: History) -> None:
+    history.reports[1].state = "delivered"
+
+
 def refuse_the_last(history: History) -> None:
     history.sends.append(Send(12, 12.1, "a", 507, [part("v")], "a.0-last-b", []))
 
@@ -293,6 +297,8 @@ STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
 FAILED_YET_READ = both(lambda h: h.listings[0].entries.append(entry("w")), fault("rollback", "b", 0, 10))
 COPY_B_BACK = fault("copy_back", "b", 4, 10)
+X_LET_GO = both(leave_x_delivered, fault("emptied", "a", 20, 20))
+TIGHT_A = fault("tight", "a", 0, 99)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
 DOCTORED: list[tuple[str, Doctor]] = [
@@ -428,6 +434,15 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("attempts", claim(7, "x", attempts=2), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
     ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
     ("claims", both(claim(7, "x"), claim(7.5, "x")), release(7.2, "x"), release(7.2, "y")),
+    ("liveness", X_LET_GO, fault("rollback", "a", 3, 15), fault("rollback", "a", 0, 0.5)),
+    ("liveness", X_LET_GO, TIGHT_A, fault("tight", "b", 0, 99)),
+    ("liveness", both(leave_x_delivered, TIGHT_A), fault("emptied", "a", 20, 20), fault("emptied", "b", 20, 20)),
+    (
+        "nothing_lost",
+        both(both(X_LET_GO, TIGHT_A), lambda h: h.reads.pop(0)),
+        fault("rollback", "b", 0, 7),
+        fault("rollback", "b", 0, 0.5),
+    ),
     ("waits", delay_x, fault("down", "b", 1, 2), fault("down", "b", 3.9, 9)),
     ("waits", delay_x, fault("pause", "a", 1, 2), fault("pause", "a#1", 1, 2)),
     ("waits", delay_x, fault("starved", "relays", 1, 2), fault("down", "relay-1", 1, 2)),

@@ -12,7 +12,7 @@ use crate::tuning::RateTuning;
 /// A rise, in percent.
 pub(super) const DOUBLE: u32 = 100;
 /// A share's frame is seldom longer, and a pong may have to wait for one.
-const FRAME_BYTES: usize = 16 << 10;
+pub(super) const FRAME_BYTES: usize = 16 << 10;
 /// A queue that stays while this part of the link is left to it is not just that of a link that has slowed a little.
 const DECISIVE_SPARE: f32 = 0.3;
 /// The rounds in which a link must fall short before it is taken to have slowed.

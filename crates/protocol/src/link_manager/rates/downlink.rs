@@ -1,10 +1,10 @@
 //! The rate that peers are asked to keep to. What arrives is counted here, and pings show whether it had to queue.
 
-use super::controller::{Controller, DOUBLE, Observation, percent_of};
+use super::controller::{Controller, DOUBLE, FRAME_BYTES, Observation, percent_of};
 use super::handshakes::Bound;
 use super::probes::{Probes, Timing};
 use crate::Time;
-use crate::pacer::kbit_s;
+use crate::pacer::{kbit_s, time_to_send};
 use crate::tuning::RateTuning;
 use splitmesh_flow::Slot;
 
@@ -20,9 +20,10 @@ struct Meter {
 }
 
 impl Meter {
-    fn note(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
+    /// A gap longer than `pause` begins the measure again.
+    fn note(&mut self, now: Time, bytes: usize, pause: Time, tuning: &RateTuning) {
         self.received += bytes as u64;
-        if now > std::mem::replace(&mut self.received_at, now) + tuning.longest_delay {
+        if now > std::mem::replace(&mut self.received_at, now) + pause {
             (self.since, self.last) = ((now, self.received), None);
         }
         let (since, before) = self.since;
@@ -88,7 +89,9 @@ impl Downlink {
     }
 
     pub fn on_received(&mut self, now: Time, bytes: usize, tuning: &RateTuning) {
-        self.meter.note(now, bytes, tuning);
+        // Peers that keep to a very low rate leave seconds between shares. If those were pauses, it could never rise.
+        let gap = self.controller.kbit_s().map_or(Time::ZERO, |kbit_s| time_to_send(FRAME_BYTES * 2, kbit_s));
+        self.meter.note(now, bytes, tuning.longest_delay.max(gap), tuning);
     }
 
     pub fn wants_probe(&self, slot: Slot, jammers: usize) -> bool {
@@ -150,5 +153,18 @@ impl Downlink {
                 (self.changed_at, self.arriving_before_kbit_s) = (now, arriving_kbit_s);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shares_that_a_very_low_rate_keeps_seconds_apart_are_measured() {
+        let (mut downlink, tuning) = (Downlink::new(None), RateTuning::default());
+        downlink.controller.guess(16, Some(32), DOUBLE);
+        (1..=8).for_each(|share| downlink.on_received(Time::from_secs(5 * share), 20_000, &tuning));
+        assert_eq!(downlink.meter.last.map(|(kbit_s, _)| kbit_s), Some(32));
     }
 }

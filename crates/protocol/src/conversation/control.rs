@@ -38,6 +38,10 @@ impl Conversation {
             Heard::Unproven => {
                 let knew =
                     frame.greeting.map_or([None, frame.echo.map(|echo| echo.incarnation)], |greeting| greeting.knew);
+                let mut known = self.unproven.iter().map(|it| it.serial).chain(self.session.adopted());
+                if known.any(|serial| serial.incarnation != frame.serial.incarnation) {
+                    self.receiver.on_unproven_start(cx);
+                }
                 self.unproven.truncate(UNPROVEN_KEPT - 1);
                 self.unproven.insert(0, Unproven { serial: frame.serial, owed, knew });
                 return Intake::TakenWithNews;

@@ -32,6 +32,8 @@ struct Period {
     earned: u64,
     /// Each start of the sender has first windows of its own.
     restarts: u32,
+    /// A start that is not yet proven has them too. It may be a replay, so only one counts.
+    has_unproven_start: bool,
     /// Bytes that no round explains: with a token that was given, and without.
     late: u64,
     blind: u64,
@@ -76,6 +78,10 @@ impl Allowance {
         self.period(now).restarts += u32::from(self.token != Token::default());
     }
 
+    pub fn on_unproven_start(&mut self, now: Time) {
+        self.period(now).has_unproven_start = true;
+    }
+
     /// Whether a share that was of use fits the round of its token. A replay is of no use, so it takes nothing from one.
     /// `most` gives what may be on its way at once, under a first window that an ack allowed.
     pub fn explains(&mut self, now: Time, token: Token, len: u64, most: impl FnOnce(u64) -> u64) -> bool {
@@ -103,7 +109,8 @@ impl Allowance {
             Unexplained { kind: Kind::Late, total: period.late, earned: period.earned + last.earned, first_windows: 1 }
         } else {
             period.blind += len;
-            let first_windows = u64::from(1 + period.restarts + last.restarts);
+            let first_windows = u64::from(1 + period.restarts + last.restarts)
+                + u64::from(period.has_unproven_start || last.has_unproven_start);
             Unexplained { kind: Kind::Blind, total: period.blind, earned: 0, first_windows }
         }
     }
@@ -118,6 +125,15 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn starts_that_are_not_proven_excuse_one_more_first_window_between_them() {
+        let mut allowance = Allowance::default();
+        for windows in [1, 2, 2] {
+            assert_eq!(allowance.note_unexplained(Time::ZERO, Some(Token::default()), 1).first_windows, windows);
+            allowance.on_unproven_start(Time::ZERO);
+        }
+    }
 
     #[test]
     fn credit_that_is_renewed_explains_no_more_of_a_flood_that_left_before_it_was_heard() {

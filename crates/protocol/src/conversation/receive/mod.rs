@@ -111,6 +111,11 @@ impl Receiver {
         self.transfers.forget_finished();
     }
 
+    /// Its first windows arrive before the challenge is answered, and it may die before it answers.
+    pub fn on_unproven_start(&mut self, cx: &Context) {
+        self.allowance.iter_mut().for_each(|allowance| allowance.on_unproven_start(cx.now));
+    }
+
     /// Nothing that came under the sender's old key counts.
     pub fn on_new_key(&mut self) {
         (self.offer, self.grants, self.stock, self.transfers, self.allowance, self.opener) = Default::default();

@@ -128,6 +128,7 @@ impl RateEstimator {
             self.loss.on_ping_behind(slot, self.last_frame_bytes);
         } else {
             self.downlink.on_probe(slot, timing, spacing);
+            self.loss.on_ping_behind(slot, 0);
         }
     }
 

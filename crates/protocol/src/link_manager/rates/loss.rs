@@ -50,6 +50,8 @@ impl LossMeter {
 
     /// The pong took `lag` longer than is usual for its link.
     pub fn on_pong(&mut self, slot: Slot, pinged_at: Time, lag: Time, jammers: usize) {
+        // Only pings beside mail count. Others go at a start or after a failure, and are late for reasons of their own.
+        let Some(following) = self.following.remove(&slot) else { return };
         let has_overtaken =
             |&(sent_at, through_at): &(Time, Time)| sent_at >= pinged_at && through_at + RESEND < pinged_at + lag;
         let was_resent = lag > RESEND && self.recent.iter().any(has_overtaken);
@@ -57,7 +59,7 @@ impl LossMeter {
         self.recent.push_back((pinged_at, pinged_at + lag));
         self.pongs_since_loss = if was_resent { Some(0) } else { self.pongs_since_loss.map(|pongs| pongs + 1) };
 
-        let trial = Trial { packets: 2 + self.following.remove(&slot).unwrap_or(0), was_resent };
+        let trial = Trial { packets: 2 + following, was_resent };
         let last = self.trials.insert(slot, trial).unwrap_or(Trial { packets: 0, was_resent: false });
         self.packets = self.packets + trial.packets - last.packets;
         self.resent = self.resent + usize::from(was_resent) - usize::from(last.was_resent);
@@ -84,7 +86,9 @@ mod tests {
         let mut pings: Vec<_> = (0..240).map(ping).collect();
         pings.sort_by_key(|(sent_at, lag, _)| *sent_at + *lag);
         for (sent_at, lag, index) in pings {
-            meter.on_pong(Slot { operator: OperatorId(0), index }, sent_at, lag, 6);
+            let slot = Slot { operator: OperatorId(0), index };
+            meter.on_ping_behind(slot, 0);
+            meter.on_pong(slot, sent_at, lag, 6);
         }
         meter.per_mille()
     }

@@ -39,6 +39,31 @@ Real packets then found what the model lacked:
 The simulator's tests found two more. With 900 ms of jitter on every packet, chance growth passed for a shortfall and the rate sank to 100 kbit/s; growth now
 counts only beyond the scatter of the round. And a declared rate that is exactly right never drained the queue that handshakes had left; it does now.
 
+## Where it stands
+
+Real packets on a busy machine, three files a run. CUBIC could not be chosen in a network namespace, so Reno stands in for it.
+
+| | TCP | `0be0663` | `6de6000` |
+| --- | --- | --- | --- |
+| `short-queue` up, over the link's own time | BBR | 2.02, 1.68, 1.76 | 1.59, 1.34, 1.47 |
+| | Reno | 3.61, 2.40, 3.38 | 1.87, **1.98**, 1.59; an earlier run 2.53, 1.95, 2.09 |
+| down | BBR | 2.31, 2.16, 2.21 | 1.62, 1.37, 1.29 |
+| | Reno | 3.12, 2.44, 2.30 | **2.04**, 1.29, 1.36 |
+| `beside-upload`, over plain TCP's time | Reno | 0.80, 2.06, 3.31 | 0.73, 0.95, 1.03 |
+| | BBR | 1.10, 1.15, 1.21 | **1.25, 2.02, 1.56**, and **1.34, 1.77, 1.81**; an earlier run 1.03, 0.96, 1.28 |
+
+With Reno, one frame of a 2 MB message is a burst of 48 ms into a queue of 50, so some lose their tail at any rate.
+
+Beside a BBR upload it is worse than before. That rival keeps a queue of about one round trip, which the rule for second flights reads now as nothing and now as 100 ms. The jumps pass for shortfalls, and the rate settles at a third of the link.
+Two cures were tried and not kept:
+
+| tried | runs | why not |
+| --- | --- | --- |
+| Remember foreign delay for 2 s after it has gone, since BBR empties its queue every 10 s | 1.55 to 2.07, 1.04 to 1.15, 1.52 to 1.93 | No gain. |
+| Also excuse second flights only on paths over 200 ms | 1.18 to 1.24, 1.35 to 1.98, 1.12 to 1.18 | Better in two of three, but a Reno run reached 1.63, and the model's link that falls to a tenth queued over 20 s. |
+
+The next thing to try is to count delivered bytes from pongs, and not infer them from the growth of delay, which is what such jumps fool.
+
 ## Options not built
 
 | option | why not |
@@ -61,4 +86,4 @@ unless that takes over 15% of the message's pieces: on a long message a resend i
 | to it | 1.93 | 1.01 |
 
 A fixed slack of 6 would cost every office 1 to 3% for ever. We first meant to learn loss from idle pings alone, which would have taken ten minutes; now each
-loss makes the next 64 pings follow closely.
+loss makes the next 64 pings follow closely. Only pings beside mail count, since pongs that a busy start made late could mark an office until each link was next pinged.

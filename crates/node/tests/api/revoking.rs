@@ -18,10 +18,9 @@ fn head(stream: &mut BufReader<TcpStream>) -> String {
     stream.lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect::<Vec<_>>().join("\n")
 }
 
-/// Revokes the token when the office has admitted the request and awaits its body. Gives the answer's head.
-fn revoked_in_mid_request(office: &Office, line: &str, body: &[u8]) -> String {
-    let client = office.scoped("leaver", &[Send, Read], &[]);
-    let mut stream = request(&client, line, &format!("Content-Length: {}\r\nExpect: 100-continue\r\n", body.len()));
+/// Revokes the token `leaver` when the office has admitted the request and awaits its body. Gives the answer's head.
+fn revoked_in_mid_request(office: &Office, client: &Client, line: &str, body: &[u8]) -> String {
+    let mut stream = request(client, line, &format!("Content-Length: {}\r\nExpect: 100-continue\r\n", body.len()));
     assert!(head(&mut stream).contains(" 100 "));
     office.tokens().revoke("leaver").unwrap();
     stream.get_mut().write_all(body).unwrap();
@@ -46,10 +45,21 @@ fn a_write_that_a_token_began_before_it_was_revoked_takes_no_effect() {
         ("POST /v1/bulletins", b"late".into()),
         (&format!("PUT {LETTER}"), draft()),
     ] {
-        let answer = revoked_in_mid_request(&office, line, &body);
+        let answer = revoked_in_mid_request(&office, &office.scoped("leaver", &[Send, Read], &[]), line, &body);
         assert!(answer.contains(" 401 "), "{line}: {answer}");
     }
     assert!(office.list("/v1/inbox").len() == 1 && office.list("/v1/messages").is_empty());
+}
+
+#[test]
+fn a_letter_that_a_token_began_to_send_before_it_was_revoked_is_not_sent() {
+    let office = Network::start(0).office(0);
+    let client = office.scoped("leaver", &[Send, Read], &[]);
+    assert_eq!(client.unchecked_call("PUT", LETTER, &[], &draft()).status, 204);
+    let version = json!({"editor": "a", "count": 1}).to_string();
+    let answer = revoked_in_mid_request(&office, &client, &format!("POST {LETTER}/send"), version.as_bytes());
+    assert!(answer.contains(" 401 "), "{answer}");
+    assert!(office.list("/v1/messages").is_empty());
 }
 
 #[test]

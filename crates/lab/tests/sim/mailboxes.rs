@@ -6,6 +6,7 @@ use splitmesh_lab::workload::{Action, Jam, Node, Priority, Workload};
 use splitmesh_planted::{Bug, plant};
 use splitmesh_protocol::Activity;
 use splitmesh_protocol::store::{Progress, Reason};
+use splitmesh_protocol::wire::Frame;
 use std::time::Duration;
 
 pub const MAILBOX: usize = 2;
@@ -379,4 +380,36 @@ fn a_sender_without_a_mailbox_takes_its_receipts_before_it_inquires() {
     day(&mut sim);
     assert_all_delivered(&mut sim, seconds(1));
     assert_eq!(sim.status(SENDER).unwrap().counters.messages_keyed, 0);
+}
+
+/// A folder that was copied back greets under its old store's name, and only then learns that it needs a new one.
+#[test]
+fn mail_offered_to_a_restored_office_is_not_marked_when_it_goes_on_by_mailbox() {
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    introduce(&mut sim);
+    for action in [Action::Snapshot { office: RECIPIENT }, Action::Wipe { office: RECIPIENT }] {
+        act(&mut sim, [action]);
+        sim.run_for(seconds(30));
+    }
+    // The recipient misses an update, so the two meet before its roster is confirmed and it can claim an epoch.
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Wipe { office: THIRD }]);
+    sim.run_for(seconds(10));
+    sim.set_filter(Some(Box::new(|at, frame| at != Node::Office(RECIPIENT) || !matches!(frame, Frame::Update(_)))));
+    act(&mut sim, [Action::Restore { office: RECIPIENT }]);
+    sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(3));
+    sim.set_filter(None);
+    sim.run_for(seconds(30));
+    let marked = count_of(&sim, "marked, though shown for the first time");
+    keep_one_share_short(&mut sim);
+    let rows = send_many(&mut sim, 3, 4_000);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim.set_filter(None);
+    await_held(&mut sim, &rows);
+    day(&mut sim);
+    assert!(rows.iter().all(|row| sim.progress(*row) == Some(Progress::Collected)));
+    assert_eq!(count_of(&sim, "marked, though shown for the first time"), marked);
+    assert_no_breach(&mut sim);
 }

@@ -61,6 +61,9 @@ impl Conversation {
                     cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
                 }
             }
+            Heard::Fresh if greeting.store.is_some() && self.session.adopted() == Some(frame.serial) => {
+                self.sender.on_store_named(greeting.store);
+            }
             Heard::Fresh => {}
         }
         if greeting.disowns.is_some() && greeting.disowns == self.receiver.last_received().map(|last| last.incarnation)
@@ -78,6 +81,7 @@ impl Conversation {
         }
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
+        self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
             self.sender.is_their_budget_spent = frame.is_budget_spent == Some(true);
         }
@@ -116,6 +120,11 @@ impl Conversation {
         self.challenge_pacer.set_rate(Some(uplink / tuning.uplink_parts_for_challenges));
         // A peer that holds mail for this office's budget polls only rarely.
         if !cx.room.is_budget_spent && std::mem::take(&mut self.has_told_of_budget) {
+            self.announcement = Announcement::Greeting;
+        }
+        // A peer that kept the old name would take this office for two stores, and mark mail that goes on by mailbox.
+        if cx.lineage.is_current && self.named_store.is_some() && self.named_store != cx.lineage.store {
+            (self.named_store, self.renamed_after) = (cx.lineage.store, Some(self.session.count()));
             self.announcement = Announcement::Greeting;
         }
         if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
@@ -169,7 +178,8 @@ impl Conversation {
         wanted.max(self.control_pacer.ready_at(cx.tuning.burst))
     }
 
-    fn greeting(&self, cx: &Context, they_knew: Known) -> Greeting {
+    fn greeting(&mut self, cx: &Context, they_knew: Known) -> Greeting {
+        self.named_store = self.named_store.or(cx.lineage.store);
         Greeting {
             knew: [self.sender.last_offered_to(), self.session.adopted().map(|serial| serial.incarnation)],
             vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),
@@ -211,7 +221,7 @@ impl Conversation {
 
         let mut frame = Control { ask, report_held: self.their_links.report.version, ..self.next_frame(cx, echo) };
         // A challenge opens this end's session, though its sender may have lost every greeting. It holds no report.
-        let greets = !self.session.is_open() || self.report_sent == 0;
+        let greets = !self.session.is_open() || self.report_sent == 0 || self.renamed_after.is_some();
         let mut command = 0;
         // A probe of an absent peer carries nothing, and a peer's first answer is a challenge that reads nothing.
         if let Some(echo) = echo.filter(|_| !self.asking.is_unreachable()) {

@@ -14,7 +14,7 @@ use crate::store::{
     Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
 };
 use crate::wire::{Known, Serial, ShareFrame, StockFrame};
-use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, Time, Tuning, Warning};
+use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time, Tuning, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::{Priority, TagKey};
@@ -91,6 +91,10 @@ pub(crate) struct Conversation {
     pub(super) disowned: Option<Incarnation>,
     /// The same of the peer, once that has been reported.
     reported_lost: Option<Incarnation>,
+    /// The store that this office's greetings have named to the peer.
+    pub(super) named_store: Option<StoreId>,
+    /// It has become another since. Frames after this count say so, until one is echoed.
+    pub(super) renamed_after: Option<u64>,
     pub(super) announcement: Announcement,
     /// The last frame told the peer that this office's budget is spent.
     pub(super) has_told_of_budget: bool,
@@ -130,6 +134,8 @@ impl Conversation {
             report_sent: 0,
             disowned: None,
             reported_lost: None,
+            named_store: None,
+            renamed_after: None,
             announcement: Announcement::None,
             has_told_of_budget: false,
             owed: None,

@@ -13,7 +13,7 @@ const SHORT_PROOF: usize = 8;
 impl Outbox {
     /// The recipient's living incarnation has said which store it is on.
     pub fn on_store_named(&mut self, store: Option<StoreId>) {
-        self.their_store = store;
+        self.is_outdated |= std::mem::replace(&mut self.their_store, store) != store;
     }
 
     pub fn offers_only_to(&self, store: StoreId) -> bool {

@@ -57,3 +57,28 @@ channels that had had mail. A restored sender hears `maybe_delivered` for queued
 - Refusing withdrawals from before the recipient's epoch can loop. If a peer's last mail from a restored office has no
   epoch, that office claims one at every start until it writes to the peer, and so refused every round (8001595). Such
   a claim no longer counts. The cure at the root, not built: store that the claim has been made for that message.
+
+## What 100,000 wide seeds left
+
+**False marks (8050123, 8051228).** A folder that is copied back greets under its old store's name, and claims an epoch a second later. The sender read a name only when it adopted an
+incarnation. When the recipient then went away, the roster named another store than the contact did, so all that was keyed was put in doubt.
+
+| option | why not, or why |
+| --- | --- |
+| Name no store until the roster is confirmed | The marks stay, and only gain an excuse. Plain restarts would get them too. |
+| The sender takes a new epoch for the living incarnation's | It may be a predecessor's, and then the mark is needed. |
+| **The recipient greets again, until a frame is echoed** | Chosen. It is the same word that a later adoption would have had. What was sealed for another name stays in doubt. |
+
+`mail_offered_to_a_restored_office_is_not_marked_when_it_goes_on_by_mailbox` had three false marks before, and both seeds now pass. The 100,000 were not run again.
+A needless mark remains if the recipient stops before that greeting arrives, or if it first greeted with no name, as a wiped store does.
+
+**Mail that did not settle.** Each seed passes with one limit lifted, and nothing was changed.
+
+| seed | cause | with the real limit |
+| --- | --- | --- |
+| 8045579 | Slow, not stopped. A `quota_for_receipts` of 7 KiB holds one receipt of 24 queues a day. | 4 MiB holds hundreds, of 320 queues each. |
+| 8096220 | A stop. The one receipt is 6,314 bytes and that quota 6,144, so the mailbox refuses it each day. | No receipt comes near 1 MiB, the least that a mailbox can be set to hold. |
+| 8050396 | A stop. Each parcel takes 270 s at 400 kbit/s with 66 shares, so the first has outlived a `parcel_life` of 781 s when the recipient comes. The rest are refused for the gap, and all go again in the same order. | The recipient must each time come over 30 days after the first parcel was left. |
+
+**`superseded` after two wipes (8041246).** The message was accepted 1.1 s after the second wipe, before an epoch was held, and the office was killed 0.2 s later. That is [the price](#the-price).
+The simulator's client does not wait for the epoch as the API does, so a real office meets it only when that wait runs out.

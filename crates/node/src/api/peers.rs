@@ -117,11 +117,17 @@ pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Res
 }
 
 /// Two members that serve may be cut off from each other, and both still reach the leader.
+/// The question may be put twice, which every request for the keeper bears, since its client would repeat it too.
 async fn ask<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: Question) -> Option<T> {
+    if fellows.group.hears(member)
+        && let Some(answer) = fellows.ask(member, &question).await
+    {
+        return Some(answer);
+    }
     let is_leader = |it: &&splitmesh_group::Member| it.role == splitmesh_group::Role::Leader;
     let leader = fellows.group.status().borrow().members.iter().find(is_leader).map(|leader| leader.id);
-    let go_between = leader.filter(|leader| !fellows.group.hears(member) && ![member, fellows.own_id].contains(leader));
-    let Some(leader) = go_between else { return fellows.ask(member, &question).await };
+    let leader =
+        leader.filter(|leader| ![member, fellows.own_id].contains(leader) && fellows.others().contains(&member))?;
     let relayed = postcard::to_stdvec(&Question::Relayed(member, question.into())).ok()?;
     let answer = fellows.group.ask(leader, relayed.into()).await.ok()?;
     postcard::from_bytes(&answer).ok()
@@ -205,7 +211,8 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
             postcard::to_stdvec(&serde_json::to_string(&reports).ok()?)
         }
         Question::Relayed(member, question) => {
-            let question = postcard::to_stdvec(&question).ok()?;
+            let question =
+                postcard::to_stdvec(&question).ok().filter(|_| office.group().is_some_and(|it| it.hears(member)))?;
             return office.group()?.ask(member, question.into()).await.ok().map(Vec::from);
         }
         Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),

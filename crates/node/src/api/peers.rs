@@ -26,6 +26,7 @@ use std::time::Duration;
 
 /// Of a request that goes to the keeper, and of its answer.
 const LONGEST_BODY: usize = 32 << 20;
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 /// For what only adds detail to an answer.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -108,7 +109,13 @@ pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Res
     let (body, _memory) = api.uploads.read(body, splitmesh_sharing::MAX_BODY).await?;
     let (method, uri, message) = (head.method.to_string(), head.uri.to_string(), Message::new(&head.headers, body));
     let unknown = || Error::refused(Failure::NotServing { may_have_effect: true }, &api.office);
-    let answer = ask(fellows, keeper, Question::Request { method, uri, message }).await;
+    let question = Question::Request { method, uri, message };
+    let mut answer = ask(fellows, keeper, question.clone()).await;
+    if answer.is_none() {
+        // An idle connection on the way may have been dead since an earlier cut, and is now dialled afresh.
+        tokio::time::sleep(REDIAL_PAUSE).await;
+        answer = ask(fellows, keeper, question).await;
+    }
     let (status, Message { headers, body }): (u16, _) = answer.ok_or_else(unknown)?;
     let response = headers
         .into_iter()
@@ -129,8 +136,8 @@ async fn ask<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: Ques
     let leader =
         leader.filter(|leader| ![member, fellows.own_id].contains(leader) && fellows.others().contains(&member))?;
     let relayed = postcard::to_stdvec(&Question::Relayed(member, question.into())).ok()?;
-    let answer = fellows.group.ask(leader, relayed.into()).await.ok()?;
-    postcard::from_bytes(&answer).ok()
+    let answer = fellows.group.ask(leader, relayed.into()).await.map(|answer| postcard::from_bytes(&answer).ok());
+    answer.inspect_err(|error| tracing::warn!(%error, member, "cannot ask a member through the leader")).ok()?
 }
 
 async fn ask_briefly<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: &Question) -> Option<T> {
@@ -213,7 +220,13 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
         Question::Relayed(member, question) => {
             let question =
                 postcard::to_stdvec(&question).ok().filter(|_| office.group().is_some_and(|it| it.hears(member)))?;
-            return office.group()?.ask(member, question.into()).await.ok().map(Vec::from);
+            return office
+                .group()?
+                .ask(member, question.into())
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "cannot pass a question on"))
+                .ok()
+                .map(Vec::from);
         }
         Question::Listener => postcard::to_stdvec(&(own_id(api), api.listener)),
         Question::Request { method, uri, message } => {

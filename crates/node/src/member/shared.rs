@@ -33,6 +33,8 @@ pub struct Shared {
     pub holding: Holding,
     pub writing: Writing,
     pub placement: Mutex<Placement>,
+    /// When a read from each other member last failed.
+    pub failed_reads: Mutex<HashMap<MemberId, std::time::Instant>>,
     pub has_unadopted: AtomicBool,
     /// Counts the entries that have brought new content.
     pub mail_entries: AtomicU64,
@@ -109,6 +111,7 @@ impl Shared {
             holding: Holding::start(member, store.dir(), named, store.pins())?,
             writing: Writing::new(member),
             placement: Mutex::new(Placement { members: store.members().clone(), census, is_in_view: false }),
+            failed_reads: Mutex::default(),
             has_unadopted: AtomicBool::new(has_unadopted),
             mail_entries: AtomicU64::new(0),
             nudges,

@@ -13,13 +13,15 @@ use splitmesh_placement::{Address, Location, Put, Refusal};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 /// Reads have a connection of their own, so that none waits behind a window of puts.
 const PUTS: u8 = 0;
 const READS: u8 = 1;
+/// After a read from a holder has failed.
+const ASKED_LAST_FOR: Duration = Duration::from_secs(30);
 
 /// It is sent by position, so new variants go at the end.
 #[derive(Serialize, Deserialize)]
@@ -75,11 +77,18 @@ impl Peers for Transfers {
     fn sort_sources(&self, copies: &mut Vec<Location>) {
         self.shared.placement.lock().members.sort_sources(copies, self.shared.member);
         // A holder may serve and yet be cut off from this member, and each read would then wait for it in vain.
-        copies.sort_by_key(|copy| copy.member != self.shared.member && !self.group.hears(copy.member));
+        let failed = self.shared.failed_reads.lock();
+        let has_failed = |member| failed.get(&member).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR);
+        let is_doubtful = |member| has_failed(member) || !self.group.hears(member);
+        copies.sort_by_key(|copy| copy.member != self.shared.member && is_doubtful(copy.member));
     }
 
     fn read(&self, member: MemberId, ranges: Vec<Range<u64>>) -> BoxFuture<'static, Option<Bytes>> {
-        self.ask(member, &Request::Read(ranges))
+        let shared = self.shared.clone();
+        let note_failure = move |bytes: &Option<Bytes>| {
+            shared.failed_reads.lock().extend(bytes.is_none().then(|| (member, Instant::now())));
+        };
+        self.ask(member, &Request::Read(ranges)).inspect(note_failure).boxed()
     }
 
     fn suspect(&self, member: MemberId, address: Address) {

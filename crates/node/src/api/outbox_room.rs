@@ -8,7 +8,7 @@ use super::office::Office;
 use crate::runtime::Failure;
 use crate::store::{self, Reader};
 use parking_lot::Mutex;
-use splitmesh_protocol::store::{Account, Admission, Amount, Command, Draft, Header, Outgoing, Refusal};
+use splitmesh_protocol::store::{Account, Admission, Amount, Command, Draft, Header, OutboxUsage, Outgoing, Refusal};
 use splitmesh_protocol::{MessageId, Warning};
 use splitmesh_sharing::MAX_BODY;
 use std::collections::BTreeMap;
@@ -46,8 +46,15 @@ struct Search {
     /// Its spares go first.
     account: Account,
     takes_from_others: bool,
-    /// Otherwise it is rows that are short, and a spare is forgotten with its row.
-    by_bytes: bool,
+    lack: Lack,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lack {
+    Bytes,
+    Messages,
+    /// Only then is a spare forgotten with its row.
+    Rows,
 }
 
 impl OutboxRoom {
@@ -60,25 +67,27 @@ impl OutboxRoom {
         let (header, limits, payer) = (office.reader().totals()?.header, self.limits, drafts[0].payer);
         let own_bodies = drafts.iter().filter(|draft| !draft.payer.repeats_body);
         let (messages, bytes) = (drafts.len() as u64, own_bodies.map(|draft| draft.content.body.len() as u64).sum());
-        let (takes_from_others, by_bytes, limit) = match *refusal {
-            Refusal::OutboxFull if header.outbox_messages + messages > limits.messages => {
-                (true, false, limits.messages)
+        let most_rows = OutboxUsage::most_rows(limits.messages);
+        let (takes_from_others, lack, limit) = match *refusal {
+            Refusal::OutboxFull if header.outbox_messages + messages > most_rows => (true, Lack::Rows, most_rows),
+            Refusal::OutboxFull if header.outbox_bytes + bytes > limits.bytes => (true, Lack::Bytes, limits.bytes),
+            Refusal::OutboxFull => (true, Lack::Messages, limits.messages),
+            Refusal::NoRoom(_) => (true, Lack::Bytes, header.outbox_bytes),
+            Refusal::AccountFull { by_bytes: true } => {
+                (false, Lack::Bytes, payer.limit_bytes.unwrap_or(limits.bytes / 2))
             }
-            Refusal::OutboxFull => (true, true, limits.bytes),
-            Refusal::NoRoom(_) => (true, true, header.outbox_bytes),
-            Refusal::AccountFull { by_bytes: true } => (false, true, payer.limit_bytes.unwrap_or(limits.bytes / 2)),
-            Refusal::AccountFull { by_bytes: false } => (false, false, limits.messages.div_ceil(2)),
+            Refusal::AccountFull { by_bytes: false } => (false, Lack::Messages, limits.messages.div_ceil(2)),
             Refusal::KeyConflict(_) | Refusal::RecipientFull(_) | Refusal::TooManyChannels(_) => return Ok(false),
         };
-        let (search, needed) =
-            (Search { account: payer.account, takes_from_others, by_bytes }, if by_bytes { bytes } else { messages });
+        let search = Search { account: payer.account, takes_from_others, lack };
+        let needed = if lack == Lack::Bytes { bytes } else { messages };
         // No spare is given up for what could never fit.
         Ok(needed <= limit && self.release(office, search, needed.max(limit / STEPS)).await?)
     }
 
     async fn release(&self, office: &Office, search: Search, wanted: u64) -> Result<bool> {
         let ids = self.find(office, search, wanted).await?;
-        let (count, command) = (ids.len(), Command::Release { ids, forgets: !search.by_bytes });
+        let (count, command) = (ids.len(), Command::Release { ids, forgets: search.lack == Lack::Rows });
         // If even this cannot be stored, the refusal that asked for it says why.
         let is_done = count > 0 && office.apply(command).await?.is_ok();
         if is_done {
@@ -149,23 +158,25 @@ impl OutboxRoom {
             return Ok(true);
         }
         let header = office.reader().totals()?.header;
-        let Some((search, _)) = self.shortage(&header, (MAX_BODY as u64).min(self.limits.bytes / STEPS)) else {
-            return Ok(false);
-        };
+        let short_of_bytes = self.shortage(&header, (MAX_BODY as u64).min(self.limits.bytes / STEPS));
+        // With no spare at all, every row counts as a message.
+        let short_of_messages = (header.outbox_messages >= self.limits.messages).then(|| self.search_all(Lack::Rows));
+        let Some(search) = short_of_bytes.map(|(search, _)| search).or(short_of_messages) else { return Ok(false) };
         Ok(self.find(office, search, 1).await?.is_empty())
     }
 
     /// How to look for spares, and how much to ask of them, if the outbox has no room for a row or for `headroom` bytes.
     fn shortage(&self, header: &Header, headroom: u64) -> Option<(Search, u64)> {
         let Amount { messages, bytes } = self.limits;
-        if header.outbox_messages >= messages {
-            return Some((self.search_all(false), messages / STEPS));
+        let most_rows = OutboxUsage::most_rows(messages);
+        if header.outbox_messages >= most_rows {
+            return Some((self.search_all(Lack::Rows), most_rows / STEPS));
         }
-        (header.outbox_bytes + headroom > bytes).then(|| (self.search_all(true), bytes / STEPS))
+        (header.outbox_bytes + headroom > bytes).then(|| (self.search_all(Lack::Bytes), bytes / STEPS))
     }
 
-    fn search_all(&self, by_bytes: bool) -> Search {
-        Search { account: *self.last_to_send.lock(), takes_from_others: true, by_bytes }
+    fn search_all(&self, lack: Lack) -> Search {
+        Search { account: *self.last_to_send.lock(), takes_from_others: true, lack }
     }
 }
 
@@ -180,7 +191,7 @@ pub async fn watch(api: Arc<Api>) {
 async fn relieve(office: &Office) -> Result<bool> {
     let (room, header) = (&office.outbox_room, office.reader().totals()?.header);
     let is_disk_short = header.outbox_bytes > 0 && office.reader().disk()?.inbox_room() < MAX_BODY as u64;
-    let for_the_disk = is_disk_short.then(|| (room.search_all(true), header.outbox_bytes / STEPS));
+    let for_the_disk = is_disk_short.then(|| (room.search_all(Lack::Bytes), header.outbox_bytes / STEPS));
     // Room for the largest parcel, unless the outbox is tiny.
     let headroom = (2 * MAX_BODY as u64).min(room.limits.bytes / 4);
     let Some((search, wanted)) = room.shortage(&header, headroom).or(for_the_disk) else { return Ok(false) };
@@ -191,10 +202,10 @@ async fn relieve(office: &Office) -> Result<bool> {
 fn choose(reader: &Reader, search: Search, wanted: u64) -> store::Result<Vec<MessageId>> {
     let (mut own, mut others) = (Choice::default(), Choice::default());
     reader.visit_spares(|spare| match spare.charge.account == search.account {
-        _ if search.by_bytes && !spare.has_content() => ControlFlow::Continue(()),
-        true => own.offer(spare, search.by_bytes, wanted),
+        _ if search.lack != Lack::Rows && !spare.has_content() => ControlFlow::Continue(()),
+        true => own.offer(spare, search.lack == Lack::Bytes, wanted),
         false => {
-            let _ = search.takes_from_others.then(|| others.offer(spare, search.by_bytes, wanted));
+            let _ = search.takes_from_others.then(|| others.offer(spare, search.lack == Lack::Bytes, wanted));
             ControlFlow::Continue(())
         }
     })?;

@@ -65,12 +65,19 @@ fn spares_give_way_the_filling_tokens_own_and_oldest_first_and_a_later_loss_is_r
 }
 
 #[test]
-fn mail_that_nobody_collects_does_not_use_up_the_count_of_messages() {
+fn mail_that_nobody_collects_does_not_use_up_the_count_of_messages_and_its_loss_is_still_reported() {
     let network = Network::start(SAFE_FLEET);
-    let (office, recipient) = (with_outbox(&network, 100, 3), network.office(1));
+    let (office, mut recipient) = (with_outbox(&network, 100, 3), network.office(1));
     let sent: Vec<_> = (0..8).map(|_| deliver(&office, &office, 10)).collect();
     assert_eq!(crate::harness::ids(&recipient.list("/v1/inbox")), sent);
-    assert!(status(&office)["store"]["outbox_messages"] == 3 && office.message(&sent[0])["state"] == "delivered");
+    assert_eq!(sent.iter().filter(|id| is_kept(&office, id)).count(), 3);
+    assert_eq!(status(&office)["can_send"], true);
+
+    recipient.stop();
+    std::fs::remove_dir_all(recipient.data()).unwrap();
+    recipient.start().unwrap();
+    deliver(&office, &office, 0);
+    assert_eq!(office.message(&sent[0])["reason"], "lost_by_recipient");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::{
     Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering,
-    Outgoing, Payer, Progress, Refusal, Tables, outbox,
+    OutboxUsage, Outgoing, Payer, Progress, Refusal, Tables, outbox,
 };
 use crate::{Incarnation, MessageId, Stream};
 use splitmesh_roster::OfficeId;
@@ -79,7 +79,8 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]
             return Ok(Some(Refusal::AccountFull { by_bytes }));
         }
     }
-    if exceeds(header.outbox_messages + new.len() as u64, limits.messages)
+    if exceeds(tables.usage().messages() + new.len() as u64, limits.messages)
+        || exceeds(header.outbox_messages + new.len() as u64, OutboxUsage::most_rows(limits.messages))
         || exceeds(header.outbox_bytes + all_bytes, limits.bytes)
     {
         return Ok(Some(Refusal::OutboxFull));

@@ -111,7 +111,7 @@ fn has_room<T: Tables>(
     Ok(own + disk + held.values().sum::<u64>() <= quota
         && all_held.messages < limits.messages / 2
         && all_held.bytes + disk <= limits.bytes / 2
-        && header.outbox_messages < limits.messages
+        && header.outbox_messages < super::OutboxUsage::most_rows(limits.messages)
         && header.outbox_bytes + disk <= limits.bytes
         && tables.lacks_room(disk)?.is_none())
 }

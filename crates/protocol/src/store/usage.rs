@@ -57,6 +57,12 @@ pub struct OutboxUsage {
 }
 
 impl OutboxUsage {
+    /// The rows that the outbox may have, with a limit of so many `messages`. The extra are for spares that have given
+    /// way, so that their loss can still be reported.
+    pub fn most_rows(messages: u64) -> u64 {
+        messages.saturating_add(1_000_000)
+    }
+
     pub fn of(&self, account: Account) -> Amount {
         self.accounts.get(&account).copied().unwrap_or_default()
     }
@@ -65,7 +71,15 @@ impl OutboxUsage {
         self.accounts.values().map(|amount| amount.bytes).sum()
     }
 
+    pub fn messages(&self) -> u64 {
+        self.accounts.values().map(|amount| amount.messages).sum()
+    }
+
+    /// A spare that has given way counts for nothing.
     pub fn add(&mut self, message: &Outgoing) {
+        if message.charge.is_released {
+            return;
+        }
         let bytes = self.bytes_of(message, |sharers| *sharers += 1);
         let amount = self.accounts.entry(account_of(message)).or_default();
         *amount = Amount { messages: amount.messages + 1, bytes: amount.bytes + bytes };
@@ -73,6 +87,9 @@ impl OutboxUsage {
 
     /// `message` is as it was when it was added.
     pub(super) fn remove(&mut self, message: &Outgoing) {
+        if message.charge.is_released {
+            return;
+        }
         let (account, bytes) = (account_of(message), self.bytes_of(message, |sharers| *sharers -= 1));
         let before = self.accounts.remove(&account).unwrap_or_default();
         if before.messages > 1 {
@@ -82,10 +99,7 @@ impl OutboxUsage {
 
     /// The disk that comes or goes with `message`. A shared body comes with its first sharer and goes with its last.
     fn bytes_of(&mut self, message: &Outgoing, count: impl FnOnce(&mut u32)) -> u64 {
-        let Charge { shared_body, key_len, is_released, .. } = message.charge;
-        if is_released {
-            return 0;
-        }
+        let Charge { shared_body, key_len, .. } = message.charge;
         let brings_body = shared_body.is_none_or(|body| {
             let all = Arc::make_mut(&mut self.sharers);
             let before = all.remove(&body).unwrap_or(0);

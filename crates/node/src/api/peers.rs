@@ -137,7 +137,7 @@ async fn ask<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: Ques
         leader.filter(|leader| ![member, fellows.own_id].contains(leader) && fellows.others().contains(&member))?;
     let relayed = postcard::to_stdvec(&Question::Relayed(member, question.into())).ok()?;
     let answer = fellows.group.ask(leader, relayed.into()).await.map(|answer| postcard::from_bytes(&answer).ok());
-    answer.inspect_err(|error| tracing::warn!(%error, member, "cannot ask a member through the leader")).ok()?
+    answer.inspect_err(|error| tracing::debug!(%error, member, "cannot ask a member through the leader")).ok()?
 }
 
 async fn ask_briefly<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: &Question) -> Option<T> {
@@ -224,7 +224,7 @@ async fn answer(api: &Api, router: Router, question: &[u8]) -> Option<Vec<u8>> {
                 .group()?
                 .ask(member, question.into())
                 .await
-                .inspect_err(|error| tracing::warn!(%error, "cannot pass a question on"))
+                .inspect_err(|error| tracing::debug!(%error, "cannot pass a question on"))
                 .ok()
                 .map(Vec::from);
         }

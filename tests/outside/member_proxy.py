@@ -59,6 +59,7 @@ class MemberProxy:
         self.wiring = Wiring()
         self.changed = asyncio.Condition()
         self.open: dict[asyncio.StreamWriter, list[str]] = {}
+        self.ways: dict[asyncio.StreamWriter, tuple[list[str], list[str]]] = {}  # There and back, by the near end.
 
     async def passage(self, way: list[str]) -> None:
         async with self.changed:
@@ -83,11 +84,20 @@ class MemberProxy:
             near = dialler(writer, self.wiring.pids)
             far, listen = self.wiring.routes[address]
             far_reader, far_writer = await asyncio.open_connection(*split(listen))
-            await asyncio.gather(self.pump(reader, far_writer, [near, far]), self.pump(far_reader, writer, [far, near]))
+            there, back = self.ways[writer] = [near, far], [far, near]
+            await asyncio.gather(self.pump(reader, far_writer, there), self.pump(far_reader, writer, back))
+        self.ways.pop(writer, None)
+
+    def name_early_diallers(self) -> None:
+        """A member that has just started may dial before its pid is known here, and would escape every cut."""
+        for writer, (there, back) in self.ways.items():
+            with suppress(OSError):
+                there[0] = back[1] = there[0] or dialler(writer, self.wiring.pids)
 
     async def serve(self) -> None:
         while line := await asyncio.to_thread(sys.stdin.readline):
             old, self.wiring = self.wiring, Wiring(**json.loads(line))
+            self.name_early_diallers()
             for address in self.wiring.routes.keys() - old.routes.keys():
                 await asyncio.start_server(partial(self.carry, address), *split(address))
             for writer in [writer for writer, way in self.open.items() if self.wiring.reset and way in old.held]:

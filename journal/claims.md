@@ -73,3 +73,5 @@ and 29,299 (28,444 to 31,123) with `bodies` in four parts.
   that it could not hear. Such holders are now asked last.
 - A request to another member waits for as long as that member answers pulses. If one established connection is silently dropped while pulses pass, the request waits
   until that ends. The outside check's proxy made such cuts by mistake, after restarts. That fault is open.
+- `attempts` can be one too high. A member that stalls for longer than a lease, between its grant and its answer, finds the lease given to another and drops its own.
+  The grant has been counted by then. Handing the message out all the same would give it to two workers at once.

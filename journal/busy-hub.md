@@ -36,6 +36,24 @@ The rest is flat: no function has over 20. Our guess had been that lanes and gra
 
 The link threads share a cache of keys. A check names the key that it used, and the office believes it only if that key is the one in force, so a revocation cannot be outrun.
 
+## Result
+
+**Both targets are missed, and one run in three collapsed.** `measure.py hub-part --drain-s 15`, with 3,000 offices and 600 relays as real processes on one 32-core AMD EPYC virtual machine, built with
+thin link-time optimisation. The two commits ran on different machines of that kind.
+
+| seeds 601, 602, 603 | `0be0663` | `b10265c` | target |
+| --- | --- | --- | --- |
+| read within 55 s, of about 61,500 | 42,366, all, 53,477 | **23,728**, all, all | all |
+| p50, s | 28.1, 14.6, 8.2 | never, 2.8, 3.4 | |
+| p99 over the floor | never, 185, never | never, 44, 34 | 3 |
+| the state machine, ms for each message offered, its start included | 0.66, 0.68, 0.58 | 0.54, 0.45, 0.47 | 0.2 |
+| CPU of all nodes, ms a message | 18.0, 17.9, 17.3 | 19.3, 14.9, 15.1 | |
+| peak memory of headquarters, MB | 495, 492, 426 | 600, 453, 461 | 512 |
+
+At 15 ms a message the nodes alone need 23 of the 32 cores, and the lab and the kernel more, so headquarters competes for its processor. No promise was broken. In the run that collapsed, 18,880 messages were still
+`sending`, and 1.37 bytes had left for each byte offered. Whether those waited in queues or were thrown away was not found out. The simulator does not show it: with a fast hub its p99 is 1.35 times the floor,
+and with 9 or 14 µs a frame all mail is read, with under 2% more bytes. An early version of grants had collapsed on all three seeds, to 7,288, 10,709 and 10,887.
+
 ## What is left
 
 On real processes at 417 messages a second, on a busy machine, the thread took 0.49 ms a message: 62 µs sleeping and waking, 50 in `malloc` (a buffer for each frame sent, freed on another
@@ -59,6 +77,9 @@ A median of 10 ms with no more CPU was not reached, and nothing was built for it
 relays waking for frames, so only fewer trains save it, and a message waits half a gap on average. Keying in the commit that accepts would save about 3 ms of the 6 that are needed.
 
 ## Twenty senders at twice their limit
+
+`beside_nats.py --case fan-in --runs 1` at `b10265c` held 4,830 a second, against 2,726 for NATS syncing every write: 1.77 times, where 2 is asked. Offered twice that, it read 3,348, which is 0.69 of its best, where
+0.9 is asked. NATS read 0.62 of its own.
 
 Nothing was built for this either. The 21 offices share a disk, and senders that accept at twice the rate take it from the keys and the inbox. Slowing `accepted` to the rate of delivery would mend the figure. But a sender
 cannot tell that case from a thin link or an absent recipient, where accepting at full speed is the point of an outbox.

@@ -232,7 +232,9 @@ is what the office's size allows. That is sooner for a learner, and later while 
 
 ## Mail that stays `delivered`
 
-Five of 20 runs of the outside check never drained. Messages stayed `delivered` though their senders' outboxes were empty. Both causes are new, and in the manual: a restored sender
-asks after mail whose fate its recipient has forgotten, and an outbox that is short of messages lets go of delivered ones. **The check is weaker, since the product is.** It
-admits this only once the sender holds nothing, and only after that sender's rollback or under `--tight`. In the second case a recipient that then loses its disk loses the message,
-and nobody is told.
+Five of 20 runs of the outside check never drained. Messages stayed `delivered` though their senders' outboxes were empty. There were two causes.
+
+| cause | outcome |
+| --- | --- |
+| An outbox that was short of messages stopped following delivered ones. If the recipient then lost its disk, nobody was told. | Fixed. The check admitted it for a few commits, and no longer does. |
+| A restored sender asks after mail whose fate its recipient has forgotten. | **The check is weaker, since the product is**, and the manual says so. It admits this only after that sender's rollback, once its outbox has been empty for 20 s. |

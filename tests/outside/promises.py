@@ -89,13 +89,13 @@ def remembers_contact(facts: Facts, sender: str, recipient: str, start: float) -
 
 
 def may_stay_delivered(facts: Facts, final: Report) -> bool:
-    """Its sender no longer follows it: that one ran short of room, or went back to before it heard of its end."""
+    """Its sender no longer follows it: that one went back to before it heard of its end."""
     message, kinds = facts.by_id.get(final.id), {fault.kind for fault in facts.faults_of[final.office]}
     if message is None:
         went_back = "rollback" in kinds
     else:
         went_back = facts.forgot(final.office, message.first_tried, inf)
-    return final.state == "delivered" and "emptied" in kinds and ("tight" in kinds or went_back)
+    return final.state == "delivered" and "emptied" in kinds and went_back
 
 
 def nothing_lost(facts: Facts) -> Breaches:

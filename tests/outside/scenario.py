@@ -44,6 +44,7 @@ from workers import workers_of
 PLAIN_OFFICES = 4
 WRITERS_PER_OFFICE = WORKERS_PER_OFFICE = 2
 ERASURE_S = 15
+EMPTY_ROUNDS = 20  # A spare that has given way is in no count, and still awaits its receipt.
 YEAR_S = 365 * 86400
 # The largest batch still fits the outbox, and the largest message a mailbox. No recipient is left out of a bulletin.
 TIGHT = {"memory_mb": 16, "history_mb": 1, "mailbox_mb_per_office": 12, "outbox_mb": 96, "outbox_messages": 400}
@@ -87,7 +88,6 @@ def first_members(offices: list[Office]) -> list[Node]:
 
 
 def holds_no_mail(office: Office) -> bool:
-    """No state in its outbox will change any more."""
     outcome, answer = call(office, "GET", "/v1/status")
     return outcome[3] == 200 and json.loads(answer)["store"]["outbox_messages"] == 0
 
@@ -170,14 +170,15 @@ class Clients:
         """Each outbox is read until it has settled, which need not be at the same moment as the others."""
         give_up = monotonic() + self.options.drain_s
         outboxes: dict[str, list[Report]] = {}
-        unsettled = self.offices
+        unsettled, empty_for = self.offices, dict[str, int]()
         while unsettled or any(stream.read < stream.sent for stream in self.streams):
             if monotonic() > give_up:
                 for office in self.offices:
                     print(f"{office.name}: {call(office, 'GET', '/v1/status')[1].decode()}")
                 break
             sleep(1)
-            empty = [office for office in unsettled if holds_no_mail(office)]
+            empty_for = {o.name: empty_for.get(o.name, 0) + 1 for o in unsettled if holds_no_mail(o)}
+            empty = [office for office in unsettled if empty_for.get(office.name, 0) >= EMPTY_ROUNDS]
             fresh = {office.name: rows for office in unsettled if (rows := self.outbox(office)) is not None}
             outboxes |= fresh
             for office in (office for office in empty if office.name in fresh):

@@ -298,7 +298,7 @@ UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("
 FAILED_YET_READ = both(lambda h: h.listings[0].entries.append(entry("w")), fault("rollback", "b", 0, 10))
 COPY_B_BACK = fault("copy_back", "b", 4, 10)
 X_LET_GO = both(leave_x_delivered, fault("emptied", "a", 20, 20))
-TIGHT_A = fault("tight", "a", 0, 99)
+A_BACK = fault("rollback", "a", 3, 15)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
 DOCTORED: list[tuple[str, Doctor]] = [
@@ -435,11 +435,11 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
     ("claims", both(claim(7, "x"), claim(7.5, "x")), release(7.2, "x"), release(7.2, "y")),
     ("liveness", X_LET_GO, fault("rollback", "a", 3, 15), fault("rollback", "a", 0, 0.5)),
-    ("liveness", X_LET_GO, TIGHT_A, fault("tight", "b", 0, 99)),
-    ("liveness", both(leave_x_delivered, TIGHT_A), fault("emptied", "a", 20, 20), fault("emptied", "b", 20, 20)),
+    ("liveness", X_LET_GO, A_BACK, fault("tight", "a", 0, 99)),
+    ("liveness", both(leave_x_delivered, A_BACK), fault("emptied", "a", 20, 20), fault("emptied", "b", 20, 20)),
     (
         "nothing_lost",
-        both(both(X_LET_GO, TIGHT_A), lambda h: h.reads.pop(0)),
+        both(both(X_LET_GO, A_BACK), lambda h: h.reads.pop(0)),
         fault("rollback", "b", 0, 7),
         fault("rollback", "b", 0, 0.5),
     ),

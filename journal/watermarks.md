@@ -82,3 +82,6 @@ A needless mark remains if the recipient stops before that greeting arrives, or 
 
 **`superseded` after two wipes (8041246).** The message was accepted 1.1 s after the second wipe, before an epoch was held, and the office was killed 0.2 s later. That is [the price](#the-price).
 The simulator's client does not wait for the epoch as the API does, so a real office meets it only when that wait runs out.
+
+**A false `inbox_rolled_back`.** A restored sender offers queues that it knows as delivered, and the recipient read a forgotten cursor as one at zero. It now does not warn for a queue that a watermark
+may cover, which includes every ended incarnation once there is a floor. The price: a real rollback that shows only in such queues does not get this warning.

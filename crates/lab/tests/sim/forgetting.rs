@@ -188,3 +188,33 @@ fn a_cursor_that_was_made_again_does_not_pass_delivered_mail_off_as_skipped() {
     sim.run_for(minutes(5));
     assert!(matches!(sim.progress(old), Some(Progress::Failed { maybe_delivered: true, .. })));
 }
+
+/// The backup holds delivered mail. With a restart, the watermark is in a later incarnation than that mail's.
+#[test]
+fn a_restored_sender_does_not_make_a_recipient_that_has_forgotten_warn_of_its_own_disk() {
+    let warnings = [false, true].map(|restarts| {
+        let mut sim = recipient_away(4, 4096);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+        act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Start(office(RECIPIENT))]);
+        let old = send_on(&mut sim, 0..1)[0];
+        sim.run_for(minutes(1));
+        assert_eq!(sim.progress(old), Some(Progress::Delivered));
+        act(&mut sim, [Action::Snapshot { office: SENDER }]);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+        // A sender suspects no rollback of the incarnation that it knows.
+        act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Start(office(RECIPIENT))]);
+        if restarts {
+            restart(&mut sim, SENDER);
+        }
+        for round in 1..5 {
+            sim.run_for(minutes(1));
+            send_on(&mut sim, round * 10..round * 10 + 10);
+        }
+        sim.run_for(minutes(1));
+        sim.restore_backup(SENDER);
+        sim.run_for(minutes(5));
+        assert!(count_of(&sim, "cursor forgotten") > 0);
+        count_of(&sim, "inbox_rolled_back")
+    });
+    assert_eq!(warnings, [0; 2]);
+}

@@ -134,7 +134,9 @@ impl Receiver {
 
     pub fn on_offer(&mut self, cx: &mut Context, mut offer: Offer, serial: Serial, key: u64) {
         let lacks_delivered = |queue: &crate::wire::QueueOffer| {
-            queue.delivered_below > Some(self.cursors.next((queue.stream, queue.ended.unwrap_or(serial.incarnation))))
+            let key = (queue.stream, queue.ended.unwrap_or(serial.incarnation));
+            queue.delivered_below > Some(self.cursors.next(key))
+                && !self.cursors.may_have_forgotten_queue(key, serial.incarnation)
         };
         match &self.offer {
             Some(standing) if standing.serial.count >= serial.count => return,

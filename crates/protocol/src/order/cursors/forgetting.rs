@@ -37,6 +37,11 @@ impl Cursors {
         !self.has_delivered(key) && self.watermark().seq_in(key.1).is_some_and(|watermark| seq < watermark)
     }
 
+    /// Whether a watermark may stand for its cursor. A floor covers earlier incarnations too, which `living` cannot be.
+    pub fn may_have_forgotten_queue(&self, key: QueueKey, living: Incarnation) -> bool {
+        self.may_be_forgotten(key, 0) || key.1 != living && !self.has_delivered(key) && self.watermark().floor.is_some()
+    }
+
     /// The watermark that may hide what became of a queue's skipped positions. Only the sender can tell if it does.
     pub(super) fn forgotten_of(&self, key: QueueKey) -> Option<Latest> {
         let floor = self.watermark().floor.map(Latest::from);

@@ -23,8 +23,7 @@ A founder's disk from before the others joined says that it is the only voter. I
 That was not the whole kind. One seed in 100,200 rolled back the whole folder. The founder heard the others and waited, rightly. They then fell silent, it polled afresh, saw only its own answer, and forked the history.
 A poll now remembers the latest membership that any earlier poll told of. The 7,700 seeds run before had not found it.
 
-Three more of those seeds failed, with nothing lost. One was the simulator's own race. In two, an `add` that was repeated after a `remove` of the half-added member had timed out gave a folder for that same member, which was then removed.
-That is open: refusing it at a leader that knows of the removal did not mend either seed.
+Three more of those seeds failed, with nothing lost. One was the simulator's own race. In two, an `add` that was repeated after a `remove` of the half-added member had timed out gave a folder for that same member, which was then removed. Making `add` wait for a member that is declared dead mended neither: the log had lost the first `add`, so its id was handed out afresh while the declaration still stood. `add` now also passes over such an id.
 
 Other faults that the simulator found on the way: a wait for a learner that a truncated entry had named, a founding that was forgotten before its sync, and a removal that was confirmed before it was durable.
 

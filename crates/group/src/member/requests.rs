@@ -21,8 +21,9 @@ pub async fn add(process: &Process, address: String) -> Option<Reply> {
     process.log.founding().is_none().then_some(())?;
     let (raft, membership, applied) = (process.leading()?, settled(process)?, process.applied());
     let holder = membership.addresses.iter().find(|(_, taken)| **taken == address).map(|(&id, _)| id);
+    let declared_dead = process.standing.lock().declared_dead.clone();
     let id = match holder {
-        Some(id) if applied.roll.is_leaving(id) => return None,
+        Some(id) if applied.roll.is_leaving(id) || declared_dead.contains(&id) => return None,
         Some(id) if applied.roll.has_joined(id) => {
             return Some(Reply::Refused(format!("member {id} is already at {address}")));
         }
@@ -31,7 +32,8 @@ pub async fn add(process: &Process, address: String) -> Option<Reply> {
             return Some(Reply::Refused(format!("a group has at most {} members", process.tuning.most_members)));
         }
         None => {
-            let id = applied.next_member;
+            // An earlier `add` that the log has lost may have had the next id, and been declared dead under it.
+            let id = (applied.next_member..=MemberId::MAX).find(|id| !declared_dead.contains(id))?;
             change(process, &raft, &membership, ChangeMembers::AddNodes([(id, BasicNode::new(&address))].into()))
                 .await?;
             id

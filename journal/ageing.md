@@ -24,3 +24,5 @@ upkeep, which the simulator did not run.
 | 5 minutes on 0be0663 | One office stopped after 558 MiB, with `inbox_full`, an empty inbox and 237 MiB free. Its senders held 788 messages. It took twice its disk and not once, as its figure is corrected whenever the disk's use moves enough. |
 | 90 days, before the table of cursors was rebuilt | From day 49, 15 messages were marked `redelivered` that could not be repeats, at the default limit of 1,024 cursors. |
 | the same | The table of an office's starts gained a row each day, and never lost one. |
+| 90 days, on c4532bf | No breach, and all level. The starts are counted as history, at 30 bytes each. |
+| An hour on 7b6aa87, on a machine that was busy with other work | All 463,408 messages were read, and files and disk were level. **Failed:** two of four offices passed their bound on memory, 20.0 to 28.4 MiB and 32.0 to 43.7, and p99 rose from 0.19 to 0.48 s, as the other work peaked. |

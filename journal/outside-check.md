@@ -91,3 +91,16 @@ A power cut dropped all that was not synced. The first two runs had eight virtua
 | `15758a7`, `--seconds 105 --flood --failover` | Each member loses power, is cut off and is paused, for 5 s each. Six of the nine strike the leader. | 275,000, or 2,600 a second | No breach. The added waits were 0.2 to 1.3 s. |
 | `bcd3ba4`, `--seconds 145`, with two mailboxes | 17 power cuts, four of them of all members at once. A member returns on an empty disk twice, and on an old one twice. 7 partitions, three of them one way. | 18,000 | No breach. |
 | `e74221c`, `--seconds 175` | 9 power cuts, three of them of all members at once. A member returns on an empty disk twice, and on an old one twice. 3 partitions, one of them one way. | 13,361 | No breach. One member's power cut added 0.7 to 0.9 s. |
+| `b7dd53b`, `--seconds 135` | 7 power cuts, three of them of all members at once. Two empty disks and an old one. 2 partitions. | 11,170 | No breach. One member's power cut added 0.2 to 0.8 s. |
+
+## Three rounds of 20 runs
+
+Each round ran ten sets of options twice, for 120 s with `--most-wait-s 30 --drain-s 200`, each run on a machine of its own. Together the sets have 3 to 6 members, mailboxes, forks, cuts, twins, large mail, tight limits, full disks and a flood.
+
+| commit | passed | what failed |
+| --- | --- | --- |
+| `bea7952` | 13 | Five [never drained](changed-checks.md#mail-that-stays-delivered), and two of those also warned falsely of `inbox_rolled_back`. Two waited 35 and 38 s. |
+| `b7dd53b` | 13 | Three: the page failed while two followers were cut apart. Two: the false warning. One: `attempts` was one too high. One waited 50 s. |
+| `0dbb29d` | 17 | One waited 35 s. One warned of `recipient_rolled_back` about an office that had lost nothing. In one, with `--mailboxes --tight`, 11 messages were still `held` after 200 s, and the rest of its record was not judged. |
+
+Every long wait was in a run with `--members --mailboxes --forks --cuts`. In the one that was traced, the recipient had a mailbox, and was wiped or restored six times meanwhile. None of the last three failures is explained.

@@ -67,3 +67,24 @@ left after it had met the new store is marked. The mark is needless and harmless
 | An overload leaves `superseded` to the checker | A wiped office that restarts before it has an epoch may truly get it. Every other failure is still a breach. |
 | The shrunken `parcel_life` and `queues_per_sealed_receipt` were raised | Parcels expired between two shifts, and receipts needed more shifts than the seeds allow. Mail was moving in both. |
 | The shrunken `sender_quota` was lowered | 95,000 seeds never reached it. |
+
+## 100,000 seeds
+
+Each run had new seeds, and took about 20 core-hours. The goal of no breach is **not met**. No seed exposed a share, altered, repeated or reordered mail.
+
+| breach | e74221c, from 8000000 | 71e6f14, from 9100000 | an example on 71e6f14 |
+| --- | --- | --- | --- |
+| A healthy pair waits past its bound. In the nine that were traced, a thief floods a link of 400 kbit/s; eight send whole messages. | 324 | 304 | 9100274 |
+| Overload: resent bytes | 113 | 70 | 9104189 |
+| Overload: a pause | 52 | 47 | 9107149, 9101741 |
+| Overload: the drain | 21 | 19 | 9103742 |
+| Overload: memory | 21 | 19 | 9101709 |
+| Overload: `stranded` without cause | 7 | 1 | 9171791 |
+| An honest office is muted | 12 | 2 | 9171359, 9193587 |
+| A needless `redelivered` | 15 | 3 | 9113066 |
+| Not settled in time | 8 | 2 | 9102978, 9119915 |
+| [`collected`, though never read](watermarks.md), after both disks went back | 0 | 1 | 9134406 |
+| `superseded` in an overload, which is no longer a breach | 3 | | |
+| all | 576 | 468 | |
+
+On 71e6f14 every limit was reached. Of the 157 overloads that failed, 22 had the default tuning, which a third of them keep. Of eleven that were tried on e74221c, eight passed with the limits of the scratch file lifted.

@@ -1,0 +1,82 @@
+# Journal
+
+One page for each design decision: the problem, every option that was tried with its numbers, and what failed. Pages are not rewritten when the
+design moves on, so the last column says which later page replaces one. [The docs](../README.md#documentation) describe today's product.
+
+## Sharing and planning
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [codec](codec.md), [sharing](sharing.md) | Which code computes the shares; the payload and tags | |
+| [planner](planner.md) | Counting for the width, and a linear program for the flow | |
+| [width](width.md) | Width against size | its prices, by [lean-bursts](lean-bursts.md) |
+| [bundling](bundling.md), [trains](trains.md) | Several messages in one set of frames | |
+| [key-ahead](key-ahead.md), [key-ahead-review](key-ahead-review.md) | Sending key before the message, and an attempt to break it | |
+| [lean-bursts](lean-bursts.md) | An ideal sender, and the last few percent of a burst | |
+
+## Flow control
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [spill](spill.md), [grants-by-rate](grants-by-rate.md) | Spill against Reserve; grants that hold a rate | |
+| [proof-of-a-flood](proof-of-a-flood.md) | When an office may be muted | |
+| [credit](credit.md), [grants](grants.md), [first-windows](first-windows.md), [memory-ceiling](memory-ceiling.md) | Credit for each sender, eviction and crowding | **wholly**, by [spill](spill.md) and [grants-by-rate](grants-by-rate.md) |
+| [floods](floods.md), [isolation-seeds](isolation-seeds.md) | Muting a flood, and what the isolation seeds found | their rule for mutes, by [proof-of-a-flood](proof-of-a-flood.md) |
+| [busy-hub](busy-hub.md) | What a busy hub's state machine costs | |
+| [hub-machine](hub-machine.md), [hub-threads](hub-threads.md) | The same in 0.3, and threads for links | the times, by [busy-hub](busy-hub.md) |
+| [uplink](uplink.md), [one-pair](one-pair.md), [write-batching](write-batching.md), [spacing](spacing.md), [cpu](cpu.md) | The uplink's queue, one pair at full speed, and where CPU goes | |
+| [budget](budget.md) | A monthly budget of bytes | |
+
+## Order and mailboxes
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [office-core](office-core.md), [runs](runs.md), [first-contact](first-contact.md) | Sessions, offers and the first exchange | |
+| [order](order.md), [epochs](epochs.md), [twins](twins.md) | Order after a wipe or a restore; two copies of one office | |
+| [watermarks](watermarks.md), [stream-numbers](stream-numbers.md) | Forgetting cursors safely; hiding channels' names | |
+| [mailboxes](mailboxes.md) | Mailboxes | forgotten cursors by [watermarks](watermarks.md), and finding a recipient away by [absence](absence.md) |
+| [absence](absence.md) | Finding a recipient away | |
+
+## Links and the roster
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [links](links.md), [link-choice](link-choice.md), [link-frames](link-frames.md), [first-links](first-links.md) | How links are driven, chosen and framed | |
+| [rate-controller](rate-controller.md) | One rate controller for both directions | |
+| [link-rates](link-rates.md) | Finding a link's rates by pings | **wholly**, by [rate-controller](rate-controller.md) |
+| [outage-at-peak](outage-at-peak.md), [liveness-mechanisms](liveness-mechanisms.md) | An operator fails at peak; which ways of finding a dead link earn their place | |
+| [outage](outage.md), [recovery](recovery.md) | The reserve, a silent operator, and getting links back | in part, by [outage-at-peak](outage-at-peak.md) and [liveness-mechanisms](liveness-mechanisms.md) |
+| [early-pongs](early-pongs.md), [bad-networks](bad-networks.md) | Jammers that answer early; translators, DNS and proxies | |
+| [roster](roster.md), [names](names.md) | A roster that converges; names that read alike | its gossip, by [roster-pages](roster-pages.md) |
+| [roster-pages](roster-pages.md), [witnesses](witnesses.md) | A roster of any size; who says that the rules are the newest | |
+
+## The store and members
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [store](store.md), [store-format](store-format.md), [history](history.md), [disk-errors](disk-errors.md) | Where messages are kept, and what a disk error means | |
+| [inbox-room](inbox-room.md), [spares](spares.md) | Room in the inbox and the outbox | |
+| [copies](copies.md), [voters](voters.md), [matching](matching.md) | Two copies of each body; voters and failover; members that differ | |
+| [members-scale](members-scale.md) | What members carry when each holds a part | |
+| [group](group.md), [members](members.md) | The log, and how work is split over members | the spool and hollow entries by [copies](copies.md), speed by [voters](voters.md), and divergence by [matching](matching.md) |
+| [members-load](members-load.md) | What members carried with a copy on each | **wholly**, by [members-scale](members-scale.md) |
+
+## The API, the commands and the page
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [api-fairness](api-fairness.md), [api-proof](api-proof.md), [commands](commands.md) | No client holds up another; proving the office; saving an inbox | |
+| [api-clients](api-clients.md) | Tokens, claims, large files and bulletins | in part, by the next row |
+| [claims](claims.md), [revoking](revoking.md), [bundles](bundles.md) | Claims at any member; one rule for a revoked token; ids that stand for many messages | |
+| [page](page.md), [mail](mail.md), [search](search.md), [fleet](fleet.md) | The staff page, its letters and search; the fleet view | |
+| [pilot](pilot.md) | What a pilot tripped over | |
+
+## Checks and figures
+
+| page | subject | superseded |
+| --- | --- | --- |
+| [simulator](simulator.md), [simulating-protocol-2](simulating-protocol-2.md), [wide-explorer](wide-explorer.md), [ageing](ageing.md) | The simulator, its explorer, and long runs | |
+| [outside-check](outside-check.md), [changed-checks](changed-checks.md), [fuzzing](fuzzing.md) | The check from outside; every check that was changed; fuzzing | |
+| [lab](lab.md), [shaper](shaper.md), [many-machines](many-machines.md), [beside-nats](beside-nats.md) | Measuring on one machine and on many, and beside a peer | |
+| [figures-0.4](figures-0.4.md) | Version 0.4 against 0.3 and `baseline` | |
+| [baseline](baseline.md), [figures-0.2](figures-0.2.md), [figures-0.3](figures-0.3.md) | Earlier versions' figures | by [figures-0.4](figures-0.4.md) |

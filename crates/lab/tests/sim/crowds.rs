@@ -136,18 +136,3 @@ fn urgent_notes_pass_while_many_offices_come_online_with_backlogs() {
         assert!(sim.readings().len() > 22, "the backlogs never moved");
     }
 }
-
-/// A roll call's first windows are over a second of the hub's downlink. They wait at the senders, and not in the relays.
-#[test]
-fn relays_drop_a_roll_calls_first_windows_but_no_urgent_mail() {
-    let (senders, relays) = (120, 72);
-    let mut workload = uniform_workload(12, relays, 2 + senders);
-    workload.offices.iter_mut().for_each(|office| (office.up_mbit_s, office.down_mbit_s) = (2.0, 100.0));
-    let mut sim = up(&workload);
-    (2..2 + senders).for_each(|sender| _ = sim.send(sender, HUB, 150_000));
-    let shed = |sim: &Sim| (0..relays).map(|relay| sim.relay_stats(relay).unwrap().dropped_muted).sum::<u64>();
-    assert!(sim.run_until(seconds(5), |sim| shed(sim) > 0));
-    let note = sim.send_as(1, HUB, 20_000, Mail { priority: Priority::Urgent, ..Mail::default() });
-    assert_read_within(&mut sim, note, seconds(1));
-    assert_all_delivered(&mut sim, seconds(20));
-}

@@ -6,7 +6,7 @@
 
 use crate::links::{Links, RateLimit};
 use crate::tuning::FloodTuning;
-use crate::wire::{Frame, MuteTarget, SHEDDABLE_SHARES};
+use crate::wire::{Frame, MuteTarget};
 use crate::{LinkId, OfficeName, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{OfficeId, PublicKey};
@@ -113,7 +113,6 @@ struct LanesMuted {
 
 #[derive(Default)]
 pub(super) struct Floods {
-    sheds_until: Time,
     window: Window,
     arrivals: Arrivals,
     muted: BTreeMap<OfficeId, Muted>,
@@ -215,15 +214,6 @@ impl Floods {
         let tuning = &links.tuning().floods;
         if self.lanes_muted.contains_key(&from) && !std::mem::replace(&mut self.window.has_muted_kind, true) {
             let frame = mute_frame(MuteTarget::Kind(kind), tuning.longest_mute);
-            self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
-        }
-    }
-
-    /// Has the relays drop a crowd's first windows for so long, and not pass them on to a link that they would bury.
-    pub fn shed_first_windows(&mut self, now: Time, links: &mut Links, length: Time) {
-        if now >= self.sheds_until {
-            self.sheds_until = now + length;
-            let frame = mute_frame(MuteTarget::Kind(SHEDDABLE_SHARES), length);
             self.relays.values().for_each(|link| links.send_upkeep(*link, &frame));
         }
     }

@@ -77,10 +77,6 @@ impl LinkManager {
         self.guards.floods.note_forgeable(now, &mut self.links, junk, downlink_kbit_s);
     }
 
-    pub fn shed_first_windows(&mut self, now: Time, length: Time) {
-        self.guards.floods.shed_first_windows(now, &mut self.links, length);
-    }
-
     pub fn note_unknown_kind(&mut self, from: OfficeId, kind: u8) {
         self.guards.floods.note_unknown_kind(&mut self.links, from, kind);
     }

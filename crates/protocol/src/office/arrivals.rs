@@ -55,12 +55,7 @@ impl Office {
         downlink.capacity = Capacity { shared_kbit_s: cut(shared), alone_kbit_s: cut(alone) };
         (downlink.kbit_s, downlink.queue) = (rate as u32, on_link + backlog);
         // Pings pass the shares that wait at relays, and tell of a crowd only when it has come.
-        let unscheduled = self.grant_queue.unscheduled();
-        let unscheduled_time = time_to_send(unscheduled, downlink.kbit_s);
-        downlink.delay = downlink.queue.max(unscheduled_time);
-        if unscheduled_time > target && unscheduled > tuning.crowd * tuning.first_window {
-            self.links.shed_first_windows(now, tuning.horizon * 2);
-        }
+        downlink.delay = downlink.queue.max(time_to_send(self.grant_queue.unscheduled(), downlink.kbit_s));
         let ([highest, before], ends_at) = downlink.highest;
         downlink.highest = match now < ends_at {
             true => ([highest.max(downlink.kbit_s), before], ends_at),

@@ -68,9 +68,6 @@ pub struct OfficeTuning {
     pub horizon: Time,
     /// The queue that grants keep on a downlink that is full.
     pub queue_target: Time,
-    /// With so many first windows begun and unfinished, the relays drop further ones. Fewer cost less to let through
-    /// than to send again: journal/shedding.md.
-    pub crowd: usize,
     /// The disk that arriving mail may be spilled to: half of what the inbox may take, within these bounds.
     pub scratch_bytes: std::ops::RangeInclusive<usize>,
     /// The most of that and of memory that one sender may hold.
@@ -267,7 +264,6 @@ impl Default for OfficeTuning {
             window_life: seconds(5),
             horizon: seconds(1),
             queue_target: ms(100),
-            crowd: 32,
             scratch_bytes: 32 << 20..=2047 << 20,
             sender_quota: 128 << 20,
             idle_transfer: seconds(8),

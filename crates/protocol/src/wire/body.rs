@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! shares:  0, or 128 + token | CBOR [index, stripe, offset] | CBOR manifest | the shares' bytes | tag
-//!          4 | token | the same, if the recipient may have its relays drop them
 //! control: 1 | encrypted CBOR control frame | tag
 //! health:  2 | encrypted CBOR health report | tag
 //! stock:   3 | CBOR [incarnation, start, row, rows, unspent] | random bytes | tag
@@ -20,7 +19,6 @@ const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
 const HEALTH: u8 = 2;
 const STOCK: u8 = 3;
-pub(crate) const SHEDDABLE_SHARES: u8 = 4;
 const SEEK: u8 = 5;
 const ABSENT: u8 = 6;
 /// Added to the token of shares that bear one.
@@ -54,9 +52,7 @@ impl<'a> Body<'a> {
 
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
-            (&(SHARES | SHEDDABLE_SHARES | SHARES_WITH_TOKEN..), _) => {
-                ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed)
-            }
+            (&(SHARES | SHARES_WITH_TOKEN..), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
             (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
             (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
@@ -100,8 +96,6 @@ impl Token {
 pub(crate) struct Progress {
     pub token: Token,
     pub offset: Option<u64>,
-    /// It is of a large transfer that has had no grant, and is not urgent.
-    pub is_sheddable: bool,
 }
 
 /// One stripe of one share of each message of a train.
@@ -122,16 +116,12 @@ pub struct ShareFrame<'a> {
 impl<'a> ShareFrame<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (tagged, tag) = bytes.split_last_chunk()?;
-        let (token, rest) = match tagged {
-            [SHEDDABLE_SHARES, token, rest @ ..] | [token, rest @ ..] => (Token(token & !SHARES_WITH_TOKEN), rest),
-            [] => return None,
-        };
-        let mut decoder = Decoder::new(rest);
+        let mut decoder = Decoder::new(tagged.get(1..)?);
         let Place { index, stripe, offset_kib } = decoder.decode().ok()?;
         let start = decoder.position();
         decoder.skip().ok()?;
         let (manifest, data) = decoder.input()[start..].split_at(decoder.position() - start);
-        let offset = offset_kib.map(|kib| u64::from(kib) << 10);
+        let (token, offset) = (Token(tagged[0] & !SHARES_WITH_TOKEN), offset_kib.map(|kib| u64::from(kib) << 10));
         Some(Self { index, stripe: stripe.unwrap_or(0), token, offset, data, manifest, tagged, tag, checked: None })
     }
 
@@ -178,19 +168,17 @@ fn append_shares(
 ) -> Vec<u8> {
     let offset_kib = progress.offset.map(|offset| u32::try_from(offset >> 10).unwrap_or(u32::MAX));
     let place = Place { index, stripe: (stripe > 0).then_some(stripe), offset_kib };
-    let kind: &[u8] =
-        if progress.is_sheddable { &[SHEDDABLE_SHARES, progress.token.0] } else { &[progress.token.kind()] };
-    append_tagged(bytes, (kind, &place), [manifest, data], key)
+    append_tagged(bytes, (progress.token.kind(), &place), [manifest, data], key)
 }
 
 fn append_tagged(
     mut bytes: Vec<u8>,
-    (kind, header): (&[u8], &impl Encode<()>),
+    (kind, header): (u8, &impl Encode<()>),
     rest: [&[u8]; 2],
     key: &TagKey,
 ) -> Vec<u8> {
     let start = bytes.len();
-    bytes.extend_from_slice(kind);
+    bytes.push(kind);
     append(header, &mut bytes);
     rest.into_iter().for_each(|part| bytes.extend_from_slice(part));
     let tag = key.tag(&bytes[start..]);
@@ -244,7 +232,7 @@ impl<'a> StockFrame<'a> {
 
     /// For tests that play a stolen office. An office sends stock only by [`Self::forward`].
     pub fn seal(header: &StockHeader, data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_tagged(Vec::new(), (&[STOCK], header), [data, &[]], key)
+        append_tagged(Vec::new(), (STOCK, header), [data, &[]], key)
     }
 
     /// The whole frame for a link, along the lane that the stock's ledger cleared.
@@ -255,7 +243,7 @@ impl<'a> StockFrame<'a> {
         key: &TagKey,
     ) -> Vec<u8> {
         let frame = forward_header(to, clearance.lane().second, 32 + data.len() + TAG_LEN);
-        append_tagged(frame, (&[STOCK], &StockHeader { row: clearance.index(), ..header }), [data, &[]], key)
+        append_tagged(frame, (STOCK, &StockHeader { row: clearance.index(), ..header }), [data, &[]], key)
     }
 }
 

@@ -12,8 +12,8 @@ mod tag_checker;
 
 pub use crate::mailbox::{Address, Item, Opened, PairSecret, Receipt, SealedHeader};
 pub use bits::Bits;
+pub(crate) use body::Progress;
 pub use body::{Body, SealedControl, SealedHealth, ShareFrame, StockFrame, StockHeader, Token, tag_key};
-pub(crate) use body::{Progress, SHEDDABLE_SHARES};
 pub use control::{
     Ack, Control, Demand, Greeting, Known, Latest, Offer, QueueAck, QueueOffer, Serial, Settled, StockAck, TransferAck,
 };

@@ -7,7 +7,7 @@ use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
 use crate::store::{Command, Keying, Load, Message};
 use crate::wire::{Bits, Manifest, Progress, ShareFrame, Token, TransferAck, TransferId};
-use crate::{MessageId, OfficeTuning, QueueId, Task, Time};
+use crate::{MessageId, QueueId, Task, Time};
 use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
 use splitmesh_sharing::{Key, Priority, Shares, TagKey};
 use std::collections::BTreeMap;
@@ -261,7 +261,6 @@ impl Transfer {
     pub fn next_frame(
         &mut self,
         (routes, token): (&Routes, Token),
-        tuning: &OfficeTuning,
         key: &TagKey,
         rng: &mut fastrand::Rng,
     ) -> Option<ShareOut> {
@@ -272,10 +271,7 @@ impl Transfer {
             self.slowest_lane = self.slowest_lane.max(routes.delay(clearance.lane()));
             let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
             let data = &self.share(next)?[stocked..];
-            let offset = self.credit.offset_after(data.len());
-            let is_sheddable =
-                offset.is_none() && self.priority() != Priority::Urgent && self.whole_bytes() > tuning.urgent_window;
-            let progress = Progress { token, offset, is_sheddable };
+            let progress = Progress { token, offset: self.credit.offset_after(data.len()) };
             let frame = ShareFrame::forward(
                 (&clearance, stripe as u16),
                 (&self.encoded_manifest, data),

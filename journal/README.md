@@ -19,6 +19,7 @@ design moves on, so the last column says which later page replaces one. [The doc
 | page | subject | superseded |
 | --- | --- | --- |
 | [spill](spill.md), [grants-by-rate](grants-by-rate.md) | Spill against Reserve; grants that hold a rate | |
+| [roll-call](roll-call.md) | A roll call that does not drain on real machines. It is open. | |
 | [proof-of-a-flood](proof-of-a-flood.md) | When an office may be muted | |
 | [credit](credit.md), [grants](grants.md), [first-windows](first-windows.md), [memory-ceiling](memory-ceiling.md) | Credit for each sender, eviction and crowding | **wholly**, by [spill](spill.md) and [grants-by-rate](grants-by-rate.md) |
 | [floods](floods.md), [isolation-seeds](isolation-seeds.md) | Muting a flood, and what the isolation seeds found | their rule for mutes, by [proof-of-a-flood](proof-of-a-flood.md) |

@@ -70,3 +70,26 @@ were read, with no breach.
 | 9801 | 1.329 | 1.94 | 1.710 |
 | 9802 | 1.330 | 2.26 | 1.698 |
 | 9803 | 1.374 | 2.06 | 1.690 |
+
+## Beside NATS JetStream, as the manual of 0.3 gave it
+
+`bench/beside-nats/beside_nats.py --splitmesh target/release/splitmesh --case CASE` runs [one job on both](../docs/measuring.md#against-nats-jetstream), here with NATS 2.15.1 syncing
+every write. Each case ran three times on a 32-core AMD EPYC virtual machine with AVX2 and one disk, at commits from `545ea74` to `d7eec99`. Only `pair` was built with
+link-time optimisation.
+
+| case | splitmesh | NATS | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| `pair`: one pair's highest rate, a second | 3,992, 3,299, 4,830 | 869, 1,051, 1,156 | 3.8 | 3 or more |
+| `small`: the same at 4 KB | 22,194 each time | 1,862, 1,539, 1,539 | 14 | 8 or more |
+| `fan-in`: 20 senders to one | 4,391; on a busy host 3,992 and 2,479 | 2,048; on a busy host 1,862 | 2.1 | 2 or more |
+| `latency`: p99 at 556 a second, ms | 31.5, 30.0, 33.3 | 29.7, 40.4, 31.2 | **1.0** | 0.5 or less |
+| p50, ms | 17.6, 16.6, 18.4 | 5.0, 5.4, 4.9 | 3.5 | |
+| CPU a message, ms | 6.5, 6.4, 6.5 | 3.0, 3.2, 3.0 | **2.1** | 2 or less |
+
+The ratios depend on the machine: on another, NATS held about twice these rates. One pair is bound by its client's wait for each batch's commit, small messages by the
+sender's store thread, and 20 senders by the disk that they share. p99 is the largest messages, which pass whole through three commits
+([details](beside-nats.md)).
+
+**Overload.** An office on one core reads about 11,500 messages of 4 KB a second from 20 others. Offered twice and five times that, it read at least 1.02 and 1.16 times as many, and
+peaked at 53 and 57 MB (`workloads/measure.py overload-core`, seeds 8802 and 8803; a third run was cut off unfinished). With all cores it reads 22,000, but its senders' backlog
+then keeps their common disk busy, and at 3.6 times its limit it reads **61%** of its best.

@@ -103,4 +103,4 @@ Each round ran ten sets of options twice, for 120 s with `--most-wait-s 30 --dra
 | `b7dd53b` | 13 | Three: the page failed while two followers were cut apart. Two: the false warning. One: `attempts` was one too high. One waited 50 s. |
 | `0dbb29d` | 17 | One waited 35 s. One warned of `recipient_rolled_back` about an office that had lost nothing. In one, with `--mailboxes --tight`, 11 messages were still `held` after 200 s, and the rest of its record was not judged. |
 
-Every long wait was in a run with `--members --mailboxes --forks --cuts`. In the one that was traced, the recipient had a mailbox, and was wiped or restored six times meanwhile. None of the last three failures is explained.
+Every wait over 31 s was in a run with `--members --mailboxes --forks --cuts`. In the one that was traced, the recipient had a mailbox, and was wiped or restored six times meanwhile. None of the last three failures is explained.

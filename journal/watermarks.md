@@ -86,5 +86,5 @@ The simulator's client does not wait for the epoch as the API does, so a real of
 **A false `inbox_rolled_back`.** A restored sender offers queues that it knows as delivered, and the recipient read a forgotten cursor as one at zero. It now does not warn for a queue that a watermark
 may cover, which includes every ended incarnation once there is a floor. The price: a real rollback that shows only in such queues does not get this warning.
 
-**Open: a false `collected` (9134406).** `Queue::read` takes delivered mail that is skipped below a watermark to have been collected. Here the recipient was restored to a copy that had a later floor
-and never held the message. The sender withdrew it as `superseded`, and then read the skip so. Not tried: leave out of that inference what the sender has withdrawn, so that it stays `delivered`.
+**A false `collected` (9134406).** `Queue::read` takes delivered mail that is skipped below a watermark to have been collected. Here the recipient was restored to a copy that had a later floor
+and never held the message. The sender withdrew it as `superseded`, and then read the skip so. That inference now leaves out what the sender has withdrawn, which stays `delivered`. The seed failed before, and is a test.

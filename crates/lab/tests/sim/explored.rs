@@ -74,3 +74,10 @@ fn wide_seeds_keep_every_promise_and_bound_and_reach_limits() {
     assert!(total.breaches.is_empty(), "{:#?}", total.breaches);
     assert!(total.counts.contains_key("cursor forgotten") && !total.limits.is_empty(), "{total:?}");
 }
+
+/// Both offices are restored. The recipient's copy never held a message that the sender has since withdrawn.
+#[test]
+fn delivered_mail_that_a_restored_sender_withdrew_is_not_taken_for_collected() {
+    let findings = explore_wide_seed(9_134_406, false, &[]).unwrap();
+    assert!(findings.breaches.is_empty(), "{:#?}", findings.breaches);
+}

@@ -418,9 +418,11 @@ impl Queue {
         let known = Ranges::from(0..first_untold.unwrap_or(u64::MAX).min(ack.next));
         let among_unsettled = |facts: &Ranges| facts.intersection(&known).intersection(&self.rows.unsettled);
         // A store that delivered a message, and no longer has it or knows what it skipped, has had it collected.
+        // One that has left the offer may have been skipped by a store that never had it.
         let (mut skipped, known_from) = (among_unsettled(&ack.skipped), self.known_from(cx, ack));
         let forgotten = skipped.within(self.doubt_below..known_from).collect::<Ranges>();
-        let mut collected = forgotten.intersection(&self.rows.delivered).difference(&self.damaged);
+        let mut collected =
+            forgotten.intersection(&self.rows.delivered).intersection(&self.rows.offered).difference(&self.damaged);
         skipped.remove_all(&collected);
         collected.insert_all(&among_unsettled(&ack.collected).difference(&skipped));
         let present = among_unsettled(&ack.uncollected).difference(&skipped).difference(&collected).intersection(open);

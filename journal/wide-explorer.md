@@ -83,7 +83,7 @@ Each run had new seeds, and took about 20 core-hours. The goal of no breach is *
 | An honest office is muted | 12 | 2 | 9171359, 9193587 |
 | A needless `redelivered` | 15 | 3 | 9113066 |
 | Not settled in time | 8 | 2 | 9102978, 9119915 |
-| [`collected`, though never read](watermarks.md), after both disks went back | 0 | 1 | 9134406 |
+| [`collected`, though never read](watermarks.md), after both disks went back | 0 | 1 | 9134406, fixed in `1f4d14c` |
 | `superseded` in an overload, which is no longer a breach | 3 | | |
 | all | 576 | 468 | |
 

@@ -8,12 +8,12 @@
 
 mod applier;
 mod entries;
-mod fitness;
 mod gate;
 mod holding;
 mod mending;
 mod proposal;
 mod proposer;
+mod readiness;
 mod replica;
 mod running;
 mod shared;

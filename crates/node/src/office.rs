@@ -5,7 +5,7 @@ use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
 use crate::runtime::{
-    Committer, Driver, Fellows, Handle, Loader, Mailbox, News, Request, ScratchFile, Workers, fit_heap_to,
+    Committer, Driver, Handle, Loader, Mailbox, Peers, Request, ScratchFile, Signals, Workers, fit_heap_to,
 };
 use crate::settings::OfficeSettings;
 use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
@@ -48,13 +48,13 @@ pub fn run_with(dir: &Path, transport: impl Transport) -> Result<()> {
     // A limit on file size is then one more way for a disk to be full, and not fatal.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
 
-    let (seat, news) = (folder.seat()?, Arc::new(News::new(roster.clone())));
-    let process = Process { folder, identity, roster, settings, proxy, id, news };
+    let (seat, signals) = (folder.seat()?, Arc::new(Signals::new(roster.clone())));
+    let process = Process { folder, identity, roster, settings, proxy, id, signals };
     match seat {
         None => process.run_alone(transport)?,
         Some(seat) => process.run_as_member(seat, transport)?,
     }
-    if process.news.restart.lock().is_none() {
+    if process.signals.restart.lock().is_none() {
         return Ok(());
     }
     let mut arguments = std::env::args_os();
@@ -70,12 +70,12 @@ struct Process {
     settings: OfficeSettings,
     proxy: Proxy,
     id: OfficeId,
-    news: Arc<News>,
+    signals: Arc<Signals>,
 }
 
 impl Process {
     fn run_alone(&self, transport: impl Transport) -> Result<()> {
-        let Self { folder, identity, roster, settings, id, news, .. } = self;
+        let Self { folder, identity, roster, settings, id, signals, .. } = self;
         let incarnation = Incarnation(u64::from_le_bytes(store::random()?));
         let (data, owner) = (folder.data_path(), ((roster.network(), *id), &DiskKey::of(identity)));
         let (store, stored) =
@@ -85,11 +85,11 @@ impl Process {
         let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
         let office = office.with_scratch(ScratchFile::new(data.clone()));
         let access = (store.reader()?, store.backups(), None);
-        let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, news.clone())?);
+        let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, signals.clone())?);
         self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
             committed.map_err(|error| explain(error, &data))
         })?;
-        let founding = news.restart.lock().clone().flatten();
+        let founding = signals.restart.lock().clone().flatten();
         if let Some(Err(error)) = founding.map(|seat| member::found(folder, identity, seat, clock.now())) {
             tracing::error!(error = format!("{error:#}"), "cannot become a member, so this office goes on alone");
         }
@@ -123,7 +123,7 @@ impl Process {
                 transport,
                 access,
                 |reader, driver, requests| {
-                    member.attach((living.incarnation, self.news.clone(), reader), driver, requests)
+                    member.attach((living.incarnation, self.signals.clone(), reader), driver, requests)
                 },
                 Ok,
             )
@@ -137,22 +137,22 @@ impl Process {
         &self,
         (office, incarnation, clock): (Office, Incarnation, Clock),
         transport: impl Transport,
-        access: (Reader, Backups, Option<Fellows>),
+        access: (Reader, Backups, Option<Peers>),
         start_store: impl FnOnce(Arc<Mutex<Reader>>, Mailbox, mpsc::Receiver<Vec<Request>>) -> Result<JoinHandle<T>>,
         judge: impl FnOnce(T) -> Result<()>,
     ) -> Result<()> {
-        let Self { folder, identity, roster, settings, proxy, id, news } = self;
+        let Self { folder, identity, roster, settings, proxy, id, signals } = self;
         let traffic = Arc::new(Traffic::open(&folder.data_path(), settings.monthly_budget()));
         let (transport, accountant) = (traffic.meter.around(transport), Accountant::start(traffic.clone())?);
         let notices = Notices::new(folder.roster_file()?, roster.clone())?;
         let (to_store, requests) = mpsc::channel();
         let (to_driver, events) = Mailbox::new(transport.waker());
-        let handle = Handle::new(*id, incarnation, access, news.clone(), to_store.clone(), to_driver.clone());
+        let handle = Handle::new(*id, incarnation, access, signals.clone(), to_store.clone(), to_driver.clone());
         let (name, header) = (handle.office_name(*id), handle.reader().totals()?.header);
-        let loader = handle.fellows.is_none().then(|| handle.reader().another()).transpose()?;
+        let loader = handle.peers.is_none().then(|| handle.reader().another()).transpose()?;
         let loader = loader.map(|reader| Loader::start(reader, to_driver.clone())).transpose()?;
         let workers = Workers::start(settings.threads, &to_driver)?;
-        let mut driver = Driver::new(office, notices, accountant, to_store.clone(), loader, workers, news.clone());
+        let mut driver = Driver::new(office, notices, accountant, to_store.clone(), loader, workers, signals.clone());
         // The office's first command must come before any client's.
         driver.hand_out_tasks(clock.now());
         let reader = handle.shared_reader();

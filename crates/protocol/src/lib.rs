@@ -3,7 +3,6 @@
 //! Time and frames go in, and actions are polled out. Real nodes and the simulator drive the same code.
 
 mod conversation;
-mod deal;
 mod driver;
 mod fair_queue;
 mod health;
@@ -18,13 +17,13 @@ mod order;
 mod pacer;
 mod ranges;
 mod relay;
+mod shard_map;
 pub mod store;
 mod throughput;
 mod tuning;
 mod warning;
 pub mod wire;
 
-pub use deal::{Deal, Fitness, Hand, Holder, MAX_MEMBERS};
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream, StreamKey};
 pub use job::{Done, HeapScratch, Job, Scratch, Spilled};
@@ -33,6 +32,7 @@ pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError};
 pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, RoomReporter};
 pub use ranges::Ranges;
 pub use relay::{Relay, RelayStats};
+pub use shard_map::{Holder, MAX_MEMBERS, OwnedShards, Readiness, ShardMap};
 pub use tuning::{LinkTuning, OfficeTuning, RelayTuning, Tuning};
 pub use warning::{OfficeName, Warning};
 

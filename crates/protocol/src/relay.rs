@@ -154,8 +154,8 @@ impl Relay {
             (Member::Relay(first), Frame::Pass { from, to, body }) if self.roster().office(from).is_some() => {
                 self.deliver(now, link, (from, Some(first)), to, body);
             }
-            (Member::Office(office), Frame::Hello { incarnation, serves, nonce, post }) => {
-                self.offices.on_hello(now, &mut self.links, (office, link), (incarnation, post), serves, nonce);
+            (Member::Office(office), Frame::Hello { incarnation, serves, nonce, assignment }) => {
+                self.offices.on_hello(now, &mut self.links, (office, link), (incarnation, assignment), serves, nonce);
             }
             (Member::Office(office), frame @ Frame::Twin { .. }) => {
                 self.offices.pass_to_twins(&mut self.links, office, link, &frame);

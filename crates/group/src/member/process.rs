@@ -60,7 +60,7 @@ pub struct Process {
     pub health: Mutex<Health>,
     /// Wakes the ticker when a member is known to be dead.
     pub death: Notify,
-    pub standing: Mutex<Standing>,
+    pub standing: Mutex<StartState>,
     /// None until the start rule has been met.
     pub raft: Mutex<Option<Raft>>,
     pub committed: watch::Sender<Option<LogId>>,
@@ -89,7 +89,7 @@ pub struct Process {
 
 /// How far this process can be trusted since its start.
 #[derive(Default)]
-pub struct Standing {
+pub struct StartState {
     pub has_caught_up: bool,
     /// It votes for nobody whose log ends below this.
     pub floor: Option<LogId>,

@@ -2,7 +2,7 @@
 
 use super::checker::{Checker, Report};
 use super::events::{EventQueue, Nanos};
-use super::member::News;
+use super::member::MemberEvent;
 use super::network::HostIndex;
 use super::office::OfficeEvent;
 use super::sockets::{Connection, Segment};
@@ -32,7 +32,7 @@ pub enum Event {
     Serve,
     /// For the process of this start only.
     Office(u32, OfficeEvent),
-    Member(u32, News),
+    Member(u32, MemberEvent),
 }
 
 /// Carries events to another host, late and in order: between a member and its log.

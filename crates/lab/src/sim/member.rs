@@ -6,12 +6,12 @@ use super::events::MILLISECOND;
 use super::office::{Entry, MemberProcess, OfficeEvent, Proposal, Proposer, run_job};
 use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{Applied, Load, Loaded, Stored};
-use splitmesh_protocol::{Done, Hand, HeapScratch, Office, OfficeConfig, StartError, Task, Time};
+use splitmesh_protocol::{Done, HeapScratch, Office, OfficeConfig, OwnedShards, StartError, Task, Time};
 use splitmesh_roster::{Identity, Roster};
 
 const LOOK_EVERY: u64 = 500 * MILLISECOND;
 
-pub enum News {
+pub enum MemberEvent {
     Applied {
         entered_in: Option<u32>,
         applied: Box<Applied>,
@@ -20,7 +20,7 @@ pub enum News {
     InboxRoom(u64),
     /// These two come from its own machine.
     Done(Box<Done>),
-    LookAtFitness,
+    CheckReadiness,
 }
 
 /// What a process needs at its start.
@@ -43,9 +43,9 @@ struct Process {
     line: Line,
     log_start: u32,
     proposer: Proposer,
-    hand: Hand,
+    owned: OwnedShards,
     /// While it is cut off from the other members: what waits to go, and to come.
-    held: Option<(Vec<Proposal>, Vec<News>)>,
+    held: Option<(Vec<Proposal>, Vec<MemberEvent>)>,
 }
 
 impl MemberNode {
@@ -68,9 +68,9 @@ impl MemberNode {
         let office = Office::new_member(identity, roster, self.config.clone(), post, &stored, Time::ZERO)?
             .with_scratch(HeapScratch);
         let process = MemberProcess { member: self.member, start: context.starts + 1 };
-        let proposer = Proposer { process, entered_in: None, deal: 0, count: 0 };
-        self.process = Some(Process { office, line, log_start, proposer, hand: Hand::default(), held: None });
-        context.events.after(LOOK_EVERY, Event::Member(process.start, News::LookAtFitness));
+        let proposer = Proposer { process, entered_in: None, map_version: 0, count: 0 };
+        self.process = Some(Process { office, line, log_start, proposer, owned: OwnedShards::default(), held: None });
+        context.events.after(LOOK_EVERY, Event::Member(process.start, MemberEvent::CheckReadiness));
         Ok(())
     }
 
@@ -89,7 +89,7 @@ impl MemberNode {
         Ok(())
     }
 
-    pub fn hear(&mut self, context: &mut Context, news: News) -> Step {
+    pub fn hear(&mut self, context: &mut Context, news: MemberEvent) -> Step {
         self.process.as_mut().map_or(Ok(()), |process| process.hear(context, news))
     }
 
@@ -111,33 +111,33 @@ impl Process {
         }
     }
 
-    fn hear(&mut self, context: &mut Context, news: News) -> Step {
+    fn hear(&mut self, context: &mut Context, news: MemberEvent) -> Step {
         let (now, process) = (context.clock(), self.proposer.process);
         match (news, &mut self.held) {
-            (News::Done(done), _) => self.office.on_done(now, *done),
-            (News::LookAtFitness, _) => {
+            (MemberEvent::Done(done), _) => self.office.on_done(now, *done),
+            (MemberEvent::CheckReadiness, _) => {
                 // The last owner keeps all, so there is nothing to say.
-                let (is_fit, is_last_owner) = (self.office.is_fit(), self.hand.shards() == u64::MAX);
-                if self.proposer.entered_in.is_some() && is_fit == self.hand.is_empty() && !is_last_owner {
-                    self.propose(context, Proposal::Entry(Entry::Fitness(process, is_fit)));
+                let (is_ready, is_last_owner) = (self.office.is_ready(), self.owned.shards() == u64::MAX);
+                if self.proposer.entered_in.is_some() && is_ready == self.owned.is_empty() && !is_last_owner {
+                    self.propose(context, Proposal::Entry(Entry::Readiness(process, is_ready)));
                 }
-                context.events.after(LOOK_EVERY, Event::Member(process.start, News::LookAtFitness));
+                context.events.after(LOOK_EVERY, Event::Member(process.start, MemberEvent::CheckReadiness));
             }
             (news, Some((_, held))) => held.push(news),
-            (News::Applied { entered_in, applied }, _) => {
+            (MemberEvent::Applied { entered_in, applied }, _) => {
                 let rest = applied.tell(&mut self.office, now);
-                if let Some(hand) = rest.new_hand() {
+                if let Some(owned) = rest.new_shards() {
                     self.take_tasks(context)?;
                     context.trace(|| {
-                        format!("member {} holds {:x} in deal {}", process.member, hand.shards(), hand.number())
+                        format!("member {} holds {:x} in shard map {}", process.member, owned.shards(), owned.number())
                     });
-                    (self.proposer.entered_in, self.proposer.deal, self.hand) =
-                        (entered_in, hand.number(), hand.clone());
+                    (self.proposer.entered_in, self.proposer.map_version, self.owned) =
+                        (entered_in, owned.number(), owned.clone());
                 }
                 rest.tell(&mut self.office, now);
             }
-            (News::Loaded(load, loaded), _) => self.office.on_loaded(now, &load, loaded),
-            (News::InboxRoom(bytes), _) => self.office.set_inbox_room(now, bytes),
+            (MemberEvent::Loaded(load, loaded), _) => self.office.on_loaded(now, &load, loaded),
+            (MemberEvent::InboxRoom(bytes), _) => self.office.set_inbox_room(now, bytes),
         }
         Ok(())
     }
@@ -153,7 +153,7 @@ impl Process {
                 Task::Load(load) => self.propose(context, Proposal::Load(self.proposer.process, load)),
                 Task::Work(job) => {
                     let (work, done) = run_job(job, Some(&mut context.random));
-                    context.events.after(work, Event::Member(self.proposer.process.start, News::Done(done)));
+                    context.events.after(work, Event::Member(self.proposer.process.start, MemberEvent::Done(done)));
                 }
             }
         }

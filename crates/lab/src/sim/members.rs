@@ -88,8 +88,8 @@ impl Sim {
     }
 
     /// As if it had been short of links a moment ago. Its conversations move while it works on them, and soon move back.
-    pub fn declare_unfit(&mut self, seat: Seat) {
-        self.log(seat.0, Entry::Fitness(self.process_at(seat), false));
+    pub fn declare_unready(&mut self, seat: Seat) {
+        self.log(seat.0, Entry::Readiness(self.process_at(seat), false));
     }
 
     fn process_at(&self, seat: Seat) -> MemberProcess {

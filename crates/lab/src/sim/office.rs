@@ -12,7 +12,7 @@ use super::checker;
 use super::context::{Context, Event, Line, Step};
 use super::disk::Disk;
 use super::events::{MICROSECOND, Nanos, nanos};
-use super::member::News;
+use super::member::MemberEvent;
 use super::request::Request;
 use crate::check::Promise;
 use splitmesh_flow::Slot;
@@ -314,7 +314,7 @@ impl OfficeNode {
             OfficeEvent::Proposed(Proposal::Load(member, load)) => {
                 let loaded = store::load(&mut self.disk.tables, &load).ok();
                 if let Some(log) = process.audience.log() {
-                    log.tell(context, member, News::Loaded(load, loaded));
+                    log.tell(context, member, MemberEvent::Loaded(load, loaded));
                 }
             }
             OfficeEvent::Loaded(answer) => {
@@ -393,7 +393,7 @@ impl OfficeNode {
         if let Some(room) = process.inbox_room.report(room, &header) {
             match &mut process.audience {
                 Audience::Office(office) => office.set_inbox_room(context.clock(), room),
-                Audience::Members(log) => log.tell_all(context, |_| News::InboxRoom(room)),
+                Audience::Members(log) => log.tell_all(context, |_| MemberEvent::InboxRoom(room)),
             }
         }
     }

@@ -59,7 +59,7 @@ fn a_deposed_member_that_still_answers_is_not_taken_for_a_rollback() {
         sim.run_for(seconds(1));
         sim.kill_member(successor, false);
         for member in 0..2 {
-            sim.declare_unfit((SENDER, member));
+            sim.declare_unready((SENDER, member));
             sim.run_for(seconds(10));
         }
         assert_eq!(["inbox_rolled_back", "recipient_rolled_back"].map(|warning| count_of(&sim, warning)), [0; 2]);
@@ -74,7 +74,7 @@ fn what_an_owner_did_before_it_heard_that_its_conversation_had_moved_takes_no_ef
         sim.cut_member_from_log(seat, true);
         let row = sim.send(SENDER, RECIPIENT, 100);
         sim.run_for(seconds(1));
-        sim.declare_unfit(seat);
+        sim.declare_unready(seat);
         assert_read_within(&mut sim, row, seconds(10));
         sim.cut_member_from_log(seat, false);
         sim.run_for(seconds(5));
@@ -109,7 +109,7 @@ fn a_deposed_member_that_hears_of_later_mail_does_not_take_its_own_store_for_rol
         rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(10)));
         sim.kill_member(successor, false);
         for member in 0..2 {
-            sim.declare_unfit((RECIPIENT, member));
+            sim.declare_unready((RECIPIENT, member));
             sim.run_for(seconds(30));
         }
         assert_eq!(count_of(&sim, "outbox_rolled_back"), 0);

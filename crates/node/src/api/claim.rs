@@ -75,7 +75,7 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
         return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
     }
     let (claim, mut poll) = (Claim { selection, limit, lease, holder: access.owner() }, LongPoll::new(query.wait_s));
-    let (mut arrivals, mut freed) = (api.office.news.inbox.subscribe(), api.office.news.queue_freed.subscribe());
+    let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
     loop {
         let (takes, look_again_in) = claim.choose(&api, poll.is_last_look())?;
         if takes.is_empty() {

@@ -28,7 +28,7 @@ pub async fn found(api: App, access: super::access::Access, body: Body) -> Resul
         .map_err(|error| Error::bad_request(format!("expected {{\"address\": \"HOST:PORT\"}}: {error}")))?;
     let internal = |error: anyhow::Error| Error::new(Code::Internal, format!("{error:#}"));
     let _one_at_a_time = api.changing_tokens.lock().await;
-    let pending = api.office.news.restart.lock().clone().flatten();
+    let pending = api.office.signals.restart.lock().clone().flatten();
     if let Some(seat) = api.folder.seat().map_err(internal)?.or(pending) {
         return Ok(Json(seat));
     }
@@ -45,7 +45,7 @@ pub async fn found(api: App, access: super::access::Access, body: Body) -> Resul
     let tokens_lock = super::tokens::manage::take_in(&api).await?;
     let group = u64::from_le_bytes(crate::store::random().map_err(|error| internal(error.into()))?);
     let seat = Seat { group, member: 1, address, listen, peers: Vec::new(), has_company: false };
-    let seat = api.office.news.restart(Some(seat.clone())).unwrap_or(seat);
+    let seat = api.office.signals.restart(Some(seat.clone())).unwrap_or(seat);
     // The restart releases it, once the seat is written.
     std::mem::forget(tokens_lock);
     let api = api.clone();

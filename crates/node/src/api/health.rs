@@ -19,7 +19,7 @@ const SAVE_PERIOD: Duration = Duration::from_secs(60);
 const DOCUMENT: &str = "fleet";
 
 pub async fn report(api: Arc<Api>) {
-    let mut roster = api.office.news.roster.subscribe();
+    let mut roster = api.office.signals.roster.subscribe();
     let (mut told, mut pause, mut due) = (None, FIRST_PAUSE, Instant::now());
     while let Ok(observers) =
         roster.wait_for(|roster| !observers_in(roster).is_empty()).await.map(|roster| observers_in(&roster))
@@ -30,7 +30,7 @@ pub async fn report(api: Arc<Api>) {
             Ok(status) if status.office.links_up > 0 && !status.office.links_settled => wait = FIRST_PAUSE / 4,
             Ok(status) => {
                 let health = health_of(&status);
-                let news = Some((
+                let signals = Some((
                     observers.clone(),
                     status.office.links_up > 0,
                     health.safe_plan,
@@ -38,8 +38,8 @@ pub async fn report(api: Arc<Api>) {
                     health.disk_failing,
                     health.budget_spent,
                 ));
-                if told != news {
-                    (told, pause, due) = (news, FIRST_PAUSE, Instant::now());
+                if told != signals {
+                    (told, pause, due) = (signals, FIRST_PAUSE, Instant::now());
                 }
                 if Instant::now() >= due {
                     let _ = api.office.ask(|office, _, now| office.report_health(now, health)).await;
@@ -75,7 +75,7 @@ fn health_of(status: &Status) -> Health {
 
 /// An office that has gone silent matters most, and only the store remembers when it was last heard.
 pub async fn keep(api: Arc<Api>) {
-    let mut roster = api.office.news.roster.subscribe();
+    let mut roster = api.office.signals.roster.subscribe();
     while roster.wait_for(|roster| roster.observers().any(|id| id == api.office.id)).await.is_ok() {
         let _ = saved(&api).await;
         sleep(SAVE_PERIOD).await;

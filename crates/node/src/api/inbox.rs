@@ -69,7 +69,7 @@ impl Selection {
 ///
 /// A read that finds damage has the office fetch the message again, so this waits a while for that.
 pub async fn entries(api: &Api, rows: &[InboxRow]) -> Result<Vec<InboxEntry>> {
-    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.news.inbox.subscribe());
+    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
     let mut entries = Vec::with_capacity(rows.len());
     for (row, mut envelope) in rows.iter().zip(api.office.envelopes(rows).await) {
         entries.extend(loop {
@@ -143,7 +143,7 @@ impl Inbox {
         let selection = Selection::new(&api, access, query.channel, query.from, query.part)?;
         let cursor = query.after.as_deref().filter(|cursor| !cursor.is_empty());
         let after = cursor.map(|cursor| place(cursor, api.office.incarnation)).transpose()?.flatten();
-        let (mut poll, mut arrivals) = (LongPoll::new(query.wait_s), api.office.news.inbox.subscribe());
+        let (mut poll, mut arrivals) = (LongPoll::new(query.wait_s), api.office.signals.inbox.subscribe());
         let (inbox, mut passed) = (Self { api, selection, order: query.order }, after);
         while !poll.is_last_look() && !inbox.finds_any(&mut passed).await? {
             passed = if inbox.order == Order::Oldest { passed } else { after };
@@ -211,7 +211,7 @@ pub async fn list(api: App, access: Access, Query(query): Query<ListQuery>) -> R
 
 /// `None` if the message is not in the inbox. It waits a while for a damaged one to be fetched again.
 pub async fn load(api: &Api, id: MessageId) -> Result<Option<Loaded>> {
-    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.news.inbox.subscribe());
+    let (end, mut arrivals) = (Instant::now() + HEALING, api.office.signals.inbox.subscribe());
     let mut has_waited = false;
     loop {
         let Some(row) = api.office.reader().in_inbox(id)? else { return Ok(None) };

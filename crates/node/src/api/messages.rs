@@ -155,7 +155,7 @@ impl Subject {
 
 pub async fn show(api: App, access: Access, Id(id): Id, Query(query): Query<ShowQuery>) -> Result<Json<Message>> {
     let (subject, mut poll) = (Subject::open(&api, &access, id)?, LongPoll::new(query.wait_s));
-    let mut watches: Vec<_> = subject.ids().iter().map(|id| api.office.news.watch(*id)).collect();
+    let mut watches: Vec<_> = subject.ids().iter().map(|id| api.office.signals.watch(*id)).collect();
     let has_failed = |row: &SentRow| matches!(row.progress, Progress::Failed { .. });
     let is_open = |rows: Vec<SentRow>| rows.iter().any(is_undecided) && !rows.iter().any(has_failed);
     while !poll.is_last_look() && is_open(subject.rows(&api)?) {

@@ -4,7 +4,7 @@ use super::error::{Error, Result};
 use super::parts::Listener;
 use super::state::Reports;
 use super::{Api, App};
-use crate::runtime::{Failure, Fellows};
+use crate::runtime::{Failure, Peers};
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
@@ -90,31 +90,31 @@ pub async fn stops_serving(api: &Api) {
 
 /// Zero at a plain office.
 pub fn own_id(api: &Api) -> u16 {
-    api.office.fellows.as_ref().map_or(0, |fellows| fellows.own_id)
+    api.office.peers.as_ref().map_or(0, |peers| peers.own_id)
 }
 
 /// The member that holds the conversation with `peer`, and stores the mail that comes from it.
 pub fn owner_of(api: &Api, peer: OfficeId) -> Option<u16> {
-    api.office.fellows.as_ref()?.standing.borrow().deal.owner_of(peer)
+    api.office.peers.as_ref()?.view_state.borrow().shard_map.owner_of(peer)
 }
 
 /// For the paths that one member serves: making tokens, and the staff page, whose index is in its memory.
 pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Response> {
-    let Some(fellows) = api.office.fellows.as_ref().filter(|_| api.office.keeper_term().is_none()) else {
+    let Some(peers) = api.office.peers.as_ref().filter(|_| api.office.keeper_term().is_none()) else {
         return Ok(next.run(request).await);
     };
     let is_first_hop = request.extensions().get::<Forwarded>().is_none();
-    let keeper = fellows.standing.borrow().deal.keeper().filter(|keeper| is_first_hop && *keeper != fellows.own_id);
+    let keeper = peers.view_state.borrow().shard_map.keeper().filter(|keeper| is_first_hop && *keeper != peers.own_id);
     let (keeper, (head, body)) = (keeper.ok_or_else(|| not_serving(&api))?, request.into_parts());
     let (body, _memory) = api.uploads.read(body, splitmesh_sharing::MAX_BODY).await?;
     let (method, uri, message) = (head.method.to_string(), head.uri.to_string(), Message::new(&head.headers, body));
     let unknown = || Error::refused(Failure::NotServing { may_have_effect: true }, &api.office);
     let question = Question::Request { method, uri, message };
-    let mut answer = ask(fellows, keeper, question.clone()).await;
+    let mut answer = ask(peers, keeper, question.clone()).await;
     if answer.is_none() {
         // An idle connection on the way may have been dead since an earlier cut, and is now dialled afresh.
         tokio::time::sleep(REDIAL_PAUSE).await;
-        answer = ask(fellows, keeper, question).await;
+        answer = ask(peers, keeper, question).await;
     }
     let (status, Message { headers, body }): (u16, _) = answer.ok_or_else(unknown)?;
     let response = headers
@@ -125,28 +125,28 @@ pub async fn at_the_keeper(api: App, request: Request, next: Next) -> Result<Res
 
 /// Two members that serve may be cut off from each other, and both still reach the leader.
 /// The question may be put twice, which every request for the keeper bears, since its client would repeat it too.
-async fn ask<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: Question) -> Option<T> {
-    if fellows.group.hears(member)
-        && let Some(answer) = fellows.ask(member, &question).await
+async fn ask<T: DeserializeOwned>(peers: &Peers, member: u16, question: Question) -> Option<T> {
+    if peers.group.hears(member)
+        && let Some(answer) = peers.ask(member, &question).await
     {
         return Some(answer);
     }
     let is_leader = |it: &&splitmesh_group::Member| it.role == splitmesh_group::Role::Leader;
-    let leader = fellows.group.status().borrow().members.iter().find(is_leader).map(|leader| leader.id);
+    let leader = peers.group.status().borrow().members.iter().find(is_leader).map(|leader| leader.id);
     let leader =
-        leader.filter(|leader| ![member, fellows.own_id].contains(leader) && fellows.others().contains(&member))?;
+        leader.filter(|leader| ![member, peers.own_id].contains(leader) && peers.others().contains(&member))?;
     let relayed = postcard::to_stdvec(&Question::Relayed(member, question.into())).ok()?;
-    let answer = fellows.group.ask(leader, relayed.into()).await.map(|answer| postcard::from_bytes(&answer).ok());
+    let answer = peers.group.ask(leader, relayed.into()).await.map(|answer| postcard::from_bytes(&answer).ok());
     answer.inspect_err(|error| tracing::debug!(%error, member, "cannot ask a member through the leader")).ok()?
 }
 
-async fn ask_briefly<T: DeserializeOwned>(fellows: &Fellows, member: u16, question: &Question) -> Option<T> {
-    tokio::time::timeout(PATIENCE, ask(fellows, member, question.clone())).await.ok()?
+async fn ask_briefly<T: DeserializeOwned>(peers: &Peers, member: u16, question: &Question) -> Option<T> {
+    tokio::time::timeout(PATIENCE, ask(peers, member, question.clone())).await.ok()?
 }
 
 async fn ask_all<T: DeserializeOwned>(api: &Api, question: &Question) -> Vec<T> {
-    let Some(fellows) = &api.office.fellows else { return Vec::new() };
-    let answers = join_all(fellows.others().into_iter().map(|member| ask_briefly(fellows, member, question))).await;
+    let Some(peers) = &api.office.peers else { return Vec::new() };
+    let answers = join_all(peers.others().into_iter().map(|member| ask_briefly(peers, member, question))).await;
     answers.into_iter().flatten().collect()
 }
 
@@ -158,14 +158,14 @@ fn own_activities(office: &Office, ids: &[(MessageId, Priority)]) -> Vec<Activit
 pub async fn activities(api: &Api, ids: Vec<(MessageId, Priority)>) -> Result<Vec<Activity>> {
     let asked = ids.clone();
     let mut activities = api.office.ask(move |office, _, _| own_activities(office, &asked)).await?;
-    let Some(fellows) = &api.office.fellows else { return Ok(activities) };
-    let deal = fellows.standing.borrow().deal.clone();
-    for member in fellows.others() {
+    let Some(peers) = &api.office.peers else { return Ok(activities) };
+    let shard_map = peers.view_state.borrow().shard_map.clone();
+    for member in peers.others() {
         let places: Vec<usize> =
-            (0..ids.len()).filter(|place| deal.owner_of(ids[*place].0.to) == Some(member)).collect();
+            (0..ids.len()).filter(|place| shard_map.owner_of(ids[*place].0.to) == Some(member)).collect();
         if !places.is_empty() {
             let question = Question::Activities(places.iter().map(|place| ids[*place]).collect());
-            let mut theirs = ask_briefly::<Vec<Activity>>(fellows, member, &question).await.into_iter().flatten();
+            let mut theirs = ask_briefly::<Vec<Activity>>(peers, member, &question).await.into_iter().flatten();
             places
                 .into_iter()
                 .for_each(|place| activities[place] = theirs.next().unwrap_or(Activity::Waiting(Reason::Queued)));
@@ -190,7 +190,7 @@ pub async fn listeners(api: &Api) -> BTreeMap<u16, Listener> {
 }
 
 pub async fn answer_questions(api: Arc<Api>, router: Router) {
-    let Some(mut questions) = api.office.fellows.as_ref().and_then(Fellows::take_questions) else { return };
+    let Some(mut questions) = api.office.peers.as_ref().and_then(Peers::take_questions) else { return };
     while let Some((question, mut reply)) = questions.recv().await {
         let (api, router) = (api.clone(), router.clone());
         tokio::spawn(async move {

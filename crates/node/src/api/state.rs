@@ -40,10 +40,10 @@ impl Api {
     }
 
     pub fn is_revoked(&self) -> bool {
-        self.office.news.is_revoked.load(Relaxed)
+        self.office.signals.is_revoked.load(Relaxed)
     }
 
     pub fn is_standing_down(&self) -> bool {
-        self.office.news.is_standing_down.load(Relaxed)
+        self.office.signals.is_standing_down.load(Relaxed)
     }
 }

@@ -77,7 +77,7 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
     let outbox_full = api.office.outbox_room.is_full(&api.office).await?;
     let reader = api.office.reader();
     let (totals, disk, history) = (reader.totals()?, reader.disk()?, reader.history_use()?);
-    let stall = api.office.news.stall.borrow().clone();
+    let stall = api.office.signals.stall.borrow().clone();
     Ok(StoreStatus {
         outbox_messages: totals.header.outbox_messages,
         outbox_bytes: totals.header.outbox_bytes,
@@ -90,7 +90,7 @@ async fn store_status(api: &Api) -> Result<StoreStatus> {
         disk_free_bytes: disk.free,
         disk_full: !disk.can_accept(0) || stall.as_ref().is_some_and(|stall| stall.is_lack_of_room),
         write_error: stall.map(|stall| stall.cause),
-        disk_refusal: api.office.news.disk_refusal(),
+        disk_refusal: api.office.signals.disk_refusal(),
         outbox_full,
         outbox_refusal: api.office.outbox_room.refusal(),
     })

@@ -5,11 +5,11 @@ use super::mending::Nudge;
 use super::shared::{Checkpoints, Placement, Shared};
 use super::syncing::Syncing;
 use crate::net::Waker;
-use crate::runtime::{Announcement, Event, Mailbox, News, Stall, Upkeep, ViewState};
+use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, Upkeep, ViewState};
 use crate::store::{DiskKey, Error, Replication, Result, Store, Survey};
 use splitmesh_group::{Delivery, Digest, Progress};
 use splitmesh_protocol::store::Stored;
-use splitmesh_protocol::{Hand, Incarnation};
+use splitmesh_protocol::{Incarnation, OwnedShards};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ pub enum Work {
 pub struct Audience {
     pub incarnation: Incarnation,
     pub driver: Mailbox,
-    pub news: Arc<News>,
+    pub signals: Arc<Signals>,
 }
 
 pub struct Applier {
@@ -53,7 +53,7 @@ pub struct Applier {
     is_in_view: bool,
     audience: Option<Audience>,
     /// As the office last heard it, or is about to.
-    hand: Option<Hand>,
+    owned: Option<OwnedShards>,
     /// The number of the last batch.
     batch: u64,
     /// Says when the member is to stop, so that a failing disk does not keep it.
@@ -63,8 +63,8 @@ pub struct Applier {
 impl Applier {
     pub fn new(store: Store, key: u64, shared: Arc<Shared>, process: Waker) -> Result<Self> {
         let (replication, upkeep) = (store.replication()?.unwrap_or_default(), Upkeep::new(&store));
-        let (is_in_view, audience, hand, batch) = Default::default();
-        Ok(Self { store, key, shared, upkeep, replication, is_in_view, audience, hand, batch, process })
+        let (is_in_view, audience, owned, batch) = Default::default();
+        Ok(Self { store, key, shared, upkeep, replication, is_in_view, audience, owned, batch, process })
     }
 
     /// Fails on damage to a row. The member cannot go on without it, and the others can.
@@ -131,7 +131,7 @@ impl Applier {
                 }
                 None => tracing::info!("the disk works again"),
             }
-            self.audience.iter().for_each(|audience| drop(audience.news.stall.send_replace(stall.clone())));
+            self.audience.iter().for_each(|audience| drop(audience.signals.stall.send_replace(stall.clone())));
         }
     }
 
@@ -185,16 +185,16 @@ impl Applier {
             self.shared.gate.turn_back();
             effects = Effects::default();
         }
-        let (deal, is_serving) = (self.replication.deal.clone(), self.is_in_view && self.audience.is_some());
-        let hand = if is_serving { deal.hand_of(self.shared.member) } else { Hand::default() };
-        let standing = ViewState { is_in_view: self.is_in_view, deal, keeper_term: hand.keeper_since() };
+        let (shard_map, is_serving) = (self.replication.shard_map.clone(), self.is_in_view && self.audience.is_some());
+        let owned = if is_serving { shard_map.owned_by(self.shared.member) } else { OwnedShards::default() };
+        let view_state = ViewState { is_in_view: self.is_in_view, shard_map, keeper_term: owned.keeper_since() };
         let Effects { mut applied, answers, progressed, .. } = effects;
         if self.audience.is_some() {
-            let (store, mut told) = ((self.store.now(), self.store.totals().header), self.hand.take());
-            applied.deal(store, &mut told, hand, || self.persist(|applier| applier.store.stored()))?;
-            self.hand = told;
+            let (store, mut told) = ((self.store.now(), self.store.totals().header), self.owned.take());
+            applied.note_shards(store, &mut told, owned, || self.persist(|applier| applier.store.stored()))?;
+            self.owned = told;
         }
-        let office = self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.news.clone()));
+        let office = self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.signals.clone()));
         let (shared, mut announcement) =
             (self.shared.clone(), Announcement { applied, progressed, memory: Vec::new() });
         let tell = move |is_matched: bool| {
@@ -202,10 +202,10 @@ impl Applier {
                 return;
             }
             let replies = shared.end_waits(answers, &mut announcement);
-            shared.standing.send_if_modified(|old| std::mem::replace(old, standing.clone()) != standing);
-            if let Some((driver, news)) = office {
-                announcement.make(&driver, &news);
-                replies.iter().for_each(|(_, answer)| news.note_answer(answer));
+            shared.view_state.send_if_modified(|old| std::mem::replace(old, view_state.clone()) != view_state);
+            if let Some((driver, signals)) = office {
+                announcement.make(&driver, &signals);
+                replies.iter().for_each(|(_, answer)| signals.note_answer(answer));
             }
             replies.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
         };
@@ -224,11 +224,11 @@ impl Applier {
     }
 
     fn dismiss_outdated_office(&mut self) {
-        if let Some(Audience { driver, news, .. }) = self.audience.as_ref().filter(|_| !self.is_current()) {
+        if let Some(Audience { driver, signals, .. }) = self.audience.as_ref().filter(|_| !self.is_current()) {
             tracing::warn!(
                 "most members have restarted, so the office has a new incarnation, and this one starts again"
             );
-            news.restart(None);
+            signals.restart(None);
             driver.stop();
             self.audience = None;
         }

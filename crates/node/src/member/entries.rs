@@ -8,7 +8,7 @@ use crate::store::{Commit, Error, Placements, Replication, Result, Staged, Store
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
 use splitmesh_protocol::store::{Applied, Command};
-use splitmesh_protocol::{Deal, Incarnation, MessageId};
+use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
 
 const NO_ROOM: &str = "too few members have room for it";
 
@@ -75,7 +75,7 @@ impl Effects {
             let (number, incarnation, copies) = (*number, *incarnation, *copies);
             commit.on_view(splitmesh_placement::View { number, incarnation, serving, members, leaving, copies });
             self.replication.view = number;
-            self.replication.deal.on_view(serving);
+            self.replication.shard_map.on_view(serving);
         }
         Ok(())
     }
@@ -105,22 +105,25 @@ impl Effects {
     ) -> Result<Answer> {
         let (context, from, is_own) =
             ((proposal.wall_clock, proposal.limits), manifest.writer.member, ticket.is_some());
-        let apply = |commit: &mut Commit, command: &Command, deal: &Deal| {
-            stand_ins::replace(commit.apply_logged(context, command)?, (replica.shared, commit), deal, ticket)
+        let apply = |commit: &mut Commit, command: &Command, shard_map: &ShardMap| {
+            stand_ins::replace(commit.apply_logged(context, command)?, (replica.shared, commit), shard_map, ticket)
         };
         match proposal.action {
-            Action::Fitness(fitness) => self.replication.deal.on_fitness(from, fitness),
+            Action::Readiness(readiness) => self.replication.shard_map.on_readiness(from, readiness),
             Action::Report(report) => commit.take_report(manifest, &report)?,
             Action::Adopt(items) => commit.adopt(&items)?,
-            Action::Commands { deal, commands } => {
-                for command in commands.iter().filter(|command| self.replication.deal.admits(from, deal, command)) {
-                    self.applied.note(command, is_own, apply(commit, command, &self.replication.deal)?);
+            Action::Commands { map_version, commands } => {
+                for command in
+                    commands.iter().filter(|command| self.replication.shard_map.admits(from, map_version, command))
+                {
+                    self.applied.note(command, is_own, apply(commit, command, &self.replication.shard_map)?);
                 }
             }
-            Action::Client { wish, has_room } => {
+            Action::Client { operation, has_room } => {
                 commit.stall((!has_room).then_some(NO_ROOM));
-                let apply = |commit: &mut Commit, command: &Command| apply(commit, command, &self.replication.deal);
-                let answer = wish.carry_out(commit, &mut self.applied, is_own, apply)?;
+                let apply =
+                    |commit: &mut Commit, command: &Command| apply(commit, command, &self.replication.shard_map);
+                let answer = operation.carry_out(commit, &mut self.applied, is_own, apply)?;
                 commit.stall(None);
                 return Ok(answer);
             }

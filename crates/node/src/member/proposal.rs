@@ -1,12 +1,12 @@
 //! An entry of the log, after its manifest. It has no content, but only says which of the manifest's blobs is what.
 
-use crate::runtime::Wish;
+use crate::runtime::Operation;
 use crate::store::{Item, Slot, stand_ins};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use splitmesh_placement::{Manifest, Report};
 use splitmesh_protocol::store::{Command, Limits};
-use splitmesh_protocol::{Fitness, Time};
+use splitmesh_protocol::{Readiness, Time};
 use std::time::SystemTime;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,17 +20,17 @@ pub struct Proposal {
 /// Stored by position, so new variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Action {
-    /// The office's own, issued under this deal.
+    /// The office's own, issued under this version of the shard map.
     Commands {
-        deal: u32,
+        map_version: u32,
         commands: Vec<Command>,
     },
     /// Without room its content has not been written, and only a repeat is answered.
     Client {
-        wish: Wish,
+        operation: Operation,
         has_room: bool,
     },
-    Fitness(Fitness),
+    Readiness(Readiness),
     Report(Report),
     Adopt(Vec<Item>),
 }
@@ -64,8 +64,10 @@ impl Proposal {
         let mut proposal: Self = postcard::from_bytes(rest).map_err(|_| Unreadable)?;
         let (commands, edits): (&mut [_], &mut [_]) = match &mut proposal.action {
             Action::Commands { commands, .. } => (commands, &mut []),
-            Action::Client { wish: Wish::Apply(command), has_room: true } => (std::slice::from_mut(command), &mut []),
-            Action::Client { wish: Wish::EditDocuments(edits), has_room: true } => (&mut [], edits),
+            Action::Client { operation: Operation::Apply(command), has_room: true } => {
+                (std::slice::from_mut(command), &mut [])
+            }
+            Action::Client { operation: Operation::EditDocuments(edits), has_room: true } => (&mut [], edits),
             _ => (&mut [], &mut []),
         };
         stand_ins(&proposal.slots, commands, edits).ok_or(Unreadable)?;

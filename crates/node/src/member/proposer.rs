@@ -2,7 +2,7 @@
 
 use super::proposal::{Action, Proposal};
 use super::shared::{Proposed, Shared};
-use crate::runtime::{Client, Failure, Loader, Request, Wish};
+use crate::runtime::{Client, Failure, Loader, Operation, Request};
 use crate::store::{Sealer, Staging};
 use splitmesh_placement::{Job, Kind};
 use splitmesh_protocol::store::{Command, Content, Handling, Limits, Verdict};
@@ -26,7 +26,7 @@ pub struct Proposer {
 /// The office's commands that are yet to be proposed.
 #[derive(Default)]
 struct Chain {
-    deal: u32,
+    map_version: u32,
     commands: Vec<Command>,
     bytes: usize,
     /// With those that have been.
@@ -47,15 +47,15 @@ impl Proposer {
                             self.propose_commands(&mut chain, sealer)?;
                         }
                     }
-                    Request::Deal(number) => {
+                    Request::MapVersion(number) => {
                         self.propose_commands(&mut chain, sealer)?;
-                        chain.deal = number;
+                        chain.map_version = number;
                     }
                     Request::Load(load) => loader.submit(load),
                     Request::Client(client) => self.propose_for(client, sealer),
                     Request::Damaged(id) => {
-                        let wish = Wish::Apply(Command::MarkDamaged(id).into());
-                        self.propose_aside(Action::Client { wish, has_room: true });
+                        let operation = Operation::Apply(Command::MarkDamaged(id).into());
+                        self.propose_aside(Action::Client { operation, has_room: true });
                     }
                     Request::Stop { .. } => return self.propose_commands(&mut chain, sealer),
                 }
@@ -74,9 +74,9 @@ impl Proposer {
             Command::TakeParcel { handling: Handling::HandOver(from, _), .. } => vec![*from],
             _ => Vec::new(),
         };
-        let standing = self.shared.standing.borrow();
-        let readers: Vec<_> = peers.into_iter().map(|peer| standing.deal.owner_of(peer)).collect();
-        drop(standing);
+        let view_state = self.shared.view_state.borrow();
+        let readers: Vec<_> = peers.into_iter().map(|peer| view_state.shard_map.owner_of(peer)).collect();
+        drop(view_state);
         staging.add_command(command, readers.into_iter())
     }
 
@@ -84,7 +84,8 @@ impl Proposer {
         if chain.commands.is_empty() {
             return Ok(());
         }
-        let (deal, mut commands, mut staging) = (chain.deal, std::mem::take(&mut chain.commands), sealer.staging());
+        let (map_version, mut commands, mut staging) =
+            (chain.map_version, std::mem::take(&mut chain.commands), sealer.staging());
         let mut contents = Vec::new();
         chain.bytes = 0;
         for command in &mut commands {
@@ -92,7 +93,7 @@ impl Proposer {
         }
         let frees_disk = |command: &&Command| matches!(command, Command::Settle { verdict: Verdict::Collected, .. });
         let settlements: Vec<_> = commands.iter().filter(frees_disk).cloned().collect();
-        let entry = Proposal::new(self.limits, Action::Commands { deal, commands }, staging.slots).encode();
+        let entry = Proposal::new(self.limits, Action::Commands { map_version, commands }, staging.slots).encode();
         let ticket = self.shared.ticket(Some(Proposed::Office { commands: chain.count, contents }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Commands, entry, writes: staging.writes });
         if !settlements.is_empty() {
@@ -100,25 +101,25 @@ impl Proposer {
             self.runtime.spawn(async move {
                 tokio::time::sleep(STUCK_AFTER).await;
                 if proposer.shared.proposed.lock().contains_key(&ticket) {
-                    proposer.propose_aside(Action::Commands { deal, commands: settlements });
+                    proposer.propose_aside(Action::Commands { map_version, commands: settlements });
                 }
             });
         }
         Ok(())
     }
 
-    fn propose_for(&self, Client { mut wish, memory, reply }: Client, sealer: &Sealer) {
+    fn propose_for(&self, Client { mut operation, memory, reply }: Client, sealer: &Sealer) {
         let mut staging = sealer.staging();
-        let contents = match &mut wish {
-            Wish::Apply(command) => self.stage(&mut staging, command),
-            Wish::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
-            Wish::Note(_) => Ok(Vec::new()),
+        let contents = match &mut operation {
+            Operation::Apply(command) => self.stage(&mut staging, command),
+            Operation::EditDocuments(edits) => staging.add_documents(edits).map(|()| Vec::new()),
+            Operation::Note(_) => Ok(Vec::new()),
         };
         let contents = match contents {
             Ok(contents) => contents,
             Err(error) => return drop(reply.map(|reply| reply.send(Err(Failure::Disk(error.to_string()))))),
         };
-        let proposal = Proposal::new(self.limits, Action::Client { wish, has_room: true }, staging.slots);
+        let proposal = Proposal::new(self.limits, Action::Client { operation, has_room: true }, staging.slots);
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
         let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Request, entry, writes: staging.writes });

@@ -1,15 +1,15 @@
 //! Starts and stops a member's threads.
 
 use super::applier::{Applier, Audience, Work};
-use super::fitness;
 use super::mending::{Mender, Nudge};
 use super::proposer::Proposer;
+use super::readiness;
 use super::replica::StoreReplica;
 use super::shared::Shared;
 use super::transfers::Transfers;
 use crate::folder::Folder;
 use crate::net::{Transport, member_connector};
-use crate::runtime::{Fellows, Loader, Mailbox, News, Request};
+use crate::runtime::{Loader, Mailbox, Peers, Request, Signals};
 use crate::store::{self, Backups, DiskKey, Limits, Reader, Store, Survey};
 use anyhow::{Result, anyhow, bail};
 use parking_lot::Mutex;
@@ -75,7 +75,7 @@ pub struct Member {
     group: Group,
     proposer: Proposer,
     to_applier: mpsc::Sender<Work>,
-    fellows: Option<Fellows>,
+    peers: Option<Peers>,
     data: PathBuf,
     history_bytes: u64,
     applier: JoinHandle<store::Result<()>>,
@@ -125,9 +125,9 @@ impl Member {
             let _ = status.wait_for(|status| matches!(status.phase, Phase::Removed | Phase::Refused(_))).await;
             process.stop();
         });
-        let (standing, is_overloaded) = (shared.standing.subscribe(), shared.writing.is_overloaded.clone());
+        let (view_state, is_overloaded) = (shared.view_state.subscribe(), shared.writing.is_overloaded.clone());
         Ok(Self {
-            fellows: Some(Fellows::new(member, group.clone(), standing, is_overloaded, questions)),
+            peers: Some(Peers::new(member, group.clone(), view_state, is_overloaded, questions)),
             group,
             proposer: Proposer { shared, limits: limits.outbox, runtime: runtime.handle().clone() },
             to_applier,
@@ -141,7 +141,7 @@ impl Member {
 
     /// Waits until the member has caught up, and gives what its store then holds. `None` if it is stopped first.
     pub fn wait_to_serve(&self, transport: &mut impl Transport) -> Result<Option<Stored>> {
-        while !self.proposer.shared.standing.borrow().is_in_view {
+        while !self.proposer.shared.view_state.borrow().is_in_view {
             if transport.waker().is_stopped() {
                 return Ok(None);
             }
@@ -153,15 +153,15 @@ impl Member {
     }
 
     /// What the office's handle needs.
-    pub fn access(&mut self) -> store::Result<(Reader, Backups, Option<Fellows>)> {
+    pub fn access(&mut self) -> store::Result<(Reader, Backups, Option<Peers>)> {
         let backups = self.proposer.shared.backups.lock().clone();
-        Ok((backups.reader(self.history_bytes)?, backups, self.fellows.take()))
+        Ok((backups.reader(self.history_bytes)?, backups, self.peers.take()))
     }
 
     /// From here on the office hears of the log. The thread ends at [`Request::Stop`].
     pub fn attach(
         &self,
-        (incarnation, news, reader): (Incarnation, Arc<News>, Arc<Mutex<Reader>>),
+        (incarnation, signals, reader): (Incarnation, Arc<Signals>, Arc<Mutex<Reader>>),
         driver: Mailbox,
         requests: mpsc::Receiver<Vec<Request>>,
     ) -> Result<JoinHandle<()>> {
@@ -170,8 +170,8 @@ impl Member {
         let sealer = shared.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
-        let _ = self.to_applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), news }));
-        self.runtime.spawn(fitness::run(proposer.clone(), driver.clone()));
+        let _ = self.to_applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), signals }));
+        self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
         let propose = move || {
             if let Err(error) = proposer.run(&requests, &sealer, &loader) {
                 tracing::error!(%error, "cannot encrypt mail, so this member stops");

@@ -45,7 +45,7 @@ pub struct Shared {
     pub gate: Gate,
     /// The holder must hear of every batch, also of those that are matched while this process is outside the view.
     pub placement_gate: Gate,
-    pub standing: watch::Sender<ViewState>,
+    pub view_state: watch::Sender<ViewState>,
     pub questions: mpsc::UnboundedSender<Question>,
 }
 
@@ -119,7 +119,7 @@ impl Shared {
             tickets: AtomicU64::new(0),
             gate: Gate::default(),
             placement_gate: Gate::default(),
-            standing: watch::Sender::default(),
+            view_state: watch::Sender::default(),
             questions,
         }))
     }

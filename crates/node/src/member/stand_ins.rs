@@ -2,14 +2,14 @@
 
 use super::shared::{Proposed, Shared};
 use crate::store::{Commit, Opened, Part, Result, stand_in_for, wait_for};
-use splitmesh_protocol::Deal;
+use splitmesh_protocol::ShardMap;
 use splitmesh_protocol::store::{Admission, Change, Content, with_secrets};
 
 /// `ticket` is the entry's, if this process proposed it.
 pub fn replace(
     mut changes: Vec<Change>,
     (shared, commit): (&Shared, &Commit),
-    deal: &Deal,
+    shard_map: &ShardMap,
     ticket: Option<u64>,
 ) -> Result<Vec<Change>> {
     let mut lacking = Vec::new();
@@ -17,7 +17,7 @@ pub fn replace(
         match change {
             Change::Accepted(admissions) => admissions.iter_mut().for_each(|it| replace_admitted(it, shared, ticket)),
             Change::Parcel { from, content, .. } => {
-                let is_for_here = deal.owner_of(*from) == Some(shared.member);
+                let is_for_here = shard_map.owner_of(*from) == Some(shared.member);
                 match is_for_here.then(|| read_parcel(content, shared, commit)).transpose()?.flatten() {
                     Some(real) => *content = real,
                     None => lacking.push(index),

@@ -1,7 +1,7 @@
 //! Who hears of a batch that the store has applied: the office first, so that a client's next request finds it up to date.
 
 use super::mailbox::{Event, Mailbox};
-use super::news::News;
+use super::signals::Signals;
 use splitmesh_protocol::MessageId;
 use splitmesh_protocol::store::{Applied, Change};
 
@@ -16,16 +16,16 @@ pub struct Announcement {
 
 impl Announcement {
     /// The clients that asked for the batch are answered after this.
-    pub fn make(self, driver: &Mailbox, news: &News) {
+    pub fn make(self, driver: &Mailbox, signals: &Signals) {
         let Self { applied, progressed, memory } = self;
         for change in applied.changes() {
             if let Change::Damaged(message) = change {
                 tracing::error!(id = %message.id, "a message in the inbox is damaged, and is being fetched again");
             }
         }
-        news.note_changes(applied.changes());
-        news.inbox.send_if_modified(|()| applied.adds_to_inbox());
+        signals.note_changes(applied.changes());
+        signals.inbox.send_if_modified(|()| applied.adds_to_inbox());
         driver.post((!applied.is_empty()).then(|| Event::Applied(applied.into(), memory)));
-        news.progressed(&progressed);
+        signals.progressed(&progressed);
     }
 }

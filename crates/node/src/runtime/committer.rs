@@ -2,8 +2,8 @@
 
 use super::announcement::Announcement;
 use super::mailbox::{Event, Mailbox};
-use super::news::{News, Stall};
 use super::request::{Answer, Client, Failure, Request};
+use super::signals::{Signals, Stall};
 use super::upkeep::Upkeep;
 use crate::store::{Commit, Error, Result, Store};
 use splitmesh_planted::{Bug, is_planted};
@@ -31,7 +31,7 @@ impl From<&Stall> for Failure {
 pub struct Committer {
     store: Store,
     driver: Mailbox,
-    news: Arc<News>,
+    signals: Arc<Signals>,
     upkeep: Upkeep,
     /// The office's own, in order.
     commands: VecDeque<Command>,
@@ -51,13 +51,13 @@ impl Committer {
         store: Store,
         requests: Receiver<Vec<Request>>,
         driver: Mailbox,
-        news: Arc<News>,
+        signals: Arc<Signals>,
     ) -> io::Result<JoinHandle<Result<()>>> {
         let mut committer = Self {
             upkeep: Upkeep::new(&store),
             store,
             driver,
-            news,
+            signals,
             commands: VecDeque::new(),
             durable_commands: 0,
             clients: Vec::new(),
@@ -108,7 +108,7 @@ impl Committer {
                     self.commit_within(if self.can_linger(&command) { LINGER } else { Duration::ZERO });
                     self.commands.push_back(command);
                 }
-                Request::Deal(_) | Request::Load(_) => unreachable!("only a member asks this of its store"),
+                Request::MapVersion(_) | Request::Load(_) => unreachable!("only a member asks this of its store"),
                 Request::Client(client) => self.clients.push(client),
                 Request::Damaged(id) => {
                     self.commit_within(Duration::ZERO);
@@ -122,7 +122,7 @@ impl Committer {
 
     fn can_linger(&self, command: &Command) -> bool {
         match command {
-            Command::Settle { queue, verdict: Verdict::Delivered, .. } => !self.news.is_watching(*queue),
+            Command::Settle { queue, verdict: Verdict::Delivered, .. } => !self.signals.is_watching(*queue),
             command => matches!(command, Command::SetClock { .. }),
         }
     }
@@ -178,7 +178,7 @@ impl Committer {
     }
 
     fn commit_alone(&mut self, client: Client, stall: Option<&Stall>) {
-        let (is_accept, mut alone) = (client.wish.is_accept(), vec![client]);
+        let (is_accept, mut alone) = (client.operation.is_accept(), vec![client]);
         let Err(error) = self.commit(0, &mut alone, stall) else { return };
         let failure = match error {
             Error::Damaged(what) => Failure::Damaged(what),
@@ -203,7 +203,7 @@ impl Committer {
                 commit.apply(command)?;
             }
         }
-        self.news.progressed(&commit.finish()?);
+        self.signals.progressed(&commit.finish()?);
         Ok(())
     }
 
@@ -216,7 +216,7 @@ impl Committer {
             applied.note(command, true, commit.apply(command)?);
         }
         for client in clients.iter_mut() {
-            let answer = match (client.wish.carry_out(&mut commit, &mut applied, true, Commit::apply)?, stall) {
+            let answer = match (client.operation.carry_out(&mut commit, &mut applied, true, Commit::apply)?, stall) {
                 (Err(Failure::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
                 (answer, _) => answer,
             };
@@ -236,15 +236,15 @@ impl Committer {
             applied.note_durable(self.durable_commands);
         }
         let memory = clients.iter_mut().map(|client| mem::replace(&mut client.memory, Box::new(()))).collect();
-        Announcement { applied, progressed, memory }.make(&self.driver, &self.news);
+        Announcement { applied, progressed, memory }.make(&self.driver, &self.signals);
         clients.drain(..).zip(answers).for_each(|(mut client, answer)| self.answer(&mut client, answer));
         Ok(())
     }
 
     /// A client that has hung up misses its answer, and what it asked for stands.
     fn answer(&mut self, client: &mut Client, mut answer: Answer) {
-        if client.wish.is_accept() {
-            self.news.note_answer(&answer);
+        if client.operation.is_accept() {
+            self.signals.note_answer(&answer);
         }
         // A later request may be a repeat of the one in doubt, so none is told that it was refused.
         if answer.is_err()
@@ -273,7 +273,7 @@ impl Committer {
             }
             None => tracing::info!("the disk takes writes again"),
         }
-        self.news.stall.send_replace(stall.clone());
+        self.signals.stall.send_replace(stall.clone());
         self.stall = stall;
     }
 }

@@ -3,8 +3,8 @@
 use super::heap::Trimmer;
 use super::loader::Loader;
 use super::mailbox::Event;
-use super::news::News;
 use super::request::Request;
+use super::signals::Signals;
 use super::workers::Workers;
 use crate::net::{Carrier, Notices};
 use crate::traffic::Accountant;
@@ -23,7 +23,7 @@ pub struct Driver {
     /// A member keeps its own, since a snapshot can replace its store.
     loader: Option<Loader>,
     workers: Option<Workers>,
-    news: Arc<News>,
+    signals: Arc<Signals>,
 }
 
 impl Driver {
@@ -34,9 +34,9 @@ impl Driver {
         committer: mpsc::Sender<Vec<Request>>,
         loader: Option<Loader>,
         workers: Option<Workers>,
-        news: Arc<News>,
+        signals: Arc<Signals>,
     ) -> Self {
-        let driver = Self { office, notices, accountant, committer, loader, workers, news };
+        let driver = Self { office, notices, accountant, committer, loader, workers, signals };
         driver.publish();
         driver
     }
@@ -67,9 +67,9 @@ impl Driver {
         match event {
             Event::Applied(applied, _memory) => {
                 let rest = applied.tell(&mut self.office, now);
-                if let Some(hand) = rest.new_hand() {
+                if let Some(owned) = rest.new_shards() {
                     self.hand_out_tasks(now);
-                    self.send(vec![Request::Deal(hand.number())]);
+                    self.send(vec![Request::MapVersion(owned.number())]);
                 }
                 rest.tell(&mut self.office, now);
             }
@@ -116,13 +116,13 @@ impl Driver {
     }
 
     fn publish(&self) {
-        self.news.is_revoked.store(self.office.is_revoked(), Relaxed);
-        self.news.is_standing_down.store(self.office.is_standing_down(), Relaxed);
+        self.signals.is_revoked.store(self.office.is_revoked(), Relaxed);
+        self.signals.is_standing_down.store(self.office.is_standing_down(), Relaxed);
         let awaits_epoch = self.office.awaits_epoch();
-        self.news.awaits_epoch.send_if_modified(|did| std::mem::replace(did, awaits_epoch) != awaits_epoch);
+        self.signals.awaits_epoch.send_if_modified(|did| std::mem::replace(did, awaits_epoch) != awaits_epoch);
         let roster = self.office.roster();
-        if self.news.roster.borrow().digest() != roster.digest() {
-            self.news.roster.send_replace(roster.clone());
+        if self.signals.roster.borrow().digest() != roster.digest() {
+            self.signals.roster.send_replace(roster.clone());
         }
     }
 }

@@ -2,10 +2,10 @@
 
 mod contents;
 
-use super::fellows::Fellows;
 use super::mailbox::Mailbox;
-use super::news::News;
-use super::request::{Client, Failure, Request, Wish};
+use super::peers::Peers;
+use super::request::{Client, Failure, Operation, Request};
+use super::signals::Signals;
 use crate::net::Notices;
 use crate::store::{Backups, DocumentEdit, Reader};
 use parking_lot::{Mutex, MutexGuard};
@@ -24,10 +24,10 @@ type Answer<T> = Result<Result<T, Failure>, Stopping>;
 pub struct Handle {
     pub id: OfficeId,
     pub incarnation: Incarnation,
-    pub news: Arc<News>,
+    pub signals: Arc<Signals>,
     pub backups: Backups,
     /// `None` for an office that is one process.
-    pub fellows: Option<Fellows>,
+    pub peers: Option<Peers>,
     reader: Arc<Mutex<Reader>>,
     committer: mpsc::Sender<Vec<Request>>,
     driver: Mailbox,
@@ -37,27 +37,27 @@ impl Handle {
     pub fn new(
         id: OfficeId,
         incarnation: Incarnation,
-        (reader, backups, fellows): (Reader, Backups, Option<Fellows>),
-        news: Arc<News>,
+        (reader, backups, peers): (Reader, Backups, Option<Peers>),
+        signals: Arc<Signals>,
         committer: mpsc::Sender<Vec<Request>>,
         driver: Mailbox,
     ) -> Self {
         let to_committer = committer.clone();
         let reader = reader.reporting_to(move |id| drop(to_committer.send(vec![Request::Damaged(id)])));
-        Self { id, incarnation, news, backups, fellows, reader: Arc::new(Mutex::new(reader)), committer, driver }
+        Self { id, incarnation, signals, backups, peers, reader: Arc::new(Mutex::new(reader)), committer, driver }
     }
 
     pub fn group(&self) -> Option<&Group> {
-        self.fellows.as_ref().map(|fellows| &fellows.group)
+        self.peers.as_ref().map(|peers| &peers.group)
     }
 
     pub fn is_in_view(&self) -> bool {
-        self.fellows.as_ref().is_none_or(|fellows| fellows.standing.borrow().is_in_view)
+        self.peers.as_ref().is_none_or(|peers| peers.view_state.borrow().is_in_view)
     }
 
     /// While this process does what only one member may: the term in which it began to.
     pub fn keeper_term(&self) -> Option<u32> {
-        self.fellows.as_ref().map_or(Some(0), |fellows| fellows.standing.borrow().keeper_term)
+        self.peers.as_ref().map_or(Some(0), |peers| peers.view_state.borrow().keeper_term)
     }
 
     /// For a member, whose store a snapshot can replace.
@@ -74,7 +74,7 @@ impl Handle {
     }
 
     pub fn roster(&self) -> watch::Ref<'_, Roster> {
-        self.news.roster.borrow()
+        self.signals.roster.borrow()
     }
 
     /// A roster from before a restore may lack an office that the store knows, so that one goes by its number.
@@ -85,26 +85,26 @@ impl Handle {
     /// Returns at once, except in the first seconds on a new or restored store.
     pub async fn wait_for_epoch(&self) {
         // The sender lives as long as `self` does.
-        let _ = self.news.awaits_epoch.subscribe().wait_for(|awaits| !awaits).await;
+        let _ = self.signals.awaits_epoch.subscribe().wait_for(|awaits| !awaits).await;
     }
 
     /// `memory` is held until the office has taken the content.
     pub async fn accept(&self, drafts: Vec<Draft>, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
-        self.request(Wish::Apply(Command::Accept(drafts).into()), memory).await
+        self.request(Operation::Apply(Command::Accept(drafts).into()), memory).await
     }
 
     /// For a command whose answer says only that it is durable.
     pub async fn apply(&self, command: Command) -> Answer<()> {
-        Ok(self.request(Wish::Apply(command.into()), ()).await?.map(drop))
+        Ok(self.request(Operation::Apply(command.into()), ()).await?.map(drop))
     }
 
     pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
-        Ok(self.request(Wish::EditDocuments(edits), ()).await?.map(drop))
+        Ok(self.request(Operation::EditDocuments(edits), ()).await?.map(drop))
     }
 
     /// For a few bytes that hold no content. They need no room, and every member has them.
     pub async fn note(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
-        Ok(self.request(Wish::Note(edits), ()).await?.map(drop))
+        Ok(self.request(Operation::Note(edits), ()).await?.map(drop))
     }
 
     /// Runs `question` on the link thread, so it must be brief.
@@ -115,9 +115,9 @@ impl Handle {
         self.driver.ask(question).await.ok_or(Stopping)
     }
 
-    async fn request(&self, wish: Wish, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
+    async fn request(&self, operation: Operation, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
         let (reply, answer) = oneshot::channel();
-        let client = Client { wish, memory: Box::new(memory), reply: Some(reply) };
+        let client = Client { operation, memory: Box::new(memory), reply: Some(reply) };
         self.committer.send(vec![Request::Client(client)]).map_err(|_| Stopping)?;
         answer.await.map_err(|_| Stopping)
     }

@@ -12,8 +12,8 @@ pub type Answer = Result<Vec<Admission>, Failure>;
 #[allow(clippy::large_enum_variant, reason = "most requests are commands")]
 pub enum Request {
     Apply(Command),
-    /// A member's later commands are issued under this deal.
-    Deal(u32),
+    /// A member's later commands are issued under this version of the shard map.
+    MapVersion(u32),
     Load(Load),
     Client(Client),
     /// A reader found that this inbox message's checksum is wrong.
@@ -25,7 +25,7 @@ pub enum Request {
 }
 
 pub struct Client {
-    pub wish: Wish,
+    pub operation: Operation,
     /// Whatever keeps the request's memory charged. It is dropped once the office has taken the content.
     pub memory: Box<dyn Send>,
     pub reply: Option<oneshot::Sender<Answer>>,
@@ -33,7 +33,7 @@ pub struct Client {
 
 /// It is serialized without its content, and by position, so new variants go at the end.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Wish {
+pub enum Operation {
     Apply(Box<Command>),
     EditDocuments(#[serde(with = "names_only")] Vec<DocumentEdit>),
     /// Documents that hold no content, and so travel in the log.
@@ -55,7 +55,7 @@ pub enum Failure {
     },
 }
 
-impl Wish {
+impl Operation {
     /// `apply` carries out a command in the commit. `is_own` says whether this process's client asked.
     pub fn carry_out<'a>(
         &self,

@@ -12,7 +12,7 @@ use splitmesh_protocol::store::{
     Carriage, Contact, Content, Cursor, Deadline, Header, Incoming, Lease, LeaseKey, Numbering, Outgoing, Progress,
     Start, Stored, Watermark,
 };
-use splitmesh_protocol::{Deal, Incarnation, MessageId, QueueId, Time};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, ShardMap, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{PARCELS, Priority, Shape};
 use std::borrow::{Borrow, BorrowMut};
@@ -281,7 +281,7 @@ pub struct Replication {
     pub position: u64,
     /// The number of the last view.
     pub view: u32,
-    pub deal: Deal,
+    pub shard_map: ShardMap,
 }
 
 #[derive(PartialEq, Serialize)]

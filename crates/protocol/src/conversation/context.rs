@@ -16,7 +16,7 @@ pub(crate) struct Context<'a> {
     pub links: &'a LinkManager,
     pub lineage: &'a Lineage,
     pub tuning: &'a OfficeTuning,
-    pub room: Room,
+    pub room: Headroom,
     /// How many of the office's commands are durable.
     pub durable: u64,
     /// Only a cache: what it remembers never changes a plan.
@@ -26,7 +26,7 @@ pub(crate) struct Context<'a> {
 
 /// What the office can spare for this conversation now.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Room {
+pub(crate) struct Headroom {
     /// Memory for sending that it may take without waiting its turn.
     pub to_send: usize,
     /// The part of that which is idle enough to hold messages before their turn.

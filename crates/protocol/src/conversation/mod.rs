@@ -18,7 +18,7 @@ mod send;
 mod session;
 mod state;
 
-pub(crate) use context::{Claim, Context, Event, Events, LinkHint, Portion, ReceiveRoom, Room};
+pub(crate) use context::{Claim, Context, Event, Events, Headroom, LinkHint, Portion, ReceiveRoom};
 pub(crate) use keys::Keys;
 pub(crate) use receive::{ArrivingUse, DownlinkUse, FlowUse, Intake};
 pub(crate) use send::{MemoryUse, Outbox, Queue};

@@ -44,8 +44,8 @@ impl LinkManager {
     }
 
     /// Tells the relays which senders' frames this member is to get.
-    pub fn take_post(&mut self, now: Time, incarnation: crate::Incarnation, post: crate::wire::Post) {
-        self.guards.twins.take_post(now, &mut self.links, incarnation, post);
+    pub fn set_assignment(&mut self, now: Time, incarnation: crate::Incarnation, assignment: crate::wire::Assignment) {
+        self.guards.twins.set_assignment(now, &mut self.links, incarnation, assignment);
     }
 
     pub fn note_good_tag(&mut self, now: Time, from: OfficeId) {
@@ -113,8 +113,10 @@ impl LinkManager {
 
     /// For a link that carries only the roster. It speaks as another incarnation, so that it displaces no link.
     pub(super) fn stand_by_on(&mut self, link: LinkId) {
-        self.links
-            .send_upkeep(link, &Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None, post: None });
+        self.links.send_upkeep(
+            link,
+            &Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None, assignment: None },
+        );
     }
 
     pub(super) fn unguard_link(&mut self, link: LinkId) {

@@ -6,7 +6,7 @@
 mod inquiry;
 
 use crate::links::{Links, RateLimit};
-use crate::wire::{Frame, Post};
+use crate::wire::{Assignment, Frame};
 use crate::{Incarnation, LinkId, Time, Warning};
 use inquiry::Inquiry;
 use splitmesh_flow::Slot;
@@ -32,7 +32,7 @@ pub(super) struct Twins {
     incarnation: u64,
     /// Its own even among members, and so the source of its nonces.
     seed: u64,
-    post: Option<Post>,
+    assignment: Option<Assignment>,
     role: Role,
     /// It has stood down, and not served since.
     has_yielded: bool,
@@ -51,7 +51,7 @@ impl Twins {
             identity: identity.clone(),
             incarnation: secret_number(identity, seed, Time::MAX),
             seed,
-            post: None,
+            assignment: None,
             role: Role::Asking(Inquiry::default()),
             has_yielded: false,
             relays: BTreeMap::new(),
@@ -62,19 +62,19 @@ impl Twins {
     }
 
     /// Members share an incarnation, so they are not each other's twins.
-    pub fn take_post(&mut self, now: Time, links: &mut Links, incarnation: Incarnation, post: Post) {
+    pub fn set_assignment(&mut self, now: Time, links: &mut Links, incarnation: Incarnation, assignment: Assignment) {
         self.incarnation = secret_number(&self.identity, incarnation.0, Time::MAX);
         let was_idle = self.is_idle_member();
-        if self.post.replace(post).is_none_or(|old| old.shards != post.shards) {
+        if self.assignment.replace(assignment).is_none_or(|old| old.shards != assignment.shards) {
             for link in self.relays.keys().copied().collect::<Vec<_>>() {
                 self.greet(now, links, link, was_idle);
             }
         }
     }
 
-    /// One that holds no conversation is nobody's rival. It may be of an incarnation that its fellows have left behind.
+    /// One that holds no conversation is nobody's rival. It may be of an incarnation that the other members have left behind.
     fn is_idle_member(&self) -> bool {
-        self.serves() && self.post.is_some_and(|post| post.shards == 0)
+        self.serves() && self.assignment.is_some_and(|assignment| assignment.shards == 0)
     }
 
     pub fn serves(&self) -> bool {
@@ -101,8 +101,8 @@ impl Twins {
 
     fn greet(&mut self, now: Time, links: &mut Links, link: LinkId, asks: bool) {
         let nonce = (asks && !self.is_idle_member()).then(|| self.nonce(now, links));
-        let (incarnation, serves, post) = (self.incarnation, self.serves(), self.post);
-        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, post });
+        let (incarnation, serves, assignment) = (self.incarnation, self.serves(), self.assignment);
+        links.send_upkeep(link, &Frame::Hello { incarnation, serves, nonce, assignment });
     }
 
     fn greet_all(&mut self, now: Time, links: &mut Links) {

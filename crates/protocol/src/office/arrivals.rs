@@ -142,7 +142,7 @@ impl Office {
         self.receive_memory.end_spill(bytes);
         if let Err(error) = result {
             self.links.warn_sparingly(self.now, Warning::ScratchFailed(error.to_string()));
-            if self.hand.holds(peer) {
+            if self.owned.holds(peer) {
                 self.wake(peer, |it, cx| it.evict_all(cx));
             }
         }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 impl Office {
     /// Sends it once to each observer. `health.sent_at` is by the driver's clock, which the relays' time overrides.
     pub fn report_health(&mut self, now: Time, health: Health) {
-        if !self.links.is_standing_down() && self.hand.keeper_since().is_some() {
+        if !self.links.is_standing_down() && self.owned.keeper_since().is_some() {
             self.counters.sent_bytes.control += self.health.send(now, &mut self.links, health) as u64;
         }
     }

@@ -25,7 +25,7 @@ impl Office {
             Change::Accepted(admissions) => {
                 for admission in admissions {
                     let Admission::New(row, content) = admission else { continue };
-                    if !self.hand.holds(row.id.to) {
+                    if !self.owned.holds(row.id.to) {
                         continue;
                     }
                     self.deadlines.note(row.deadline);
@@ -48,7 +48,7 @@ impl Office {
             Change::Deposited { queue, .. } => queue.peer,
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };
-        if self.hand.holds(peer) {
+        if self.owned.holds(peer) {
             self.waiting.woken.insert(peer);
             self.call(peer, |it, cx| it.on_change(cx, &change));
         }
@@ -67,7 +67,7 @@ impl Office {
     /// `None` if the read failed. The office asks again later.
     pub fn on_loaded(&mut self, now: Time, request: &Load, loaded: Option<Loaded>) {
         self.now = now;
-        if self.hand.holds(request.queue.peer) {
+        if self.owned.holds(request.queue.peer) {
             self.wake(request.queue.peer, |it, cx| it.on_loaded(cx, request, loaded));
         }
     }
@@ -76,7 +76,7 @@ impl Office {
         self.now = now;
         match output {
             Output::Spilled(bytes, result) => self.on_spilled(peer, bytes, result),
-            output if self.hand.holds(peer) => self.wake(peer, |it, cx| it.on_done(cx, ticket, output)),
+            output if self.owned.holds(peer) => self.wake(peer, |it, cx| it.on_done(cx, ticket, output)),
             _ => {}
         }
     }
@@ -212,8 +212,8 @@ impl Office {
         let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
             _ if !is_enrolled => Intake::Useless,
-            // Relays hear of a new deal a moment after the members.
-            _ if !self.hand.holds(from) => Intake::NoRoom,
+            // Relays hear of a new shard map a moment after the members.
+            _ if !self.owned.holds(from) => Intake::NoRoom,
             Ok(Body::Shares(frame)) => {
                 let frame = frame.checked_as(tag);
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
@@ -259,7 +259,7 @@ impl Office {
     fn may_be_under_old_key(&mut self, from: OfficeId, len: usize) -> bool {
         let is_successor = self.roster().office(self.lineage.office).is_some_and(|own| !own.former_keys.is_empty());
         is_successor
-            && self.hand.holds(from)
+            && self.owned.holds(from)
             && !self.links.knows_this_key(self.now, from)
             && self.call(from, |it, cx| it.excuses(cx, len))
     }

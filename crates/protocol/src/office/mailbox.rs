@@ -12,7 +12,7 @@ impl Office {
     }
 
     pub(super) fn greet_mailbox(&mut self) {
-        if let Some(mailbox) = self.own_mailbox().filter(|mailbox| self.hand.holds(*mailbox)) {
+        if let Some(mailbox) = self.own_mailbox().filter(|mailbox| self.owned.holds(*mailbox)) {
             self.note_share_from(mailbox);
             self.wake(mailbox, |it, _| it.greet());
         }
@@ -25,7 +25,7 @@ impl Office {
     }
 
     pub(super) fn keep_profile_true(&mut self) {
-        let may_sign = self.lineage.is_current && self.hand.keeper_since().is_some() && !self.links.is_standing_down();
+        let may_sign = self.lineage.is_current && self.owned.keeper_since().is_some() && !self.links.is_standing_down();
         if may_sign
             && let Some(update) =
                 self.mailroom.corrected_profile(self.lineage.office, &self.identity, self.links.roster())
@@ -44,7 +44,7 @@ impl Office {
     }
 
     pub(super) fn open_parcel(&mut self, from: OfficeId, carrier: OfficeId, parcel: &[u8]) {
-        if self.hand.holds(from) && self.lineage.is_current {
+        if self.owned.holds(from) && self.lineage.is_current {
             let key = self.mailroom.key().clone();
             self.wake(from, |it, cx| it.open_parcel(cx, &key, parcel, carrier));
         }
@@ -53,7 +53,7 @@ impl Office {
     fn handle_parcel(&mut self, carrier: OfficeId, Content { envelope, body }: &Content) -> Handling {
         let content = Content { envelope: Envelope::of_parcel(envelope.priority), body: body.clone() };
         match self.mailroom.dispose(self.id(), self.roster(), carrier, body, &self.tuning.office) {
-            Disposal::Open { from } if self.hand.holds(from) => {
+            Disposal::Open { from } if self.owned.holds(from) => {
                 self.open_parcel(from, carrier, body);
                 Handling::Opened
             }

@@ -1,28 +1,28 @@
-//! An office as one of several members: it holds the conversations that are dealt to it, and no others.
+//! An office as one of several members: it holds the conversations that the shard map gives it, and no others.
 
 use super::state::Office;
 use crate::store::{EpochState, Stored};
-use crate::wire::Post;
-use crate::{Hand, Time};
+use crate::wire::Assignment;
+use crate::{OwnedShards, Time};
 use splitmesh_roster::OfficeId;
 
 impl Office {
-    /// Call at the deal's place among the store's changes, with what the store held there. That need cover only the
+    /// Call at the shard map's place among the store's changes, with what the store held there. That need cover only the
     /// shards that it gains, and the header.
-    pub fn take_hand(&mut self, now: Time, hand: Hand, mut stored: Stored) {
+    pub fn take_shards(&mut self, now: Time, owned: OwnedShards, mut stored: Stored) {
         self.now = now;
-        let before = std::mem::replace(&mut self.hand, hand.clone());
-        let has_moved = |peer: OfficeId| before.term_of(peer) != hand.term_of(peer);
+        let before = std::mem::replace(&mut self.owned, owned.clone());
+        let has_moved = |peer: OfficeId| before.term_of(peer) != owned.term_of(peer);
         self.peers().into_iter().filter(|peer| has_moved(*peer)).for_each(|peer| self.drop_conversation(peer));
         if before.is_empty() {
-            // What it issued before it lost its last hand may never be applied, and nothing rests on it any more.
+            // What it issued before it lost its last shard may never be applied, and nothing rests on it any more.
             self.on_durable(now, self.issued);
         }
-        self.announce_post();
+        self.announce_assignment();
         self.deadlines.look_again(&stored.header);
         self.claims.adopt(stored.header.epoch_state, &mut self.lineage);
 
-        stored.retain(|peer| has_moved(peer) && hand.holds(peer));
+        stored.retain(|peer| has_moved(peer) && owned.holds(peer));
         self.restore(stored);
         // What they had under way went to the last owner, and they would only find that out by a timeout.
         for peer in self.peers().into_iter().filter(|peer| has_moved(*peer)) {
@@ -31,7 +31,7 @@ impl Office {
     }
 
     /// Whether it has the links to carry its part of the mail.
-    pub fn is_fit(&self) -> bool {
+    pub fn is_ready(&self) -> bool {
         self.links.is_settled() && self.can_plan()
     }
 
@@ -45,10 +45,10 @@ impl Office {
         self.claims.adopt(epoch_state, &mut self.lineage);
     }
 
-    pub(super) fn announce_post(&mut self) {
+    pub(super) fn announce_assignment(&mut self) {
         if let Some(member) = self.member {
-            let post = Post { member, deal: self.hand.number(), shards: self.hand.shards() };
-            self.links.take_post(self.now, self.lineage.incarnation(), post);
+            let assignment = Assignment { member, map_version: self.owned.number(), shards: self.owned.shards() };
+            self.links.set_assignment(self.now, self.lineage.incarnation(), assignment);
         }
     }
 

@@ -13,7 +13,7 @@ impl Office {
         let now = self.now;
         self.links.advance(now);
         self.apply_link_changes();
-        let signer = self.hand.keeper_since().map(|_| &self.identity);
+        let signer = self.owned.keeper_since().map(|_| &self.identity);
         let was_current = self.lineage.is_current;
         self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
         if !was_current {
@@ -21,7 +21,7 @@ impl Office {
             self.waiting.woken.extend(self.conversations.keys().filter(|_| self.lineage.is_current));
         }
         self.keep_profile_true();
-        let deadline = if self.hand.is_empty() {
+        let deadline = if self.owned.is_empty() {
             Time::MAX
         } else {
             self.deadlines.advance(now, &self.links, &mut self.events, &self.tuning.office)

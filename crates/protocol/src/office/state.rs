@@ -13,7 +13,7 @@ use super::status::OfficeCounters;
 use super::stock_memory::StockMemory;
 use super::uplink::Turns;
 use crate::Scratch;
-use crate::conversation::{Context, Conversation, Event, Events, Keys, LinkHint, Room};
+use crate::conversation::{Context, Conversation, Event, Events, Headroom, Keys, LinkHint};
 use crate::health::HealthReports;
 use crate::ids::short_hash;
 use crate::link_manager::{LinkConfig, LinkManager};
@@ -22,7 +22,7 @@ use crate::order::Lineage;
 use crate::pacer::time_to_send;
 use crate::store::{Command, EpochState, Start, Stored, inbox_disk_for};
 use crate::wire::{TagChecker, forward_header};
-use crate::{Hand, Incarnation, MessageId, OfficeConfig, OfficeName, StartError, Task, Time, Tuning, Warning};
+use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Tuning, Warning};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{Planner, Rules};
 use splitmesh_roster::{Identity, OfficeId, Roster};
@@ -55,7 +55,7 @@ impl Waiting {
 pub struct Office {
     /// `None` for an office that is one process.
     pub(super) member: Option<u16>,
-    pub(super) hand: Hand,
+    pub(super) owned: OwnedShards,
     /// Shares may come on credit that an earlier incarnation or another member gave.
     pub(super) has_predecessor: bool,
     pub(super) identity: Identity,
@@ -128,8 +128,8 @@ impl Office {
         now: Time,
     ) -> Result<Self, StartError> {
         let office = Self::empty(identity, roster, config, (living, seed), stored, now)?;
-        let mut office = Self { member: Some(member), hand: Hand::default(), ..office };
-        office.announce_post();
+        let mut office = Self { member: Some(member), owned: OwnedShards::default(), ..office };
+        office.announce_assignment();
         Ok(office)
     }
 
@@ -153,7 +153,7 @@ impl Office {
         let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
         let mut office = Self {
             member: None,
-            hand: Hand::all(),
+            owned: OwnedShards::all(),
             has_predecessor: stored.header.start.is_some() || stored.header.epoch_state == EpochState::New,
             identity: identity.clone(),
             memory_bytes,
@@ -220,10 +220,10 @@ impl Office {
         Allowance::of(self.links.uplink().kbit_s(), &self.tuning.office)
     }
 
-    fn room_for(&self, peer: OfficeId) -> Room {
+    fn room_for(&self, peer: OfficeId) -> Headroom {
         let ((to_send, to_read_ahead), allowance) = (self.send_memory.room_for(peer), self.probe_allowance());
         let [for_own_stock, for_their_stock] = self.stock_memory.free();
-        Room {
+        Headroom {
             for_own_stock,
             for_their_stock,
             to_send,
@@ -248,7 +248,7 @@ impl Office {
             Box::new(Conversation::new(
                 self.now,
                 keys,
-                (roster.epoch(peer).map(|epoch| epoch.number), self.hand.term_of(peer).unwrap_or_default()),
+                (roster.epoch(peer).map(|epoch| epoch.number), self.owned.term_of(peer).unwrap_or_default()),
                 &self.tuning,
                 self.rng.u64(..),
             ))

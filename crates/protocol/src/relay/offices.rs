@@ -4,9 +4,9 @@
 //! closed. The relay only lets them speak to each other. Which of them serves is their own word.
 //! An office of several members has a link for each, and each member says which senders it serves.
 
-use crate::deal::{MAX_MEMBERS, shard_of};
 use crate::links::Links;
-use crate::wire::{Frame, MuteTarget, Post};
+use crate::shard_map::{MAX_MEMBERS, shard_of};
+use crate::wire::{Assignment, Frame, MuteTarget};
 use crate::{LinkId, Time};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::Slot;
@@ -25,7 +25,7 @@ struct OfficeLink {
     id: LinkId,
     incarnation: Option<u64>,
     claim: Claim,
-    post: Option<Post>,
+    assignment: Option<Assignment>,
 }
 
 #[derive(Default)]
@@ -49,13 +49,13 @@ impl LinkedOffice {
         self.links.sort_by_key(|link| link.claim);
         let last = self.links.last().filter(|link| link.claim != Claim::StandsBy);
         let route = last.map(|link| link.id);
-        self.has_members = last.is_some_and(|link| link.post.is_some());
+        self.has_members = last.is_some_and(|link| link.assignment.is_some());
         if std::mem::replace(&mut self.route, route) != route {
             self.mutes.clear();
         }
     }
 
-    /// The link that is the route, and those of its fellow members.
+    /// The link that is the route, and those of the other members.
     fn serving(&self) -> impl Iterator<Item = &OfficeLink> {
         let last = self.links.last().filter(|_| self.route.is_some());
         let serves_with = move |link: &OfficeLink, last: &OfficeLink| {
@@ -68,9 +68,9 @@ impl LinkedOffice {
         if !self.has_members {
             return self.route;
         }
-        let posts = self.serving().filter_map(|link| Some((link.post?, link.id)));
-        let owners = posts.filter(|(post, _)| post.shards >> shard_of(sender) & 1 == 1);
-        owners.max_by_key(|(post, _)| post.deal).map(|(_, link)| link)
+        let assignments = self.serving().filter_map(|link| Some((link.assignment?, link.id)));
+        let owners = assignments.filter(|(assignment, _)| assignment.shards >> shard_of(sender) & 1 == 1);
+        owners.max_by_key(|(assignment, _)| assignment.map_version).map(|(_, link)| link)
     }
 
     fn others(&self, id: LinkId) -> impl Iterator<Item = &OfficeLink> {
@@ -112,13 +112,14 @@ impl Offices {
 
     pub fn on_up(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {
         let office = self.linked.entry(id).or_default();
-        let members = office.links.iter().filter(|link| link.post.is_some()).count().min(MAX_MEMBERS);
+        let members = office.links.iter().filter(|link| link.assignment.is_some()).count().min(MAX_MEMBERS);
         if office.links.len() >= links.tuning().twins.links_an_office + members {
             let serves = |id: LinkId| office.serving().any(|link| link.id == id);
             let spare = office.links.iter().map(|link| link.id).min_by_key(|id| (serves(*id), *id));
             spare.into_iter().for_each(|oldest| links.close(oldest));
         }
-        office.replace(link, Some(OfficeLink { id: link, incarnation: None, claim: Claim::Unspoken, post: None }));
+        office
+            .replace(link, Some(OfficeLink { id: link, incarnation: None, claim: Claim::Unspoken, assignment: None }));
     }
 
     pub fn on_down(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {
@@ -137,21 +138,23 @@ impl Offices {
         now: Time,
         links: &mut Links,
         (id, link): (OfficeId, LinkId),
-        (incarnation, post): (u64, Option<Post>),
+        (incarnation, assignment): (u64, Option<Assignment>),
         serves: bool,
         nonce: Option<u64>,
     ) {
         let Some(office) = self.linked.get_mut(&id) else { return };
-        let has_senders = post.is_none_or(|post| post.shards != 0);
+        let has_senders = assignment.is_none_or(|assignment| assignment.shards != 0);
         let (incarnation, claim) =
             (Some(incarnation), if serves && has_senders { Claim::Serves } else { Claim::StandsBy });
-        office.replace(link, Some(OfficeLink { id: link, incarnation, claim, post }));
+        office.replace(link, Some(OfficeLink { id: link, incarnation, claim, assignment }));
 
         let mut wait = Time::ZERO;
         for other in office.others(link) {
             if other.incarnation == incarnation {
                 // An office or a member dials again only when it has given a link up.
-                if other.post.map(|post| post.member) == post.map(|post| post.member) {
+                if other.assignment.map(|assignment| assignment.member)
+                    == assignment.map(|assignment| assignment.member)
+                {
                     links.close(other.id.min(link));
                 }
                 continue;

@@ -96,7 +96,11 @@ fn a_hello_that_comes_before_its_office_is_enrolled_is_answered_afterwards() {
     let (mut network, mut relay) = start();
     let (newcomer, enrolment) = network.succeed(OFFICE).unwrap();
     let link = connect(&mut relay, &newcomer);
-    relay.on_frame(SECOND, link, &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1), post: None }.encode());
+    relay.on_frame(
+        SECOND,
+        link,
+        &Frame::Hello { incarnation: 1, serves: false, nonce: Some(1), assignment: None }.encode(),
+    );
     assert!(offer(&mut relay, SECOND, link, &enrolment));
     let vacancy = LinkAction::Send { link, frame: Frame::Vacancy { after_ms: 0 }.encode() };
     assert!(std::iter::from_fn(|| relay.poll_link()).any(|action| action == vacancy));

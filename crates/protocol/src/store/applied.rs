@@ -3,7 +3,7 @@
 //! The batch may come from the office's own disk, from the log of its members, or from a simulator.
 
 use super::{Change, Command, EpochState, Header, Stored};
-use crate::{Hand, Office, Time};
+use crate::{Office, OwnedShards, Time};
 
 /// One batch, as one process is to hear of it.
 #[derive(Default)]
@@ -21,7 +21,7 @@ pub struct Applied {
 #[derive(Default)]
 #[must_use]
 pub struct AfterChanges {
-    hand: Option<(Hand, Box<Stored>)>,
+    owned: Option<(OwnedShards, Box<Stored>)>,
     durable_commands: Option<u64>,
 }
 
@@ -42,18 +42,18 @@ impl Applied {
     }
 
     /// Call last, for a member. `told` is the hand that its office was last given, and `load` reads the whole store.
-    pub fn deal<E>(
+    pub fn note_shards<E>(
         &mut self,
         (store_time, header): (Time, Header),
-        told: &mut Option<Hand>,
-        hand: Hand,
+        told: &mut Option<OwnedShards>,
+        owned: OwnedShards,
         load: impl FnOnce() -> Result<Stored, E>,
     ) -> Result<(), E> {
         self.store_time = Some(store_time);
-        if told.as_ref() != Some(&hand) {
-            let gains = hand.gains_on(&told.replace(hand.clone()).unwrap_or_default());
+        if told.as_ref() != Some(&owned) {
+            let gains = owned.gains_on(&told.replace(owned.clone()).unwrap_or_default());
             let stored = if gains { load()? } else { Stored { header, ..Stored::default() } };
-            self.rest.hand = Some((hand, stored.into()));
+            self.rest.owned = Some((owned, stored.into()));
         }
         Ok(())
     }
@@ -82,13 +82,13 @@ impl Applied {
 }
 
 impl AfterChanges {
-    /// If there is one, first take the office's tasks: what it has issued so far is judged by the deal before.
-    pub fn new_hand(&self) -> Option<&Hand> {
-        self.hand.as_ref().map(|(hand, _)| hand)
+    /// If there is one, first take the office's tasks: what it has issued so far is judged by the map before.
+    pub fn new_shards(&self) -> Option<&OwnedShards> {
+        self.owned.as_ref().map(|(owned, _)| owned)
     }
 
     pub fn tell(self, office: &mut Office, now: Time) {
-        self.hand.into_iter().for_each(|(hand, stored)| office.take_hand(now, hand, *stored));
+        self.owned.into_iter().for_each(|(owned, stored)| office.take_shards(now, owned, *stored));
         self.durable_commands.into_iter().for_each(|commands| office.on_durable(now, commands));
     }
 }

@@ -104,7 +104,7 @@ pub enum Frame<'a> {
         nonce: Option<u64>,
         /// Left out by an office that is one process.
         #[n(3)]
-        post: Option<Post>,
+        assignment: Option<Assignment>,
     },
     /// The answer to a `Hello` that does not serve: no twin serves here, unless it answers in this time.
     #[n(11)]
@@ -130,12 +130,12 @@ pub enum Frame<'a> {
 
 /// The part of an office that one of its members serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct Post {
+pub struct Assignment {
     #[n(0)]
     pub member: u16,
-    /// Of two members that claim a shard, the one with the later deal has it.
+    /// Of two members that claim a shard, the one with the later shard map has it.
     #[n(1)]
-    pub deal: u32,
+    pub map_version: u32,
     /// A bit for each remainder of a sender's id by 64.
     #[n(2)]
     pub shards: u64,

@@ -93,7 +93,7 @@ impl Trial<'_> {
     fn move_busy_conversations(&mut self, sim: &mut Sim) {
         self.traffic.send(sim, self.random);
         sim.run_for(time_up_to(self.random, 1.0));
-        self.random.choice(sim.seats()).into_iter().for_each(|seat| sim.declare_unfit(seat));
+        self.random.choice(sim.seats()).into_iter().for_each(|seat| sim.declare_unready(seat));
     }
 
     fn any_troubled(&mut self) -> Option<Seat> {

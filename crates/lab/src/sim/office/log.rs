@@ -3,9 +3,9 @@
 //! Consensus has a simulator of its own, in `splitmesh-group`. This one tries what the office builds on top of it.
 
 use crate::sim::context::{Context, Event, Line};
-use crate::sim::member::News;
+use crate::sim::member::MemberEvent;
 use splitmesh_protocol::store::{Admission, Applied, Change, Command, Load, MemoryTables, Outgoing};
-use splitmesh_protocol::{Deal, Hand};
+use splitmesh_protocol::{OwnedShards, ShardMap};
 use splitmesh_roster::Roster;
 use std::convert::Infallible;
 
@@ -16,12 +16,12 @@ pub struct MemberProcess {
     pub start: u32,
 }
 
-/// Who issued a command, in which view and under which deal, and how many its process has issued.
+/// Who issued a command, in which view and under which shard map, and how many its process has issued.
 #[derive(Clone, Copy, Debug)]
 pub struct Proposer {
     pub process: MemberProcess,
     pub entered_in: Option<u32>,
-    pub deal: u32,
+    pub map_version: u32,
     pub count: u64,
 }
 
@@ -32,12 +32,12 @@ pub enum Proposal {
     Entry(Entry),
 }
 
-/// What changes the deal.
+/// What changes the shard map.
 #[derive(Clone, Copy, Debug)]
 pub enum Entry {
     Enter(MemberProcess),
     Leave(u16),
-    Fitness(MemberProcess, bool),
+    Readiness(MemberProcess, bool),
 }
 
 /// A process that hears of the log, in the view or not.
@@ -46,27 +46,27 @@ struct Listener {
     line: Line,
     entered_in: Option<u32>,
     /// As it last heard them.
-    told: (Option<u32>, Option<Hand>),
+    told: (Option<u32>, Option<OwnedShards>),
     /// What it is to hear at the end of the batch.
     applied: Applied,
 }
 
 pub struct Log {
     pub roster: Roster,
-    deal: Deal,
+    shard_map: ShardMap,
     view: u32,
     listeners: Vec<Listener>,
 }
 
 impl Listener {
-    fn tell(&mut self, context: &mut Context, news: News) {
+    fn tell(&mut self, context: &mut Context, news: MemberEvent) {
         self.line.post(context, Event::Member(self.process.start, news));
     }
 }
 
 impl Log {
     pub fn new(roster: Roster) -> Self {
-        Self { roster, deal: Deal::default(), view: 0, listeners: Vec::new() }
+        Self { roster, shard_map: ShardMap::default(), view: 0, listeners: Vec::new() }
     }
 
     pub fn attach(&mut self, process: MemberProcess, line: Line) {
@@ -83,11 +83,11 @@ impl Log {
         self.listeners.iter_mut().find(|listener| listener.process == process)
     }
 
-    pub fn tell(&mut self, context: &mut Context, process: MemberProcess, news: News) {
+    pub fn tell(&mut self, context: &mut Context, process: MemberProcess, news: MemberEvent) {
         self.listener(process).into_iter().zip([news]).for_each(|(listener, news)| listener.tell(context, news));
     }
 
-    pub fn tell_all(&mut self, context: &mut Context, news: impl Fn(MemberProcess) -> News) {
+    pub fn tell_all(&mut self, context: &mut Context, news: impl Fn(MemberProcess) -> MemberEvent) {
         self.listeners.iter_mut().for_each(|listener| listener.tell(context, news(listener.process)));
     }
 
@@ -95,9 +95,9 @@ impl Log {
         let (member, entering) = match entry {
             Entry::Enter(process) => (process.member, Some(process)),
             Entry::Leave(member) => (member, None),
-            Entry::Fitness(process, is_fit) => {
+            Entry::Readiness(process, is_ready) => {
                 if self.listener(process).is_some_and(|listener| listener.entered_in.is_some()) {
-                    self.deal.on_fitness(process.member, is_fit);
+                    self.shard_map.on_readiness(process.member, is_ready);
                 }
                 return;
             }
@@ -110,7 +110,7 @@ impl Log {
             listener.entered_in = (Some(listener.process) == entering).then_some(self.view);
         }
         let holder = |listener: &Listener| Some((listener.process.member, listener.entered_in?));
-        self.deal.on_view(&self.listeners.iter().filter_map(holder).collect::<Vec<_>>());
+        self.shard_map.on_view(&self.listeners.iter().filter_map(holder).collect::<Vec<_>>());
     }
 
     /// Whether the command takes effect.
@@ -122,7 +122,7 @@ impl Log {
             return false;
         };
         listener.applied.note_durable(proposer.count);
-        let admits = self.deal.admits(proposer.process.member, proposer.deal, command);
+        let admits = self.shard_map.admits(proposer.process.member, proposer.map_version, command);
         if !admits {
             context.count("command for a conversation that has moved");
         }
@@ -151,14 +151,15 @@ impl Log {
     pub fn end_batch(&mut self, context: &mut Context, tables: &MemoryTables) {
         for listener in &mut self.listeners {
             let (entered_in, mut applied) = (listener.entered_in, std::mem::take(&mut listener.applied));
-            let hand = entered_in.map_or_else(Hand::default, |_| self.deal.hand_of(listener.process.member));
+            let owned =
+                entered_in.map_or_else(OwnedShards::default, |_| self.shard_map.owned_by(listener.process.member));
             // A process that has left the view and entered it again within one batch is given its hand afresh.
             if std::mem::replace(&mut listener.told.0, entered_in) != entered_in {
                 listener.told.1 = None;
             }
             let load = || Ok::<_, Infallible>(tables.stored());
-            let Ok(()) = applied.deal((context.clock(), tables.header), &mut listener.told.1, hand, load);
-            listener.tell(context, News::Applied { entered_in, applied: applied.into() });
+            let Ok(()) = applied.note_shards((context.clock(), tables.header), &mut listener.told.1, owned, load);
+            listener.tell(context, MemberEvent::Applied { entered_in, applied: applied.into() });
         }
     }
 }

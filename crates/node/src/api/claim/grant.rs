@@ -82,7 +82,7 @@ impl Drop for Grant {
 fn unreserve(api: &Api, changes: &[Change]) {
     let mut index = api.claims.lock();
     let is_any_ready = changes.iter().fold(false, |is_any, change| index.queues.unreserve(&change.queue) | is_any);
-    api.office.news.queue_freed.send_if_modified(|()| is_any_ready);
+    api.office.signals.queue_freed.send_if_modified(|()| is_any_ready);
 }
 
 /// Brings the index up to date with whatever comes of the edits.

@@ -122,7 +122,7 @@ impl Index {
     }
 
     fn read_afresh(&mut self, api: &Api) -> Result<Receiver<Vec<Change>>> {
-        let (events, reader) = (api.office.news.inbox_events.subscribe(), api.office.reader());
+        let (events, reader) = (api.office.signals.inbox_events.subscribe(), api.office.reader());
         self.arrived = reader.totals()?.header.received;
         let heads = reader.inbox_heads(None)?.into_iter().map(|row| (row.message.order, queue_of(row)));
         let of_queue = |(key, lease)| if let LeaseKey::Queue(queue) = key { Some((queue, lease)) } else { None };

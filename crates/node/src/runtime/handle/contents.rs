@@ -19,7 +19,7 @@ impl Handle {
 
     /// Whether a new message would only queue behind those that the members have yet to store.
     pub fn would_wait(&self) -> bool {
-        self.fellows.as_ref().is_some_and(|fellows| fellows.is_overloaded.load(Relaxed))
+        self.peers.as_ref().is_some_and(|peers| peers.is_overloaded.load(Relaxed))
     }
 
     /// What messages were sent with. `None` once that has been erased, or while it cannot be read.

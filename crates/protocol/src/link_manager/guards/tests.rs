@@ -1,5 +1,5 @@
 use super::mesh::{EPOCH, EXCESS, FORGED, GOOD, Mesh, RELAYS, REPLAYED, TICK};
-use crate::wire::{Frame, Post};
+use crate::wire::{Assignment, Frame};
 use crate::{Incarnation, Time, Warning};
 use splitmesh_flow::Lane;
 use splitmesh_roster::{OfficeId, Presence, SignedPresence};
@@ -296,25 +296,29 @@ fn frames_of_an_office_that_has_been_succeeded_get_nobody_accused() {
     assert_eq!(accused(&mesh, office), []);
 }
 
-fn post(mesh: &mut Mesh, process: usize, (incarnation, member): (u64, u16), (deal, shards): (u32, u64)) {
-    mesh.processes[process].links.take_post(mesh.now, Incarnation(incarnation), Post { member, deal, shards });
+fn assign(mesh: &mut Mesh, process: usize, (incarnation, member): (u64, u16), (map_version, shards): (u32, u64)) {
+    mesh.processes[process].links.set_assignment(
+        mesh.now,
+        Incarnation(incarnation),
+        Assignment { member, map_version, shards },
+    );
 }
 
-fn start_member(mesh: &mut Mesh, member: (u64, u16), hand: (u32, u64)) -> usize {
+fn start_member(mesh: &mut Mesh, member: (u64, u16), owned: (u32, u64)) -> usize {
     let process = mesh.start(OFFICE);
-    post(mesh, process, member, hand);
+    assign(mesh, process, member, owned);
     mesh.run_for(SECOND * 2);
     process
 }
 
 #[test]
-fn members_are_not_twins_and_the_later_deal_gets_a_senders_frames() {
+fn members_are_not_twins_and_the_later_map_gets_a_senders_frames() {
     let mut mesh = Mesh::new();
     let (friend, friends_shard) = (mesh.start_and_settle(FRIEND), 1 << FRIEND.0);
     let members =
         [(1, friends_shard), (2, !friends_shard)].map(|(id, shards)| start_member(&mut mesh, (7, id), (1, shards)));
     assert_eq!(frames_reaching(&mut mesh, friend, members), [RELAYS, 0]);
-    post(&mut mesh, members[1], (7, 2), (2, u64::MAX));
+    assign(&mut mesh, members[1], (7, 2), (2, u64::MAX));
     assert_eq!(frames_reaching(&mut mesh, friend, members), [0, RELAYS]);
     assert!(members.iter().all(|member| mesh.processes[*member].warnings.is_empty()));
 }
@@ -323,13 +327,13 @@ fn members_are_not_twins_and_the_later_deal_gets_a_senders_frames() {
 fn a_member_of_another_incarnation_is_a_twin_only_while_it_holds_conversations() {
     let mut mesh = Mesh::new();
     let (friend, straggler) = (mesh.start_and_settle(FRIEND), start_member(&mut mesh, (7, 1), (9, u64::MAX)));
-    post(&mut mesh, straggler, (7, 1), (0, 0));
+    assign(&mut mesh, straggler, (7, 1), (0, 0));
     mesh.run_for(SECOND);
     let restarted = start_member(&mut mesh, (8, 2), (1, u64::MAX));
     assert_eq!(frames_reaching(&mut mesh, friend, [straggler, restarted]), [0, RELAYS]);
     assert!([straggler, restarted].iter().all(|member| mesh.processes[*member].warnings.is_empty()));
 
-    post(&mut mesh, straggler, (7, 1), (10, u64::MAX));
+    assign(&mut mesh, straggler, (7, 1), (10, u64::MAX));
     mesh.run_for(SECOND * 2);
     assert_eq!([straggler, restarted].map(|member| stands_down(member)(&mesh)), [false, true]);
 }

@@ -4,10 +4,10 @@ use arbitrary::{Arbitrary, Unstructured};
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_protocol::store::Era;
 use splitmesh_protocol::wire::{Ack, Bits, Demand, Frame, Greeting, Latest, LinkReport, Manifest, Offer, QueueAck};
-use splitmesh_protocol::wire::{Control, Grant, Token, Want};
 use splitmesh_protocol::wire::{
-    MuteTarget, Post, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
+    Assignment, MuteTarget, QueueOffer, Refusal, Settled, Spend, StockAck, StockHeader, TransferAck, TransferId,
 };
+use splitmesh_protocol::wire::{Control, Grant, Token, Want};
 use splitmesh_protocol::{Incarnation, Ranges, Stream, Time};
 use splitmesh_roster::{Edition, Holdings, OfficeId, Update, Versions};
 use splitmesh_sharing::{Shape, Train};
@@ -256,9 +256,9 @@ impl<'a> Draw<'a> {
                 incarnation: self.number(),
                 serves: self.any(),
                 nonce: self.maybe(Self::number),
-                post: self.maybe(|draw| Post {
+                assignment: self.maybe(|draw| Assignment {
                     member: draw.number() as u16,
-                    deal: draw.number() as u32,
+                    map_version: draw.number() as u32,
                     shards: draw.number(),
                 }),
             },

@@ -30,7 +30,7 @@ impl From<Error> for Stall {
     }
 }
 
-pub struct News {
+pub struct Signals {
     pub roster: watch::Sender<Roster>,
     /// While either holds, no mail is accepted.
     pub is_revoked: AtomicBool,
@@ -51,7 +51,7 @@ pub struct News {
     watched: Mutex<BTreeMap<MessageId, watch::Sender<()>>>,
 }
 
-impl News {
+impl Signals {
     pub fn new(roster: Roster) -> Self {
         Self {
             roster: watch::Sender::new(roster),
@@ -109,7 +109,7 @@ impl News {
 
     pub fn watch(&self, id: MessageId) -> MessageWatch<'_> {
         let changes = self.watched.lock().entry(id).or_default().subscribe();
-        MessageWatch { news: self, id, changes }
+        MessageWatch { signals: self, id, changes }
     }
 
     /// Whether a client may be waiting on a message of this outgoing queue.
@@ -124,7 +124,7 @@ impl News {
 }
 
 pub struct MessageWatch<'a> {
-    news: &'a News,
+    signals: &'a Signals,
     id: MessageId,
     changes: watch::Receiver<()>,
 }
@@ -138,7 +138,7 @@ impl MessageWatch<'_> {
 
 impl Drop for MessageWatch<'_> {
     fn drop(&mut self) {
-        let mut watched = self.news.watched.lock();
+        let mut watched = self.signals.watched.lock();
         if watched.get(&self.id).is_some_and(|watchers| watchers.receiver_count() == 1) {
             watched.remove(&self.id);
         }

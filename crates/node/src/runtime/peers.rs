@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use splitmesh_group::{Group, MemberId};
-use splitmesh_protocol::Deal;
+use splitmesh_protocol::ShardMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -17,27 +17,27 @@ pub type Question = (Bytes, oneshot::Sender<Bytes>);
 #[derive(Clone, Default, PartialEq)]
 pub struct ViewState {
     pub is_in_view: bool,
-    pub deal: Deal,
+    pub shard_map: ShardMap,
     pub keeper_term: Option<u32>,
 }
 
-pub struct Fellows {
+pub struct Peers {
     pub own_id: MemberId,
     pub group: Group,
-    pub standing: watch::Receiver<ViewState>,
+    pub view_state: watch::Receiver<ViewState>,
     pub is_overloaded: Arc<AtomicBool>,
     questions: Mutex<Option<mpsc::UnboundedReceiver<Question>>>,
 }
 
-impl Fellows {
+impl Peers {
     pub fn new(
         own_id: MemberId,
         group: Group,
-        standing: watch::Receiver<ViewState>,
+        view_state: watch::Receiver<ViewState>,
         is_overloaded: Arc<AtomicBool>,
         questions: mpsc::UnboundedReceiver<Question>,
     ) -> Self {
-        Self { own_id, group, standing, is_overloaded, questions: Mutex::new(Some(questions)) }
+        Self { own_id, group, view_state, is_overloaded, questions: Mutex::new(Some(questions)) }
     }
 
     /// Only the first call gets them.
@@ -47,14 +47,15 @@ impl Fellows {
 
     /// The others that hold conversations.
     pub fn others(&self) -> Vec<MemberId> {
-        self.standing.borrow().deal.owners().into_iter().filter(|member| *member != self.own_id).collect()
+        self.view_state.borrow().shard_map.owners().into_iter().filter(|member| *member != self.own_id).collect()
     }
 
     /// Asks another member's API. `None` if it fails, or has lost its conversations before it answers.
     pub async fn ask<T: DeserializeOwned>(&self, member: MemberId, question: &impl Serialize) -> Option<T> {
-        let mut standing = self.standing.clone();
-        let is_gone = |standing: &ViewState| !standing.is_in_view || !standing.deal.owners().contains(&member);
-        let gone = std::pin::pin!(async { drop(standing.wait_for(is_gone).await) });
+        let mut view_state = self.view_state.clone();
+        let is_gone =
+            |view_state: &ViewState| !view_state.is_in_view || !view_state.shard_map.owners().contains(&member);
+        let gone = std::pin::pin!(async { drop(view_state.wait_for(is_gone).await) });
         let answer = std::pin::pin!(self.group.ask(member, postcard::to_stdvec(question).ok()?.into()));
         let futures_util::future::Either::Left((answer, _)) = futures_util::future::select(answer, gone).await else {
             return None;

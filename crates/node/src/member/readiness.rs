@@ -5,7 +5,7 @@ use super::proposal::Action;
 use super::proposer::Proposer;
 use crate::runtime::Mailbox;
 use splitmesh_group::MemberId;
-use splitmesh_protocol::{Deal, Fitness};
+use splitmesh_protocol::{Readiness, ShardMap};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,16 +17,16 @@ const CALM_LOOKS: u32 = 6;
 
 pub async fn run(proposer: Proposer, driver: Mailbox) {
     let (member, mut strain) = (proposer.shared.member, Strain::default());
-    while let Some(is_fit) = driver.ask(|office, _, _| office.is_fit()).await {
-        let is_fit = is_fit && proposer.shared.placement.lock().can_own_conversations(member);
-        let standing = proposer.shared.standing.borrow().clone();
-        let owners = standing.deal.owners();
-        let taker = strain.look(member, &proposer.shared.writing.strain(), &standing.deal);
+    while let Some(is_ready) = driver.ask(|office, _, _| office.is_ready()).await {
+        let is_ready = is_ready && proposer.shared.placement.lock().can_own_conversations(member);
+        let view_state = proposer.shared.view_state.borrow().clone();
+        let owners = view_state.shard_map.owners();
+        let taker = strain.look(member, &proposer.shared.writing.strain(), &view_state.shard_map);
         // The last owner keeps all, so there is nothing to say.
-        let has_changed = is_fit != owners.contains(&member) && owners != [member];
-        let report = if has_changed { Some(is_fit.into()) } else { taker.map(Fitness::Strained) };
-        if let Some(report) = report.filter(|_| standing.is_in_view) {
-            proposer.propose_aside(Action::Fitness(report));
+        let has_changed = is_ready != owners.contains(&member) && owners != [member];
+        let report = if has_changed { Some(is_ready.into()) } else { taker.map(Readiness::Strained) };
+        if let Some(report) = report.filter(|_| view_state.is_in_view) {
+            proposer.propose_aside(Action::Readiness(report));
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
@@ -40,15 +40,15 @@ struct Strain {
 
 impl Strain {
     /// Gives the member that is to take a shard now. When all are strained, moving one would only add work.
-    fn look(&mut self, me: MemberId, strained: &BTreeMap<MemberId, bool>, deal: &Deal) -> Option<MemberId> {
+    fn look(&mut self, me: MemberId, strained: &BTreeMap<MemberId, bool>, shard_map: &ShardMap) -> Option<MemberId> {
         let calm = strained.iter().filter(|(_, is_strained)| !**is_strained);
         self.calm_looks =
             calm.map(|(id, _)| (*id, self.calm_looks.get(id).map_or(1, |n| n.saturating_add(1)))).collect();
         self.own_looks = if strained.get(&me) == Some(&true) { self.own_looks + 1 } else { 0 };
         (self.own_looks >= STRAINED_LOOKS).then_some(())?;
         self.own_looks = 0;
-        let takers = deal.owners().into_iter().filter(|id| self.calm_looks.get(id) >= Some(&CALM_LOOKS));
-        takers.min_by_key(|id| deal.hand_of(*id).shards().count_ones())
+        let takers = shard_map.owners().into_iter().filter(|id| self.calm_looks.get(id) >= Some(&CALM_LOOKS));
+        takers.min_by_key(|id| shard_map.owned_by(*id).shards().count_ones())
     }
 }
 
@@ -58,13 +58,17 @@ mod tests {
 
     /// Each member's shards after 10 s in which these are strained.
     fn shards_after(strained: [bool; 3]) -> [u32; 3] {
-        let (mut deal, mut strain, strained) = (Deal::default(), Strain::default(), (0..).zip(strained).collect());
-        deal.on_view(&[(0, 1), (1, 1), (2, 1)]);
-        (1..3).for_each(|member| deal.on_fitness(member, true));
+        let (mut shard_map, mut strain, strained) =
+            (ShardMap::default(), Strain::default(), (0..).zip(strained).collect());
+        shard_map.on_view(&[(0, 1), (1, 1), (2, 1)]);
+        (1..3).for_each(|member| shard_map.on_readiness(member, true));
         for _ in 0..20 {
-            strain.look(0, &strained, &deal).into_iter().for_each(|to| deal.on_fitness(0, Fitness::Strained(to)));
+            strain
+                .look(0, &strained, &shard_map)
+                .into_iter()
+                .for_each(|to| shard_map.on_readiness(0, Readiness::Strained(to)));
         }
-        [0, 1, 2].map(|member| deal.hand_of(member).shards().count_ones())
+        [0, 1, 2].map(|member| shard_map.owned_by(member).shards().count_ones())
     }
 
     #[test]

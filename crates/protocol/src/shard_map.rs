@@ -1,7 +1,7 @@
 //! Which member of an office holds each of its conversations.
 //!
-//! Peers fall into shards by their ids. Every member works out the same deal from the same log, and a shard's *term*
-//! is the number of the deal in which its owner took it.
+//! Peers fall into shards by their ids. Every member works out the same map from the same log, and a shard's *term*
+//! is the version of the map in which its owner took it.
 
 use crate::store::Command;
 use serde::{Deserialize, Serialize};
@@ -25,22 +25,22 @@ pub type Holder = (u16, u32);
 
 /// What a member says of its power to carry conversations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fitness {
-    Unfit,
+pub enum Readiness {
+    Unready,
     /// It has the links for a safe plan.
-    Fit,
+    Ready,
     /// It has more than it can carry, and passes one shard to this member.
     Strained(u16),
 }
 
-impl From<bool> for Fitness {
-    fn from(is_fit: bool) -> Self {
-        if is_fit { Self::Fit } else { Self::Unfit }
+impl From<bool> for Readiness {
+    fn from(is_ready: bool) -> Self {
+        if is_ready { Self::Ready } else { Self::Unready }
     }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deal {
+pub struct ShardMap {
     number: u32,
     /// Those whose commands the log takes.
     serving: Vec<Holder>,
@@ -48,28 +48,28 @@ pub struct Deal {
     owners: Vec<(Holder, u32)>,
 }
 
-impl Deal {
-    /// The shards of those who have left go to the other owners. One who has come gets none until it says that it is fit.
+impl ShardMap {
+    /// The shards of those who have left go to the other owners. One who has come gets none until it says that it is ready.
     pub fn on_view(&mut self, serving: &[Holder]) {
         self.serving = serving.to_vec();
         let staying = self.serving.iter().copied().filter(|holder| self.load_of(*holder) > 0).collect();
-        self.deal_to(staying);
+        self.spread_over(staying);
     }
 
-    /// The last owner keeps all, fit or not.
-    pub fn on_fitness(&mut self, member: u16, fitness: impl Into<Fitness>) {
-        let is_fit = match fitness.into() {
-            Fitness::Strained(taker) => return self.pass_one(member, taker),
-            fitness => fitness == Fitness::Fit,
+    /// The last owner keeps all, ready or not.
+    pub fn on_readiness(&mut self, member: u16, readiness: impl Into<Readiness>) {
+        let is_ready = match readiness.into() {
+            Readiness::Strained(taker) => return self.pass_one(member, taker),
+            readiness => readiness == Readiness::Ready,
         };
-        let takes_part = |holder: &Holder| if holder.0 == member { is_fit } else { self.load_of(*holder) > 0 };
+        let takes_part = |holder: &Holder| if holder.0 == member { is_ready } else { self.load_of(*holder) > 0 };
         let holders: Vec<_> = self.serving.iter().copied().filter(takes_part).collect();
         if !holders.is_empty() {
-            self.deal_to(holders);
+            self.spread_over(holders);
         }
     }
 
-    /// The giver keeps its last shard. The next change of owners deals evenly again.
+    /// The giver keeps its last shard. The next change of owners spreads them evenly again.
     fn pass_one(&mut self, giver: u16, taker: u16) {
         let owners = &self.owners;
         let owned = |member| move |shard: &usize| owners.get(*shard).is_some_and(|((id, _), _)| *id == member);
@@ -85,8 +85,8 @@ impl Deal {
         self.owners.iter().filter(|(owner, _)| *owner == holder).count()
     }
 
-    /// Deals evenly, and moves as few shards as it can.
-    fn deal_to(&mut self, mut holders: Vec<Holder>) {
+    /// Spreads evenly, and moves as few shards as it can.
+    fn spread_over(&mut self, mut holders: Vec<Holder>) {
         self.number += 1;
         let number = self.number;
         if holders.is_empty() {
@@ -116,15 +116,15 @@ impl Deal {
 
     /// The member that does what only one may do, such as claiming an epoch.
     pub fn keeper(&self) -> Option<u16> {
-        self.owner_of(Hand::KEEPERS_PEER)
+        self.owner_of(OwnedShards::KEEPERS_PEER)
     }
 
-    pub fn hand_of(&self, member: u16) -> Hand {
+    pub fn owned_by(&self, member: u16) -> OwnedShards {
         let term = |shard| self.owners.get(shard).filter(|((owner, _), _)| *owner == member).map(|(_, term)| *term);
-        Hand { number: self.number, terms: Box::new(std::array::from_fn(term)) }
+        OwnedShards { number: self.number, terms: Box::new(std::array::from_fn(term)) }
     }
 
-    /// Whether a command that a member's office issued under deal `number` still counts: its shard has not moved since.
+    /// Whether a command that a member's office issued under map `number` still counts: its shard has not moved since.
     pub fn admits(&self, member: u16, number: u32, command: &Command) -> bool {
         let owns = |peer| {
             self.owners.get(shard_of(peer)).is_some_and(|((owner, _), term)| *owner == member && *term <= number)
@@ -135,18 +135,18 @@ impl Deal {
 
 /// The shards that one member holds, each with its term.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hand {
+pub struct OwnedShards {
     number: u32,
     terms: Box<[Option<u32>; SHARDS]>,
 }
 
-impl Default for Hand {
+impl Default for OwnedShards {
     fn default() -> Self {
         Self { number: 0, terms: Box::new([None; SHARDS]) }
     }
 }
 
-impl Hand {
+impl OwnedShards {
     const KEEPERS_PEER: OfficeId = OfficeId(0);
 
     /// For an office that is one process.
@@ -154,7 +154,7 @@ impl Hand {
         Self { number: 0, terms: Box::new([Some(0); SHARDS]) }
     }
 
-    /// Of its deal.
+    /// The version of its map.
     pub fn number(&self) -> u32 {
         self.number
     }
@@ -167,7 +167,7 @@ impl Hand {
         self.term_of(peer).is_some()
     }
 
-    /// The term in which it has been the [keeper](Deal::keeper), if it is.
+    /// The term in which it has been the [keeper](ShardMap::keeper), if it is.
     pub fn keeper_since(&self) -> Option<u32> {
         self.term_of(Self::KEEPERS_PEER)
     }
@@ -192,21 +192,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shards_are_dealt_evenly_and_move_only_from_those_who_leave_or_to_those_who_come() {
-        let (mut rng, mut deal, mut serving) = (fastrand::Rng::with_seed(1), Deal::default(), Vec::<Holder>::new());
+    fn shards_are_spread_evenly_and_move_only_from_those_who_leave_or_to_those_who_come() {
+        let (mut rng, mut shard_map, mut serving) =
+            (fastrand::Rng::with_seed(1), ShardMap::default(), Vec::<Holder>::new());
         for view in 1..2000 {
-            let (member, before) = (rng.u16(..MAX_MEMBERS as u16), deal.clone());
+            let (member, before) = (rng.u16(..MAX_MEMBERS as u16), shard_map.clone());
             serving.retain(|(other, _)| *other != member);
             serving.extend(rng.bool().then_some((member, view)));
-            deal.on_view(&serving);
+            shard_map.on_view(&serving);
             let is_from_leaver = |(old, new): (&(Holder, u32), _)| old == new || old.0.0 == member;
-            assert!(before.owners.iter().zip(&deal.owners).all(is_from_leaver));
-            let before = deal.clone();
-            deal.on_fitness(member, true);
-            let loads: Vec<_> = serving.iter().map(|(member, _)| deal.hand_of(*member).shards().count_ones()).collect();
+            assert!(before.owners.iter().zip(&shard_map.owners).all(is_from_leaver));
+            let before = shard_map.clone();
+            shard_map.on_readiness(member, true);
+            let loads: Vec<_> =
+                serving.iter().map(|(member, _)| shard_map.owned_by(*member).shards().count_ones()).collect();
             assert_eq!(loads.iter().sum::<u32>(), if serving.is_empty() { 0 } else { 64 });
             assert!(loads.iter().max().zip(loads.iter().min()).is_none_or(|(most, least)| most - least <= 1));
-            for (old, new) in before.owners.iter().zip(&deal.owners).filter(|(old, new)| old != new) {
+            for (old, new) in before.owners.iter().zip(&shard_map.owners).filter(|(old, new)| old != new) {
                 assert!(new.1 > before.number && new.0.0 == member, "{old:?} to {new:?}");
             }
         }
@@ -214,24 +216,25 @@ mod tests {
 
     #[test]
     fn offices_that_were_enrolled_together_are_spread_over_the_members() {
-        let mut deal = Deal::default();
-        deal.on_view(&[(0, 1), (1, 1), (2, 1)]);
-        (1..3).for_each(|member| deal.on_fitness(member, true));
+        let mut shard_map = ShardMap::default();
+        shard_map.on_view(&[(0, 1), (1, 1), (2, 1)]);
+        (1..3).for_each(|member| shard_map.on_readiness(member, true));
         for first in 0..64 {
-            let held = |member| (first..first + 12).filter(|id| deal.owner_of(OfficeId(*id)) == Some(member)).count();
+            let held =
+                |member| (first..first + 12).filter(|id| shard_map.owner_of(OfficeId(*id)) == Some(member)).count();
             assert!((0..3).all(|member| (2..=6).contains(&held(member))), "from {first}");
         }
     }
 
     #[test]
     fn a_command_counts_only_if_its_shard_has_stayed_with_its_issuer() {
-        let mut deal = Deal::default();
-        deal.on_view(&[(0, 1), (1, 1)]);
-        deal.on_fitness(1, true);
-        let peer_of = |member| (0..64).map(OfficeId).find(|peer| deal.owner_of(*peer) == Some(member)).unwrap();
+        let mut shard_map = ShardMap::default();
+        shard_map.on_view(&[(0, 1), (1, 1)]);
+        shard_map.on_readiness(1, true);
+        let peer_of = |member| (0..64).map(OfficeId).find(|peer| shard_map.owner_of(*peer) == Some(member)).unwrap();
         let [stays, moves] = [0, 1].map(|member| Command::SetContact(peer_of(member), Default::default()));
-        assert_eq!([&stays, &moves].map(|command| deal.admits(0, 1, command)), [true, false]);
-        deal.on_fitness(1, false);
-        assert_eq!([1, 3].map(|number| deal.admits(0, number, &moves)), [false, true]);
+        assert_eq!([&stays, &moves].map(|command| shard_map.admits(0, 1, command)), [true, false]);
+        shard_map.on_readiness(1, false);
+        assert_eq!([1, 3].map(|number| shard_map.admits(0, number, &moves)), [false, true]);
     }
 }

@@ -22,4 +22,4 @@ pub(crate) use context::{Claim, Context, Event, Events, Headroom, LinkHint, Port
 pub(crate) use keys::Keys;
 pub(crate) use receive::{ArrivingUse, DownlinkUse, FlowUse, Intake};
 pub(crate) use send::{MemoryUse, Outbox, Queue};
-pub(crate) use state::Conversation;
+pub(crate) use state::{Conversation, Needs};

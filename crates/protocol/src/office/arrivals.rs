@@ -1,20 +1,23 @@
 //! Shares the downlink, memory and the scratch disk among the senders whose mail is arriving.
 
-use super::grant_queue::Capacity;
-use super::state::Office;
-use crate::conversation::ReceiveRoom;
+use super::Office;
+use super::grant_queue::{Capacity, GrantQueue};
+use super::inbox_room::InboxRoom;
+use super::receive_memory::ReceiveMemory;
+use crate::conversation::{ArrivingUse, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
+use crate::link_manager::LinkManager;
 use crate::pacer::{kbit_s, time_to_send};
 use crate::throughput::Throughput;
 use crate::wire::cost_on_link;
-use crate::{Task, Time, Warning};
+use crate::{OfficeTuning, Task, Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::sync::Arc;
 
 /// The downlink as grants see it. It is worked out once a turn.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Downlink {
+struct Downlink {
     kbit_s: u32,
     /// How long a share waits before it is decoded, on the link and in this office.
     queue: Time,
@@ -28,22 +31,75 @@ pub(super) struct Downlink {
     just_arrived: usize,
 }
 
-impl Office {
-    /// Gives the office somewhere to put arriving mail that does not fit in memory. Without one, that is dropped.
-    pub fn with_scratch(mut self, scratch: impl Scratch + 'static) -> Self {
-        self.scratch = Some(Arc::new(scratch));
-        self
+pub(super) struct Inbound {
+    memory: ReceiveMemory,
+    scratch: Option<Arc<dyn Scratch>>,
+    inbox_room: InboxRoom,
+    grant_queue: GrantQueue,
+    downlink: Downlink,
+    /// Shares may come on credit that an earlier incarnation or another member gave.
+    has_predecessor: bool,
+}
+
+impl Inbound {
+    pub fn new(memory_bytes: usize, has_predecessor: bool) -> Self {
+        let (memory, inbox_room) = (ReceiveMemory::new(memory_bytes), InboxRoom::unmeasured());
+        let (scratch, grant_queue, downlink) = Default::default();
+        Self { memory, scratch, inbox_room, grant_queue, downlink, has_predecessor }
     }
 
-    pub(super) fn review_downlink(&mut self) {
-        let (now, tuning, downlink) = (self.now, &self.tuning.office, &mut self.downlink);
+    pub fn memory(&self) -> &ReceiveMemory {
+        &self.memory
+    }
+
+    pub fn inbox_room(&self) -> u64 {
+        self.inbox_room.bytes()
+    }
+
+    pub fn on_inbox_measured(&mut self, bytes: u64) {
+        self.inbox_room.on_measured(bytes);
+    }
+
+    pub fn book(&mut self, now: Time, peer: OfficeId, arriving: ArrivingUse, downlink: DownlinkUse) {
+        self.memory.book(now, peer, arriving);
+        self.grant_queue.book(peer, downlink);
+    }
+
+    /// Between bookings, a share has taken more memory.
+    pub fn on_buffered(&mut self, peer: OfficeId, bytes: usize) {
+        self.memory.add(peer, bytes);
+    }
+
+    pub fn on_delivery(&mut self, command: u64, disk_bytes: u64) {
+        self.memory.add_unsynced(command, disk_bytes as usize);
+        self.inbox_room.on_delivery(command, disk_bytes);
+    }
+
+    pub fn on_parcel(&mut self, command: u64, bytes: usize) {
+        self.memory.add_unsynced(command, bytes);
+    }
+
+    /// Says whether the inbox's room has grown.
+    pub fn on_durable(&mut self, commands: u64) -> bool {
+        self.memory.on_durable(commands);
+        self.inbox_room.on_durable(commands)
+    }
+
+    pub fn trim(&mut self) {
+        self.memory.trim();
+        self.grant_queue.trim();
+    }
+
+    /// Call once a turn.
+    pub fn review(&mut self, now: Time, links: &LinkManager, tuning: &OfficeTuning) {
+        let downlink = &mut self.downlink;
         downlink.arrived.add(now, tuning.horizon, std::mem::take(&mut downlink.just_arrived));
         let rate_of = |bytes: usize| u64::from(kbit_s(bytes as u64, tuning.horizon));
         let arriving = rate_of(downlink.arrived.bytes(now, tuning.horizon));
         // A link whose rate is unknown is granted four times what it has lately carried, as in a slow start.
         let guess = (4 * arriving).max(rate_of(tuning.first_window));
-        let rate = self.links.downlink_kbit_s().map_or(guess, u64::from).clamp(8, u64::from(u32::MAX / 2));
-        let (on_link, backlog) = (self.links.downlink_queue(now), self.receive_memory.backlog(now));
+        let rate = links.downlink_kbit_s().map_or(guess, u64::from).clamp(8, u64::from(u32::MAX / 2));
+        let (on_link, backlog) = (links.downlink_queue(now), self.memory.backlog(now));
         // Some senders are busy elsewhere, so while the link is not full more is granted than it carries. Once it is,
         // a little less is, so that a queue drains. Mail that waits to be decoded cuts grants in proportion.
         let drained = rate - rate / 10;
@@ -63,20 +119,20 @@ impl Office {
         };
     }
 
-    pub(super) fn note_arrival(&mut self, frame_len: usize) {
+    pub fn note_arrival(&mut self, frame_len: usize) {
         self.downlink.just_arrived += cost_on_link(frame_len);
     }
 
-    fn space_limit(&self) -> usize {
-        self.receive_memory.space_limit(self.inbox_room.bytes(), &self.tuning.office)
+    fn space_limit(&self, tuning: &OfficeTuning) -> usize {
+        self.memory.space_limit(self.inbox_room.bytes(), tuning)
     }
 
     fn is_behind(&self) -> bool {
-        self.receive_memory.is_disk_behind() || self.receive_memory.is_spill_behind()
+        self.memory.is_disk_behind() || self.memory.is_spill_behind()
     }
 
-    pub(super) fn receive_room_for(&self, peer: OfficeId) -> ReceiveRoom {
-        let (tuning, memory, space_limit) = (&self.tuning.office, &self.receive_memory, self.space_limit());
+    pub fn room_for(&self, peer: OfficeId, tuning: &OfficeTuning) -> ReceiveRoom {
+        let (memory, space_limit) = (&self.memory, self.space_limit(tuning));
         let (space, spare_space) = memory.space_for(peer, space_limit);
         let (spare_kbit_s, senders) = self.grant_queue.spare(self.downlink.capacity);
         let is_crowded = self.is_behind() || self.downlink.delay > tuning.queue_target * 4;
@@ -96,50 +152,58 @@ impl Office {
         }
     }
 
-    fn next_grant(&self) -> Option<(OfficeId, Priority, u32)> {
-        self.grant_queue.next(self.downlink.capacity, self.tuning.office.turn_costs).filter(|_| !self.is_behind())
+    fn next_grant(&self, tuning: &OfficeTuning) -> Option<(OfficeId, Priority, u32)> {
+        self.grant_queue.next(self.downlink.capacity, tuning.turn_costs).filter(|_| !self.is_behind())
+    }
+
+    /// Someone who waits for memory or space that is now there.
+    pub fn next_with_room(&self, tuning: &OfficeTuning) -> Option<OfficeId> {
+        self.memory.next_served(self.space_limit(tuning))
+    }
+
+    pub fn has_any_to_serve(&self, tuning: &OfficeTuning) -> bool {
+        self.next_grant(tuning).is_some() || self.next_with_room(tuning).is_some()
+    }
+}
+
+impl Office {
+    /// Gives the office somewhere to put arriving mail that does not fit in memory. Without one, that is dropped.
+    pub fn with_scratch(mut self, scratch: impl Scratch + 'static) -> Self {
+        self.inbound.scratch = Some(Arc::new(scratch));
+        self
     }
 
     /// Grants the downlink to the head of the queue, while some of it is free.
     pub(super) fn grant_downlink(&mut self) {
-        while let Some((peer, priority, kbit_s)) = self.next_grant() {
+        while let Some((peer, priority, kbit_s)) = self.inbound.next_grant(&self.tuning.office) {
             self.wake(peer, |it, cx| it.grant(cx, priority, kbit_s));
         }
     }
 
-    /// Someone who waits for memory or space that is now there.
-    pub(super) fn next_with_room_to_receive(&self) -> Option<OfficeId> {
-        self.receive_memory.next_served(self.space_limit())
-    }
-
-    pub(super) fn has_arrivals_to_serve(&self) -> bool {
-        self.next_grant().is_some() || self.next_with_room_to_receive().is_some()
-    }
-
     /// Spills while memory is short, and drops idle transfers while space is. Returns when to look again.
     pub(super) fn relieve_receive_memory(&mut self) -> Time {
-        while let Some(peer) = self.receive_memory.next_to_spill() {
+        while let Some(peer) = self.inbound.memory.next_to_spill() {
             let (extents, bytes) = self.call_and_book(peer, |it, _| it.begin_spill());
-            self.receive_memory.begin_spill(bytes);
-            let work = Work::Spill { scratch: self.scratch.clone(), extents, bytes };
-            self.tasks.push_back(Task::Work(Job { peer, ticket: 0, work }));
+            self.inbound.memory.begin_spill(bytes);
+            let work = Work::Spill { scratch: self.inbound.scratch.clone(), extents, bytes };
+            self.tasks.push(Task::Work(Job { peer, ticket: 0, work }));
         }
         let idle = self.tuning.office.idle_transfer;
-        while let Some((since, peer)) = self.receive_memory.next_to_evict() {
+        while let Some((since, peer)) = self.inbound.memory.next_to_evict() {
             if self.now < since + idle {
                 return since + idle;
             }
             self.wake(peer, |it, cx| it.evict_idle(cx));
-            if self.next_with_room_to_receive().is_some() {
+            if self.inbound.next_with_room(&self.tuning.office).is_some() {
                 break;
             }
         }
         // Capacity comes back as the link empties, of which nothing else tells.
-        if self.grant_queue.is_empty() { Time::MAX } else { self.now + self.tuning.office.queue_target }
+        if self.inbound.grant_queue.is_empty() { Time::MAX } else { self.now + self.tuning.office.queue_target }
     }
 
     pub(super) fn on_spilled(&mut self, peer: OfficeId, bytes: usize, result: std::io::Result<()>) {
-        self.receive_memory.end_spill(bytes);
+        self.inbound.memory.end_spill(bytes);
         if let Err(error) = result {
             self.links.warn_sparingly(self.now, Warning::ScratchFailed(error.to_string()));
             if self.owned.holds(peer) {

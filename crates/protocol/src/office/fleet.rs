@@ -1,6 +1,6 @@
 //! An office's part in the view of the fleet. Its driver decides when to report.
 
-use super::state::Office;
+use super::Office;
 use crate::wire::Health;
 use crate::{Time, Warning};
 use splitmesh_roster::OfficeId;

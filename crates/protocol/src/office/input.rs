@@ -1,6 +1,6 @@
 //! What the driver tells an office about its links, its store and its jobs, and what clients ask of it.
 
-use super::state::Office;
+use super::Office;
 use super::status::OfficeStatus;
 use crate::conversation::Intake;
 use crate::job::Output;
@@ -14,7 +14,7 @@ use splitmesh_sharing::Priority;
 
 impl Office {
     pub fn poll_task(&mut self) -> Option<Task> {
-        self.tasks.pop_front()
+        self.tasks.poll()
     }
 
     /// Takes every change of every command, a client's too, once it is durable. They must come in order, and before an
@@ -29,7 +29,7 @@ impl Office {
                         continue;
                     }
                     self.deadlines.note(row.deadline);
-                    self.waiting.woken.insert(row.id.to);
+                    self.agenda.wake(row.id.to);
                     self.call(row.id.to, |it, cx| it.on_accepted(cx, &row, content));
                 }
                 return;
@@ -38,7 +38,7 @@ impl Office {
                 let was_catching_up = self.deadlines.is_catching_up();
                 self.deadlines.on_expired(now, earliest);
                 if was_catching_up && !self.deadlines.is_catching_up() {
-                    self.waiting.woken.extend(self.conversations.keys());
+                    self.agenda.wake_all(self.conversations.peers());
                 }
                 return;
             }
@@ -49,19 +49,19 @@ impl Office {
             Change::Collected(row) | Change::Damaged(row) => row.id.from,
         };
         if self.owned.holds(peer) {
-            self.waiting.woken.insert(peer);
+            self.agenda.wake(peer);
             self.call(peer, |it, cx| it.on_change(cx, &change));
         }
     }
 
     /// So many of the office's own commands are durable.
     pub fn on_durable(&mut self, now: Time, commands: u64) {
-        (self.now, self.durable) = (now, commands.max(self.durable));
-        self.receive_memory.on_durable(commands);
-        if self.inbox_room.on_durable(commands) {
-            self.waiting.woken.append(&mut self.waiting.for_inbox_room);
+        self.now = now;
+        self.tasks.on_durable(commands);
+        if self.inbound.on_durable(commands) {
+            self.agenda.on_inbox_room();
         }
-        self.waiting.woken.append(&mut self.waiting.for_disk);
+        self.agenda.on_durable();
     }
 
     /// `None` if the read failed. The office asks again later.
@@ -84,14 +84,14 @@ impl Office {
     /// The free disk that the inbox may still take, after what is kept for the office's own mail.
     pub fn set_inbox_room(&mut self, now: Time, bytes: u64) {
         self.now = now;
-        self.inbox_room.on_measured(bytes);
-        self.waiting.woken.append(&mut self.waiting.for_inbox_room);
+        self.inbound.on_inbox_measured(bytes);
+        self.agenda.on_inbox_room();
     }
 
     /// While the month's budget of bytes is spent, only urgent mail leaves, and senders are asked for no other.
     pub fn set_budget_spent(&mut self, is_spent: bool) {
         if std::mem::replace(&mut self.is_budget_spent, is_spent) != is_spent {
-            self.waiting.woken.extend(self.conversations.keys());
+            self.agenda.wake_all(self.conversations.peers());
         }
     }
 
@@ -106,7 +106,7 @@ impl Office {
     /// The live view of a pending message.
     pub fn activity(&self, id: MessageId, priority: Priority) -> Activity {
         let activity =
-            self.conversations.get(&id.to).map(|it| it.activity(self.now, (id, priority), &self.tuning.office));
+            self.conversations.get(id.to).map(|it| it.activity(self.now, (id, priority), &self.tuning.office));
         match activity.unwrap_or(Activity::Waiting(Reason::Queued)) {
             Activity::Waiting(_) if self.is_budget_spent && priority != Priority::Urgent => {
                 Activity::Waiting(Reason::BudgetSpent)
@@ -164,7 +164,7 @@ impl Office {
         counters.sent_bytes.upkeep = links.counters().upkeep_bytes;
         counters.sent_frames = links.counters().sent_frames;
         counters.dropped_frames += links.counters().malformed + links.counters().overflowed;
-        let oldest = self.conversations.values().filter_map(|it| it.waiting_since()).min();
+        let oldest = self.conversations.all().filter_map(|it| it.waiting_since()).min();
         OfficeStatus {
             can_send: why_not.is_none(),
             why_not,
@@ -176,9 +176,9 @@ impl Office {
             revoked: self.is_revoked(),
             standing_down: links.is_standing_down(),
             operators: links.operator_status(),
-            undelivered: self.conversations.values().map(|it| it.undelivered() as usize).sum(),
+            undelivered: self.conversations.all().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
-            memory_bytes: self.send_memory.used() + self.receive_memory.used() + self.stock_memory.used(),
+            memory_bytes: self.outbound.memory().used() + self.inbound.memory().used() + self.stock_memory.used(),
             memory_budget_bytes: self.memory_bytes,
             counters,
             mailbox: self.mailroom.status(self.id(), links),
@@ -187,15 +187,7 @@ impl Office {
 
     /// For the threads that read this office's links.
     pub fn tag_checker(&mut self) -> TagChecker {
-        self.tag_checker.get_or_insert_default().clone()
-    }
-
-    fn teach_tag_checker(&self, from: OfficeId) {
-        if let Some(checker) = &self.tag_checker
-            && let Some(key) = self.conversations.get(&from).and_then(|it| it.receiving_key())
-        {
-            checker.learn(from, key);
-        }
+        self.conversations.tag_checker()
     }
 
     fn take_frame(&mut self, now: Time, link: LinkId, frame: &[u8], tag: Option<GoodTag>) {
@@ -208,8 +200,8 @@ impl Office {
 
     fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, tag: Option<GoodTag>) {
         self.counters.received_frames += 1;
-        self.note_arrival(body.len());
-        let is_enrolled = self.conversations.contains_key(&from) || self.roster().office(from).is_some();
+        self.inbound.note_arrival(body.len());
+        let is_enrolled = self.conversations.get(from).is_some() || self.roster().office(from).is_some();
         let intake = match Body::parse(body) {
             _ if !is_enrolled => Intake::Useless,
             // Relays hear of a new shard map a moment after the members.
@@ -219,7 +211,7 @@ impl Office {
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
                     if tag.is_none() {
-                        self.teach_tag_checker(from);
+                        self.conversations.teach_tag_checker(from);
                     }
                     self.note_share_from(from);
                 }
@@ -228,10 +220,10 @@ impl Office {
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),
-            Ok(Body::Absent) if self.conversations.contains_key(&from) => {
+            Ok(Body::Absent) if self.conversations.get(from).is_some() => {
                 // No tag vouches for it, so it does not count as a frame from the office.
                 if self.call(from, |it, _| it.on_absent(back)) {
-                    self.waiting.woken.insert(from);
+                    self.agenda.wake(from);
                 }
                 Intake::Spare
             }

@@ -1,6 +1,6 @@
 //! Connects an office to its [`Mailroom`](crate::mailbox::Mailroom). Only here does one conversation hand something to another.
 
-use super::state::Office;
+use super::Office;
 use crate::mailbox::Disposal;
 use crate::store::{Content, Draft, Handling};
 use splitmesh_roster::OfficeId;

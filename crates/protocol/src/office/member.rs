@@ -1,6 +1,6 @@
 //! An office as one of several members: it holds the conversations that the shard map gives it, and no others.
 
-use super::state::Office;
+use super::Office;
 use crate::store::{EpochState, Stored};
 use crate::wire::Assignment;
 use crate::{OwnedShards, Time};
@@ -13,10 +13,11 @@ impl Office {
         self.now = now;
         let before = std::mem::replace(&mut self.owned, owned.clone());
         let has_moved = |peer: OfficeId| before.term_of(peer) != owned.term_of(peer);
-        self.peers().into_iter().filter(|peer| has_moved(*peer)).for_each(|peer| self.drop_conversation(peer));
+        let moved = self.conversations.peers_where(|peer, _| has_moved(peer));
+        moved.into_iter().for_each(|peer| self.drop_conversation(peer));
         if before.is_empty() {
-            // What it issued before it lost its last shard may never be applied, and nothing rests on it any more.
-            self.on_durable(now, self.issued);
+            // What it issued before it lost its last hand may never be applied, and nothing rests on it any more.
+            self.on_durable(now, self.tasks.issued());
         }
         self.announce_assignment();
         self.deadlines.look_again(&stored.header);
@@ -25,7 +26,7 @@ impl Office {
         stored.retain(|peer| has_moved(peer) && owned.holds(peer));
         self.restore(stored);
         // What they had under way went to the last owner, and they would only find that out by a timeout.
-        for peer in self.peers().into_iter().filter(|peer| has_moved(*peer)) {
+        for peer in self.conversations.peers_where(|peer, _| has_moved(peer)) {
             self.wake(peer, |it, _| it.on_back_online());
         }
     }
@@ -53,15 +54,11 @@ impl Office {
     }
 
     fn drop_conversation(&mut self, peer: OfficeId) {
-        self.conversations.remove(&peer);
+        self.conversations.remove(peer);
         self.stock_memory.book(peer, [0; 2]);
-        self.send_memory.book(peer, Default::default(), |_| Time::ZERO);
-        self.receive_memory.book(self.now, peer, Default::default());
-        self.grant_queue.book(peer, Default::default());
-        self.turns.set(peer, [None; 3]);
-        self.probes.set(peer, None);
-        self.probes.refund(peer);
-        self.waiting.remove(peer);
-        self.waiting.woken.extend(self.mailroom.leave(peer));
+        self.inbound.book(self.now, peer, Default::default(), Default::default());
+        self.outbound.remove(peer);
+        self.agenda.remove(peer);
+        self.agenda.wake_all(self.mailroom.leave(peer));
     }
 }

@@ -1,6 +1,8 @@
 //! An office: routes each input to its conversation, and shares time, memory and the uplink between them.
 
+mod agenda;
 mod arrivals;
+mod conversations;
 mod deadlines;
 mod epoch;
 mod fleet;
@@ -10,6 +12,7 @@ mod input;
 mod line;
 mod mailbox;
 mod member;
+mod outbound;
 mod pool;
 mod probes;
 mod receive_memory;
@@ -18,8 +21,49 @@ mod send_memory;
 mod state;
 mod status;
 mod stock_memory;
+mod tasks;
 mod uplink;
 
 pub use inbox_room::RoomReporter;
-pub use state::Office;
 pub use status::{BytesByPurpose, MailboxStatus, OfficeCounters, OfficeStatus};
+
+use crate::conversation::Events;
+use crate::health::HealthReports;
+use crate::link_manager::LinkManager;
+use crate::mailbox::Mailroom;
+use crate::order::Lineage;
+use crate::{OwnedShards, Time, Tuning};
+use splitmesh_flow::{Planner, Rules};
+use splitmesh_roster::Identity;
+use std::cell::OnceCell;
+use std::sync::Arc;
+
+pub struct Office {
+    /// `None` for an office that is one process.
+    member: Option<u16>,
+    owned: OwnedShards,
+    identity: Identity,
+    tuning: Arc<Tuning>,
+    memory_bytes: usize,
+    now: Time,
+    links: LinkManager,
+    lineage: Lineage,
+    claims: epoch::Claims,
+    health: HealthReports,
+    mailroom: Mailroom,
+    deadlines: deadlines::Deadlines,
+    conversations: conversations::Conversations,
+    agenda: agenda::Agenda,
+    inbound: arrivals::Inbound,
+    outbound: outbound::Outbound,
+    stock_memory: stock_memory::StockMemory,
+    is_budget_spent: bool,
+    planner: Planner,
+    events: Events,
+    tasks: tasks::Tasks,
+    /// What the ledgers under way were checked against.
+    rules: Rules,
+    /// Worked out when a client asks, and forgotten when the links change.
+    can_plan: OnceCell<bool>,
+    counters: OfficeCounters,
+}

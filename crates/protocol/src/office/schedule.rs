@@ -1,9 +1,8 @@
 //! One turn of an office: steps the conversations that are due, hands out memory, and fills the uplink.
 
-use super::state::Office;
+use super::Office;
 use crate::Time;
 use crate::conversation::Keys;
-use crate::wire::TagChecker;
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -18,7 +17,9 @@ impl Office {
         self.claims.advance(now, signer, &mut self.links, &mut self.lineage, &mut self.events);
         if !was_current {
             self.lineage.store = self.claims.store(&self.identity);
-            self.waiting.woken.extend(self.conversations.keys().filter(|_| self.lineage.is_current));
+            if self.lineage.is_current {
+                self.agenda.wake_all(self.conversations.peers());
+            }
         }
         self.keep_profile_true();
         let deadline = if self.owned.is_empty() {
@@ -30,33 +31,20 @@ impl Office {
             deadline.min(self.claims.awaited_until(now, &self.links, &self.tuning.office).unwrap_or(Time::MAX));
         self.handle_events(self.id());
         // It needs no timer of its own, since pings wake the office every few seconds.
-        if now >= self.next_trim {
-            self.next_trim = now + self.tuning.office.trim_pause;
-            self.conversations.values_mut().for_each(|it| it.trim(now, &self.tuning.office));
-            self.tag_checker.iter().for_each(TagChecker::forget_all);
-            self.receive_memory.trim();
-            self.grant_queue.trim();
+        if self.conversations.trim_if_due(now, &self.tuning.office) {
+            self.inbound.trim();
         }
-        let due = self.waiting.timers.iter().take_while(|(at, _)| *at <= now);
-        self.waiting.woken.extend(due.map(|(_, peer)| peer));
-        self.review_downlink();
+        self.agenda.wake_due(now);
+        self.inbound.review(now, &self.links, &self.tuning.office);
         self.step_all();
         let uplink_due = self.fill_uplink();
         let reclaim_due = self.reclaim_send_memory().min(self.relieve_receive_memory());
-        let probe_due = self.probes.next(now, self.probe_allowance()).map_or(Time::MAX, |(_, at)| at);
-        let timer = self.waiting.timers.first().map_or(Time::MAX, |(at, _)| at);
-        let is_done = self.waiting.woken.is_empty() && !self.has_arrivals_to_serve();
-        let woken = if is_done { Time::MAX } else { now };
-        [self.links.advance(now), deadline, uplink_due, reclaim_due, probe_due, timer, woken]
+        let probe_due = self.outbound.probes().next(now, self.probe_allowance()).map_or(Time::MAX, |(_, at)| at);
+        let arrivals_due = if self.inbound.has_any_to_serve(&self.tuning.office) { now } else { Time::MAX };
+        [self.links.advance(now), deadline, uplink_due, reclaim_due, probe_due, self.agenda.due(now), arrivals_due]
             .into_iter()
             .fold(Time::MAX, Time::min)
             .max(now)
-    }
-
-    pub(super) fn peers(&self) -> Vec<OfficeId> {
-        let mut peers: Vec<OfficeId> = self.conversations.keys().copied().collect();
-        peers.sort_unstable();
-        peers
     }
 
     pub(super) fn apply_link_changes(&mut self) {
@@ -66,35 +54,31 @@ impl Office {
         }
         // A hub's links come and go all the time, so only the conversations that wait for a plan are stepped.
         if changes.links || changes.roster {
-            self.waiting.woken.append(&mut self.waiting.for_links);
+            self.agenda.on_links_changed();
             self.can_plan.take();
         }
         if changes.rules_confirmed {
-            self.waiting.woken.extend(self.conversations.keys());
+            self.agenda.wake_all(self.conversations.peers());
         }
         // The reserve goes at once for shares whose first relays have died.
         if changes.lanes_closed {
-            let sending = self.conversations.iter().filter(|(_, it)| it.has_transfers()).map(|(peer, _)| *peer);
-            let mut sending: Vec<OfficeId> = sending.collect();
-            sending.sort_unstable();
+            let sending = self.conversations.peers_where(|_, it| it.has_transfers());
             sending.into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_lanes_closed(cx)));
         }
         if changes.back_online {
-            self.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
+            self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_back_online()));
             self.greet_mailbox();
         } else if changes.lost_links {
-            self.peers().into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx)));
+            self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, cx| it.on_links_lost(cx)));
         }
     }
 
     fn on_roster_changed(&mut self) {
         if self.rules != *self.roster().rules() {
             self.rules = self.roster().rules().clone();
-            self.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_rules_changed()));
+            self.conversations.peers().into_iter().for_each(|peer| self.wake(peer, |it, _| it.on_rules_changed()));
         }
-        let affected = self.conversations.iter().filter(|(peer, it)| it.is_affected_by(self.links.roster(), **peer));
-        let mut affected: Vec<OfficeId> = affected.map(|(peer, _)| *peer).collect();
-        affected.sort_unstable();
+        let affected = self.conversations.peers_where(|peer, it| it.is_affected_by(self.roster(), peer));
         let identity = self.identity.clone();
         for peer in affected {
             self.wake(peer, |it, cx| {
@@ -110,17 +94,18 @@ impl Office {
         loop {
             self.grant_downlink();
             let probing = || {
-                self.probes
+                self.outbound
+                    .probes()
                     .next(self.now, self.probe_allowance())
                     .filter(|(_, at)| *at <= self.now)
                     .map(|(peer, _)| peer)
             };
             // Whoever is first in a line and can make no use of its turn must not be offered it without end.
             let in_line = self
-                .next_with_room_to_receive()
-                .or_else(|| self.send_memory.next_served().or_else(probing).filter(|peer| served != Some(*peer)));
-            let Some(peer) = self.waiting.woken.pop_first().or_else(|| in_line.inspect(|peer| served = Some(*peer)))
-            else {
+                .inbound
+                .next_with_room(&self.tuning.office)
+                .or_else(|| self.outbound.memory().next_served().or_else(probing).filter(|peer| served != Some(*peer)));
+            let Some(peer) = self.agenda.take_woken().or_else(|| in_line.inspect(|peer| served = Some(*peer))) else {
                 return;
             };
             self.step(peer);
@@ -129,19 +114,9 @@ impl Office {
 
     fn step(&mut self, peer: OfficeId) {
         let needs = self.call_and_book(peer, |it, cx| it.step(cx));
-        let waiting = &mut self.waiting;
-        waiting.timers.set(peer, needs.wake_at);
-        waiting.for_disk.extend(needs.disk.then_some(peer));
-        waiting.for_inbox_room.extend(needs.inbox_room.then_some(peer));
-        waiting.for_links.extend(needs.links.then_some(peer));
-        if needs.idle_uplink {
-            waiting.for_idle_uplink.insert(peer);
-        } else {
-            waiting.for_idle_uplink.remove(&peer);
-        }
-        self.turns.set(peer, needs.turns);
-        self.probes.set(peer, needs.probe);
-        self.waiting.woken.extend(self.mailroom.note_turn(peer, needs.sealing));
+        self.agenda.file(peer, &needs);
+        self.outbound.file(peer, &needs);
+        self.agenda.wake_all(self.mailroom.note_turn(peer, needs.sealing));
         if needs.has_parcel {
             self.take_parcels(peer);
         }
@@ -153,7 +128,7 @@ impl Office {
             return Time::MAX;
         }
         let mut left = self.tuning.office.turn_bytes;
-        while let Some((priority, peer, is_contended)) = self.turns.next() {
+        while let Some((priority, peer, is_contended)) = self.outbound.next_turn() {
             if self.links.uplink().is_full(self.now) {
                 return self.links.uplink().refill_at();
             }
@@ -170,7 +145,7 @@ impl Office {
                     if cost > 0 { len } else { 0 };
                 sent += cost;
             }
-            self.turns.charge(priority, sent as u64 * self.tuning.office.turn_costs[priority as usize]);
+            self.outbound.on_sent(priority, sent, &self.tuning.office);
             left = left.saturating_sub(sent);
             self.step(peer);
         }
@@ -179,7 +154,7 @@ impl Office {
 
     /// A frame at a time, and only onto an empty uplink, so that no message waits behind more than one.
     fn send_stock(&mut self) -> Time {
-        while let Some(&peer) = self.waiting.for_idle_uplink.first() {
+        while let Some(peer) = self.agenda.next_with_stock() {
             let uplink = self.links.uplink();
             if uplink.is_full(self.now) {
                 return uplink.refill_at();
@@ -195,7 +170,7 @@ impl Office {
                 }
                 None => {
                     self.step(peer);
-                    self.waiting.for_idle_uplink.remove(&peer);
+                    self.agenda.on_stock_sent(peer);
                 }
             }
         }
@@ -204,21 +179,14 @@ impl Office {
 
     /// While some wait for memory, asks the others to give up what they are not using. Returns when to ask again.
     fn reclaim_send_memory(&mut self) -> Time {
-        if !self.send_memory.is_short() {
-            return Time::MAX;
+        if self.now < self.outbound.reclaim_at() {
+            return self.outbound.reclaim_at();
         }
-        if self.now < self.next_reclaim {
-            return self.next_reclaim;
-        }
-        let used = self.send_memory.used();
-        for peer in self.send_memory.holders_to_ask().unwrap_or_default() {
+        let used = self.outbound.memory().used();
+        for peer in self.outbound.begin_reclaim(self.now, &self.tuning.office) {
             self.wake(peer, |it, cx| it.shed(cx));
         }
-        self.next_reclaim = self.now + self.tuning.office.reclaim_pause;
-        if self.send_memory.used() < used || self.send_memory.next_served().is_some() {
-            self.now
-        } else {
-            self.next_reclaim
-        }
+        let memory = self.outbound.memory();
+        if memory.used() < used || memory.next_served().is_some() { self.now } else { self.outbound.reclaim_at() }
     }
 }

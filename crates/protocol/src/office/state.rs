@@ -1,102 +1,28 @@
-//! An office's state, and the one way in which it calls a conversation.
+//! How an office starts, and the one way in which it calls a conversation.
 
-use super::arrivals::Downlink;
+use super::Office;
+use super::agenda::Agenda;
+use super::arrivals::Inbound;
+use super::conversations::Conversations;
 use super::deadlines::Deadlines;
 use super::epoch::Claims;
-use super::grant_queue::GrantQueue;
-use super::inbox_room::InboxRoom;
-use super::line::Line;
-use super::probes::{Allowance, Debt, Probes};
-use super::receive_memory::ReceiveMemory;
-use super::send_memory::SendMemory;
+use super::outbound::Outbound;
+use super::probes::{Allowance, Debt};
 use super::status::OfficeCounters;
 use super::stock_memory::StockMemory;
-use super::uplink::Turns;
-use crate::Scratch;
+use super::tasks::Tasks;
 use crate::conversation::{Context, Conversation, Event, Events, Headroom, Keys, LinkHint};
 use crate::health::HealthReports;
 use crate::ids::short_hash;
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::mailbox::Mailroom;
 use crate::order::Lineage;
-use crate::pacer::time_to_send;
 use crate::store::{Command, EpochState, Start, Stored, inbox_disk_for};
-use crate::wire::{TagChecker, forward_header};
-use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Tuning, Warning};
-use rustc_hash::FxHashMap;
-use splitmesh_flow::{Planner, Rules};
+use crate::wire::forward_header;
+use crate::{Incarnation, MessageId, OfficeConfig, OfficeName, OwnedShards, StartError, Task, Time, Warning};
+use splitmesh_flow::Planner;
 use splitmesh_roster::{Identity, OfficeId, Roster};
 use std::cell::OnceCell;
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
-
-/// The conversations that wait for something other than memory or the uplink.
-#[derive(Default)]
-pub(super) struct Waiting {
-    /// They have something new to act on.
-    pub woken: BTreeSet<OfficeId>,
-    pub timers: Line<Time>,
-    pub for_disk: BTreeSet<OfficeId>,
-    pub for_inbox_room: BTreeSet<OfficeId>,
-    pub for_links: BTreeSet<OfficeId>,
-    pub for_idle_uplink: BTreeSet<OfficeId>,
-}
-
-impl Waiting {
-    pub fn remove(&mut self, peer: OfficeId) {
-        let Self { woken, timers, for_disk, for_inbox_room, for_links, for_idle_uplink } = self;
-        timers.set(peer, None);
-        for set in [woken, for_disk, for_inbox_room, for_links, for_idle_uplink] {
-            set.remove(&peer);
-        }
-    }
-}
-
-pub struct Office {
-    /// `None` for an office that is one process.
-    pub(super) member: Option<u16>,
-    pub(super) owned: OwnedShards,
-    /// Shares may come on credit that an earlier incarnation or another member gave.
-    pub(super) has_predecessor: bool,
-    pub(super) identity: Identity,
-    pub(super) tuning: Arc<Tuning>,
-    pub(super) memory_bytes: usize,
-    pub(super) now: Time,
-    pub(super) links: LinkManager,
-    pub(super) lineage: Lineage,
-    pub(super) claims: Claims,
-    pub(super) health: HealthReports,
-    pub(super) mailroom: Mailroom,
-    pub(super) deadlines: Deadlines,
-    pub(super) conversations: FxHashMap<OfficeId, Box<Conversation>>,
-    pub(super) waiting: Waiting,
-    pub(super) turns: Turns,
-    pub(super) probes: Probes,
-    pub(super) send_memory: SendMemory,
-    pub(super) receive_memory: ReceiveMemory,
-    pub(super) scratch: Option<Arc<dyn Scratch>>,
-    pub(super) grant_queue: GrantQueue,
-    pub(super) downlink: Downlink,
-    pub(super) stock_memory: StockMemory,
-    pub(super) inbox_room: InboxRoom,
-    pub(super) is_budget_spent: bool,
-    planner: Planner,
-    /// `None` unless other threads read its links.
-    pub(super) tag_checker: Option<TagChecker>,
-    pub(super) events: Events,
-    pub(super) tasks: VecDeque<Task>,
-    /// How many commands have been handed to `tasks`, and how many are durable.
-    pub(super) issued: u64,
-    pub(super) durable: u64,
-    /// What the ledgers under way were checked against.
-    pub(super) rules: Rules,
-    /// Worked out when a client asks, and forgotten when the links change.
-    pub(super) can_plan: OnceCell<bool>,
-    pub(super) next_reclaim: Time,
-    pub(super) next_trim: Time,
-    pub(super) counters: OfficeCounters,
-    rng: fastrand::Rng,
-}
 
 impl Office {
     /// Its first task is [`Command::Start`], which the driver must apply before any `Accept`.
@@ -151,10 +77,10 @@ impl Office {
         let link_config = LinkConfig { links, uplink_kbit_s, downlink_kbit_s };
         let sending = memory_bytes / 100 * tuning.office.sending_percent;
         let stock = tuning.office.stock_percent.map(|percent| memory_bytes / 100 * percent);
+        let has_predecessor = stored.header.start.is_some() || stored.header.epoch_state == EpochState::New;
         let mut office = Self {
             member: None,
             owned: OwnedShards::all(),
-            has_predecessor: stored.header.start.is_some() || stored.header.epoch_state == EpochState::New,
             identity: identity.clone(),
             memory_bytes,
             now,
@@ -164,33 +90,21 @@ impl Office {
             health: HealthReports::new(identity, id, seed),
             mailroom: Mailroom::new(identity, &config),
             deadlines: Deadlines::new(&stored.header),
-            conversations: FxHashMap::default(),
-            waiting: Waiting::default(),
-            turns: Turns::default(),
-            probes: Probes::default(),
-            send_memory: SendMemory::new(sending),
-            scratch: None,
-            grant_queue: GrantQueue::default(),
-            downlink: Downlink::default(),
-            receive_memory: ReceiveMemory::new(memory_bytes - sending - stock.iter().sum::<usize>()),
+            conversations: Conversations::new(now, rng),
+            agenda: Agenda::default(),
+            inbound: Inbound::new(memory_bytes - sending - stock.iter().sum::<usize>(), has_predecessor),
+            outbound: Outbound::new(now, sending),
             stock_memory: StockMemory::new(stock),
-            inbox_room: InboxRoom::unmeasured(),
             is_budget_spent: false,
             planner: Planner::default(),
-            tag_checker: None,
             events: Events::default(),
-            tasks: VecDeque::new(),
-            issued: 0,
-            durable: 0,
+            tasks: Tasks::default(),
             rules,
             can_plan: OnceCell::new(),
-            next_reclaim: now,
-            next_trim: now,
             counters: OfficeCounters::default(),
             tuning,
-            rng,
         };
-        office.review_downlink();
+        office.inbound.review(now, &office.links, &office.tuning.office);
         if stored.header.epoch_state == EpochState::New {
             office.links.warn(Warning::StoreReplaced);
         }
@@ -221,39 +135,34 @@ impl Office {
     }
 
     fn room_for(&self, peer: OfficeId) -> Headroom {
-        let ((to_send, to_read_ahead), allowance) = (self.send_memory.room_for(peer), self.probe_allowance());
+        let ((to_send, to_read_ahead), allowance) = (self.outbound.memory().room_for(peer), self.probe_allowance());
         let [for_own_stock, for_their_stock] = self.stock_memory.free();
         Headroom {
             for_own_stock,
             for_their_stock,
             to_send,
             to_read_ahead,
-            receiving: self.receive_room_for(peer),
-            disk_is_behind: self.receive_memory.is_disk_behind(),
-            inbox: self.inbox_room.bytes(),
+            receiving: self.inbound.room_for(peer, &self.tuning.office),
+            disk_is_behind: self.inbound.memory().is_disk_behind(),
+            inbox: self.inbound.inbox_room(),
             is_budget_spent: self.is_budget_spent,
             may_send: !self.deadlines.is_catching_up() && self.links.rules_are_confirmed(self.now),
             may_seal: self.mailroom.may_seal(peer),
             is_fetching: self.mailroom.is_fetching(self.now),
-            may_probe: self.probes.may_probe(self.now, peer, allowance),
-            may_speculate: self.probes.may_speculate(self.now, allowance),
+            may_probe: self.outbound.probes().may_probe(self.now, peer, allowance),
+            may_speculate: self.outbound.probes().may_speculate(self.now, allowance),
         }
     }
 
     /// Calls the conversation with `peer`, and carries out what it emits.
     pub(super) fn call<T>(&mut self, peer: OfficeId, action: impl FnOnce(&mut Conversation, &mut Context) -> T) -> T {
         let (room, roster) = (self.room_for(peer), self.links.roster());
-        let conversation = self.conversations.entry(peer).or_insert_with(|| {
+        let conversation = self.conversations.get_or_begin(peer, |seed| {
             let keys = Keys::agree(&self.identity, roster, self.lineage.office, peer);
-            Box::new(Conversation::new(
-                self.now,
-                keys,
-                (roster.epoch(peer).map(|epoch| epoch.number), self.owned.term_of(peer).unwrap_or_default()),
-                &self.tuning,
-                self.rng.u64(..),
-            ))
+            let (epoch, term) = (roster.epoch(peer).map(|epoch| epoch.number), self.owned.term_of(peer));
+            Conversation::new(self.now, keys, (epoch, term.unwrap_or_default()), &self.tuning, seed)
         });
-        let Self { now, links, lineage, tuning, durable, planner, events, .. } = self;
+        let Self { now, links, lineage, tuning, tasks, planner, events, .. } = self;
         let mut cx = Context {
             now: *now,
             peer,
@@ -261,7 +170,7 @@ impl Office {
             lineage,
             tuning: &tuning.office,
             room,
-            durable: *durable,
+            durable: tasks.durable(),
             planner,
             events,
         };
@@ -279,17 +188,14 @@ impl Office {
         let (result, (memory, arriving, downlink), stock) =
             self.call(peer, |it, cx| (action(it, cx), it.usage(cx), it.stock_bytes()));
         self.stock_memory.book(peer, stock);
-        let (rate, patience) =
-            (self.links.uplink().kbit_s().unwrap_or(self.tuning.office.nominal_kbit_s), self.tuning.office.patience);
-        self.send_memory.book(peer, memory, |bytes| self.now + time_to_send(bytes, rate) * patience);
-        self.receive_memory.book(self.now, peer, arriving);
-        self.grant_queue.book(peer, downlink);
+        self.outbound.book(self.now, peer, memory, self.links.uplink().kbit_s(), &self.tuning.office);
+        self.inbound.book(self.now, peer, arriving, downlink);
         result
     }
 
     /// The same, and it is stepped at the next `advance`.
     pub(super) fn wake<T>(&mut self, peer: OfficeId, action: impl FnOnce(&mut Conversation, &mut Context) -> T) -> T {
-        self.waiting.woken.insert(peer);
+        self.agenda.wake(peer);
         self.call_and_book(peer, action)
     }
 
@@ -317,17 +223,17 @@ impl Office {
             }
             Event::Warn(warning) => self.links.warn(warning),
             Event::WarnSparingly(warning) => self.links.warn_sparingly(now, warning),
-            Event::Probed(asks) => self.probes.charge(now, peer, Debt { asks, shares: 0 }, self.probe_allowance()),
+            Event::Probed(asks) => self.outbound.on_probed(now, peer, Debt { asks, shares: 0 }, self.probe_allowance()),
             Event::Speculated(shares) => {
-                self.probes.charge(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
+                self.outbound.on_probed(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
             }
-            Event::Answered => self.probes.refund(peer),
+            Event::Answered => self.outbound.on_answered(peer),
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };
                 self.links.warn(Warning::OutboxLost { to: OfficeName::of(self.roster(), peer), last });
                 self.claims.on_unknown_incarnation(latest, &mut self.lineage, &mut self.events);
             }
-            Event::Buffered(bytes) => self.receive_memory.add(peer, bytes),
+            Event::Buffered(bytes) => self.inbound.on_buffered(peer, bytes),
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
@@ -341,20 +247,16 @@ impl Office {
     }
 
     fn hand_out(&mut self, task: Task) {
-        self.issued += u64::from(matches!(task, Task::Apply(_)));
+        let number = self.tasks.issued() + 1;
         match &task {
             Task::Apply(Command::Deliver { content, .. }) => {
-                let disk = inbox_disk_for(content.body.len());
-                self.receive_memory.add_unsynced(self.issued, disk as usize);
-                self.inbox_room.on_delivery(self.issued, disk);
+                self.inbound.on_delivery(number, inbox_disk_for(content.body.len()));
                 self.counters.messages_received += 1;
             }
-            Task::Apply(command @ Command::TakeParcel { .. }) => {
-                self.receive_memory.add_unsynced(self.issued, command.content_len());
-            }
+            Task::Apply(command @ Command::TakeParcel { .. }) => self.inbound.on_parcel(number, command.content_len()),
             Task::Apply(Command::Key { keyings, .. }) => self.counters.messages_keyed += keyings.len() as u64,
             _ => {}
         }
-        self.tasks.push_back(task);
+        self.tasks.push(task);
     }
 }

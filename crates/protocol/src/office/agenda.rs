@@ -1,0 +1,82 @@
+//! Which conversations are to be stepped, and what the others wait for, apart from memory and the uplink.
+
+use super::line::Line;
+use crate::Time;
+use crate::conversation::Needs;
+use splitmesh_roster::OfficeId;
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(super) struct Agenda {
+    /// They have something new to act on.
+    woken: BTreeSet<OfficeId>,
+    timers: Line<Time>,
+    for_disk: BTreeSet<OfficeId>,
+    for_inbox_room: BTreeSet<OfficeId>,
+    for_links: BTreeSet<OfficeId>,
+    for_idle_uplink: BTreeSet<OfficeId>,
+}
+
+impl Agenda {
+    pub fn wake(&mut self, peer: OfficeId) {
+        self.woken.insert(peer);
+    }
+
+    pub fn wake_all(&mut self, peers: impl IntoIterator<Item = OfficeId>) {
+        self.woken.extend(peers);
+    }
+
+    pub fn wake_due(&mut self, now: Time) {
+        self.woken.extend(self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, peer)| peer));
+    }
+
+    pub fn on_durable(&mut self) {
+        self.woken.append(&mut self.for_disk);
+    }
+
+    pub fn on_inbox_room(&mut self) {
+        self.woken.append(&mut self.for_inbox_room);
+    }
+
+    pub fn on_links_changed(&mut self) {
+        self.woken.append(&mut self.for_links);
+    }
+
+    pub fn take_woken(&mut self) -> Option<OfficeId> {
+        self.woken.pop_first()
+    }
+
+    /// Files a conversation under what its step left it waiting for.
+    pub fn file(&mut self, peer: OfficeId, needs: &Needs) {
+        self.timers.set(peer, needs.wake_at);
+        self.for_disk.extend(needs.disk.then_some(peer));
+        self.for_inbox_room.extend(needs.inbox_room.then_some(peer));
+        self.for_links.extend(needs.links.then_some(peer));
+        if needs.idle_uplink {
+            self.for_idle_uplink.insert(peer);
+        } else {
+            self.for_idle_uplink.remove(&peer);
+        }
+    }
+
+    pub fn next_with_stock(&self) -> Option<OfficeId> {
+        self.for_idle_uplink.first().copied()
+    }
+
+    pub fn on_stock_sent(&mut self, peer: OfficeId) {
+        self.for_idle_uplink.remove(&peer);
+    }
+
+    /// When some conversation is next to be stepped.
+    pub fn due(&self, now: Time) -> Time {
+        if self.woken.is_empty() { self.timers.first().map_or(Time::MAX, |(at, _)| at) } else { now }
+    }
+
+    pub fn remove(&mut self, peer: OfficeId) {
+        let Self { woken, timers, for_disk, for_inbox_room, for_links, for_idle_uplink } = self;
+        timers.set(peer, None);
+        for set in [woken, for_disk, for_inbox_room, for_links, for_idle_uplink] {
+            set.remove(&peer);
+        }
+    }
+}

@@ -6,12 +6,14 @@ variants.py, and override the case's: `--offices 300 --seconds 60` makes the lar
 """
 
 import argparse
+import json
+import os
 import re
 import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby, takewhile
 from math import inf
@@ -29,8 +31,9 @@ SATELLITE_MS = 250
 class Run:
     """One workload and its record. A message that was never read is infinitely late."""
 
-    def __init__(self, workload: Path, record: Path, machine_s: float = 0) -> None:
-        self.machine_s = machine_s
+    def __init__(self, workload: Path, record: Path, samples: Sequence[threads.Sample] = ()) -> None:
+        setup_s = json.loads((record / "run.json").read_text())["setup_s"] if samples else 0
+        self.samples = [sample for sample in samples if sample.at >= setup_s]
         self.offices = [row["name"] for row in floor.table(workload, "offices")]
         self.on_satellite = {
             o["name"] for o in floor.table(workload, "offices") if float(o["delay_ms"]) >= SATELLITE_MS
@@ -77,6 +80,25 @@ class Run:
             "uplink_bytes_a_byte": up_bytes / sum(int(row["bytes"]) for row in self.traffic),
         }
 
+    def processors(self) -> Figures:
+        """Who takes them: the other nodes, and each kind of thread of the first office."""
+        offices, ms_a_message = set(self.offices), 1e3 / len(self.rows)
+        figures = {"relays_ms_a_message": 0.0, "other_offices_ms_a_message": 0.0}
+        for name, node in self.nodes.items():
+            if (office := name.partition("#")[0]) != self.offices[0]:
+                kind = "other_offices" if office in offices else "relays"
+                figures[f"{kind}_ms_a_message"] += float(node["cpu_s"]) * ms_a_message
+        if not self.samples:
+            return figures
+        first, last = self.samples[0], max(self.samples, key=lambda sample: sample.running.total())
+        busy = [sample for sample in self.samples if sample.at <= first.at + self.due[-1] / 1e3][-1]
+        figures["idle_cores"] = (busy.idle - first.idle) / (busy.at - first.at)
+        for name, ran_ns in reversed((last.running - first.running).most_common(6)):
+            waited_ns = last.waiting_for_a_core[name] - first.waiting_for_a_core[name]
+            figures[f"{name}_waiting_ms_a_message"] = waited_ns / 1e9 * ms_a_message
+            figures[f"{name}_ms_a_message"] = ran_ns / 1e9 * ms_a_message
+        return figures | {"machine_start_s": first.running["machine"] / 1e9}
+
 
 @dataclass(frozen=True)
 class Bench:
@@ -87,6 +109,7 @@ class Bench:
     variant: list[str]
     options: list[str]
     played: list[Path] | None
+    own_cores: int
 
     def play(self, *more: str) -> Run:
         if self.played:
@@ -98,11 +121,13 @@ class Bench:
             play = [str(self.lab), *self.verb, str(workload), f"--out={record}", *self.options]
             if status := subprocess.run([*generate, *options, *more], stdout=sys.stderr).returncode:
                 sys.exit(status)
-            with subprocess.Popen(play, stdout=sys.stderr) as lab:
-                machine_s = threads.machine_seconds(lab, record) if self.verb == ["run"] else 0
+            cores = sorted(os.sched_getaffinity(0))
+            others = ",".join(map(str, cores[self.own_cores :]))
+            with subprocess.Popen(["taskset", "--cpu-list", others, *play], stdout=sys.stderr) as lab:
+                samples = threads.watch(lab, record, set(cores[: self.own_cores])) if self.verb == ["run"] else []
             if lab.returncode:
                 sys.exit(lab.returncode)
-            return Run(workload, record, machine_s)
+            return Run(workload, record, samples)
 
     def play_calm(self) -> Run:
         """The same seed's traffic, with no faults but the mission's jammers and churn."""
@@ -116,8 +141,12 @@ def waits(bench: Bench) -> Figures:
 
 def hub_part(bench: Bench) -> Figures:
     run = bench.play()
-    hub = {"machine_ms_a_message": 1e3 * run.machine_s / len(run.rows)}
-    hub["peak_rss_mb"] = float(run.nodes[run.offices[0]]["peak_rss_mb"])
+    hub = run.processors() | {"peak_rss_mb": float(run.nodes[run.offices[0]]["peak_rss_mb"])}
+    for label, end in (("out", "from"), ("in", "to")):
+        rows = [row for row in run.rows if run.traffic[row][end] == run.offices[0]]
+        hub[f"{label}_accepted_p99_ms"] = floor.percentile([run.accepted[row] - run.due[row] for row in rows], 0.99)
+        for quarter, group in groupby(rows, key=lambda row: 1 + int(4 * run.due[row] / (run.due[-1] + 1))):
+            hub[f"{label}_p99_ms_in_quarter_{quarter}"] = run.wait(group, 0.99)
     return run.costs() | hub | run.over_floor(run.rows)
 
 
@@ -312,6 +341,7 @@ def main() -> None:
     parser.add_argument("--drain-s", type=int, help="how long to wait for the last messages, in place of the case's")
     parser.add_argument("--simulate", action="store_true", help="under virtual time, which measures no CPU or memory")
     parser.add_argument("--played", type=Path, nargs=2, metavar=("WORKLOAD", "RECORD"), help="use a run already made")
+    parser.add_argument("--own-cores", type=int, default=0, help="set so many aside for the first office")
     args, overrides = parser.parse_known_args()
     if not args.played and not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
@@ -319,7 +349,8 @@ def main() -> None:
     if args.drain_s is not None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
-    bench = Bench(args.lab, verb, args.seed, args.scratch, variant.split() + overrides, options.split(), args.played)
+    arguments = variant.split() + overrides, options.split()
+    bench = Bench(args.lab, verb, args.seed, args.scratch, *arguments, args.played, args.own_cores)
     figures = compute(bench)
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")

@@ -1,9 +1,24 @@
-"""Watches the first office of a lab run, whose main thread is its state machine."""
+"""Watches the threads of a lab run's first office, whose main thread is its state machine, and the machine's idle time."""
 
+import os
 import subprocess
 import time
+from collections import Counter
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
+
+IDLE_FIELDS = slice(4, 6)  # of /proc/stat's first line: idle, and waiting for a disk
+
+
+@dataclass(frozen=True)
+class Sample:
+    """Totals so far: seconds, and for threads nanoseconds, by name. The main thread is `machine`."""
+
+    at: float
+    idle: float
+    running: Counter[str]
+    waiting_for_a_core: Counter[str]
 
 
 def first_office(record: Path) -> int | None:
@@ -14,12 +29,26 @@ def first_office(record: Path) -> int | None:
     return int(found[0]) if found else None
 
 
-def machine_seconds(lab: subprocess.Popen[bytes], record: Path) -> float:
-    """Waits for the lab to end, and returns the CPU time of that thread, its start included."""
-    pid, seconds = None, 0.0
+def sample(pid: int, at: float) -> Sample:
+    running: Counter[str] = Counter()
+    waiting: Counter[str] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name = "machine" if task.name == str(pid) else (task / "comm").read_text().strip()
+        ran_ns, waited_ns, _ = map(int, (task / "schedstat").read_text().split())
+        running[name] += ran_ns
+        waiting[name] += waited_ns
+    ticks = sum(map(int, Path("/proc/stat").read_text().split()[IDLE_FIELDS]))
+    return Sample(at, ticks / os.sysconf("SC_CLK_TCK"), running, waiting)
+
+
+def watch(lab: subprocess.Popen[bytes], record: Path, cores: set[int]) -> list[Sample]:
+    """Waits for the lab to end. The office is moved to `cores`, if there are any."""
+    pid, samples, start = None, [], time.monotonic()
     while lab.poll() is None:
         time.sleep(0.25 if pid else 2)
         with suppress(OSError):  # The run is starting or ending.
-            pid = pid or first_office(record)
-            seconds = int(Path(f"/proc/{pid}/task/{pid}/schedstat").read_text().split()[0]) / 1e9
-    return seconds
+            if pid := pid or first_office(record):
+                for task in Path(f"/proc/{pid}/task").iterdir() if cores else []:
+                    os.sched_setaffinity(int(task.name), cores)
+                samples.append(sample(pid, time.monotonic() - start))
+    return samples

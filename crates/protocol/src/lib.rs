@@ -5,6 +5,7 @@
 mod conversation;
 mod driver;
 mod fair_queue;
+mod guards;
 mod health;
 mod ids;
 mod job;

@@ -3,7 +3,6 @@
 //! The [`table`] holds each link's state, the [`dialler`] opens and closes them, the [`detector`] finds those that have
 //! died, and [`rates`] measures the access link. This module only passes events among them.
 
-mod blame;
 mod card;
 mod config;
 mod confirmation;
@@ -11,10 +10,7 @@ mod detector;
 mod dialler;
 mod facade;
 mod fleet;
-mod floods;
-mod guards;
 mod lateness;
-mod network_time;
 mod queries;
 mod rates;
 mod readiness;
@@ -22,14 +18,14 @@ mod reporter;
 mod survey;
 mod table;
 #[cfg(test)]
-mod tests;
-mod twins;
+pub(crate) mod tests;
 
+pub(crate) use crate::guards::{Excess, Kind};
 pub(crate) use facade::Delivery;
 pub use fleet::quota as links_per_operator;
 pub(crate) use fleet::{Fleet, find_end, site_number};
-pub(crate) use floods::{Excess, Kind};
 
+use crate::guards::{Guards, Origin};
 use crate::links::Links;
 use crate::wire::{Frame, Refusal};
 use crate::{LinkId, Time, Tuning, Warning};
@@ -92,7 +88,7 @@ pub(crate) struct LinkManager {
     survey: survey::Survey,
     confirmation: confirmation::Confirmation,
     card: card::CardKeeper,
-    guards: guards::Guards,
+    guards: Guards,
     /// The last word of each relay that has not let this office in since.
     refusals: BTreeMap<Slot, Refusal>,
     changes: Changes,
@@ -125,7 +121,7 @@ impl LinkManager {
             survey: Default::default(),
             confirmation: Default::default(),
             card: Default::default(),
-            guards: guards::Guards::new(identity, seed),
+            guards: Guards::new(identity, seed),
             refusals: BTreeMap::new(),
             changes: Changes::default(),
             links: Links::new(identity.public(), roster, tuning.clone()),
@@ -156,6 +152,20 @@ impl LinkManager {
 
     fn jammers(&self) -> usize {
         self.rules.policy.jammers.into()
+    }
+
+    pub fn serves(&self) -> bool {
+        self.guards.serves()
+    }
+
+    /// Returns when to be called again.
+    fn advance_guards(&mut self, now: Time) -> Time {
+        let served = self.serves();
+        let due = self.guards.advance(now, &mut self.links, &mut self.rng, self.readiness.is_usable());
+        if !served && self.is_usable() {
+            (self.changes.links, self.changes.back_online) = (true, true);
+        }
+        due
     }
 
     fn suspect(&mut self, now: Time, suspicion: Suspicion) {
@@ -192,13 +202,16 @@ impl LinkManager {
                     self.rates.on_handshake(now, entry.since);
                     self.report_rates();
                 }
-                self.guard_link(now, link, slot);
+                self.guards.on_up(now, &mut self.links, link, slot);
                 self.detector.on_new_link(slot);
                 self.ping(now, slot);
             }
             // Whoever it is, it is in the roster and may have a newer one.
             None if self.dialler.is_seed(link) => {
-                self.stand_by_on(link);
+                // It speaks as another incarnation, so that it displaces no link.
+                let hello =
+                    Frame::Hello { incarnation: self.rng.u64(..), serves: false, nonce: None, assignment: None };
+                self.links.send_upkeep(link, &hello);
                 self.links.ping(now, link);
             }
             wrong => {
@@ -209,7 +222,7 @@ impl LinkManager {
     }
 
     fn on_down(&mut self, now: Time, link: LinkId) {
-        self.unguard_link(link);
+        self.guards.on_down(link);
         if let Some((slot, was_live)) = self.table.on_down(now, link, &self.tuning.links.dialling) {
             self.detector.on_closed(now, slot, was_live);
             self.dialler.dial_soon(now);
@@ -217,7 +230,9 @@ impl LinkManager {
     }
 
     fn on_relay_frame(&mut self, now: Time, link: LinkId, slot: Slot, frame: &Frame) {
-        self.guard_frame(now, link, slot, frame);
+        let (served, origin) = (self.serves(), Origin { link, slot, pinged_at: self.detector.pinged_at(slot) });
+        self.guards.on_frame(now, &mut self.links, origin, frame);
+        self.changes.links |= served != self.serves();
         if let Frame::Refused(refusal) = frame {
             self.refusals.insert(slot, *refusal);
             return;
@@ -225,7 +240,7 @@ impl LinkManager {
         let was_offline = self.table.ends().is_empty();
         let Some(entry) = self.table.on_heard(now, slot, link) else { return };
         self.detector.on_heard(now);
-        let pinged_at = matches!(frame, Frame::Pong { .. }).then(|| self.detector.pinged_at(slot));
+        let pinged_at = matches!(frame, Frame::Pong { .. }).then_some(origin.pinged_at);
         if !entry.is_live() && (pinged_at.flatten().is_some() || entry.round_trip.is_some()) {
             self.dialler.on_live(now, slot, entry, was_offline);
             self.table.on_live(now, slot, link);

@@ -1,13 +1,16 @@
-//! What an office passes through to its links: the driver's inputs and polls, frames, the roster and warnings.
+//! What an office passes through to its links: the driver's inputs and polls, frames, the roster, warnings, and
+//! what it tells the [guards](crate::guards).
 
 use super::LinkManager;
 use super::rates::Direction;
+use crate::guards::{Excess, Junk};
 use crate::links::{LinkCounters, LinkEvent};
 use crate::pacer::Pacer;
-use crate::wire::{Frame, cost_on_link};
-use crate::{LinkAction, LinkId, Notice, Time, Warning};
+use crate::wire::{Assignment, Frame, cost_on_link};
+use crate::{Incarnation, LinkAction, LinkId, Notice, Time, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Update};
+use std::time::Duration;
 
 /// An office-to-office body. Only the relay vouches for any of it.
 pub(crate) struct Delivery<'a> {
@@ -120,6 +123,55 @@ impl LinkManager {
     /// For warnings that a peer can provoke at will.
     pub fn warn_sparingly(&mut self, now: Time, warning: Warning) {
         self.links.warn_sparingly(now, warning);
+    }
+
+    pub fn on_old_protocol(&mut self, now: Time, key: PublicKey) {
+        self.links.on_old_protocol(now, key);
+    }
+
+    pub fn network_time(&self, now: Time) -> Option<Duration> {
+        self.guards.network_time(now)
+    }
+
+    pub fn is_standing_down(&self) -> bool {
+        self.guards.is_standing_down()
+    }
+
+    pub fn knows_this_key(&self, now: Time, from: OfficeId) -> bool {
+        self.guards.knows_this_key(now, &self.links, from)
+    }
+
+    pub fn set_assignment(&mut self, now: Time, incarnation: Incarnation, assignment: Assignment) {
+        self.guards.set_assignment(now, &mut self.links, incarnation, assignment);
+    }
+
+    pub fn note_good_tag(&mut self, now: Time, from: OfficeId) {
+        self.guards.note_good_tag(now, &self.links, from);
+    }
+
+    pub fn note_old_tag(&mut self, from: OfficeId) {
+        self.guards.note_old_tag(&self.links, from);
+    }
+
+    pub fn note_bad_tag(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
+        self.guards.note_bad_tag(now, &self.links, from, back);
+        self.note_useless(now, from, back, len);
+    }
+
+    /// For a body that anyone can have made, and that no honest office sends.
+    pub fn note_useless(&mut self, now: Time, from: OfficeId, back: Lane, len: usize) {
+        let (junk, downlink_kbit_s) = (Junk { from, back, bytes: cost_on_link(len) as u64 }, self.downlink_kbit_s());
+        self.guards.floods().note_forgeable(now, &mut self.links, junk, downlink_kbit_s);
+    }
+
+    pub fn note_unknown_kind(&mut self, from: OfficeId, kind: u8) {
+        self.guards.floods().note_unknown_kind(&mut self.links, from, kind);
+    }
+
+    /// For so many bytes of well-tagged shares that are beyond their sender's credit, unless they are replays.
+    pub fn note_excess(&mut self, now: Time, from: OfficeId, back: Lane, len: usize, excess: Excess) {
+        let (junk, downlink_kbit_s) = (Junk { from, back, bytes: len as u64 }, self.downlink_kbit_s());
+        self.guards.floods().note_excess(now, &mut self.links, junk, excess, downlink_kbit_s);
     }
 
     fn handle_events(&mut self, now: Time) {

@@ -35,6 +35,11 @@ impl LinkManager {
         self.readiness.is_usable() && self.serves()
     }
 
+    /// Whether enough relays are in reach to hold a roster update past the jammers. That can be long before mail can go.
+    pub fn can_reach_roster(&self) -> bool {
+        self.serves() && self.ends().len() > self.jammers()
+    }
+
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.
     pub fn is_ready_for(&self, payload_len: usize, theirs: &LinkReport) -> bool {
         self.is_settled() && !theirs.is_partial
@@ -73,7 +78,7 @@ impl LinkManager {
                 relays: ends.len(),
                 links_up: self.table.operator(operator).live,
                 links_down: ends.iter().filter(|end| self.is_known_dead(end.slot)).count(),
-                bad_shares: self.bad_frames(operator),
+                bad_shares: self.guards.bad_frames(operator),
             }
         };
         self.fleet.by_operator().map(status).collect()

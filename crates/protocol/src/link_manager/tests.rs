@@ -1,7 +1,9 @@
+pub mod mesh;
+
 use super::LinkManager;
-use super::guards::mesh::{Mesh, RELAYS, TICK};
 use crate::Time;
 use crate::wire::{Frame, Refusal};
+use mesh::{Mesh, RELAYS, TICK};
 use splitmesh_roster::{Card, OfficeId, Update};
 
 const JAMMERS: std::ops::Range<usize> = 0..6;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A frame that this office had no use for.
 #[derive(Clone, Copy)]
-pub(super) struct Junk {
+pub(crate) struct Junk {
     pub from: OfficeId,
     /// Its first relay is the one that delivered the frame.
     pub back: Lane,
@@ -112,7 +112,7 @@ struct LanesMuted {
 }
 
 #[derive(Default)]
-pub(super) struct Floods {
+pub(crate) struct Floods {
     window: Window,
     arrivals: Arrivals,
     muted: BTreeMap<OfficeId, Muted>,

@@ -1,4 +1,4 @@
-use super::mesh::{EPOCH, EXCESS, FORGED, GOOD, Mesh, RELAYS, REPLAYED, TICK};
+use crate::link_manager::tests::mesh::{EPOCH, EXCESS, FORGED, GOOD, Mesh, RELAYS, REPLAYED, TICK};
 use crate::wire::{Assignment, Frame};
 use crate::{Incarnation, Time, Warning};
 use splitmesh_flow::Lane;

@@ -1,6 +1,6 @@
 //! Real link managers on real relays, joined in memory under virtual time.
 
-use crate::link_manager::{Excess, Kind};
+use crate::guards::{Excess, Kind};
 use crate::link_manager::{LinkConfig, LinkManager};
 use crate::wire::Frame;
 use crate::{LinkAction, LinkId, Machine, Notice, Relay, Time, Warning};

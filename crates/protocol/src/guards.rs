@@ -1,0 +1,131 @@
+//! What an office does on its links besides keeping them: it tells the time, yields to a twin, and ends floods.
+
+mod blame;
+mod floods;
+mod network_time;
+#[cfg(test)]
+mod tests;
+mod twins;
+
+pub(crate) use floods::{Excess, Junk, Kind};
+
+use crate::links::Links;
+use crate::wire::{Assignment, Frame, cost_on_link};
+use crate::{Incarnation, LinkId, Time};
+use blame::Blame;
+use floods::Floods;
+use network_time::NetworkTime;
+use splitmesh_flow::{Lane, OperatorId, Slot};
+use splitmesh_roster::{Identity, OfficeId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use twins::Twins;
+
+/// Where a frame came from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub link: LinkId,
+    pub slot: Slot,
+    /// When the ping that the relay has yet to answer was sent.
+    pub pinged_at: Option<Time>,
+}
+
+pub(crate) struct Guards {
+    clock: NetworkTime,
+    twins: Twins,
+    floods: Floods,
+    blame: Blame,
+    bad_frames: BTreeMap<OperatorId, u64>,
+}
+
+impl Guards {
+    pub fn new(identity: &Identity, seed: u64) -> Self {
+        let (clock, floods, blame, bad_frames) = Default::default();
+        Self { clock, twins: Twins::new(identity, seed), floods, blame, bad_frames }
+    }
+
+    /// Since the Unix epoch, once enough relays have told the time that jammers cannot move it.
+    pub fn network_time(&self, now: Time) -> Option<Duration> {
+        self.clock.read(now)
+    }
+
+    /// False until the relays have been asked for a twin, and while one is alive.
+    pub fn serves(&self) -> bool {
+        self.twins.serves()
+    }
+
+    /// Another running copy of this office has proved itself. This one sends and gets no bodies meanwhile.
+    pub fn is_standing_down(&self) -> bool {
+        self.twins.is_standing_down()
+    }
+
+    /// Whether the sender has tagged under this office's key for so long that none of its older frames is on its way.
+    pub fn knows_this_key(&self, now: Time, links: &Links, from: OfficeId) -> bool {
+        self.blame.is_proved(now, links.roster(), from)
+    }
+
+    pub fn bad_frames(&self, operator: OperatorId) -> u64 {
+        self.bad_frames.get(&operator).copied().unwrap_or(0)
+    }
+
+    /// Tells the relays which senders' frames this member is to get.
+    pub fn set_assignment(&mut self, now: Time, links: &mut Links, incarnation: Incarnation, assignment: Assignment) {
+        self.twins.set_assignment(now, links, incarnation, assignment);
+    }
+
+    pub fn note_good_tag(&mut self, now: Time, links: &Links, from: OfficeId) {
+        self.blame.note_good_tag(now, links.roster(), from, links.tuning().floods.key_change_time);
+    }
+
+    /// For a bad tag that may be under this office's former key, and so counts against nobody.
+    pub fn note_old_tag(&mut self, links: &Links, from: OfficeId) {
+        self.blame.doubt(links.roster(), from);
+    }
+
+    /// For a body that does not parse or fails its tag.
+    pub fn note_bad_tag(&mut self, now: Time, links: &Links, from: OfficeId, back: Lane) {
+        if let Some(operator) = self.blame.note_bad_tag(now, links.roster(), from, back) {
+            *self.bad_frames.entry(operator).or_default() += 1;
+        }
+    }
+
+    pub fn floods(&mut self) -> &mut Floods {
+        &mut self.floods
+    }
+
+    /// Comes before anything else is sent on the link.
+    pub fn on_up(&mut self, now: Time, links: &mut Links, link: LinkId, slot: Slot) {
+        self.twins.on_up(now, links, link, slot);
+        self.floods.on_up(now, links, link, slot);
+    }
+
+    pub fn on_down(&mut self, link: LinkId) {
+        self.twins.on_down(link);
+        self.floods.on_down(link);
+    }
+
+    pub fn on_frame(&mut self, now: Time, links: &mut Links, origin: Origin, frame: &Frame) {
+        let (Self { clock, twins, floods, .. }, Origin { link, slot, pinged_at }) = (self, origin);
+        match frame {
+            Frame::Pong { clock_ms, .. } => {
+                let (fresh_for, jammers) = (links.tuning().clock.fresh_for, links.jammers());
+                let is_prompt = pinged_at.is_some_and(|at| now < at + links.tuning().clock.longest_round_trip);
+                clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
+                twins.on_heard(now, links, || clock.read(now));
+            }
+            Frame::Deliver { body, .. } => floods.on_arrival(now, cost_on_link(body.len()) as u64),
+            Frame::Vacancy { after_ms } => twins.on_vacancy(now, slot, Time::from_millis((*after_ms).into())),
+            Frame::Twin { nonce, proof } => {
+                twins.on_heard(now, links, || clock.read(now));
+                twins.on_twin_frame(now, links, link, *nonce, proof.as_deref());
+            }
+            _ => {}
+        }
+    }
+
+    /// `has_linked` says that the office has most of the links that it will get. Returns when to be called again.
+    pub fn advance(&mut self, now: Time, links: &mut Links, rng: &mut fastrand::Rng, has_linked: bool) -> Time {
+        self.floods.pardon_successors(links);
+        self.twins.advance(now, links, rng, has_linked)
+    }
+}

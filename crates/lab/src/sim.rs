@@ -17,6 +17,7 @@ mod network;
 mod office;
 mod pipe;
 mod play;
+mod processor;
 mod relay;
 mod request;
 mod sockets;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 pub const TLS_RECORD_PAYLOAD: usize = 16_384;
 const TLS_RECORD_OVERHEAD: usize = 22;
+/// A handshake takes each end about as long as so many frames.
+const HANDSHAKE_FRAMES: usize = 10;
 
 pub enum Packet {
     Syn,
@@ -21,6 +23,15 @@ pub enum Packet {
 }
 
 impl Packet {
+    /// What it costs the processor that it reaches, in frames.
+    pub fn work(&self) -> usize {
+        match self {
+            Self::Data(data) => frames(data).count(),
+            Self::ClientHello | Self::ServerHello => HANDSHAKE_FRAMES,
+            _ => 0,
+        }
+    }
+
     /// With TLS, TCP and IP. Like the real shaper, it charges nothing for a segment with no payload.
     fn wire_bytes(&self) -> u64 {
         wire_bytes(match self {
@@ -68,26 +79,6 @@ impl Pipe {
         self.bytes += bytes;
         self.free_at = self.free_at.max(now) + (bytes as f64 * 8_000.0 / self.mbit_s).ceil() as Nanos;
         self.free_at
-    }
-}
-
-/// A machine that takes a fixed time over each frame, in or out. What arrives meanwhile waits in its sockets.
-#[derive(Default)]
-pub struct Processor {
-    pub per_frame: Nanos,
-    free_at: Nanos,
-}
-
-impl Processor {
-    /// When it is done with `frames` more that are ready at `now`.
-    pub fn work(&mut self, now: Nanos, frames: usize) -> Nanos {
-        self.free_at = self.free_at.max(now) + self.per_frame * frames as Nanos;
-        self.free_at
-    }
-
-    /// Writing puts off what has yet to be read.
-    pub fn note_write(&mut self) {
-        self.free_at += self.per_frame;
     }
 }
 

@@ -47,6 +47,12 @@ pub struct SimArgs {
     /// Microseconds that the first office takes over each frame, in or out, to model a hub that cannot keep up
     #[arg(long, default_value_t = 0)]
     pub first_office_frame_us: u64,
+    /// Deal the other offices over shared processors, which take these microseconds over each frame
+    #[arg(long, value_delimiter = ',', value_name = "US,..")]
+    pub office_processors: Vec<u64>,
+    /// The same for the relays
+    #[arg(long, value_delimiter = ',', value_name = "US,..")]
+    pub relay_processors: Vec<u64>,
     /// After a cut, make TCP resend only when its doubling pause is up, and not at once
     #[arg(long)]
     pub tcp_backoff: bool,
@@ -84,6 +90,8 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
     sim.bring_up();
     say(&sim, "the network is up");
     sim.slow_down(0, Duration::from_micros(args.first_office_frame_us));
+    sim.deal_over_processors((1..sim.offices()).map(Node::Office), &args.office_processors);
+    sim.deal_over_processors((0..workload.relays.len()).map(Node::Relay), &args.relay_processors);
     sim.play(&workload, Duration::from_secs(args.drain_s.into()))?;
     say(&sim, "the workload is played");
 
@@ -102,6 +110,13 @@ fn play_and_report(args: &SimArgs) -> Result<bool> {
 }
 
 impl Sim {
+    /// In turn, as `run` deals nodes over hosts.
+    fn deal_over_processors(&mut self, nodes: impl Iterator<Item = Node> + Clone, frame_us: &[u64]) {
+        for (place, us) in frame_us.iter().enumerate() {
+            self.share_processor(nodes.clone().skip(place).step_by(frame_us.len()), Duration::from_micros(*us));
+        }
+    }
+
     /// Plays the traffic and the faults, until all is settled or `drain` after the last of them.
     pub fn play(&mut self, workload: &Workload, drain: Duration) -> Result<()> {
         let (origin, mut traffic) = (self.checker.origin, workload.traffic.iter().peekable());

@@ -3,7 +3,8 @@
 use super::context::{Context, Event};
 use super::events::{MILLISECOND, Nanos, nanos};
 use super::network::{HostIndex, Network};
-use super::pipe::{Packet, Pipe, Processor, TLS_RECORD_PAYLOAD, frames};
+use super::pipe::{Packet, Pipe, TLS_RECORD_PAYLOAD};
+use super::processor::Processor;
 use rustc_hash::FxHashMap;
 use splitmesh_protocol::LinkId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -219,8 +220,7 @@ impl Sockets {
             }
             (Some(_), packet) => {
                 let through = self.down.carry(context.now(), &packet);
-                let count = if let Packet::Data(data) = &packet { frames(data).count() } else { 0 };
-                context.events.at(self.processor.work(through, count), Event::Land(Segment { on, packet }));
+                context.events.at(self.processor.work(through, packet.work()), Event::Land(Segment { on, packet }));
             }
         }
     }

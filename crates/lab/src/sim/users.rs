@@ -58,6 +58,13 @@ impl Sim {
         self.at_host(Node::Office(office), |host, _| host.sockets.processor.per_frame = nanos(per_frame));
     }
 
+    /// Puts the nodes on one processor, which takes this long over each of their frames, in or out.
+    pub fn share_processor(&mut self, nodes: impl IntoIterator<Item = Node>, per_frame: Duration) {
+        let hosts: Vec<_> = nodes.into_iter().map(|node| self.index_of(node)).collect();
+        hosts.iter().for_each(|host| self.hosts[*host].sockets.processor.per_frame = nanos(per_frame));
+        self.shared_processors.add(hosts);
+    }
+
     /// Starts the relays and then the offices, not all in one instant.
     pub fn start_all(&mut self) {
         for (turn, node) in (0..).zip(self.workload.nodes()) {

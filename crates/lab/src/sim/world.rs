@@ -11,6 +11,7 @@ use super::members::Seat;
 use super::network::{HostIndex, Network, Site};
 use super::office::OfficeNode;
 use super::pipe::Pipe;
+use super::processor::SharedProcessors;
 use super::relay::RelayNode;
 use super::sockets::Sockets;
 use crate::deployment::{self, Deployment};
@@ -74,6 +75,7 @@ pub struct Sim {
     /// By office.
     pub(super) twin_hosts: BTreeMap<usize, HostIndex>,
     pub(super) member_hosts: BTreeMap<Seat, HostIndex>,
+    pub(super) shared_processors: SharedProcessors,
     /// When each host next has something to do.
     next_at: Vec<Nanos>,
     pub(super) checker: Checker,
@@ -104,6 +106,7 @@ impl Sim {
             relay_hosts: Vec::new(),
             twin_hosts: BTreeMap::new(),
             member_hosts: BTreeMap::new(),
+            shared_processors: SharedProcessors::default(),
             next_at: Vec::new(),
             checker: Checker::new(workload.offices.len(), options.trace),
             random: fastrand::Rng::with_seed(options.seed),
@@ -274,13 +277,17 @@ impl Sim {
         while let Some(start) = self.next_at.iter().copied().min().filter(|&start| start <= time) {
             let (end, network) = (time.min(start + window - 1), &self.network);
             busy.extend((0..self.hosts.len()).filter(|&host| self.next_at[host] <= end));
+            busy.iter().for_each(|&host| self.shared_processors.queue(host, &mut self.hosts[host].sockets.processor));
             if self.options.parallel && busy.len() >= FEWEST_FOR_THREADS {
                 let due = self.hosts.iter_mut().zip(&self.next_at).filter(|(_, next_at)| **next_at <= end);
                 due.collect::<Vec<_>>().into_par_iter().with_max_len(8).for_each(|(host, _)| host.run_to(network, end));
             } else {
                 busy.iter().for_each(|&host| self.hosts[host].run_to(network, end));
             }
-            busy.drain(..).for_each(|host| self.hand_on(host));
+            for host in busy.drain(..) {
+                self.shared_processors.charge(start, host, &mut self.hosts[host].sockets.processor);
+                self.hand_on(host);
+            }
         }
         self.now = self.now.max(time);
         self.checker.now = self.now;

@@ -177,7 +177,9 @@ fn a_running_office_grows_to_three_and_outlives_its_first_machine() {
         members.clone()
     });
     hq.run(&["member", "add", "--address", &free_address(6), "--out", &out]).fails_with("cannot create");
-    assert!(hq.run(&["status"]).ok().stdout().contains("3 of 3 members serving; 1 more can fail"));
+    // Mail from before the others joined has one copy at first, and until it has two no member can be spared.
+    let has_spare = || hq.run(&["status"]).ok().stdout().contains("3 of 3 members serving; 1 more can fail");
+    eventually("one more can fail", || has_spare().then_some(()));
 
     let reads = |member: &Office, token: &str| {
         Office { token: token.into(), ..member.clone() }.http("GET", "/v1/inbox", &[], b"").status

@@ -28,14 +28,32 @@ pub const SAFE_FLEET: u16 = 48;
 const MOST_NETWORKS: usize = 10;
 static NETWORKS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
+/// A place among the running networks. A start that panics gives it back too.
+struct Permit;
+
+impl Permit {
+    fn wait() -> Self {
+        *NETWORKS.1.wait_while(NETWORKS.0.lock().unwrap(), |running| *running >= MOST_NETWORKS).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        *NETWORKS.0.lock().unwrap() -= 1;
+        NETWORKS.1.notify_one();
+    }
+}
+
 pub struct Network {
     pub founded: Founded,
     relays: Vec<Waker>,
+    _permit: Permit,
 }
 
 impl Network {
     pub fn start(relays: u16) -> Self {
-        *NETWORKS.1.wait_while(NETWORKS.0.lock().unwrap(), |running| *running >= MOST_NETWORKS).unwrap() += 1;
+        let permit = Permit::wait();
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let sockets: Vec<_> = (0..relays).map(|_| Tcp::new(Some((Ipv4Addr::LOCALHOST, 0).into())).unwrap()).collect();
         let mut blueprint = Blueprint::uniform(12, relays, 3);
@@ -48,7 +66,7 @@ impl Network {
             let roster = founded.roster.clone();
             thread::spawn(move || run_relay(&identity, roster, tcp, seed));
         }
-        Self { founded, relays }
+        Self { founded, relays, _permit: permit }
     }
 
     /// Starts `office-N`.
@@ -75,8 +93,6 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.relays.iter().for_each(Waker::stop);
-        *NETWORKS.0.lock().unwrap() -= 1;
-        NETWORKS.1.notify_one();
     }
 }
 

@@ -11,11 +11,10 @@ import random
 import subprocess
 import sys
 import tempfile
-import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+from harness import local_network
 
 DESCRIPTION = Path(__file__).parent.parent / "crates/node/src/api/openapi.json"
 RANDOM = random.Random(1)
@@ -34,18 +33,6 @@ def generate(out: Path) -> None:
         ran = subprocess.run(command.split(), cwd=out, capture_output=True, text=True, check=False)
         assert ran.returncode == 0, ran.stdout + ran.stderr
     sys.path.insert(0, str(out))
-
-
-@contextmanager
-def network(binary: str, folder: Path) -> Iterator[list[Node]]:
-    with subprocess.Popen([binary, "up", "--dir", folder, "--offices", "2", "--relays", "48"]) as up:
-        try:
-            while not (folder / "nodes.json").exists():
-                assert up.poll() is None, "`up` has ended"
-                time.sleep(0.05)
-            yield json.loads((folder / "nodes.json").read_text())["offices"]
-        finally:
-            up.terminate()
 
 
 def split_bodies(answer: bytes) -> list[bytes]:
@@ -117,7 +104,8 @@ def try_openapi_python_client(sender: Node, recipient: Node) -> None:
 def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         generate(Path(scratch))
-        with network(sys.argv[1], Path(scratch) / "network") as (sender, recipient):
+        with local_network(sys.argv[1], Path(scratch) / "network", offices=2, relays=48) as nodes:
+            sender, recipient = nodes["offices"]
             try_openapi_generator(sender, recipient)
             try_openapi_python_client(sender, recipient)
     print("Both generated clients sent, batched and read the same bytes.")

@@ -7,12 +7,16 @@ import json
 import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests"))
+from harness import local_network
 
 REPEATS = 15
 BATCH_BYTES = 8 << 20
@@ -38,16 +42,9 @@ class Bench:
     @contextmanager
     def network(self, name: str) -> Iterator[float]:
         """Runs `up`, and yields how long it took to be ready."""
-        folder, started = self.scratch / name, time.perf_counter()
-        with subprocess.Popen([self.binary, "up", "--dir", folder], stderr=subprocess.DEVNULL) as up:
-            try:
-                while not (folder / "nodes.json").exists():
-                    if up.poll() is not None:
-                        raise SystemExit("splitmesh up failed")
-                    time.sleep(0.002)
-                yield time.perf_counter() - started
-            finally:
-                up.terminate()
+        started = time.perf_counter()
+        with local_network(self.binary, self.scratch / name):
+            yield time.perf_counter() - started
 
     def ask_sender(self, method: str, path: str, body: bytes | None = None) -> dict[str, Any]:
         office = json.loads((self.scratch / "net" / "nodes.json").read_text())["offices"][0]

@@ -1,4 +1,4 @@
-"""Watches the threads of a lab run's first office, whose main thread is its state machine, and the machine's idle time."""
+"""Watches the threads of a lab run's first office, and the machine's idle time. The main one is its state machine."""
 
 import os
 import subprocess

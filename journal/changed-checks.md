@@ -238,3 +238,24 @@ Five of 20 runs of the outside check never drained. Messages stayed `delivered` 
 | --- | --- |
 | An outbox that was short of messages stopped following delivered ones. If the recipient then lost its disk, nobody was told. | Fixed. The check admitted it for a few commits, and no longer does. |
 | A restored sender asks after mail whose fate its recipient has forgotten. | **The check is weaker, since the product is**, and the manual says so. It admits this only after that sender's rollback, once its outbox has been empty for 20 s. |
+
+## In 0.4, read by a second reader
+
+| change | verdict | now |
+| --- | --- | --- |
+| The explorer allows a sender memory for a message that was keyed with few relays | **Looser**, and the test was changed in place of the system. | Unchanged. |
+| Mail that stays `delivered` | **Wider than the manual**: any rollback of the sender excused it. | The restored copy must have held the message, the pair must have used over 64 queues, and the outbox must have emptied since. |
+| A member's fault waits for `failures_to_spare` | **Looser**: it took the product's count on trust. | It also counts the voters. |
+| `superseded` in overload seeds | **Wider than its comment.** | Only once the hub has been wiped. |
+| At most ten of the node's test networks at once | As strict. Only the sweep waits for one while it holds one, so it cannot deadlock. | A start that panics gives its place back. |
+| `mailboxes.rs` waits for a restarted member to serve | As strict: the receipt is still demanded. | |
+| The group's seeds wait 200 ms after healing | Stricter: a wrong batch that lands late must be mended too. | |
+| `members.rs` waits for "1 more can fail" | As strict. The status was right to say otherwise while old mail had one copy. | |
+
+Three of the outside check's own rules were wrong, and were replaced.
+
+| rule | why it was wrong | now |
+| --- | --- | --- |
+| `attempts` counts only claims that were answered, or whose answer was lost | With two followers cut apart, a claim with a lease of 1 s took 3.2 s. Its lease lapsed and went to another worker before its answer left. The API's page says that this counts. | Such a claim may count, if a member was struck, it outlasted its lease, and another claim took the message meanwhile. |
+| Every large file is saved | With `--tight`, the sender's spares give way. A recipient that is then wiped loses some pieces for good, and the rest stay in its inbox. | The file's id must read `lost_by_recipient`, and the recipient must have been rolled back. The rest is then discarded, and must settle. |
+| The upgrade starts from 0.2.0 | That is no longer the release. | It starts from 0.3, with members too. The excuses for missing times and for `superseded` went with 0.2.0. |

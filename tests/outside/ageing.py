@@ -22,8 +22,8 @@ from threading import Event
 from time import monotonic, sleep
 
 from clients import call
-from disks import small_disk
-from faults import Faults
+from disks import move_to_small_disk
+from faults import Faults, RelayFaults
 from history import History
 from member_faults import MemberFaults
 from members import Members
@@ -51,28 +51,13 @@ class Ageing:
         self.restarting, self.on_shifts = (office.members[0] for office in plain[3:])
         change_setting(self.on_shifts.folder, "mailbox", plain[2].name)
         for node in (office.members[0] for office in plain):
-            node.stop(signal.SIGTERM)
-            (disk := node.home / f"{node.name}.disk").mkdir()
-            stack.enter_context(small_disk(disk, arguments.disk_mib))
-            stack.callback(node.stop)
-            node.folder = Path(shutil.move(node.folder, disk))
-            node.start()
+            move_to_small_disk(node, arguments.disk_mib, stack)
         members = Members(group, stack, arguments.disk_mib, cuts=False)
         self.members = MemberFaults(members, self.history, arguments.seed, group.members[0].home)
         self.faults.await_api([office.members[0] for office in network.offices])
         self.members.grow()
         self.sent_by: dict[float, dict[str, int]] = {}
         self.start = self.end = monotonic()
-
-    def replace_a_relay(self) -> None:
-        relay = self.faults.random.choice(self.network.relays[:CHURNED])
-        listen = (relay.folder / "settings.toml").read_text().split('"')[1]
-        self.faults.take_down([relay])
-        shutil.rmtree(relay.folder)
-        keys, office = relay.home / "keys" / relay.operator, self.network.offices[0].members[0].folder
-        place = ("--relay-dir", relay.folder, "--listen", listen)
-        relay.run("operator", "replace", "--dir", keys, relay.name, "--office", office, *place)
-        relay.start()
 
     def restart(self, number: signal.Signals) -> None:
         self.faults.take_down([self.restarting], number)
@@ -114,7 +99,8 @@ class Ageing:
         restarts = [self.restart, self.restart_a_member]
         deck: list[Callable[[], None]] = [partial(f, n) for f in restarts for n in (signal.SIGKILL, signal.SIGTERM)]
         storm: list[Callable[[Event], None]] = [self.keep_shifts, partial(self.faults.play, deck, FAULT_GAP_S)]
-        storm.append(partial(self.faults.play, [self.replace_a_relay], FAULT_GAP_S))
+        churn = RelayFaults(self.network.relays[:CHURNED], self.history, arguments.seed, offices)
+        storm.append(partial(churn.play, [churn.replace_one], FAULT_GAP_S))
         for office in offices:
             peers = [peer.name for peer in offices if peer is not office]
             storm.append(partial(send_steadily, office, peers, rate, self.tally, arguments.seed))

@@ -5,7 +5,7 @@ import json
 import socket
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from datetime import datetime
 from http.client import HTTPConnection, HTTPException
 from io import BytesIO
@@ -51,19 +51,16 @@ BULLETIN = "bulletin."
 Outcome = tuple[float, float, str, int]
 Draft = tuple[Part, bytes]
 T = TypeVar("T")
-DEFAULT_STREAM = {("default", "normal"): 6}
-STREAMS = DEFAULT_STREAM | {("default", "urgent"): 1, ("payroll", "normal"): 2, ("payroll", "bulk"): 1}
+STREAMS = {("default", "normal"): 6, ("default", "urgent"): 1, ("payroll", "normal"): 2, ("payroll", "bulk"): 1}
 STREAMS |= {(JOBS, "normal"): 2, (JOBS, "urgent"): 1}
 
 
 @dataclass
 class Load:
-    """Weights for the parts in a request, for the bound on a part's size, and for its channel and priority."""
+    """Weights for the parts in a request, and for the bound on a part's size."""
 
     parts: dict[int, int]
     sizes: dict[int, int]
-    streams: dict[tuple[str, str], int] = field(default_factory=STREAMS.copy)
-    released: bool = False  # Version 0.2.0 has no subjects, bulletins or `/v1/inbox/bodies`.
 
 
 USUAL = Load({1: 80, 2: 10, 5: 8, 30: 2}, {0: 10, 64: 30, 8 << 10: 220, 400 << 10: 34, 2 << 20: 5, MAX_BODY: 1})
@@ -116,7 +113,8 @@ def entry_of(office: Office, row: dict[str, Any]) -> Entry:
     for name in filter(row.get, ("sent_at", "received_at")):
         later[name] = datetime.fromisoformat(row[name]).timestamp() - UNIX_AT_ZERO
     later["alarm"] = bool(row.get("damaged") or row.get("sender_revoked"))
-    name = f"{row['filename']}@{office.name}" if row["filename"].startswith(BULLETIN) else row["filename"]
+    name = row["filename"] or ""  # A damaged message has none.
+    name += f"@{office.name}" * name.startswith(BULLETIN)
     return Entry(row["id"], row["from"], name, row["bytes"], row["content_type"], row["redelivered"], **later)
 
 
@@ -196,8 +194,7 @@ class Writer:
 
     def run(self, stop: Event) -> None:
         actions = [self.send_new, self.repeat_old, self.send_bad, self.hang_up, self.cancel, self.follow]
-        actions.append(self.send_twice_at_once)
-        actions.append(self.follow if self.load.released else self.send_bulletin)
+        actions += [self.send_twice_at_once, self.send_bulletin]
         while not stop.wait(self.random.uniform(0, 0.1)):
             self.random.choices(actions, [10, 2, 1, 1, 1, 6, 0.5, 0.5])[0]()
 
@@ -211,8 +208,8 @@ class Writer:
         body = head + self.random.randbytes(size - len(head))
         kind = self.random.choice(["text/csv", "image/png", "application/octet-stream"])
         name, digest = f"{self.name}.{self.count}", hashlib.sha256(body).hexdigest()
-        subject = None if self.load.released else self.random.choice([None, f"{CANARY} é {name}"])
-        return Part(name, to, digest, size, kind, deadline_s, *self.pick(self.load.streams), subject), body
+        subject = self.random.choice([None, f"{CANARY} é {name}"])
+        return Part(name, to, digest, size, kind, deadline_s, *self.pick(STREAMS), subject), body
 
     def pick(self, weights: dict[T, int]) -> T:
         return self.random.choices(list(weights), list(weights.values()))[0]
@@ -320,7 +317,7 @@ class Writer:
             part, body = self.draft(to, 100)
             moved = replace(part, name=f"{part.name}.moved")
             clashes = [(replace(moved, to=other), body), self.draft(to, 100)]
-            clashes += [] if self.load.released else [(replace(moved, channel=CLASHING), body)]
+            clashes += [(replace(moved, channel=CLASHING), body)]
             if self.post([(part, body)], part.name).status == 202:
                 self.post([self.random.choice(clashes)], part.name, must_refuse=409)
 
@@ -347,9 +344,10 @@ class Writer:
 class Reader:
     """Lists by cursor, reads, and collects late and out of order, until told to hurry. It leaves jobs and files."""
 
-    def __init__(self, office: Office, history: History, seed: int, load: Load) -> None:
-        self.office, self.history, self.load = office, history, load
+    def __init__(self, office: Office, history: History, seed: int) -> None:
+        self.office, self.history = office, history
         self.jobs_seen: set[str] = set()
+        self.has_workers = False
         self.random = Random(f"{seed} reader {office.name}")
         self.cursor: str | None = None
         self.in_hand: list[str] = []
@@ -357,7 +355,7 @@ class Reader:
     def run(self, hurry: Event, stop: Event) -> None:
         while not stop.wait(0.05):
             self.list_inbox(from_start=self.random.random() < 0.05, limit=self.random.choice([3, 50, 500]))
-            if self.random.random() < 0.1 and not self.load.released:
+            if self.random.random() < 0.1:
                 self.read_many()
             self.take(1 if hurry.is_set() else self.random.choice([0, 0, 0.1, 0.3]))
             if self.random.random() < 0.02:
@@ -387,7 +385,8 @@ class Reader:
         entries = [entry_of(self.office, row) for row in rows if is_ordinary(row) and row.get("channel") != FILES]
         self.history.listings.append(Listing(*outcome, entries, after_cursor, to_the_end))
         self.jobs_seen.update(entry.id for entry in entries if entry.channel == JOBS)
-        self.in_hand = list(dict.fromkeys(self.in_hand + [entry.id for entry in entries if entry.channel != JOBS]))
+        own = [entry.id for entry in entries if entry.channel != JOBS or not self.has_workers]
+        self.in_hand = list(dict.fromkeys(self.in_hand + own))
         if rows:
             self.cursor = rows[-1]["cursor"]
 

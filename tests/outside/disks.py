@@ -1,12 +1,15 @@
 """What can be seen on an office's disk with no key, and small disks to fill."""
 
 import os
+import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from clients import CANARY
+from processes import Node
 
 TELLTALES = (CANARY.encode(), b"payroll", b"office-")
 # The documents say that these hold no bodies or keys.
@@ -36,6 +39,15 @@ def small_disk(path: Path, mib: int) -> Iterator[None]:
         yield
     finally:
         subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def move_to_small_disk(node: Node, mib: int, stack: ExitStack) -> None:
+    node.stop(signal.SIGTERM)
+    (disk := node.home / f"{node.name}.disk").mkdir()
+    stack.enter_context(small_disk(disk, mib))
+    stack.callback(node.stop)
+    node.folder = Path(shutil.move(node.folder, disk))
+    node.start()
 
 
 @contextmanager

@@ -77,6 +77,7 @@ class Facts:
         for fault in history.faults:
             self.faults_of[fault.office].append(fault)
         self.unanswered_claims = [claim for claim in history.claims if claim.status == NO_ANSWER]
+        self.slow_claims = [claim for claim in history.claims if self._outlasted_its_lease_at_a_fault(claim)]
         self.attempts: dict[str, list[Send]] = defaultdict(list)
         self.by_id: dict[str, Message] = {}
         self._index_sends()
@@ -85,6 +86,11 @@ class Facts:
         self.by_pair: dict[tuple[str, str], list[Message]] = defaultdict(list)
         for message in self.messages:
             self.by_pair[message.sender, message.part.to].append(message)
+
+    def _outlasted_its_lease_at_a_fault(self, claim: Claim) -> bool:
+        struck = (fault for fault in self.faults_of[claim.office] if fault.node != claim.office)
+        is_slow = claim.status > NO_ANSWER and claim.start + claim.lease_s < claim.end
+        return is_slow and any(fault.start < claim.end and claim.start < fault.end for fault in struck)
 
     def _message(self, message_id: str, name: str) -> Message:
         if message_id not in self.by_id:
@@ -152,12 +158,6 @@ class Facts:
         """Its recipient has a mailbox, and its folder was copied back by hand to before `settled_by`."""
         copies = self.during("copy_back", message.part.to, message.first_tried, settled_by)
         return any(copy.end <= now for copy in copies) and bool(self.during("mailbox", message.part.to, 0, now))
-
-    def on_release_until(self, message: Message, now: float) -> float:
-        """The last moment before `now` at which one of its two offices ran the released binary."""
-        ends = (message.sender, message.part.to)
-        spans = (f for f in self.history.faults if f.kind == "release" and f.node in ends and f.start <= now)
-        return max((min(span.end, now) for span in spans), default=-inf)
 
     def starts(self, office: str, earliest: float, latest: float) -> list[float]:
         """An outage gives the first and the last moment at which it may have restarted the office."""

@@ -1,6 +1,7 @@
 """Seeded faults. Each one is over, and its nodes are started again, before the next of its line begins."""
 
 import json
+import shutil
 import signal
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from threading import Event, Thread
 from time import monotonic, sleep
 
 from clients import call
+from disks import filled
 from history import Fault, History
 from processes import START_S, Node, Office
 
@@ -84,14 +86,23 @@ class Faults:
         with self.paused(nodes):
             sleep(self.random.uniform(0.5, 4))
 
+    def fill_disk(self, victim: Node) -> None:
+        """It must be on a small disk."""
+        start = monotonic()
+        with filled(victim.folder.parent, spare=self.random.choice([0, 0, 1 << 20, 40 << 20])):
+            sleep(self.random.uniform(2, 8))
+        self.note("full", victim.name, start)
+
 
 class RelayFaults(Faults):
     def __init__(self, nodes: list[Node], history: History, seed: int, offices: list[Office]) -> None:
         super().__init__(nodes, history, seed)
         self.offices = offices
+        self.churns = False
+        self.spared: list[Node] = []  # They live through every fault, and are not among `nodes`.
 
     def run(self, stop: Event) -> None:
-        deck: list[Callable[[], None]] = [self.starve]
+        deck: list[Callable[[], None]] = [self.starve] + [self.replace_one] * 3 * self.churns
         for victims in (self.some, self.operator):
             deck += self.kill_and_pause(victims)
         self.play(deck, 5, stop)
@@ -110,8 +121,19 @@ class RelayFaults(Faults):
         self.take_down(nodes)
         self.bring_up(nodes, 4)
 
+    def replace_one(self) -> None:
+        """A machine with a new key takes its slot. The first office, which is never stopped, publishes that."""
+        relay = self.random.choice(self.nodes)
+        listen = (relay.folder / "settings.toml").read_text().split('"')[1]
+        self.take_down([relay])
+        shutil.rmtree(relay.folder)
+        keys, office = relay.home / "keys" / relay.operator, self.offices[0].members[0].folder
+        place = ("--relay-dir", relay.folder, "--listen", listen)
+        relay.run("operator", "replace", "--dir", keys, relay.name, "--office", office, *place)
+        self.bring_up([relay], 0)
+
     def starve(self) -> None:
-        victims = self.random.sample(self.nodes, len(self.nodes) - MOST_UNSAFE)
+        victims = self.random.sample(self.nodes, len(self.nodes) + len(self.spared) - MOST_UNSAFE)
         self.take_down(victims)
         start = monotonic()
         # A paused office answers late, and must not lengthen the fault.
@@ -125,10 +147,17 @@ class RelayFaults(Faults):
             watcher.join()
 
     def watch(self, office: Office, start: float) -> None:
-        """Notes when the office first says that it cannot send. One member does not speak for the others' links."""
+        """Notes when the office first says that it cannot send, or else when it was last asked and said that it can.
+
+        One member does not speak for the others' links.
+        """
+        could_send: list[Fault] = []
         while len(office.members) == 1 and monotonic() < start + STARVE_S:
             outcome, answer = call(office, "GET", "/v1/status")
             if outcome[3] == 200 and not json.loads(answer)["can_send"]:
                 self.note("cannot_send", office.name, start)
                 return
+            if outcome[3] == 200 and outcome[1] < start + STARVE_S:
+                could_send = [Fault("can_send", office.name, start, outcome[0])]
             sleep(0.002)
+        self.history.faults += could_send

@@ -120,6 +120,7 @@ class File(Call):
     name: str
     to: str
     sha256: str
+    id: str = ""  # As `send` printed it.
 
 
 @dataclass
@@ -147,6 +148,13 @@ class Alert(Call):
 
 
 @dataclass
+class Gauges(Call):
+    """Figures from an office's status. No check reads them: they are for tracing a breach."""
+
+    values: dict[str, Any]
+
+
+@dataclass
 class Stretch:
     """Consecutive numbers of a stream, from the first try to send them until the 202; or as one answer showed them."""
 
@@ -170,6 +178,7 @@ class Fault:
     A `copy_back` is a rollback by hand, and an office names a mailbox from the `end` of its first `mailbox`.
     An office is `down` from `start` to `end`, and has `tight` limits on its outbox between them.
     One that `holds_mail` is a mailbox. One that is `emptied` said, after the last fault, that its outbox held nothing.
+    One that `can_send` last said so at `end`, with no safe plan since `start`. `jamming` relays are there throughout.
     An `outage` may have restarted its office at any time from `start` to `end`. Offices on `shifts` take turns.
     A member is named as `office-5#2`, so its faults excuse nothing that its office does.
     """
@@ -204,6 +213,8 @@ class History:
     taken: list[Stretch] = field(default_factory=list)
     sweeps: list[Sweep] = field(default_factory=list)
     releases: list[Release] = field(default_factory=list)
+    files_lost: list[Report] = field(default_factory=list)
+    gauges: list[Gauges] = field(default_factory=list)
     most_added_wait_s: float | None = None
     most_wait_s: float = 60
     unix_at_zero: float = UNIX_AT_ZERO
@@ -242,6 +253,8 @@ class History:
             [Stretch(**row) for row in raw["taken"]],
             [Sweep(**row) for row in raw["sweeps"]],
             [Release(**row) for row in raw["releases"]],
+            [Report(**row) for row in raw["files_lost"]],
+            [Gauges(**row) for row in raw["gauges"]],
             raw["most_added_wait_s"],
             raw["most_wait_s"],
             raw["unix_at_zero"],

@@ -1,27 +1,28 @@
 """People who move files of several pieces with `splitmesh send` and `splitmesh recv`."""
 
 import hashlib
+import json
 from pathlib import Path
 from random import Random
 from threading import Event
 from time import monotonic, sleep
 
-from clients import FILES, MAX_BODY
+from clients import FILES, MAX_BODY, call, report_of
 from history import File, History
 from processes import Office
 
 NO_ANSWER_EXIT = 3
 
 
-def send(office: Office, to: str, path: Path) -> int:
-    """Tries again after no answer, and while a disk or the outbox is full."""
+def send(office: Office, to: str, path: Path) -> tuple[int, str]:
+    """Tries again after no answer, and while a disk or the outbox is full. Gives the exit code and the id."""
     while True:
         node = office.any_member
         result = node.attempt("send", "--dir", node.folder, "--to", to, "--channel", FILES, "--key", path.name, path)
         is_full = "disk" in result.stderr or "outbox" in result.stderr
         if office.gone or (result.returncode != NO_ANSWER_EXIT and not is_full):
             print(result.stderr if result.returncode else "", end="")
-            return result.returncode
+            return result.returncode, result.stdout.strip()
         sleep(0.1)
 
 
@@ -31,10 +32,10 @@ def send_files(office: Office, peers: list[str], history: History, shelf: Path, 
         start, to, body = monotonic(), random.choice(peers), random.randbytes(random.randint(MAX_BODY + 1, 20 << 20))
         path = shelf / f"file-{start * 1e6:.0f}"
         path.write_bytes(body)
-        status = send(office, to, path)
+        status, printed = send(office, to, path)
         path.unlink()
         digest = hashlib.sha256(body).hexdigest()
-        history.files_sent.append(File(start, monotonic(), office.name, status, path.name, to, digest))
+        history.files_sent.append(File(start, monotonic(), office.name, status, path.name, to, digest, printed))
 
 
 def save_files(office: Office, history: History, folder: Path, stop: Event) -> None:
@@ -46,3 +47,25 @@ def save_files(office: Office, history: History, folder: Path, stop: Event) -> N
             name, digest = path.name.partition(".")[0], hashlib.sha256(path.read_bytes()).hexdigest()
             history.files_saved.append(File(start, monotonic(), office.name, status, name, office.name, digest))
             path.unlink()
+
+
+def discard_remnants(offices: list[Office], history: History, calm: Event, stop: Event) -> None:
+    """After a rollback a file may never be whole: it was saved before, or its sender says that a piece is lost."""
+    by_name = {office.name: office for office in offices}
+    while not stop.wait(1):
+        done_with = {file.name for file in history.files_saved}
+        for file in (file for file in history.files_sent if calm.is_set() and file.name not in done_with):
+            outcome, answer = call(by_name[file.office], "GET", f"/v1/messages/{file.id}")
+            if file.id and outcome[3] == 200 and json.loads(answer)["reason"] == "lost_by_recipient":
+                history.files_lost.append(report_of(outcome, json.loads(answer)))
+                done_with.add(file.name)
+        for office in (office for office in offices if calm.is_set() and has_been_rolled_back(office, history)):
+            outcome, answer = call(office, "GET", f"/v1/inbox?channel={FILES}")
+            rows = json.loads(answer)["messages"] if outcome[3] == 200 else []
+            for piece in {row["filename"]: row["id"] for row in rows if row["filename"] in done_with}.values():
+                node = office.any_member
+                node.attempt("recv", "--dir", node.folder, "--discard", piece)
+
+
+def has_been_rolled_back(office: Office, history: History) -> bool:
+    return any((fault.kind, fault.node) == ("rollback", office.name) for fault in history.faults)

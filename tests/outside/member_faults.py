@@ -10,7 +10,7 @@ from pathlib import Path
 from threading import Event
 from time import monotonic, sleep
 
-from disks import filled, has_plain_text
+from disks import has_plain_text
 from faults import Faults
 from history import History
 from members import Members
@@ -32,7 +32,7 @@ class MemberFaults(Faults):
         """None of these is a restart of the office, so none excuses anything."""
         deck = [*self.deaths(), self.deafen, self.mute, self.cut_one_link, self.kill_during_recovery, self.wipe]
         deck += [self.slow_and_wipe, self.depose, self.wipe_in_turn] * 2 + [self.zero_bodies, self.part_followers]
-        deck += [self.wipe_two] * 3 * (self.count >= 5)
+        deck += [self.wipe_two, self.wipe_two, self.wipe_two, self.tolerate_less] * (self.count >= 5)
         deck += [self.roll_back, self.roll_back, self.run_clone, self.let_clone_take_over, self.replace, self.remove]
         deck += [self.fill_disk] * 2 * bool(self.group.disk_mib)
         return deck + [self.cut_from_relays] * 2 * self.group.cuts
@@ -47,8 +47,10 @@ class MemberFaults(Faults):
             self.split_all,
         ]
 
-    def run(self, deck: list[Strike], stop: Event) -> None:
+    def run(self, deck: list[Strike], prelude: Callable[[Event], None] | None, stop: Event) -> None:
         self.grow()
+        if prelude:
+            prelude(stop)
         self.play([partial(self.aim, strike) for strike in deck], 2.5, stop)
 
     def grow(self) -> None:
@@ -158,12 +160,6 @@ class MemberFaults(Faults):
         victim.proxy.process.send_signal(signal.SIGCONT)
         self.note("cut", victim.name, start)
 
-    def fill_disk(self, victim: Node) -> None:
-        start = monotonic()
-        with filled(victim.folder.parent, spare=self.random.choice([0, 0, 1 << 20, 40 << 20])):
-            sleep(self.random.uniform(2, 8))
-        self.note("full", victim.name, start)
-
     def keep_copy(self, node: Node) -> None:
         copies = self.copies.setdefault(node, [])
         copies.append(shutil.copytree(node.folder / "data", self.shelf / f"{node.name}-{monotonic()}"))
@@ -216,6 +212,15 @@ class MemberFaults(Faults):
         for node in pair:
             self.change_disk(node, None)
         self.bring_up(pair, 0)
+
+    def tolerate_less(self, victim: Node) -> None:
+        """It loses a disk while it tolerates one loss, and two as soon as it says that it tolerates two again."""
+        for losses, strike in (1, self.wipe), (2, self.wipe_two):
+            self.group.tolerate(losses, self.random.choice(self.nodes))
+            self.group.await_health()
+            sleep(self.random.uniform(0, 3) * (losses == 1))
+            strike(victim)
+            self.group.await_health()
 
     def zero_bodies(self, victim: Node) -> None:
         """The rest of its disk is sound, so only a check of its copies can tell."""
@@ -287,9 +292,9 @@ class MemberFaults(Faults):
         self.note("outage", self.name, start)
 
     @contextmanager
-    def all_down(self) -> Iterator[None]:
+    def all_down(self, number: signal.Signals = signal.SIGKILL) -> Iterator[None]:
         start = monotonic()
-        self.take_down(self.nodes)
+        self.take_down(self.nodes, number)
         yield
         self.note("restart", self.name, monotonic())
         for node in self.random.sample(self.nodes, len(self.nodes)):

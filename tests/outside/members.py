@@ -25,7 +25,7 @@ class Members:
         self.office, self.stack, self.disk_mib, self.cuts = office, stack, disk_mib, cuts
         self.subnet, self.hosts = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}", 0
         self.addresses: dict[Node, str] = {}
-        self.wiring, self.failures_to_spare = Wiring(), 0
+        self.wiring, self.failures_to_spare, self.most_tolerated = Wiring(), 0, 2
         script = Path(__file__).with_name("member_proxy.py")
         proxy = subprocess.Popen([sys.executable, script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.proxy = stack.enter_context(proxy)
@@ -123,15 +123,23 @@ class Members:
 
     @property
     def tolerates(self) -> int:
-        return min((len(self.office.members) - 1) // 2, 2)
+        return min((len(self.office.members) - 1) // 2, self.most_tolerated)
+
+    def tolerate(self, losses: int, by: Node) -> None:
+        by.run("member", "tolerate", str(losses), "--dir", by.folder)
+        self.most_tolerated = losses
 
     def await_health(self) -> Node:
-        """Waits until every member serves and the office says that it can bear its losses. Returns the leader."""
+        """Waits until every member serves, enough vote, and the office says that it can bear its losses.
+
+        Returns the leader.
+        """
         give_up = monotonic() + START_S
         while True:
             rows = self.survey(self.office.members[0])
             leaders = [node for node, row in rows.items() if row.get("role") == "leader"]
-            is_ready = leaders and self.failures_to_spare >= self.tolerates
+            voters = sum(row.get("role") in ("leader", "voter") for row in rows.values())
+            is_ready = leaders and self.failures_to_spare >= self.tolerates and voters > 2 * self.tolerates
             if is_ready and all(row.get("phase") == "serving" for row in rows.values()):
                 return leaders[0]
             if monotonic() > give_up or any(node.has_exited() for node in rows):

@@ -29,7 +29,7 @@ class OfficeFaults(Faults):
 
     def __init__(self, nodes: list[Node], history: History, seed: int, shelf: Path, forks: bool) -> None:
         super().__init__(nodes, history, seed)
-        self.shelf, self.forks, self.twins = shelf, forks, False
+        self.shelf, self.forks, self.twins, self.has_small_disk = shelf, forks, False, False
         # Oldest first: the copies in each disk's own past, and all that were ever made.
         self.past: dict[str, list[Copy]] = {node.name: [] for node in nodes}
         self.copies: dict[str, list[Copy]] = {node.name: [] for node in nodes}
@@ -54,6 +54,8 @@ class OfficeFaults(Faults):
             deck.append(lambda: self.restore_any(self.random.choice(self.nodes[2:])))
         if any(node.proxy for node in self.nodes):
             deck += [self.cut_off, self.cut_off]
+        if self.has_small_disk:
+            deck += [lambda: self.fill_disk(self.nodes[1])] * 2
         if self.twins:
             deck += [self.run_twin, self.run_twin]
         self.back_up(self.nodes[2:])
@@ -62,7 +64,7 @@ class OfficeFaults(Faults):
     def restart(self, nodes: list[Node], number: signal.Signals) -> None:
         self.take_down(nodes, number)
         for node in nodes:
-            if number == signal.SIGTERM and self.is_current(node):
+            if number == signal.SIGTERM:
                 self.note("clean_stop", node.name, monotonic())
         self.resume(nodes)
 
@@ -100,14 +102,6 @@ class OfficeFaults(Faults):
                 twin.kill()
         shutil.rmtree(folder)
 
-    def is_current(self, node: Node) -> bool:
-        """Version 0.2.0 neither notes a clean stop nor encrypts its disk."""
-        return True
-
-    def consent(self, node: Node) -> list[str]:
-        """What `restore` needs to take this office's backups."""
-        return []
-
     def kill_during_recovery(self, node: Node, most_life_s: float) -> None:
         for _ in range(4):
             self.take_down([node])
@@ -120,7 +114,7 @@ class OfficeFaults(Faults):
         path = self.shelf / f"{node.name}-{begun}"
         make(path)
         copy = Copy(path, begun, monotonic())
-        if self.is_current(node) and has_plain_text(path):
+        if has_plain_text(path):
             self.note("plain_text", node.name, monotonic())
         self.past[node.name].append(copy)
         self.copies[node.name].append(copy)
@@ -158,7 +152,7 @@ class OfficeFaults(Faults):
             shutil.copytree(copy.path, node.folder / "data")
             self.note("copy_back", node.name, copy.begun)
         elif copy:
-            node.command("restore", copy.path, *self.consent(node))
+            node.command("restore", copy.path)
         self.note("rollback", node.name, copy.begun if copy else 0)
         past = self.past[node.name]
         if copy in past:

@@ -12,6 +12,7 @@ from contextlib import ExitStack
 from dataclasses import fields
 from pathlib import Path
 
+from clients import MAX_BODY
 from facts import Facts
 from history import History
 from processes import BUILT, read_nodes, running_network
@@ -21,7 +22,7 @@ from waits import clear_waits
 
 DRAIN_S = 660  # The longest documented back-off, and a minute.
 FAILOVER_S = 3
-UNRELEASED = ("cuts", "twins", "members", "failover", "mailboxes", "flood", "tight")
+NOT_WITH_UPGRADES = ("failover", "mailboxes", "jammers", "churn")
 
 
 def describe(history: History) -> None:
@@ -36,6 +37,9 @@ def describe(history: History) -> None:
     )
     print(f"{len(messages)} messages, {sum(message.part.size for message in messages) >> 20} MiB: {dict(ends)}")
     print(f"marked redelivered: {sum(any(entry.redelivered for _, entry in m.shown) for m in messages)}")
+    read = [message.part for message in messages if message.was_read]
+    by_priority, largest = dict(Counter(part.priority for part in read)), sum(part.size == MAX_BODY for part in read)
+    print(f"read: {by_priority}, of which {largest} had the full {MAX_BODY >> 20} MiB")
     claimed, bulletins = sum(bool(m.claims) for m in messages), sum(bool(s.ids) for s in history.sends if s.bulletin)
     print(f"claimed: {claimed}, bulletins: {bulletins}, large files saved: {len(history.files_saved)}")
     held = sum(any(report.state == "held" for report in message.reports) for message in messages)
@@ -71,7 +75,9 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60, help="how long the load and the faults last")
     parser.add_argument("--drain-s", type=float, default=DRAIN_S, help="the longest wait for all to settle")
     parser.add_argument("--binary", type=absolute, default=BUILT)
-    parser.add_argument("--released", type=absolute, help="start on this binary of 0.2.0, and upgrade under traffic")
+    parser.add_argument("--released", type=absolute, help="start on this binary of 0.3, and upgrade under traffic")
+    parser.add_argument("--jammers", type=absolute, metavar="LAB", help="make six relays jam, with this splitmesh-lab")
+    parser.add_argument("--churn", action="store_true", help="also replace relays by machines with new keys")
     parser.add_argument("--threads", type=int, default=0, help="the setting `threads`, for all offices but the last")
     parser.add_argument("--large", action="store_true", help="send many more large messages")
     parser.add_argument("--forks", action="store_true", help="also restore copies that a wipe or restore left behind")
@@ -82,7 +88,7 @@ def main() -> int:
     parser.add_argument("--strike", action="append", default=[], help="strike members only with this fault; repeatable")
     parser.add_argument("--tight", action="store_true", help="shrink the offices' memory, outboxes and quotas")
     parser.add_argument("--most-wait-s", type=float, default=60, help="the longest wait with nothing in its way")
-    parser.add_argument("--full-disks", action="store_true", help="also fill members' disks: needs `unshare -Urm`")
+    parser.add_argument("--full-disks", action="store_true", help="also fill offices' disks: needs `unshare -Urm`")
     parser.add_argument("--failover", action="store_true", help="only let members die, and time the added wait")
     parser.add_argument(
         "--mailboxes", action="store_true", help="add mailboxes, and offices that are never on together"
@@ -104,8 +110,8 @@ def main() -> int:
         parser.error(f"{arguments.binary} is missing: run `cargo build --release`, or give --binary")
     if arguments.released and not arguments.released.is_file():
         parser.error(f"{arguments.released} is missing")
-    if arguments.released and any(vars(arguments)[name] for name in UNRELEASED):
-        parser.error(f"version 0.2.0 can play none of: {', '.join(UNRELEASED)}")
+    if arguments.released and any(vars(arguments)[name] for name in NOT_WITH_UPGRADES):
+        parser.error(f"--released goes with none of: {', '.join(NOT_WITH_UPGRADES)}")
     options = Options(**{field.name: getattr(arguments, field.name) for field in fields(Options)})
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.

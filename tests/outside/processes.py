@@ -32,7 +32,7 @@ class Proxy:
     """The listening socket outlives each process, so the port stays the same."""
 
     def __init__(self) -> None:
-        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
         self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
         self.start()
 
@@ -56,6 +56,8 @@ class Node:
         self.api: str = entry.get("api", "")
         self.token: str = entry.get("token", "")
         self.proxy: Proxy | None = None
+        self.stand_in: list[str | Path] = []  # Another program that runs on its folder.
+        self.log = home / "logs" / f"{self.name}.log"
         self.pid: int | None = entry.get("pid")
         self._pidfd = os.pidfd_open(self.pid) if self.pid else None
         self._child: subprocess.Popen[bytes] | None = None
@@ -79,8 +81,9 @@ class Node:
             self._child.wait()
 
     def start(self) -> None:
-        with (self.home / "logs" / f"{self.name}.log").open("ab") as log:
-            self._child = subprocess.Popen([self.binary, self.role, "--dir", self.folder], stdout=log, stderr=log)
+        with self.log.open("ab") as log:
+            program = self.stand_in or [self.binary, self.role]
+            self._child = subprocess.Popen([*program, "--dir", self.folder], stdout=log, stderr=log)
         old, self.pid, self._pidfd = self._pidfd, self._child.pid, os.pidfd_open(self._child.pid)
         if old is not None:
             os.close(old)

@@ -26,7 +26,7 @@ from history import (
     Stretch,
 )
 from streams import PULSE
-from waits import clear_waits
+from waits import answer_waits, clear_waits, receipt_waits, times_past_deadline
 
 Breaches = Iterator[str]
 ARRIVED = ("delivered", "collected")
@@ -46,8 +46,13 @@ OWN_ROLLBACK = ("store_replaced", "outbox_lost", "outbox_rolled_back", "inbox_ro
 PEERS_ROLLBACK = ("sender_replaced", "recipient_rolled_back")
 TWINS = ("standing_down", "twin_started", "taking_over")
 NEVER_WARRANTED = ("damaged", "undecodable", "muted", "junk_flood", "wrong_relay", "relay_shunned", "roster_refused")
+OF_JAMMERS = ("junk_flood", "relay_shunned")
 DEATHS = ("kill", "stop_cleanly", "freeze", "isolate")
 NOTICE_S = 1  # A running office must know of closed links by then.
+ADMIT_S = 2.5  # And must say by then that it has no plan.
+DEADLINE_S = 10
+BACKUP_S = 5
+QUEUES_KEPT = 64  # A recipient forgets none of a sender's queues until it has more.
 CLOCK_S = 1  # An office's times are those of its relays, which it reads over the network.
 
 
@@ -89,13 +94,21 @@ def remembers_contact(facts: Facts, sender: str, recipient: str, start: float) -
 
 
 def may_stay_delivered(facts: Facts, final: Report) -> bool:
-    """Its sender no longer follows it: that one went back to before it heard of its end."""
-    message, kinds = facts.by_id.get(final.id), {fault.kind for fault in facts.faults_of[final.office]}
-    if message is None:
-        went_back = "rollback" in kinds
-    else:
-        went_back = facts.forgot(final.office, message.first_tried, inf)
-    return final.state == "delivered" and "emptied" in kinds and went_back
+    """Its sender was restored to a copy that held it, its recipient can have forgotten it, and nobody follows it."""
+    sent = facts.by_id[final.id].first_tried if final.id in facts.by_id else 0
+    own = [fault for fault in facts.faults_of[final.office] if fault.node == final.office]
+    # A live backup also holds what came just after its `start`.
+    copies = (f for f in own if f.kind == "rollback" and f.start > 0 and sent <= min(f.start + BACKUP_S, f.end))
+    is_let_go = any(f.kind == "emptied" and copy.end < f.end for copy in copies for f in own)
+    return final.state == "delivered" and is_let_go and most_queues(facts, final.office, final.to or "") > QUEUES_KEPT
+
+
+def most_queues(facts: Facts, sender: str, recipient: str) -> int:
+    """Each start of a sender has its own for each channel and priority. Files and parcels are in no record."""
+    messages = facts.by_pair[sender, recipient]
+    queues = {(message.id.rpartition("-")[0], message.part.channel, message.part.priority) for message in messages}
+    carries_parcels = any(facts.during("holds_mail", office, 0, inf) for office in (sender, recipient))
+    return len(queues) + (1 + 3 * carries_parcels) * (1 + len(facts.starts(sender, 0, inf)))
 
 
 def nothing_lost(facts: Facts) -> Breaches:
@@ -151,8 +164,7 @@ def times(facts: Facts) -> Breaches:
         earliest = message.first_tried - CLOCK_S
         for listing, entry in message.shown:
             if entry.sent_at is None or entry.received_at is None:
-                if facts.on_release_until(message, listing.end) < message.first_tried:
-                    yield f"{message} was listed without its times"
+                yield f"{message} was listed without its times"
             elif not earliest <= entry.sent_at <= min(message.accepted_by, listing.end) + CLOCK_S:
                 yield f"{message} was sent at {message.first_tried:.2f}, not at {entry.sent_at:.2f}"
             elif not earliest <= entry.received_at <= listing.end + CLOCK_S:
@@ -256,6 +268,10 @@ def never_weaker(facts: Facts) -> Breaches:
             inside = known[message.sender] < message.first_tried and message.shown_by(fault.end)
             if inside and message.sender != message.part.to:
                 yield f"{message} crossed while no safe plan existed"
+    for said in (fault for fault in facts.history.faults if fault.kind == "can_send"):
+        deaf = (f for f in facts.faults_of[said.node] if f.kind in ("pause", "cut") and f.start < said.end)
+        if said.end > max([said.start, *(fault.end for fault in deaf)]) + ADMIT_S:
+            yield f"{said.node} said at {said.end:.2f} that it could send, with no safe plan since {said.start:.2f}"
 
 
 def failed_excludes_delivered(facts: Facts) -> Breaches:
@@ -273,19 +289,6 @@ def failed_excludes_delivered(facts: Facts) -> Breaches:
                     break
 
 
-def lacks_proof(facts: Facts, message: Message, time: float) -> bool:
-    """Mail from a rolled-back disk, then a restart, and the last run that the recipient knows may be one of 0.2.0."""
-    upgraded = facts.on_release_until(message, time)
-    if upgraded == -inf or not facts.restarted(message.sender, message.first_tried, time):
-        return False
-    return facts.forgot(message.sender, 0, inf, message.accepted_by) and not any(
-        upgraded < other.first_tried
-        and other.shown_by(message.first_tried)
-        and not facts.recipient_forgot(other, other.shown[0][0].end, time)
-        for other in facts.by_pair[message.sender, message.part.to]
-    )
-
-
 def failures_have_causes(facts: Facts) -> Breaches:
     for message in facts.messages:
         for report in (report for report in message.reports if report.state in ("failed", "overdue")):
@@ -295,8 +298,7 @@ def failures_have_causes(facts: Facts) -> Breaches:
                 "superseded": facts.forgot(message.sender, message.first_tried, inf, report.end),
             }
             if not causes.get(report.reason or ""):
-                admitted = report.reason == "superseded" and lacks_proof(facts, message, report.end)
-                yield f"{ADMITTED * admitted}{message} was {report.state} as {report.reason}, without that cause"
+                yield f"{message} was {report.state} as {report.reason}, without that cause"
             if report.maybe_delivered:
                 yield from needless_mark(facts, message, "maybe_delivered", report.end)
 
@@ -352,9 +354,24 @@ def redelivered(facts: Facts) -> Breaches:
                 yield from needless_redelivered(facts, message, claim.end)
 
 
+def unseen_leases(facts: Facts, message: Message) -> list[Claim]:
+    """The claims that may have held it, and did not show it.
+
+    The answer was lost. Or, during a member's fault, the lease lapsed and another claim took it before the answer left.
+    """
+    shown = [claim for claim, _ in message.claims]
+
+    def was_overtaken(slow: Claim) -> bool:
+        lapsed = max(slow.start, message.first_tried) + slow.lease_s
+        is_taken = any(lapsed <= other.end and other.start < slow.end for other in shown)
+        return lapsed < slow.end and is_taken and all(slow is not other for other in shown)
+
+    unseen = facts.unanswered_claims + list(filter(was_overtaken, facts.slow_claims))
+    return [claim for claim in unseen if claim.office == message.part.to and message.first_tried <= claim.end]
+
+
 def needless_redelivered(facts: Facts, message: Message, time: float) -> Breaches:
-    lost = (claim for claim in facts.unanswered_claims if claim.office == message.part.to)
-    if message.part.channel == JOBS and any(message.first_tried <= c.end and c.start <= time for c in lost):
+    if message.part.channel == JOBS and any(claim.start <= time for claim in unseen_leases(facts, message)):
         return
     if not may_have_outlived_a_run(facts, message, time):
         yield from needless_mark(facts, message, "redelivered", time)
@@ -402,11 +419,11 @@ def claims(facts: Facts) -> Breaches:
 def attempts(facts: Facts) -> Breaches:
     """A claimed entry counts the claims that have held it, its own included. A restart may forget them."""
     for message in facts.messages:
-        lost = [claim for claim in facts.unanswered_claims if claim.office == message.part.to]
+        lost = unseen_leases(facts, message) if message.claims else []
         for claim, entry in message.claims:
             earlier = [other for other, _ in message.claims if other.end < claim.start]
             least = 1 + sum(not facts.restarted(claim.office, other.start, claim.end) for other in earlier)
-            possible = [other for other, _ in message.claims] + [c for c in lost if message.first_tried < c.end]
+            possible = [other for other, _ in message.claims] + lost
             most = sum(other.start < claim.end for other in possible)
             if entry.attempts is None or not least <= entry.attempts <= most:
                 yield f"{message} had {entry.attempts} attempts at {claim.end:.2f}, not {least} to {most}"
@@ -468,7 +485,9 @@ def large_files(facts: Facts) -> Breaches:
             pair.append(saved)
         last_saved[saved.name] = saved
     for file in sent.values():
-        if file.status or file.name not in last_saved:
+        losses = (report for report in facts.history.files_lost if report.id == file.id)
+        is_lost = any(facts.forgot(file.to, file.start, inf, report.end) for report in losses)
+        if file.status or (file.name not in last_saved and not is_lost):
             yield f"{file.name} was sent to {file.to} with exit code {file.status}, or never saved"
 
 
@@ -493,7 +512,8 @@ def warnings(facts: Facts) -> Breaches:
     for alert in facts.history.alerts:
         blamed = alert.message.split()[0] if alert.kind in PEERS_ROLLBACK else alert.office
         causes = {**dict.fromkeys(OWN_ROLLBACK + PEERS_ROLLBACK, "rollback"), **dict.fromkeys(TWINS, "twin")}
-        if alert.kind in NEVER_WARRANTED or (
+        is_warranted = alert.kind in OF_JAMMERS and facts.during("jamming", "relays", 0, inf)
+        if alert.kind in NEVER_WARRANTED and not is_warranted or (
             alert.kind in causes and not facts.during(causes[alert.kind], blamed, 0, alert.end)
         ):
             yield f"{alert.office} warned of {alert.kind} by {alert.end:.2f}, without cause: {alert.message}"
@@ -645,6 +665,19 @@ def waits(facts: Facts) -> Breaches:
     for wait, message in clear_waits(facts):
         if wait > facts.history.most_wait_s:
             yield f"{message}, accepted at {message.accepted_by:.2f}, waited {wait:.1f} s with nothing in its way"
+    for wait, message in receipt_waits(facts):
+        if wait > facts.history.most_wait_s:
+            yield f"{message} was listed at {message.shown[0][0].end:.2f}, and its receipt then took over {wait:.1f} s"
+    for wait, send in answer_waits(facts):
+        if wait > facts.history.most_wait_s:
+            yield f"{send.office} took {wait:.1f} s to answer a send at {send.start:.2f}, with nothing in its way"
+
+
+def deadlines(facts: Facts) -> Breaches:
+    """That none is early follows from `failures_have_causes`."""
+    for late, report, message in times_past_deadline(facts):
+        if late > DEADLINE_S:
+            yield f"{message} was still {report.state} at {report.start:.2f}, {late:.1f} s past its deadline"
 
 
 def service(facts: Facts) -> Breaches:
@@ -702,6 +735,7 @@ CHECKS: list[Callable[[Facts], Breaches]] = [
     cancels,
     liveness,
     waits,
+    deadlines,
     service,
 ]
 

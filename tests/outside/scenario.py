@@ -13,7 +13,6 @@ from time import monotonic, sleep
 
 from clients import (
     CLASHING,
-    DEFAULT_STREAM,
     FILES,
     LARGE,
     STREAMS,
@@ -25,10 +24,11 @@ from clients import (
     list_outbox,
     sample_ledgers,
 )
-from disks import has_plain_text, residue
+from disks import has_plain_text, move_to_small_disk, residue
 from faults import Faults, RelayFaults
 from history import Fault, History, Report
-from large_files import save_files, send_files
+from jammers import Jammers
+from large_files import discard_remnants, save_files, send_files
 from mailbox_faults import MailboxFaults, Shifts
 from member_faults import MemberFaults
 from members import Members
@@ -37,7 +37,7 @@ from parts import sweep_parts
 from processes import Network, Node, Office, Proxy, change_setting
 from promises import is_settled
 from streams import FLOOD, PULSE, Stream
-from upgrades import Rollout, Upgrades
+from upgrades import Rollout, Upgrades, upgrade_members
 from watchers import churn_tokens, watch_warnings
 from workers import workers_of
 
@@ -45,6 +45,7 @@ PLAIN_OFFICES = 4
 WRITERS_PER_OFFICE = WORKERS_PER_OFFICE = 2
 ERASURE_S = 15
 EMPTY_ROUNDS = 20  # A spare that has given way is in no count, and still awaits its receipt.
+SMALL_DISK_MIB = 1024
 YEAR_S = 365 * 86400
 # The largest batch still fits the outbox, and the largest message a mailbox. No recipient is left out of a bulletin.
 TIGHT = {"memory_mb": 16, "history_mb": 1, "mailbox_mb_per_office": 12, "outbox_mb": 96, "outbox_messages": 400}
@@ -59,6 +60,8 @@ class Options:
     drain_s: float
     binary: Path
     released: Path | None
+    jammers: Path | None
+    churn: bool
     threads: int
     large: bool
     forks: bool
@@ -100,16 +103,14 @@ class Clients:
         self.calm, self.settled, self.done = Event(), Event(), Event()
         seed, names = options.seed, [office.name for office in offices]
         load = LARGE if options.large else USUAL
-        load = replace(load, streams=DEFAULT_STREAM, released=True) if options.released else load
         self.writers = [
             Writer(f"{office.name}.{number}", office, names, history, seed, load)
             for office in offices
             for number in range(WRITERS_PER_OFFICE)
         ]
-        readers = [Reader(office, history, seed, load) for office in offices]
-        workers = [
-            worker for r in readers if not options.released for worker in workers_of(r, WORKERS_PER_OFFICE, seed)
-        ]
+        readers = [Reader(office, history, seed) for office in offices]
+        # Version 0.3 has no parts, and its claims count no attempts. The readers then take the jobs too.
+        workers = [w for r in readers if not options.released for w in workers_of(r, WORKERS_PER_OFFICE, seed)]
         self.streams: list[Stream] = []
         self.until_calm: list[Task] = [writer.run for writer in self.writers]
         self.until_calm += [partial(sample_ledgers, office, history) for office in offices]
@@ -117,7 +118,7 @@ class Clients:
         self.until_settled: list[Task] = []
         self.until_done: list[Task] = [partial(reader.run, self.calm) for reader in readers]
         self.until_done += [partial(worker.run, self.calm) for worker in workers]
-        self.until_done += [partial(watch_warnings, office, history) for office in offices if not options.released]
+        self.until_done += [partial(watch_warnings, office, history) for office in offices]
 
     def add_streams(self, one: Office, other: Office, channel: str) -> None:
         for stream in Stream(one, other, channel, self.history), Stream(other, one, channel, self.history):
@@ -209,12 +210,13 @@ class Scenario:
         self.hosts, self.shifts = rest[:2], rest[2:]
         self.mailboxes = [office.name for office in self.groups[:1] + self.hosts]
         self.hand = Faults(network.nodes, history, options.seed)
+        self.rollout = options.released and Rollout(options.released, options.binary, options.seconds)
 
     def prepare(self) -> None:
         """Gives the nodes their binaries and settings, before any traffic."""
         options, plain, changed = self.options, first_members(self.plain), set()
         if options.released:
-            # Each operator runs both versions, and an office links only to those of its own.
+            # Each operator runs both versions.
             for node in sorted(self.network.relays, key=lambda relay: relay.operator)[::2]:
                 node.binary = options.binary
                 changed.add(node)
@@ -241,15 +243,23 @@ class Scenario:
             node.stop(signal.SIGTERM)
             node.start()
 
-    def plain_faults(self) -> list[Task]:
-        options, nodes = self.options, first_members(self.plain)
-        if options.released:
-            rollout = Rollout(options.released, options.binary, options.seconds)
+    def plain_faults(self, jammers: list[Node]) -> list[Task]:
+        options, nodes, rollout = self.options, first_members(self.plain), self.rollout
+        if rollout:
             offices: OfficeFaults = Upgrades(nodes, self.history, options.seed, self.shelf, options.forks, rollout)
         else:
             offices = OfficeFaults(nodes, self.history, options.seed, self.shelf, options.forks)
-        offices.twins = options.twins
-        return [offices.run, RelayFaults(self.network.relays, self.history, options.seed, self.network.offices).run]
+        offices.twins, offices.has_small_disk = options.twins, options.full_disks
+        honest = [relay for relay in self.network.relays if relay not in jammers]
+        relays = RelayFaults(honest, self.history, options.seed, self.network.offices)
+        relays.churns, relays.spared = options.churn, jammers
+        return [offices.run, relays.run]
+
+    def add_jammers(self, clients: Clients, lab: Path) -> list[Node]:
+        jammers = Jammers(self.network.relays, self.history, self.options.seed, lab)
+        jammers.begin()
+        clients.until_settled.append(jammers.run)
+        return jammers.nodes
 
     def add_members(self, clients: Clients, groups: list[Members]) -> None:
         options = self.options
@@ -259,7 +269,8 @@ class Scenario:
             forgets = bool(number) and options.forks
             deck += [faults.roll_back_all] * 4 * forgets
             deck = [getattr(faults, name) for name in options.strike] or deck
-            clients.until_calm.append(partial(faults.run, faults.deaths() if options.failover else deck))
+            prelude = partial(upgrade_members, faults, self.rollout) if self.rollout else None
+            clients.until_calm.append(partial(faults.run, faults.deaths() if options.failover else deck, prelude))
             if forgets:
                 continue
             clients.until_calm.append(partial(churn_tokens, group.office, self.history, options.seed))
@@ -281,11 +292,14 @@ class Scenario:
     def play(self, stack: ExitStack) -> None:
         options, history, offices = self.options, self.history, self.network.offices
         self.prepare()
-        disk_mib = 1024 if options.full_disks else None
+        disk_mib = SMALL_DISK_MIB if options.full_disks else None
+        if disk_mib:
+            move_to_small_disk(self.plain[1].members[0], disk_mib, stack)
         groups = [Members(office, stack, disk_mib, options.cuts) for office in self.groups]
         self.hand.await_api(first_members(offices))
         clients = Clients(offices, history, options)
-        clients.until_calm += [] if options.failover else self.plain_faults()
+        jammers = self.add_jammers(clients, options.jammers) if options.jammers else []
+        clients.until_calm += [] if options.failover else self.plain_faults(jammers)
         self.add_members(clients, groups)
         if options.mailboxes:
             self.add_mailboxes(clients)
@@ -294,6 +308,7 @@ class Scenario:
         if not options.released:
             names, senders = [office.name for office in offices], self.plain[:2] + self.groups[:1]
             clients.until_calm += [partial(send_files, o, names, history, self.shelf, options.seed) for o in senders]
+            clients.until_settled.append(partial(discard_remnants, offices, history, clients.calm))
             clients.until_calm.append(partial(churn_tokens, self.plain[1], history, options.seed))
             # An office with members has two people who save, most often at different members.
             for number, office in enumerate(offices + self.groups):

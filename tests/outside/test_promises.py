@@ -228,11 +228,17 @@ def sweep(at: float, *parts: str) -> Doctor:
 def send_files(*saved: str, sha256: str = "sha") -> Doctor:
     """Sends `f` and then `g`, and saves those named."""
 
+    sent = [(1, "f"), (2, "g")]
+
     def doctor(history: History) -> None:
-        history.files_sent = [File(at, at + 0.1, "a", 0, name, "b", "sha") for at, name in enumerate("fg", 1)]
+        history.files_sent = [File(at, at + 0.1, "a", 0, name, "b", "sha", f"id-{name}") for at, name in sent]
         history.files_saved = [File(at, at + 0.1, "b", 0, name, "b", sha256) for at, name in enumerate(saved, 5)]
 
     return doctor
+
+
+def lose_file(name: str) -> Doctor:
+    return lambda h: h.files_lost.append(report(12, name, "delivered", "lost_by_recipient"))
 
 
 def fail_recv(number: int) -> Doctor:
@@ -244,8 +250,32 @@ def delay_x(history: History) -> None:
     history.most_wait_s = 2.5
 
 
+def delay_receipt_of_x(history: History) -> None:
+    history.most_wait_s = 5
+    history.reports[0] = report(12, "x", "sending")
+
+
+def delay_an_answer(history: History) -> None:
+    history.sends.append(Send(30, 100, "a", 503, [part("v")], None, []))
+
+
+def pass_deadline_of_w(history: History) -> None:
+    history.sends[2].parts[0].deadline_s = 1
+    history.reports.append(report(15, "w", "waiting"))
+
+
 def leave_x_delivered(history: History) -> None:
     history.reports[1].state = "delivered"
+
+
+def use_channels(count: int) -> Doctor:
+    """The sound record has one queue, and one more is allowed for files."""
+    parts = [replace(part(f"c{number}"), channel=f"c{number}") for number in range(count)]
+    return lambda h: h.sends.append(Send(10, 10.1, "a", 202, parts, None, [f"id-{part.name}" for part in parts]))
+
+
+def answer_slowly(end: float) -> Doctor:
+    return lambda h: h.claims.append(Claim(5, end, "b", 200, [], lease_s=1))
 
 
 def refuse_the_last(history: History) -> None:
@@ -297,8 +327,10 @@ STARVE_JUST_BEFORE_Y = fault("starved", "relays", 1.9, 7)
 UNMARKED_REPEAT = both(show_x_again, both(fault("rollback", "b", 0, 10), fault("restart", "b", 10, 10)))
 FAILED_YET_READ = both(lambda h: h.listings[0].entries.append(entry("w")), fault("rollback", "b", 0, 10))
 COPY_B_BACK = fault("copy_back", "b", 4, 10)
-X_LET_GO = both(leave_x_delivered, fault("emptied", "a", 20, 20))
-A_BACK = fault("rollback", "a", 3, 15)
+A_EMPTIED, A_BACK, MANY_QUEUES = fault("emptied", "a", 20, 20), fault("rollback", "a", 3, 15), use_channels(63)
+X_LET_GO = both(both(leave_x_delivered, MANY_QUEUES), A_EMPTIED)
+X_BROUGHT_BACK = both(leave_x_delivered, A_BACK)
+COUNTED_TWICE, B_STRUCK = claim(7, "x", attempts=2), fault("isolate", "b#1", 4, 9)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
 DOCTORED: list[tuple[str, Doctor]] = [
@@ -307,6 +339,8 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", lambda h: h.reports.append(report(4, "y", "unknown"))),
     ("nothing_lost", lambda h: setattr(h.reports[1], "reason", "lost_by_recipient")),
     ("waits", delay_x),
+    ("deadlines", pass_deadline_of_w),
+    ("warnings", both(warn("muted"), fault("jamming", "relays", 0, 0))),
     ("attempts", claim(7, "x", attempts=2)),
     ("parts", sweep(7, "xy", "z")),
     ("parts", sweep(7, "xy", "")),
@@ -430,13 +464,25 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
     ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
     ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
+    ("large_files", both(send_files("f"), lose_file("g")), fault("rollback", "b", 0, 9), fault("rollback", "b", 0, 1)),
+    ("large_files", both(send_files("f"), fault("rollback", "b", 0, 9)), lose_file("g"), lose_file("f")),
     ("attempts", both(claim(6, "x"), claim(8, "x")), fault("restart", "b", 7, 7), fault("restart", "b#1", 7, 7)),
     ("attempts", claim(7, "x", attempts=2), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
     ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
     ("claims", both(claim(7, "x"), claim(7.5, "x")), release(7.2, "x"), release(7.2, "y")),
     ("liveness", X_LET_GO, fault("rollback", "a", 3, 15), fault("rollback", "a", 0, 0.5)),
     ("liveness", X_LET_GO, A_BACK, fault("tight", "a", 0, 99)),
-    ("liveness", both(leave_x_delivered, A_BACK), fault("emptied", "a", 20, 20), fault("emptied", "b", 20, 20)),
+    ("liveness", X_LET_GO, A_BACK, fault("rollback", "a", 0, 15)),
+    ("liveness", both(X_BROUGHT_BACK, MANY_QUEUES), A_EMPTIED, fault("emptied", "b", 20, 20)),
+    ("liveness", both(X_BROUGHT_BACK, MANY_QUEUES), A_EMPTIED, fault("emptied", "a", 14, 14)),
+    ("liveness", both(X_BROUGHT_BACK, A_EMPTIED), MANY_QUEUES, use_channels(62)),
+    ("attempts", both(COUNTED_TWICE, B_STRUCK), answer_slowly(7.5), answer_slowly(6.5)),
+    ("attempts", both(COUNTED_TWICE, answer_slowly(7.5)), B_STRUCK, fault("pause", "b", 4, 9)),
+    ("waits", delay_receipt_of_x, fault("down", "a", 7, 9), fault("down", "a#1", 7, 9)),
+    ("waits", delay_an_answer, fault("freeze", "a#1", 40, 60), fault("freeze", "b#1", 40, 60)),
+    ("deadlines", pass_deadline_of_w, fault("restart", "a", 6, 6), fault("restart", "b", 6, 6)),
+    ("never_weaker", fault("can_send", "a", 30, 32.8), fault("pause", "a", 29, 31), fault("pause", "b", 29, 31)),
+    ("warnings", warn("junk_flood"), fault("jamming", "relays", 0, 0), fault("starved", "relays", 0, 0.1)),
     (
         "nothing_lost",
         both(both(X_LET_GO, A_BACK), lambda h: h.reads.pop(0)),
@@ -470,7 +516,6 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("cap", change_the_ledger_of_x, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
     ("history_keeps", change_why_w_failed, fault("rollback", "a", 4, 10), fault("rollback", "a", 6, 10)),
     ("failed_excludes_delivered", show_w_after_doubt, fault("revival", "b", 4, 25), fault("revival", "b", 2, 25)),
-    ("failures_have_causes", supersede_new_mail, fault("release", "a", 0, 10), fault("release", "a", 0, 0.5)),
     ("redelivered", UNMARKED_REPEAT, fault("rollback", "a", 4, 10), fault("rollback", "a", 6.5, 10)),
     ("failed_excludes_delivered", FAILED_YET_READ, fault("rollback", "a", 4, 10), fault("rollback", "a", 6.5, 10)),
     ("order", overtake_x, move("x", channel="payroll"), move("z", channel="payroll")),

@@ -9,6 +9,7 @@ from threading import Event
 from time import monotonic, sleep
 
 from history import History
+from member_faults import MemberFaults
 from office_faults import Copy, OfficeFaults
 from processes import START_S, Node
 
@@ -43,13 +44,6 @@ class Upgrades(OfficeFaults):
             if node.name in self.released_since:
                 self.upgrade(node)
 
-    def is_current(self, node: Node) -> bool:
-        return node.binary != self.rollout.released
-
-    def consent(self, node: Node) -> list[str]:
-        """The release's backups cannot be verified."""
-        return ["--yes"] * self.is_current(node)
-
     def strike(self, fault: Callable[[], None]) -> None:
         while self.due and self.due[0][0] < monotonic():
             self.due.pop(0)[1]()
@@ -74,11 +68,9 @@ class Upgrades(OfficeFaults):
         self.restore(node, self.upgrade_after_backup(node))
 
     def upgrade_and_go_back(self, node: Node) -> None:
-        """The release reads neither the new store nor the new roster file, so it needs its own of both."""
-        roster = (node.folder / "roster").read_bytes()
+        """The release does not read the new store, so it needs its own backup."""
         copy = self.upgrade_after_backup(node)
         self.take_down([node])
-        (node.folder / "roster").write_bytes(roster)
         node.binary = self.rollout.released
         self.released_since[node.name] = monotonic()
         start = subprocess.run([node.binary, "office", "--dir", node.folder], capture_output=True, timeout=START_S)
@@ -86,3 +78,13 @@ class Upgrades(OfficeFaults):
             raise RuntimeError(f"the release did not refuse the upgraded store of {node.name}: {start.stderr!r}")
         self.replace_disk(node, copy)
         self.resume([node])
+
+
+def upgrade_members(faults: MemberFaults, rollout: Rollout, stop: Event) -> None:
+    """The office has grown and taken mail on the release. All its members are then upgraded together."""
+    stop.wait(rollout.seconds * faults.random.uniform(0.2, 0.4))
+    faults.group.await_health()
+    with faults.all_down(faults.random.choice([signal.SIGTERM, signal.SIGKILL])):
+        for node in faults.nodes:
+            node.binary = rollout.new
+        faults.note("release", faults.name, 0)

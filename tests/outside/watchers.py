@@ -6,16 +6,21 @@ from random import Random
 from threading import Event
 
 from clients import call
-from history import Alert, History, TokenUse
+from history import Alert, Gauges, History, TokenUse
 from processes import Office
+
+GAUGES = ("links_up", "why_not", "undelivered", "memory_bytes", "counters")
 
 
 def watch_warnings(office: Office, history: History, stop: Event) -> None:
     seen: set[tuple[str, str]] = set()
     while not stop.wait(0.3):
         outcome, answer = call(office, "GET", "/v1/status")
-        warnings = json.loads(answer)["warnings"] if outcome[3] == 200 else []
-        fresh = {(warning["kind"], warning["message"]) for warning in warnings} - seen
+        if outcome[3] != 200:
+            continue
+        status = json.loads(answer)
+        history.gauges.append(Gauges(*outcome, {name: status[name] for name in GAUGES}))
+        fresh = {(warning["kind"], warning["message"]) for warning in status["warnings"]} - seen
         history.alerts += [Alert(*outcome, *warning) for warning in fresh]
         seen |= fresh
 

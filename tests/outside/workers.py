@@ -59,7 +59,7 @@ class Worker:
 
 
 def workers_of(reader: Reader, count: int, seed: int) -> list[Worker]:
-    office = reader.office
+    office, reader.has_workers = reader.office, True
     if not office.worker_token:
         node = office.any_member
         scope = ("--can", "read", "--channel", JOBS)

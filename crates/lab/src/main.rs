@@ -26,6 +26,8 @@ enum Command {
         /// The record's folder
         dir: PathBuf,
     },
+    /// Run a relay that misbehaves, in a network of production nodes
+    Jam(node::jamming_relay::Args),
     /// One node of a run
     #[command(hide = true)]
     Node {
@@ -55,6 +57,7 @@ fn execute(command: Command) -> Result<bool> {
         Command::Explore(args) => sim::explore(&args),
         Command::Age(args) => sim::age(&args),
         Command::Run(args) => run::run(&args),
+        Command::Jam(args) => node::jamming_relay::run(&args).map(|()| true),
         Command::Node { node, parent } => {
             parent.map(die_with).transpose()?;
             node::run(&node).map(|()| true)

@@ -1,5 +1,6 @@
 //! One lab node: the production office or relay, with a shaper beneath TLS and, for a relay, a jammer and a tap.
 
+pub mod jamming_relay;
 mod panel;
 mod rig;
 mod skew;

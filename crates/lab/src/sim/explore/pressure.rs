@@ -41,6 +41,7 @@ struct Trial {
     /// The bytes that faults may have made senders repeat.
     at_risk: u64,
     has_channels: bool,
+    has_wiped_hub: bool,
 }
 
 pub fn play(options: Options, mut random: Rng) -> Result<Sim> {
@@ -50,7 +51,7 @@ pub fn play(options: Options, mut random: Rng) -> Result<Sim> {
     let slack = if faults.is_empty() && jammers == 0 { CALM_SLACK } else { FAULT_SLACK };
     let pauses = [Priority::Urgent, Priority::Bulk].map(|lowest| Pauses::new(&sim, lowest, slack));
     let (working, has_channels) = ((0..sim.offices()).collect(), random.u8(..4) > 0);
-    let mut trial = Trial { random, working, pauses, slack, at_risk: 0, has_channels };
+    let mut trial = Trial { random, working, pauses, slack, at_risk: 0, has_channels, has_wiped_hub: false };
     (0..jammers).try_for_each(|_| trial.start_jammer(&mut sim))?;
     let rounds = trial.random.usize(1..=4);
     let bytes = [4, 4, 12, 24, 24, 48][trial.random.usize(..6)] * MIB / rounds;
@@ -200,6 +201,7 @@ impl Trial {
     }
 
     fn wipe_hub(&mut self, sim: &mut Sim) -> Result<()> {
+        self.has_wiped_hub = true;
         self.strike_office(sim, HUB, Duration::ZERO, [Action::Kill, |_| Action::Wipe { office: HUB }])
     }
 
@@ -268,8 +270,9 @@ impl Trial {
     fn check_bytes(&self, sim: &mut Sim) {
         let rows = 0..sim.workload().traffic.len();
         // A hub that was wiped may have no proof of order, which the checker judges.
+        let is_excused = |reason| self.has_wiped_hub && reason == Reason::Superseded;
         let has_failed =
-            |row| matches!(sim.progress(row), Some(Progress::Failed { reason, .. }) if reason != Reason::Superseded);
+            |row| matches!(sim.progress(row), Some(Progress::Failed { reason, .. }) if !is_excused(reason));
         if let Some(row) = rows.clone().find(|row| has_failed(*row)) {
             let what = format!("row {row} is {:?}, and every relay came back", sim.progress(row));
             sim.checker.breach(Promise::Progress, what);

@@ -2,6 +2,7 @@
 
 mod applier;
 mod barrier;
+mod digests;
 mod election;
 mod failover;
 mod following;

@@ -74,7 +74,7 @@ impl Default for Tuning {
             submits_in_flight: 4,
             longest_body: 256 * MIB,
             most_members: 16,
-            digests_kept: 1 << 16,
+            digests_kept: 60_000,
         }
     }
 }

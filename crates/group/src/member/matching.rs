@@ -3,6 +3,7 @@
 //! Each replica chains the digests of its outcomes, so one comparison covers all that came before. A member asks the
 //! voters as it begins to apply a batch, and they answer once they have applied as far.
 
+use super::digests::RecentDigests;
 use super::process::Process;
 use crate::config::MemberId;
 use crate::entry::{LogId, Membership};
@@ -35,8 +36,7 @@ pub struct Matching {
 
 #[derive(Default)]
 struct State {
-    /// After each recent entry. A member that is further behind is matched once it has caught up.
-    digests: VecDeque<(LogId, Digest)>,
+    digests: RecentDigests,
     /// Each batch's number, and its last entry.
     unconfirmed: VecDeque<(u64, Option<LogId>)>,
     batches: u64,
@@ -57,7 +57,8 @@ impl Matching {
     /// For a replica that has just been opened or installed.
     pub fn start_from(&self, applied: Option<LogId>, digest: Digest) {
         let mut state = self.state.lock();
-        (state.digests, state.dispute) = (applied.map(|id| (id, digest)).into_iter().collect(), None);
+        (state.digests, state.dispute) = (RecentDigests::default(), None);
+        applied.into_iter().for_each(|entry| state.digests.push(entry, digest, 1));
         state.unconfirmed.clear();
         self.applying.send_replace(applied);
         self.replicas_installed.send_replace(());
@@ -73,8 +74,9 @@ impl Matching {
 
     pub fn end_batch(&self, number: u64, digests: Vec<(LogId, Digest)>, most_kept: usize) {
         let state = &mut *self.state.lock();
-        state.digests.drain(..state.digests.len().saturating_sub(most_kept));
-        state.digests.extend(digests);
+        // The end of the batch before may still be being compared.
+        let most_kept = most_kept + digests.len();
+        digests.into_iter().for_each(|(entry, digest)| state.digests.push(entry, digest, most_kept));
         state.unconfirmed.push_back((number, *self.applying.borrow()));
     }
 
@@ -111,8 +113,7 @@ impl Matching {
     }
 
     fn digest_at(&self, entry: LogId) -> Option<Digest> {
-        let digests = &self.state.lock().digests;
-        Some(digests[digests.binary_search_by_key(&entry, |&(id, _)| id).ok()?].1)
+        self.state.lock().digests.at(entry)
     }
 }
 

@@ -6,9 +6,10 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use tokio::sync::mpsc;
 
-#[derive(Clone, Debug)]
+/// The default one is a sign of life. The answering end replies to it as to any request that it does not know.
+#[derive(Clone, Debug, Default)]
 pub struct Frame {
-    /// Pairs a reply with its request.
+    /// Pairs a reply with its request, and counts from 1.
     pub call: u64,
     pub head: Bytes,
     /// Content, which is never copied into `head`.
@@ -18,11 +19,12 @@ pub struct Frame {
 /// An open connection to a holder of the office's key. Dropping it closes it.
 pub struct Connection {
     pub outgoing: mpsc::UnboundedSender<Frame>,
+    /// While a frame is slow to arrive, this gives a sign of life at each tick in which more of it came.
     pub incoming: mpsc::Receiver<Frame>,
 }
 
 /// Each kind has its own threads at both ends, so that the log never waits behind content.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
     Log,
     Content,

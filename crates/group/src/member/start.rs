@@ -20,15 +20,16 @@ use openraft::async_runtime::WatchReceiver;
 use splitmesh_planted::{Bug, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tokio::time::sleep;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 pub async fn run(process: &Arc<Process>) {
     look_for_twin(process).await;
-    // A lone voter's whole folder may date from before the others joined. If so, they will call.
-    if !process.is_founding() && process.membership().is_quorum(|member| member == process.me) {
-        sleep(process.tuning.tick * 2).await;
-    }
-    let mut poller = Poller { process, links: BTreeMap::new(), latest: Membership::default() };
+    // A lone member's whole folder may date from before the others joined. If so they will call, at the latest once a
+    // dial that they began while this machine was down has timed out.
+    let wait = process.tuning.control_patience + process.tuning.tick * 3;
+    let awaits_calls_until = Instant::now() + if process.is_founding() { Duration::ZERO } else { wait };
+    let mut poller = Poller { process, links: BTreeMap::new(), latest: Membership::default(), awaits_calls_until };
     loop {
         let (verdict, answers) = loop {
             match poller.poll().await {
@@ -109,12 +110,14 @@ struct Poller<'a> {
     links: BTreeMap<String, Link>,
     /// The latest that anyone has applied, by the answers of earlier rounds.
     latest: Membership,
+    awaits_calls_until: Instant,
 }
 
 impl Poller<'_> {
     /// One round. It is repeated at once if it turns up more addresses.
     async fn poll(&mut self) -> Option<(Verdict, Vec<Answer>)> {
         let (process, mut answers, mut asked) = (self.process, Vec::new(), BTreeSet::new());
+        let began = Instant::now();
         loop {
             answers.retain(|answer: &Answer| answer.member != process.me);
             answers.push(own_answer(process));
@@ -149,7 +152,8 @@ impl Poller<'_> {
         let applied = answers.iter().map(|answer| &answer.applied_membership);
         self.latest = applied.chain([&self.latest]).max_by_key(|known| known.id).cloned().unwrap_or_default();
         let knows_nobody = || memberships(&answers).iter().all(|known| known.addresses.len() == 1);
-        let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty();
+        let expects_company = process.seat.has_company && process.standing.lock().declared_dead.is_empty()
+            || began < self.awaits_calls_until;
         let verdict = if expects_company && knows_nobody() { Err(Vec::new()) } else { verdict };
         let waiting_for = verdict.as_ref().err().cloned().unwrap_or_default();
         process.standing.lock().waiting_for = waiting_for;

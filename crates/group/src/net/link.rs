@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Stands in for no limit.
 pub const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -66,7 +66,8 @@ struct Call {
 }
 
 impl Dialler {
-    /// The link fails if `admit` refuses the process that answers, or if a call waits longer than `patience`.
+    /// The link fails if `admit` refuses the process that answers, if a call waits longer than `patience`, or if the
+    /// connection goes silent under a call.
     pub fn dial(
         &self,
         (address, traffic): (&str, Traffic),
@@ -85,7 +86,7 @@ impl Dialler {
                 let greeting = timeout(dialler.tuning.control_patience, dialler.greet(&address, traffic)).await.ok()?;
                 let Some((connection, speaker)) = greeting else { return Some(Break::Refused) };
                 admit(speaker).then_some(())?;
-                carry(connection, to_send, &calls.0, patience).await
+                carry(connection, to_send, &calls.0, &dialler.tuning).await
             };
             tokio::select! { biased; _ = dropped => {}, how = life => drop(how.map(|how| tell_break.send(how))) }
         });
@@ -101,26 +102,45 @@ impl Dialler {
     }
 }
 
+/// A member can answer pulses while one connection to it is dead, and an answer may rightly take long. So a connection
+/// that is quiet under a call is asked for a sign of life.
 async fn carry(
     mut connection: Connection,
     mut to_send: mpsc::UnboundedReceiver<Frame>,
     calls: &Mutex<Calls>,
-    patience: Duration,
+    tuning: &Tuning,
 ) -> Option<Break> {
-    let deadline = || calls.lock().open.values().next().map_or(Instant::now() + patience, |call| call.deadline);
-    let mut alarm = pin!(sleep_until(deadline()));
+    let (mut tick, mut is_ticking, mut quiet_ticks) = (pin!(sleep(tuning.tick)), true, 0);
     loop {
         tokio::select! {
             biased;
             frame = connection.incoming.recv() => {
                 let Some(frame) = frame else { return Some(Break::Closed) };
+                quiet_ticks = 0;
                 let mut calls = calls.lock();
-                let call = calls.open.remove(&frame.call)?;
-                calls.backlog -= call.bytes;
-                _ = call.reply.send((decode(&frame.head).unwrap_or(Reply::Unable), frame.blob));
+                if let Some(call) = calls.open.remove(&frame.call) {
+                    calls.backlog -= call.bytes;
+                    _ = call.reply.send((decode(&frame.head).unwrap_or(Reply::Unable), frame.blob));
+                }
             }
-            frame = to_send.recv() => connection.outgoing.send(frame?).ok()?,
-            () = &mut alarm => alarm.as_mut().reset(Some(deadline()).filter(|&deadline| deadline > Instant::now())?),
+            frame = to_send.recv() => {
+                connection.outgoing.send(frame?).ok()?;
+                if !std::mem::replace(&mut is_ticking, true) {
+                    tick.as_mut().reset(Instant::now() + tuning.tick);
+                }
+            }
+            () = &mut tick, if is_ticking => {
+                let (deadline, now) = (calls.lock().open.values().next().map(|call| call.deadline), Instant::now());
+                is_ticking = deadline.is_some();
+                quiet_ticks = if is_ticking { quiet_ticks + 1 } else { 0 };
+                if deadline.is_some_and(|deadline| deadline <= now) || quiet_ticks > 2 * tuning.silence {
+                    return None;
+                }
+                if quiet_ticks == 2 {
+                    connection.outgoing.send(Frame::default()).ok()?;
+                }
+                tick.as_mut().reset(now + tuning.tick);
+            }
         }
     }
 }

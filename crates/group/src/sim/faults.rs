@@ -4,6 +4,7 @@ use super::disk::Image;
 use super::net::Site;
 use super::world::World;
 use super::{chance, pause};
+use crate::host::Traffic;
 use crate::status::Phase;
 use crate::task::simulated;
 use crate::task::spawn;
@@ -29,6 +30,8 @@ enum Fault {
     CutPaths,
     Firewall,
     Reset,
+    /// Some connections go silent for good, and new ones work.
+    Hush,
     SlowSnapshots,
     FillDisk,
     SlowDisk,
@@ -52,7 +55,7 @@ enum Fault {
 
 use Fault::*;
 
-const FAULTS: [Fault; 30] = [
+const FAULTS: [Fault; 31] = [
     Kill,
     Stop,
     Pause,
@@ -65,6 +68,7 @@ const FAULTS: [Fault; 30] = [
     CutPaths,
     Firewall,
     Reset,
+    Hush,
     SlowSnapshots,
     FillDisk,
     SlowDisk,
@@ -146,6 +150,11 @@ impl Nemesis {
                 world.net.cuts.send_modify(|cuts| cuts.dials.clear());
             }
             Reset => self.reset(site),
+            Hush => {
+                world.hush(site, if fastrand::bool() { Traffic::Log } else { Traffic::Content });
+                // Nothing undoes it, so it is over once the pulses have found it.
+                pause(4000..=4000).await;
+            }
             SlowSnapshots => {
                 world.net.delays.lock().1 = 900;
                 a_while().await;

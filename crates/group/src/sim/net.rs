@@ -22,6 +22,8 @@ pub struct Cuts {
     pub unpowered: BTreeSet<Site>,
     /// Raising a site's count breaks its connections, and loses what is under way.
     pub resets: BTreeMap<Site, u32>,
+    /// Raising a count leaves the connections that the site has dialled for this traffic open, and silent for good.
+    pub hushes: BTreeMap<(Site, Traffic), u32>,
 }
 
 impl Cuts {
@@ -43,7 +45,7 @@ pub struct Port {
 }
 
 impl Network for Port {
-    fn connect(&self, address: &str, _: Traffic) -> BoxFuture<'static, io::Result<Connection>> {
+    fn connect(&self, address: &str, traffic: Traffic) -> BoxFuture<'static, io::Result<Connection>> {
         let (net, from, address) = (self.net.clone(), self.site, address.to_owned());
         Box::pin(async move {
             let delay = net.delays.lock().0;
@@ -52,7 +54,8 @@ impl Network for Port {
             let is_open =
                 |cuts: &Cuts| cuts.is_open(from, to) && cuts.is_open(to, from) && !cuts.dials.contains(&(from, to));
             _ = net.cuts.subscribe().wait_for(is_open).await;
-            let ((outgoing, far_incoming), (far_outgoing, incoming)) = (net.lay(from, to), net.lay(to, from));
+            let lay = |ends| net.lay(ends, (from, traffic));
+            let ((outgoing, far_incoming), (far_outgoing, incoming)) = (lay((from, to)), lay((to, from)));
             let far = Connection { outgoing: far_outgoing, incoming: far_incoming };
             listener.send(far).map_err(|_| io::ErrorKind::ConnectionRefused)?;
             Ok(Connection { outgoing, incoming })
@@ -62,18 +65,20 @@ impl Network for Port {
 
 impl Net {
     /// One direction of a connection.
-    fn lay(self: &Arc<Self>, from: Site, to: Site) -> (mpsc::UnboundedSender<Frame>, mpsc::Receiver<Frame>) {
+    fn lay(self: &Arc<Self>, (from, to): (Site, Site), dial: (Site, Traffic)) -> (mpsc::UnboundedSender<Frame>, mpsc::Receiver<Frame>) {
         let ((sender, mut sent), (arrived, receiver)) = (mpsc::unbounded_channel::<Frame>(), mpsc::channel(16));
         let (net, mut cuts) = (self.clone(), self.cuts.subscribe());
         let resets = move |cuts: &Cuts| [from, to].map(|site| cuts.resets.get(&site).copied());
-        let at_first = resets(&cuts.borrow());
+        let hushes = move |cuts: &Cuts| cuts.hushes.get(&dial).copied();
+        let (at_first, hushes_at_first) = (resets(&cuts.borrow()), hushes(&cuts.borrow()));
         spawn_as(0, async move {
             let mut frames = Vec::new();
             loop {
                 let is_closed = sent.recv_many(&mut frames, usize::MAX).await == 0;
                 let (delay, content_delay) = *net.delays.lock();
                 pause(0..=if frames.iter().all(|frame| frame.blob.is_empty()) { delay } else { content_delay }).await;
-                let now = resets(&cuts.wait_for(|cuts| cuts.is_open(from, to)).await.unwrap());
+                let is_open = |cuts: &Cuts| cuts.is_open(from, to) && hushes(cuts) == hushes_at_first;
+                let now = resets(&cuts.wait_for(is_open).await.unwrap());
                 if is_closed || now != at_first {
                     return;
                 }

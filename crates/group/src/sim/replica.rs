@@ -163,7 +163,9 @@ impl Replica for Toy {
         Ok(())
     }
 
+    /// It takes a second for each byte.
     async fn answer(&self, _: MemberId, question: Bytes) -> Bytes {
+        tokio::time::sleep(std::time::Duration::from_secs(question.len() as u64)).await;
         question
     }
 

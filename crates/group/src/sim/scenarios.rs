@@ -5,6 +5,9 @@ use super::oracle::Oracle;
 use super::pause;
 use super::world::World;
 use crate::error::ProposeError;
+use crate::host::Traffic;
+use crate::net::peers::Lane;
+use crate::net::wire::Request;
 use crate::replica::View;
 use crate::status::Phase;
 use crate::task::simulated;
@@ -12,7 +15,7 @@ use crate::tuning::Tuning;
 use splitmesh_planted::{Bug, plant};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// Runs `scenario` on a loaded group of `count`, for each of some seeds.
 fn with_group<F: Future<Output = ()> + Send + 'static>(count: usize, seeds: u64, scenario: fn(Arc<World>) -> F) {
@@ -140,6 +143,23 @@ fn a_member_that_is_cut_off_soon_stops_serving_and_refuses() {
     });
 }
 
+#[test]
+fn a_call_fails_soon_if_its_connection_alone_goes_silent_and_waits_while_its_answer_is_slow() {
+    with_group(3, 10, |world| async move {
+        let (before, process) = (view(&world, 0), world.node(0).unwrap().process.clone());
+        let ask = |seconds| process.peers.call(1, Lane::Ask, &Request::Ask, vec![0; seconds].into());
+        assert!(ask(10).await.is_some());
+        let (call, start) = (ask(10), Instant::now());
+        pause(0..=1000).await;
+        world.hush(0, Traffic::Content);
+        assert!(timeout(Duration::from_secs(20), call).await.expect("the call hangs").is_none());
+        assert!(start.elapsed() < Duration::from_millis(3500), "{:?}", start.elapsed());
+        pause(50..=50).await;
+        assert!(ask(0).await.is_some());
+        assert_eq!(view(&world, 0), before);
+    });
+}
+
 /// Every replica forgets what it had not synced, and the log must bring it back.
 async fn blackout_after_a_purge(world: Arc<World>) {
     let disks: Vec<_> = (0..3).map(|site| world.computer(site).disk.clone()).collect();
@@ -190,6 +210,30 @@ fn a_founder_whose_disk_dates_from_when_it_was_alone_rejoins_the_others() {
         pause(0..=5000).await;
         world.start(0);
         pause(3000..=3000).await;
+        world.until("it is back", 10, || world.all_serve()).await;
+        assert_eq!(view(&world, 0).incarnation, before.incarnation);
+    });
+}
+
+#[test]
+fn a_founder_whose_whole_folder_dates_from_when_it_was_alone_waits_for_dials_that_hang() {
+    with_group(1, 10, |world| async move {
+        let alone = world.computer(0).disk.0.lock().image.clone();
+        let seat = world.computer(0).seat.clone();
+        for _ in 0..2 {
+            let seat = world.operator().add(&world.new_address()).await.unwrap();
+            world.start(world.buy(seat, Default::default(), true));
+        }
+        world.until("it has grown", 10, || world.all_serve()).await;
+        let before = view(&world, 1);
+        world.swap_disk(0, |image| *image = alone);
+        world.computer(0).seat = seat;
+        pause(3000..=5000).await;
+        // A dial to a machine that was down goes unanswered until it is sent again.
+        world.net.cuts.send_modify(|cuts| cuts.dials.extend([(1, 0), (2, 0)]));
+        world.start(0);
+        pause(2000..=2000).await;
+        world.net.cuts.send_modify(|cuts| cuts.dials.clear());
         world.until("it is back", 10, || world.all_serve()).await;
         assert_eq!(view(&world, 0).incarnation, before.incarnation);
     });

@@ -8,6 +8,7 @@ use super::pause;
 use super::replica::Toy;
 use super::workload::Node;
 use crate::config::Seat;
+use crate::host::Traffic;
 use crate::member::{self, Parts};
 use crate::net::link::Dialler;
 use crate::net::operator::Operator;
@@ -251,6 +252,10 @@ impl World {
             cuts.unpowered.insert(site);
             *cuts.resets.entry(site).or_default() += 1;
         });
+    }
+
+    pub fn hush(&self, site: Site, traffic: Traffic) {
+        self.net.cuts.send_modify(|cuts| *cuts.hushes.entry((site, traffic)).or_default() += 1);
     }
 
     pub fn swap_disk(&self, site: Site, swap: impl FnOnce(&mut Image)) {

@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, B
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// rustls would otherwise make a system call for every 4 KiB that it reads.
@@ -96,14 +96,14 @@ impl Sockets {
         }
         let (outgoing, to_write) = mpsc::unbounded_channel();
         let (read, incoming) = mpsc::channel(FRAMES_AHEAD);
-        let longest = self.tuning.longest_body + self.tuning.batch_bytes;
+        let tuning = self.tuning.clone();
         tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {
                 biased;
                 () = read.closed() => {}
                 _ = write_frames(writer, to_write) => {}
-                _ = read_frames(reader, &read, longest) => {}
+                _ = read_frames(reader, &read, &tuning) => {}
             }
         });
         Ok(Connection { outgoing, incoming })
@@ -143,24 +143,36 @@ async fn write_frames(writer: impl AsyncWrite + Unpin, mut frames: mpsc::Unbound
 async fn read_frames(
     mut reader: impl AsyncRead + Unpin,
     frames: &mpsc::Sender<Frame>,
-    longest: usize,
+    tuning: &Tuning,
 ) -> io::Result<()> {
+    let (longest, mut signalled_at) = (tuning.longest_body + tuning.batch_bytes, Instant::now());
+    let mut on_part = || {
+        if signalled_at.elapsed() >= tuning.tick {
+            signalled_at = Instant::now();
+            _ = frames.try_send(Frame::default());
+        }
+    };
     loop {
         let call = reader.read_u64().await?;
         let (head_len, blob_len) = (reader.read_u32().await? as usize, reader.read_u32().await? as usize);
         if head_len.max(blob_len) > longest {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        let (head, blob) = (read_bytes(&mut reader, head_len).await?, read_bytes(&mut reader, blob_len).await?);
+        let head = read_bytes(&mut reader, head_len, &mut on_part).await?;
+        let blob = read_bytes(&mut reader, blob_len, &mut on_part).await?;
         frames.send(Frame { call, head, blob }).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
     }
 }
 
-async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), len: usize) -> io::Result<Bytes> {
+/// Calls `on_part` whenever some have come and more are to.
+async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), len: usize, mut on_part: impl FnMut()) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity(len).limit(len);
     while bytes.has_remaining_mut() {
         if reader.read_buf(&mut bytes).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if bytes.has_remaining_mut() {
+            on_part();
         }
     }
     Ok(bytes.into_inner().into())

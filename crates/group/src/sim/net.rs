@@ -65,7 +65,11 @@ impl Network for Port {
 
 impl Net {
     /// One direction of a connection.
-    fn lay(self: &Arc<Self>, (from, to): (Site, Site), dial: (Site, Traffic)) -> (mpsc::UnboundedSender<Frame>, mpsc::Receiver<Frame>) {
+    fn lay(
+        self: &Arc<Self>,
+        (from, to): (Site, Site),
+        dial: (Site, Traffic),
+    ) -> (mpsc::UnboundedSender<Frame>, mpsc::Receiver<Frame>) {
         let ((sender, mut sent), (arrived, receiver)) = (mpsc::unbounded_channel::<Frame>(), mpsc::channel(16));
         let (net, mut cuts) = (self.clone(), self.cuts.subscribe());
         let resets = move |cuts: &Cuts| [from, to].map(|site| cuts.resets.get(&site).copied());

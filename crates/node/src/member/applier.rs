@@ -19,6 +19,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A few seconds' worth, so the database's cache is as large as the load needs.
+const BATCHES_CACHED: u64 = 1024;
 
 pub enum Work {
     Apply {
@@ -136,6 +138,9 @@ impl Applier {
     }
 
     fn apply(&mut self, batch: &[Delivery], progress: &Progress) -> Result<Vec<Digest>> {
+        if progress.batch.is_multiple_of(BATCHES_CACHED) {
+            self.store.empty_cache();
+        }
         let (before, members_before) = (self.replication.clone(), self.store.members().clone());
         let mut effects = self.persist(|it| {
             entries::apply(

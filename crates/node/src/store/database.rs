@@ -174,6 +174,13 @@ impl Database {
     }
 }
 
+impl super::Store {
+    /// A member's cache would otherwise fill with pages of history, which are written once and seldom read.
+    pub fn empty_cache(&self) {
+        let _ = self.db.release_memory();
+    }
+}
+
 pub fn misfiled(what: &str) -> Error {
     Error::damaged(format!("{what} is filed in the wrong place"))
 }

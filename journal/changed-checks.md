@@ -257,5 +257,5 @@ Three of the outside check's own rules were wrong, and were replaced.
 | rule | why it was wrong | now |
 | --- | --- | --- |
 | `attempts` counts only claims that were answered, or whose answer was lost | With two followers cut apart, a claim with a lease of 1 s took 3.2 s. Its lease lapsed and went to another worker before its answer left. The API's page says that this counts. | Such a claim may count, if a member was struck, it outlasted its lease, and another claim took the message meanwhile. |
-| Every large file is saved | With `--tight`, the sender's spares give way. A recipient that is then wiped loses some pieces for good, and the rest stay in its inbox. | The file's id must read `lost_by_recipient`, and the recipient must have been rolled back. The rest is then discarded, and must settle. |
+| Every large file is saved | With `--tight`, the sender's spares give way. A recipient that is then wiped loses some pieces for good, and the rest stay in its inbox. | The file's id must read `lost_by_recipient`, its sender must have been short of room, and its recipient rolled back. The rest is then discarded, and must settle. |
 | The upgrade starts from 0.2.0 | That is no longer the release. | It starts from 0.3, with members too. The excuses for missing times and for `superseded` went with 0.2.0. |

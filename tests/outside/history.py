@@ -178,7 +178,7 @@ class Fault:
     A `copy_back` is a rollback by hand, and an office names a mailbox from the `end` of its first `mailbox`.
     An office is `down` from `start` to `end`, and has `tight` limits on its outbox between them.
     One that `holds_mail` is a mailbox. One that is `emptied` said, after the last fault, that its outbox held nothing.
-    One that `can_send` last said so at `end`, with no safe plan since `start`. `jamming` relays are there throughout.
+    One that `can_send` last said so at `end`, with no safe plan since `start`. A slot is `jamming` from `start` on.
     An `outage` may have restarted its office at any time from `start` to `end`. Offices on `shifts` take turns.
     A member is named as `office-5#2`, so its faults excuse nothing that its office does.
     """

@@ -5,6 +5,7 @@ import re
 import signal
 from pathlib import Path
 from threading import Event
+from time import monotonic
 
 from faults import Faults
 from history import History
@@ -30,8 +31,8 @@ class Jammers(Faults):
 
     def begin(self) -> None:
         for node in self.nodes:
+            self.note("jamming", "slot " + re.findall(r'"slot":"([^"]+)"', node.log.read_text())[0], monotonic())
             self.change_ways(node)
-        self.note("jamming", "relays", 0)
 
     def run(self, stop: Event) -> None:
         self.play([lambda: self.change_ways(self.random.choice(self.nodes))], 10, stop)

@@ -46,7 +46,6 @@ OWN_ROLLBACK = ("store_replaced", "outbox_lost", "outbox_rolled_back", "inbox_ro
 PEERS_ROLLBACK = ("sender_replaced", "recipient_rolled_back")
 TWINS = ("standing_down", "twin_started", "taking_over")
 NEVER_WARRANTED = ("damaged", "undecodable", "muted", "junk_flood", "wrong_relay", "relay_shunned", "roster_refused")
-OF_JAMMERS = ("junk_flood", "relay_shunned")
 DEATHS = ("kill", "stop_cleanly", "freeze", "isolate")
 NOTICE_S = 1  # A running office must know of closed links by then.
 ADMIT_S = 2.5  # And must say by then that it has no plan.
@@ -486,7 +485,8 @@ def large_files(facts: Facts) -> Breaches:
         last_saved[saved.name] = saved
     for file in sent.values():
         losses = (report for report in facts.history.files_lost if report.id == file.id)
-        is_lost = any(facts.forgot(file.to, file.start, inf, report.end) for report in losses)
+        lacked_room = any(facts.during(kind, file.office, file.start, inf) for kind in ("tight", "full"))
+        is_lost = lacked_room and any(facts.forgot(file.to, file.start, inf, report.end) for report in losses)
         if file.status or (file.name not in last_saved and not is_lost):
             yield f"{file.name} was sent to {file.to} with exit code {file.status}, or never saved"
 
@@ -512,7 +512,9 @@ def warnings(facts: Facts) -> Breaches:
     for alert in facts.history.alerts:
         blamed = alert.message.split()[0] if alert.kind in PEERS_ROLLBACK else alert.office
         causes = {**dict.fromkeys(OWN_ROLLBACK + PEERS_ROLLBACK, "rollback"), **dict.fromkeys(TWINS, "twin")}
-        is_warranted = alert.kind in OF_JAMMERS and facts.during("jamming", "relays", 0, inf)
+        jammers = [f.node for f in facts.history.faults if f.kind == "jamming" and f.start < alert.end]
+        is_warranted = alert.kind == "relay_shunned" and any(f" {slot} " in alert.message for slot in jammers)
+        is_warranted |= alert.kind == "junk_flood" and bool(jammers)
         if alert.kind in NEVER_WARRANTED and not is_warranted or (
             alert.kind in causes and not facts.during(causes[alert.kind], blamed, 0, alert.end)
         ):

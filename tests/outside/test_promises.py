@@ -330,6 +330,9 @@ COPY_B_BACK = fault("copy_back", "b", 4, 10)
 A_EMPTIED, A_BACK, MANY_QUEUES = fault("emptied", "a", 20, 20), fault("rollback", "a", 3, 15), use_channels(63)
 X_LET_GO = both(both(leave_x_delivered, MANY_QUEUES), A_EMPTIED)
 X_BROUGHT_BACK = both(leave_x_delivered, A_BACK)
+G_LOST = both(send_files("f"), lose_file("g"))
+A_TIGHT, B_WIPED = fault("tight", "a", 0, 99), fault("rollback", "b", 0, 9)
+SHUNNED = warn("relay_shunned", "the relay at slot 1/1 floods")
 COUNTED_TWICE, B_STRUCK = claim(7, "x", attempts=2), fault("isolate", "b#1", 4, 9)
 REVIVE_X = both(repeat_an_old_run_late, fault("rollback", "a", 4, 14))
 
@@ -340,7 +343,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", lambda h: setattr(h.reports[1], "reason", "lost_by_recipient")),
     ("waits", delay_x),
     ("deadlines", pass_deadline_of_w),
-    ("warnings", both(warn("muted"), fault("jamming", "relays", 0, 0))),
+    ("warnings", both(warn("muted"), fault("jamming", "slot 1/1", 0, 0))),
     ("attempts", claim(7, "x", attempts=2)),
     ("parts", sweep(7, "xy", "z")),
     ("parts", sweep(7, "xy", "")),
@@ -464,8 +467,9 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
     ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
     ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
-    ("large_files", both(send_files("f"), lose_file("g")), fault("rollback", "b", 0, 9), fault("rollback", "b", 0, 1)),
-    ("large_files", both(send_files("f"), fault("rollback", "b", 0, 9)), lose_file("g"), lose_file("f")),
+    ("large_files", both(G_LOST, A_TIGHT), B_WIPED, fault("rollback", "b", 0, 1)),
+    ("large_files", both(G_LOST, B_WIPED), A_TIGHT, fault("tight", "b", 0, 99)),
+    ("large_files", both(send_files("f"), both(A_TIGHT, B_WIPED)), lose_file("g"), lose_file("f")),
     ("attempts", both(claim(6, "x"), claim(8, "x")), fault("restart", "b", 7, 7), fault("restart", "b#1", 7, 7)),
     ("attempts", claim(7, "x", attempts=2), lose_a_claim(NO_ANSWER), lose_a_claim(NOT_SENT)),
     ("parts", sweep(7, "xy", ""), fault("rollback", "b", 0, 6.5), fault("rollback", "a", 0, 6.5)),
@@ -482,7 +486,8 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("waits", delay_an_answer, fault("freeze", "a#1", 40, 60), fault("freeze", "b#1", 40, 60)),
     ("deadlines", pass_deadline_of_w, fault("restart", "a", 6, 6), fault("restart", "b", 6, 6)),
     ("never_weaker", fault("can_send", "a", 30, 32.8), fault("pause", "a", 29, 31), fault("pause", "b", 29, 31)),
-    ("warnings", warn("junk_flood"), fault("jamming", "relays", 0, 0), fault("starved", "relays", 0, 0.1)),
+    ("warnings", warn("junk_flood"), fault("jamming", "slot 1/1", 0, 0), fault("jamming", "slot 1/1", 11, 11)),
+    ("warnings", SHUNNED, fault("jamming", "slot 1/1", 0, 0), fault("jamming", "slot 1/2", 0, 0)),
     (
         "nothing_lost",
         both(both(X_LET_GO, A_BACK), lambda h: h.reads.pop(0)),

@@ -11,6 +11,7 @@ mod dialler;
 mod facade;
 mod fleet;
 mod lateness;
+mod probation;
 mod queries;
 mod rates;
 mod readiness;
@@ -32,13 +33,14 @@ use crate::{LinkId, Time, Tuning, Warning};
 pub(crate) use config::LinkConfig;
 use detector::{FailureDetector, Suspicion};
 use dialler::{Dialler, Surroundings};
+use probation::Probation;
 use rates::{Direction, RateEstimator};
 use serde::{Deserialize, Serialize};
 use splitmesh_flow::{OperatorId, Rules, Slot};
 use splitmesh_roster::{Identity, Member, OfficeId, Roster};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use table::LinkTable;
+use table::{LinkTable, State};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OperatorStatus {
@@ -82,6 +84,7 @@ pub(crate) struct LinkManager {
     table: LinkTable,
     dialler: Dialler,
     detector: FailureDetector,
+    probation: Probation,
     rates: RateEstimator,
     readiness: readiness::Readiness,
     reporter: reporter::Reporter,
@@ -116,6 +119,7 @@ impl LinkManager {
             dialler: Dialler::new(config.links, config.uplink_kbit_s, tuning.links.clone(), rng.u64(..)),
             detector: FailureDetector::new(tuning.links.liveness, rng.u64(..)),
             rates: RateEstimator::new(&config, &tuning.links, roster.rules().policy.jammers.into(), rng.u64(..)),
+            probation: Probation::default(),
             readiness: Default::default(),
             reporter: reporter::Reporter::new(config.downlink_kbit_s, rng.u64(..)),
             survey: Default::default(),
@@ -183,7 +187,7 @@ impl LinkManager {
     fn measure(&mut self, now: Time, slot: Slot, direction: Direction) {
         if self.rates.wants_probe(direction, slot)
             && self.detector.pinged_at(slot).is_none()
-            && self.table.get(slot).is_some_and(|entry| entry.is_live() && !entry.guesses)
+            && self.table.get(slot).is_some_and(|entry| entry.is_trusted() && !entry.guesses)
             && let Some(round_trip) = self.table.least_round_trip(slot)
         {
             self.rates.on_probe(now, direction, slot, round_trip);
@@ -237,25 +241,60 @@ impl LinkManager {
             self.refusals.insert(slot, *refusal);
             return;
         }
-        let was_offline = self.table.ends().is_empty();
         let Some(entry) = self.table.on_heard(now, slot, link) else { return };
         self.detector.on_heard(now);
-        let pinged_at = matches!(frame, Frame::Pong { .. }).then_some(origin.pinged_at);
-        if !entry.is_live() && (pinged_at.flatten().is_some() || entry.round_trip.is_some()) {
-            self.dialler.on_live(now, slot, entry, was_offline);
-            self.table.on_live(now, slot, link);
-            self.readiness.on_link_gained(now);
-            self.refusals.remove(&slot);
+        let is_pong = matches!(frame, Frame::Pong { .. });
+        let pinged_at = origin.pinged_at.filter(|_| is_pong);
+        if !entry.is_trusted() && (pinged_at.is_some() || entry.round_trip.is_some()) {
+            self.on_word_from_doubted(now, slot, pinged_at);
         }
-        match pinged_at {
-            Some(Some(pinged_at)) => {
-                let lag = self.table.note_round_trip(slot, now - pinged_at);
-                self.detector.on_pong(now, slot, lag, self.jammers());
-                self.rates.on_pong(now, slot, pinged_at, lag);
-                self.report_rates();
+        if let Some(pinged_at) = pinged_at {
+            let lag = self.table.note_round_trip(slot, now - pinged_at);
+            self.detector.on_pong(now, slot, lag, &self.table, self.jammers());
+            self.rates.on_pong(now, slot, pinged_at, lag);
+            self.report_rates();
+        } else if is_pong {
+            self.table.on_guess(now, slot, link, &mut self.links);
+        }
+    }
+
+    /// A link that is new, silent or late has spoken. `pinged_at` is given for a pong.
+    fn on_word_from_doubted(&mut self, now: Time, slot: Slot, pinged_at: Option<Time>) {
+        let Some(entry) = self.table.get(slot) else { return };
+        let lag = pinged_at.map(|at| (now - at).saturating_sub(entry.round_trip.unwrap_or(Time::MAX)));
+        let (is_prompt, tuning) = (lag.is_some_and(|lag| self.detector.is_prompt(lag)), &self.tuning.links.liveness);
+        match (entry.state, pinged_at) {
+            (State::Late(_), None) => {}
+            (State::Late(_), Some(at)) if !is_prompt => {
+                let lasted = if at < entry.since { Time::ZERO } else { now - entry.since };
+                self.probation.hold(now, slot, lasted, tuning, &mut self.rng);
             }
-            Some(None) => self.table.on_guess(now, slot, link, &mut self.links),
-            None => {}
+            (State::Silent(link), _) if !is_prompt && !entry.was_cut_off && self.can_spare_late_links(now) => {
+                self.dialler.on_live(now, slot, entry, false);
+                self.table.on_late(now, slot, link);
+                self.probation.hold(now, slot, Time::ZERO, tuning, &mut self.rng);
+            }
+            _ => self.make_live(now, slot),
+        }
+    }
+
+    fn can_spare_late_links(&self, now: Time) -> bool {
+        !self.dialler.is_starving(now) && Probation::is_affordable(&self.table)
+    }
+
+    fn make_live(&mut self, now: Time, slot: Slot) {
+        let Some((entry, link)) = self.table.get(slot).and_then(|entry| Some((entry, entry.link()?))) else { return };
+        self.dialler.on_live(now, slot, entry, self.table.ends().is_empty());
+        self.table.on_live(now, slot, link, &mut self.links);
+        self.readiness.on_link_gained(now);
+        self.refusals.remove(&slot);
+    }
+
+    fn review_late_links(&mut self, now: Time) {
+        let pings = self.probation.advance(now, &mut self.table, &self.detector, &self.tuning.links.liveness);
+        pings.into_iter().for_each(|slot| self.ping(now, slot));
+        if self.probation.due() < Time::MAX && !self.can_spare_late_links(now) {
+            self.probation.release_all().for_each(|slot| self.make_live(now, slot));
         }
     }
 
@@ -268,6 +307,9 @@ impl LinkManager {
             }
             self.dialler.dial_soon(now);
             self.changes.lanes_closed = true;
+        }
+        if now >= self.probation.due().min(self.dialler.due()) {
+            self.review_late_links(now);
         }
         if now >= self.refresh_at() {
             let had = self.table.ends().len();
@@ -340,7 +382,8 @@ impl LinkManager {
         if !self.is_settled() || !self.card.take_turn(now, &self.tuning.links) {
             return;
         }
-        let lost: Vec<(OperatorId, Time)> = self.lost_operators().collect();
+        let lost: Vec<(OperatorId, Time)> =
+            self.lost_operators().filter(|(operator, _)| !self.table.has_late_link(*operator)).collect();
         let card = self.roster().office(self.office).and_then(|office| {
             let is_reached = |operator| self.has_operator(operator);
             self.card.correct(now, &office.card, self.dialler.wanted_links(), &lost, is_reached, &self.tuning.links)
@@ -352,7 +395,7 @@ impl LinkManager {
     }
 
     fn due(&self) -> Time {
-        self.refresh_at().min(self.detector.due()).min(self.dialler.due())
+        self.refresh_at().min(self.detector.due()).min(self.probation.due()).min(self.dialler.due())
     }
 
     pub fn take_changes(&mut self) -> Changes {

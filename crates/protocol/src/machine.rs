@@ -26,6 +26,11 @@ pub enum LinkAction {
     Close {
         link: LinkId,
     },
+    /// While it is on, TCP should resend every second, and not ever more rarely. A driver that cannot may ignore it.
+    ResendOften {
+        link: LinkId,
+        is_on: bool,
+    },
 }
 
 pub trait Machine {

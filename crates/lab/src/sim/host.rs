@@ -347,6 +347,8 @@ impl Host {
                     checker.breach(Promise::WholeRecord, format_args!("nobody has {addresses:?}"))
                 }),
             },
+            // As on a kernel that cannot.
+            LinkAction::ResendOften { .. } => {}
             LinkAction::Close { link } => {
                 self.sockets.connection(link).into_iter().for_each(|on| self.sockets.close(context, network, on));
             }

@@ -149,6 +149,9 @@ impl<T: Transport> Links<T> {
         match action {
             LinkAction::Send { link, frame } => self.send(link, frame, machine),
             LinkAction::Close { link } => self.close(link),
+            LinkAction::ResendOften { link, is_on } => {
+                self.sockets.get(&link).into_iter().for_each(|socket| self.transport.resend_often(*socket, is_on));
+            }
             LinkAction::Dial { link, addresses } => self.dialler.start(self.clock.now(), link, &addresses),
         }
     }

@@ -67,6 +67,10 @@ impl<T: Transport> Transport for Metered<T> {
         self.inner.write(socket, bytes).inspect(|len| _ = self.meter.sent.fetch_add(*len as u64, Relaxed))
     }
 
+    fn resend_often(&mut self, socket: SocketId, is_on: bool) {
+        self.inner.resend_often(socket, is_on);
+    }
+
     fn close(&mut self, socket: SocketId) {
         self.inner.close(socket);
     }

@@ -210,6 +210,28 @@ impl Transport for Tcp {
     fn close(&mut self, socket: SocketId) {
         self.streams.try_remove(socket.0);
     }
+
+    #[cfg(target_os = "linux")]
+    fn resend_often(&mut self, socket: SocketId, is_on: bool) {
+        if let Err(error) = self.stream(socket).and_then(|stream| cap_resend_pause(stream, is_on)) {
+            tracing::debug!(%error, "cannot set TCP's longest pause between resends, which needs Linux 6.15");
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn cap_resend_pause(stream: &TcpStream, is_on: bool) -> io::Result<()> {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    // The least that the kernel takes, and its default.
+    let longest_ms: libc::c_int = if is_on { 1_000 } else { 120_000 };
+    let (value, len) = (std::ptr::from_ref(&longest_ms).cast(), size_of_val(&longest_ms) as libc::socklen_t);
+    // SAFETY: the kernel reads `len` bytes at `value`, which outlives the call.
+    if unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, len) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // The kernel counts resends, and would give the connection up after 15 s.
+    socket2::SockRef::from(stream).set_tcp_user_timeout(is_on.then_some(Duration::from_secs(120)))
 }
 
 /// Readable when [`Transport::wait`] has something to tell.

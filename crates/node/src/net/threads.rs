@@ -68,7 +68,10 @@ impl<T: Transport> LinkThreads<T> {
 
     fn hand_out(&mut self, machine: &mut impl Machine) {
         while let Some(action) = machine.poll_link() {
-            let (LinkAction::Dial { link, .. } | LinkAction::Send { link, .. } | LinkAction::Close { link }) = &action;
+            let (LinkAction::Dial { link, .. }
+            | LinkAction::Send { link, .. }
+            | LinkAction::Close { link }
+            | LinkAction::ResendOften { link, .. }) = &action;
             let place = link.0 as usize % self.threads.len();
             self.threads[place].actions.push(action);
         }

@@ -48,6 +48,9 @@ pub trait Transport: Sized + Send + 'static {
 
     fn close(&mut self, socket: SocketId);
 
+    /// Caps TCP's pause between resends, or lifts that cap, if the system can.
+    fn resend_often(&mut self, _socket: SocketId, _is_on: bool) {}
+
     /// What stands between a member and its sockets to the other members.
     fn wrap_member_sockets(&self) -> Option<splitmesh_group::Wrap> {
         None

@@ -2,12 +2,15 @@
 //!
 //! A late pong may only mean a full access link. It counts against its relay once later pings have been answered, by
 //! more relays than there are jammers, since those can answer a ping that is still in the queue.
+//!
+//! Late is not dead. Each time that relays of many operators answer late, the detector waits longer, and
+//! however often mail is late, it pings only so much on that account.
 
 use super::lateness::Lateness;
 use super::table::{LinkTable, SlotLink, State};
 use crate::Time;
-use crate::links::{Links, jitter};
-use crate::tuning::LivenessTuning;
+use crate::links::{Links, RateLimit, jitter};
+use crate::tuning::{LivenessTuning, Rate};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{End, OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +46,8 @@ struct Ping {
     /// It was sent to measure the access link.
     is_probe: bool,
     doubt: Doubt,
+    /// The detector's, when it was sent.
+    allowance: Time,
 }
 
 /// What it means that a pong has not come.
@@ -65,8 +70,12 @@ pub(super) struct FailureDetector {
     doubted: BTreeSet<(u64, Slot)>,
     /// The highest ranks that have been answered, one for each relay, with how long each was held up.
     answers: Vec<(u64, Slot, Time)>,
-    /// By how much pongs have trailed those of later pings.
+    /// By how much pongs have trailed those of later pings, or have come after their links were given up.
     lateness: Lateness,
+    /// What every pong is allowed for that.
+    allowance: Time,
+    /// For pings that late mail prompts.
+    budget: RateLimit,
     heard_at: Time,
     /// When the first probe that nothing has followed left.
     unanswered_since: Option<Time>,
@@ -81,6 +90,7 @@ pub(super) struct FailureDetector {
     next_round: Time,
     next_comparison: Time,
     next_sweep: Time,
+    next_search: Time,
     /// Which operator was pinged last.
     turn: usize,
     rng: fastrand::Rng,
@@ -95,6 +105,8 @@ impl FailureDetector {
             doubted: BTreeSet::new(),
             answers: Vec::new(),
             lateness: Lateness::default(),
+            allowance: Time::ZERO,
+            budget: RateLimit::default(),
             heard_at: Time::ZERO,
             unanswered_since: None,
             recent_losses: BTreeMap::new(),
@@ -105,6 +117,7 @@ impl FailureDetector {
             next_round: Time::ZERO,
             next_comparison: Time::ZERO,
             next_sweep: Time::ZERO,
+            next_search: Time::ZERO,
             turn: 0,
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -119,9 +132,19 @@ impl FailureDetector {
         self.pings.get(&slot).map(|ping| ping.sent_at)
     }
 
-    /// How long a link's pong may take.
+    pub fn allowance(&self) -> Time {
+        self.allowance
+    }
+
+    /// How long a link's pong may take, unless relays are late.
     pub fn patience(&self, entry: &SlotLink) -> Time {
         entry.round_trip.unwrap_or_default() * 3 / 2 + self.tuning.ping_grace
+    }
+
+    /// Whether a pong that took `lag` longer than usual is about as prompt as others have lately been.
+    pub fn is_prompt(&self, lag: Time) -> bool {
+        let common = self.answers.iter().map(|(.., lag)| *lag).min().unwrap_or_default();
+        lag <= common * 2 + self.allowance / 2 + self.tuning.ping_grace
     }
 
     pub fn suspect(&mut self, now: Time, suspicion: Suspicion, table: &LinkTable, links: &mut Links) {
@@ -131,15 +154,15 @@ impl FailureDetector {
                 self.ping(now, slot, table, links);
                 return;
             }
-            Suspicion::LostShares(slots) => slots,
+            Suspicion::LostShares(slots) => self.afford(now, slots, table),
             Suspicion::MissingShares if now < self.next_sweep => return,
             Suspicion::MissingShares => {
                 self.next_sweep = now + self.tuning.sweep_pause;
                 let latest = |ends: &[End]| ends.iter().map(|end| end.slot).max_by_key(heard_at);
-                table.ends_by_operator().filter_map(latest).collect()
+                self.afford(now, table.ends_by_operator().filter_map(latest).collect(), table)
             }
             Suspicion::Hearsay(mut slots) => {
-                let (quiet, pause) = (self.tuning.ping_grace * 2, self.tuning.hearsay_pause);
+                let (quiet, pause) = (self.tuning.ping_grace * 2, self.tuning.doubt_pause);
                 slots.retain(|slot| {
                     let next = self.next_hearsay.entry(*slot).or_default();
                     let is_due = heard_at(slot).is_some_and(|at| now >= (*next).max(at + quiet));
@@ -149,7 +172,27 @@ impl FailureDetector {
                 slots
             }
         };
-        self.ping_unheard(now, slots, now.saturating_sub(self.tuning.ping_grace), table, links);
+        self.ping_unheard(now, slots, self.quiet_since(now), table, links);
+    }
+
+    /// A link that has spoken since then needs no ping.
+    fn quiet_since(&self, now: Time) -> Time {
+        now.saturating_sub(self.tuning.ping_grace + self.allowance / 2)
+    }
+
+    /// The budget holds one ping for each link.
+    fn budget_rate(&self, table: &LinkTable) -> Rate {
+        let burst = table.ends().len().max(1) as u32;
+        Rate { burst, interval: self.tuning.doubt_pause / burst }
+    }
+
+    /// Those that the budget has room for, the longest quiet first.
+    fn afford(&mut self, now: Time, slots: Vec<Slot>, table: &LinkTable) -> Vec<Slot> {
+        let (rate, since) = (self.budget_rate(table), self.quiet_since(now));
+        let heard_at = |slot: Slot| Some((table.get(slot).filter(|entry| entry.is_trusted())?.heard_at, slot));
+        let undoubted = slots.into_iter().filter(|slot| !self.is_in_doubt(*slot)).filter_map(heard_at);
+        let quiet: BTreeSet<_> = undoubted.filter(|(at, _)| *at <= since).collect();
+        quiet.into_iter().map(|(_, slot)| slot).take_while(|_| self.budget.take(now, rate)).collect()
     }
 
     /// Sends a ping that only measures, and will leave the office at `leaves_at`. The link must have none out.
@@ -180,12 +223,17 @@ impl FailureDetector {
     }
 
     /// For the answer to the slot's ping, which took `lag` longer than usual.
-    pub fn on_pong(&mut self, now: Time, slot: Slot, lag: Time, jammers: usize) {
+    pub fn on_pong(&mut self, now: Time, slot: Slot, lag: Time, table: &LinkTable, jammers: usize) {
         let Some(ping) = self.pings.remove(&slot) else { return };
-        if let Doubt::Overtaken { lag: others_lag, .. } = ping.doubt {
-            // Those that a cut has held up say nothing of the next ones.
-            let late = lag.saturating_sub(others_lag).min(self.tuning.most_lateness);
-            self.lateness.note(now, slot, late, self.tuning.memory);
+        let late = match ping.doubt {
+            Doubt::Overtaken { lag: others_lag, .. } => Some(lag.saturating_sub(others_lag)),
+            _ => Some(lag).filter(|_| table.get(slot).is_some_and(|it| !it.is_trusted() || it.since > ping.sent_at)),
+        };
+        if let Some(late) = late.filter(|late| !late.is_zero()) {
+            // Those that a cut has held up say nothing of the next ones, so long delays are believed by steps.
+            let most = (self.tuning.lateness_step + ping.allowance).min(self.tuning.memory);
+            self.lateness.note(now, slot, late.min(most), self.tuning.memory);
+            self.next_check = self.next_check.min(now + self.tuning.ping_grace / 2);
         }
         self.doubted.remove(&(ping.rank, slot));
         // A probe that was put in doubt later has a rank from then, and says nothing of the pings in between.
@@ -213,7 +261,7 @@ impl FailureDetector {
             self.send_ping(now, slot, false, table, links);
         }
         let (rank, patience) = (self.next_rank(now), self.patience(entry));
-        let ping = self.pings.get_mut(&slot).filter(|ping| entry.is_live() && ping.doubt == Doubt::None);
+        let ping = self.pings.get_mut(&slot).filter(|ping| entry.is_trusted() && ping.doubt == Doubt::None);
         let Some(ping) = ping else { return false };
         (ping.doubt, ping.rank) = (Doubt::Raised(now), rank);
         self.doubted.insert((rank, slot));
@@ -224,7 +272,7 @@ impl FailureDetector {
     fn send_ping(&mut self, now: Time, slot: Slot, is_probe: bool, table: &LinkTable, links: &mut Links) {
         let Some(link) = table.get(slot).and_then(SlotLink::link) else { return };
         let rank = self.next_rank(now);
-        self.pings.insert(slot, Ping { sent_at: now, rank, is_probe, doubt: Doubt::None });
+        self.pings.insert(slot, Ping { sent_at: now, rank, is_probe, doubt: Doubt::None, allowance: self.allowance });
         self.batch.2 += 1;
         links.ping(now, link);
     }
@@ -239,21 +287,23 @@ impl FailureDetector {
 
     /// Pings those of `slots` that have said nothing after `since`, and others to compare them with.
     fn ping_unheard(&mut self, now: Time, slots: Vec<Slot>, since: Time, table: &LinkTable, links: &mut Links) {
-        let is_unheard = |slot: &Slot| table.get(*slot).is_some_and(|entry| entry.is_live() && entry.heard_at <= since);
+        let is_unheard =
+            |slot: &Slot| table.get(*slot).is_some_and(|entry| entry.is_trusted() && entry.heard_at <= since);
         let pinged = slots.into_iter().filter(is_unheard).filter(|slot| self.ping(now, *slot, table, links));
         // Those of one operator may well have died together.
         let operators: BTreeSet<_> = pinged.map(|slot| slot.operator).collect();
-        if !operators.is_empty() {
-            self.ping_for_comparison(now, operators.len() - 1, table, links);
+        if !operators.is_empty() && self.allowance < self.tuning.ping_grace {
+            self.ping_for_comparison(now, operators.len() - 1, now, table, links);
         }
     }
 
     /// Brings the pings that may overtake a doubted one to a quorum and one to spare, or else adds one, since
-    /// those `under_way` may be dead too.
-    fn ping_for_comparison(&mut self, now: Time, under_way: usize, table: &LinkTable, links: &mut Links) {
+    /// those `under_way` may be dead too. The longer a doubt has lasted `since`, the likelier that all are only late.
+    fn ping_for_comparison(&mut self, now: Time, under_way: usize, since: Time, table: &LinkTable, links: &mut Links) {
         if now >= self.next_comparison {
-            self.next_comparison = now + self.tuning.ping_grace * 2;
+            self.next_comparison = now + (self.tuning.ping_grace * 2).max((now - since) / 2);
             for _ in 0..(links.jammers() + 2).saturating_sub(under_way).max(1) {
+                self.budget.charge(now, self.budget_rate(table));
                 self.ping_next_operator(now, table, links);
             }
         }
@@ -301,16 +351,18 @@ impl FailureDetector {
             self.next_round = now + jitter(&mut self.rng, tuning.ping_interval);
             self.ping_next_operator(now, table, links);
         }
-        let allowance = self.lateness.shared(now, links.jammers(), tuning.memory).max(own_lateness) * 2;
-        let mut unmatched = None;
+        self.allowance = self.lateness.shared(now, links.jammers(), table.operator_count() / 3) * 2;
+        let allowance = self.allowance.max(own_lateness * 2);
+        let mut unmatched: Option<(u64, Time)> = None;
         for doubted in std::mem::take(&mut self.doubted) {
-            if self.judge(now, doubted, allowance, table, links.jammers()) {
-                unmatched = Some(doubted.0);
+            if self.judge(now, doubted, allowance, table, links) {
+                let since = self.pinged_at(doubted.1).unwrap_or(now);
+                unmatched = Some((doubted.0, unmatched.map_or(since, |(_, first)| first)));
             }
         }
-        if let Some(rank) = unmatched {
+        if let Some((rank, since)) = unmatched {
             let later = self.doubted.iter().filter(|(other, _)| *other > rank).count();
-            self.ping_for_comparison(now, later, table, links);
+            self.ping_for_comparison(now, later, since, table, links);
         }
         let silence_ends = self.unanswered_since.map_or(Time::MAX, |since| since + tuning.probe_wait);
         self.next_check = self.next_check.min(self.next_round).min(silence_ends);
@@ -323,10 +375,10 @@ impl FailureDetector {
         doubted: (u64, Slot),
         allowance: Time,
         table: &mut LinkTable,
-        jammers: usize,
+        links: &mut Links,
     ) -> bool {
         let ((rank, slot), tuning) = (doubted, self.tuning);
-        let Some(entry) = table.get(slot).filter(|entry| entry.is_live()) else { return false };
+        let Some(entry) = table.get(slot).filter(|entry| entry.is_trusted()) else { return false };
         let (raised_at, lag) = match self.pings.get(&slot).filter(|ping| ping.rank == rank).map(|ping| ping.doubt) {
             Some(Doubt::Raised(at)) => (at, None),
             Some(Doubt::Overtaken { raised_at, lag }) => (raised_at, Some(lag)),
@@ -335,14 +387,14 @@ impl FailureDetector {
         let patience = self.patience(entry);
         let overdue_at = entry.heard_at.max(raised_at + lag.unwrap_or_default()) + patience;
         if now >= self.heard_at.max(raised_at) + tuning.cut_off.max(patience * 2) + allowance {
-            give_up_quiet_links(now, self.heard_at, table);
+            give_up_quiet_links(now, self.heard_at, table, links);
             return false;
         }
         // Jammers alone can keep an office from hearing nothing.
         if now >= raised_at + tuning.memory + allowance {
             let since = now - tuning.memory;
-            if table.iter().filter(|(_, other)| other.heard_at > since).nth(jammers).is_none() {
-                give_up_quiet_links(now, since, table);
+            if table.iter().filter(|(_, other)| other.heard_at > since).nth(links.jammers()).is_none() {
+                give_up_quiet_links(now, since, table, links);
             }
         }
         if now >= overdue_at + allowance && lag.is_some() {
@@ -352,12 +404,12 @@ impl FailureDetector {
         }
         self.doubted.insert(doubted);
         self.next_check = self.next_check.min(overdue_at.max(now + tuning.ping_grace / 2));
-        now >= overdue_at && lag.is_none()
+        now >= overdue_at + allowance && lag.is_none()
     }
 
     /// Links seldom fail alone. Once more of an operator's are silent than jammers could fake, and none has spoken,
-    /// so are the rest. That many of several operators get every link pinged. Relays that close their own links need no
-    /// looking for.
+    /// so are the rest. That many of over two other operators get every link pinged. Relays that close their own links
+    /// need no looking for.
     fn look_for_more(&mut self, now: Time, losses: &mut Vec<Loss>, table: &mut LinkTable, links: &mut Links) {
         let found: BTreeMap<_, _> =
             losses.iter().filter_map(|loss| Some((loss.slot.operator, loss.pinged_at?))).collect();
@@ -374,6 +426,7 @@ impl FailureDetector {
             } else if silent >= quorum {
                 siblings.iter().for_each(|slot| table.on_silence(now, *slot));
                 losses.extend(siblings.into_iter().map(|slot| Loss { slot, pinged_at: Some(pinged_at) }));
+                self.recent_losses.retain(|slot, _| slot.operator != operator);
             } else {
                 let (doubted, others): (Vec<_>, Vec<_>) =
                     siblings.into_iter().partition(|slot| self.is_in_doubt(*slot));
@@ -381,7 +434,8 @@ impl FailureDetector {
             }
         }
         let operators: BTreeSet<_> = self.recent_losses.keys().map(|slot| slot.operator).collect();
-        if self.recent_losses.len() >= quorum && operators.len() > 1 {
+        if self.recent_losses.len() >= quorum && operators.len() > 2 && now >= self.next_search {
+            self.next_search = now + self.tuning.memory;
             suspects = table.ends().iter().map(|end| end.slot).collect();
         }
         self.ping_unheard(now, suspects, since, table, links);
@@ -393,6 +447,6 @@ impl FailureDetector {
 }
 
 /// The office is cut off. They get no ping, which would only start TCP backing off.
-fn give_up_quiet_links(now: Time, since: Time, table: &mut LinkTable) {
-    table.slots_where(|_, entry| entry.heard_at <= since).into_iter().for_each(|slot| table.on_silence(now, slot));
+fn give_up_quiet_links(now: Time, since: Time, table: &mut LinkTable, links: &mut Links) {
+    table.slots_where(|_, entry| entry.heard_at <= since).into_iter().for_each(|slot| table.on_cut(now, slot, links));
 }

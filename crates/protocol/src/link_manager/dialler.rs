@@ -104,7 +104,7 @@ impl Round<'_> {
                 }
             },
             State::Silent(_) => walk.silent.push(slot),
-            State::Live(_) | State::Retired(_) => {}
+            State::Live(_) | State::Retired(_) | State::Late(_) => {}
         }
         let Some(entry) = self.table.get(slot) else { return true };
         if let Some(lost_at) = entry.lost_at {
@@ -170,6 +170,11 @@ impl Dialler {
 
     pub fn is_calm(&self) -> bool {
         self.is_calm
+    }
+
+    /// A message has lately found no plan.
+    pub fn is_starving(&self, now: Time) -> bool {
+        now < self.eager_until
     }
 
     pub fn due(&self) -> Time {
@@ -263,7 +268,7 @@ impl Dialler {
             table,
             is_eager,
             is_leisurely: false,
-            patience: tuning.prompt.max(self.dial_times.shared(now, jammers, memory) * 2),
+            patience: tuning.prompt.max(self.dial_times.shared(now, jammers, 0) * 2),
             grace: if is_eager && !outcome.shortfall.is_ending { Time::ZERO } else { self.grace },
             longest_silence: tuning.grace,
             longest_retry: if is_eager { tuning.eager_pause * 2 } else { Time::MAX },

@@ -9,7 +9,7 @@ pub(super) use slot_link::{SlotLink, State};
 use super::fleet::{Fleet, find_end};
 use crate::links::Links;
 use crate::tuning::DialTuning;
-use crate::{LinkId, Time, Warning};
+use crate::{LinkAction, LinkId, Time, Warning};
 use rustc_hash::FxHashMap;
 use site_delays::{Trips, site_delays};
 use splitmesh_flow::{End, OperatorId, Slot};
@@ -81,6 +81,10 @@ impl LinkTable {
     pub fn least_round_trip(&self, slot: Slot) -> Option<Time> {
         let to_site = find_end(&self.ends, slot).map(|end| Time::from_millis(u64::from(end.delay_ms) * 2));
         Some(self.get(slot)?.round_trip?.min(to_site.unwrap_or(Time::MAX)))
+    }
+
+    pub fn operator_count(&self) -> usize {
+        self.operators.len()
     }
 
     pub fn operator(&self, operator: OperatorId) -> OperatorLinks {
@@ -168,12 +172,32 @@ impl LinkTable {
         self.change(slot, |entry| _ = entry.lost_at.get_or_insert(now));
     }
 
-    pub fn on_live(&mut self, now: Time, slot: Slot, link: LinkId) {
+    pub fn on_live(&mut self, now: Time, slot: Slot, link: LinkId, links: &mut Links) {
+        if self.change(slot, |entry| std::mem::take(&mut entry.was_cut_off)) == Some(true) {
+            links.actions.push_back(LinkAction::ResendOften { link, is_on: false });
+        }
         self.change(slot, |entry| entry.on_live(now, link));
+    }
+
+    pub fn on_late(&mut self, now: Time, slot: Slot, link: LinkId) {
+        self.change(slot, |entry| (entry.state, entry.since, entry.lost_at) = (State::Late(link), now, None));
+    }
+
+    pub fn has_late_link(&self, operator: OperatorId) -> bool {
+        self.iter().any(|(slot, entry)| slot.operator == operator && entry.is_late())
     }
 
     pub fn on_silence(&mut self, now: Time, slot: Slot) {
         self.change(slot, |entry| entry.on_silence(now));
+    }
+
+    /// The office is cut off, so the link may well be whole, and should be back as soon as the cut ends.
+    pub fn on_cut(&mut self, now: Time, slot: Slot, links: &mut Links) {
+        if let Some(link) = self.live_link(slot) {
+            self.change(slot, |entry| entry.was_cut_off = true);
+            links.actions.push_back(LinkAction::ResendOften { link, is_on: true });
+        }
+        self.on_silence(now, slot);
     }
 
     /// Returns its slot, and whether it was live.

@@ -103,3 +103,61 @@ fn a_refusal_counts_only_from_more_relays_than_there_are_jammers() {
         assert_eq!(links(&mesh).refused(), expected);
     }
 }
+
+fn pings_since(mesh: &Mesh, first: usize) -> usize {
+    mesh.overheard[first..].iter().filter(|(_, frame)| matches!(Frame::parse(frame), Ok(Frame::Ping { .. }))).count()
+}
+
+/// Twice a second, shares seem lost on every link. Returns the fewest links that were live.
+fn run_with_late_mail(mesh: &mut Mesh, seconds: usize) -> usize {
+    let slots: Vec<_> = (0..RELAYS).map(|relay| mesh.slot(relay)).collect();
+    let turn = |_| {
+        mesh.processes[0].links.probe(mesh.now, slots.clone());
+        mesh.processes[0].links.sweep(mesh.now);
+        mesh.run_for(SECOND / 2);
+        links(mesh).ends().len()
+    };
+    (0..seconds * 2).map(turn).min().unwrap()
+}
+
+#[test]
+fn mail_that_stays_late_costs_few_pings_and_a_dead_relay_is_still_found() {
+    let mut mesh = settled();
+    let first = mesh.overheard.len();
+    assert_eq!(run_with_late_mail(&mut mesh, 30), RELAYS);
+    assert!(pings_since(&mesh, first) < RELAYS * 2, "{}", pings_since(&mesh, first));
+    mesh.lateness[7] = SECOND * 1000;
+    assert_eq!(run_with_late_mail(&mut mesh, 90), RELAYS - 1);
+}
+
+#[test]
+fn when_every_relay_is_seconds_late_none_is_given_up_for_long() {
+    let mut mesh = settled();
+    mesh.lateness.fill(SECOND * 6);
+    run_with_late_mail(&mut mesh, 60);
+    let first = mesh.overheard.len();
+    assert_eq!(run_with_late_mail(&mut mesh, 40), RELAYS);
+    assert!(pings_since(&mesh, first) < RELAYS * 2, "{}", pings_since(&mesh, first));
+}
+
+#[test]
+fn a_few_late_operators_stay_out_of_plans_quietly_until_they_are_prompt_or_needed() {
+    for is_needed in [false, true] {
+        let mut mesh = settled();
+        let late: Vec<_> = (0..RELAYS).filter(|relay| mesh.slot(*relay).operator.0 < 3).collect();
+        late.iter().for_each(|relay| mesh.lateness[*relay] = SECOND * 3 / 4);
+        run_with_late_mail(&mut mesh, 20);
+        let first = mesh.overheard.len();
+        run_with_late_mail(&mut mesh, 30);
+        assert_eq!(links(&mesh).ends().len(), RELAYS - late.len());
+        assert!(late.iter().all(|relay| links(&mesh).is_live(mesh.slot(*relay))));
+        assert!(pings_since(&mesh, first) < RELAYS * 2, "{}", pings_since(&mesh, first));
+        if is_needed {
+            mesh.processes[0].links.be_eager(mesh.now);
+        } else {
+            mesh.lateness.fill(Time::ZERO);
+        }
+        let took = mesh.time_until(|mesh| links(mesh).ends().len() == RELAYS);
+        assert!(took < SECOND * if is_needed { 1 } else { 40 }, "{took:?}");
+    }
+}

@@ -245,13 +245,14 @@ pub struct LivenessTuning {
     pub probe_wait: Time,
     /// Events this close together are taken to have one cause: losses, late pongs, or word from jammers alone.
     pub memory: Time,
-    /// The most that is believed of a pong's lateness.
-    pub most_lateness: Time,
+    /// The most that is believed of a pong's lateness, beyond what was allowed for when its ping was sent.
+    pub lateness_step: Time,
     /// With no word from anyone for this long after a ping, it is the office that is cut off.
     pub cut_off: Time,
-    /// Between pings of every operator for missing shares, and of one link on peers' word.
+    /// Between pings of every operator for missing shares.
     pub sweep_pause: Time,
-    pub hearsay_pause: Time,
+    /// Late mail has each link pinged about once in this long, and so has the word of peers.
+    pub doubt_pause: Time,
     /// Each site is timed again this long after the office settles.
     pub surveys: [Time; 7],
     /// Between reports of losses, which go to every recent peer. One that can wait goes at about the longest.
@@ -265,10 +266,10 @@ impl Default for LivenessTuning {
             ping_grace: ms(200),
             probe_wait: seconds(1),
             memory: seconds(10),
-            most_lateness: seconds(2),
+            lateness_step: seconds(2),
             cut_off: seconds(3),
             sweep_pause: seconds(2),
-            hearsay_pause: seconds(15),
+            doubt_pause: seconds(60),
             surveys: [ms(500), seconds(2), seconds(6), seconds(15), seconds(18), seconds(90), seconds(93)],
             announcing: Backoff { shortest: ms(500), percent: 100, longest: seconds(30) },
         }

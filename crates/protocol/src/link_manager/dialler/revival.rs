@@ -7,7 +7,7 @@ use crate::link_manager::detector::FailureDetector;
 use crate::link_manager::table::{SlotLink, State};
 use crate::tuning::DialTuning;
 use splitmesh_flow::Slot;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Revival {
@@ -73,10 +73,15 @@ impl Revival {
 
         self.survivors.retain(|_, at| now < *at + tuning.short_cut);
         let healed_at = self.survivors.values().min().filter(|_| self.survivors.len() > jammers);
+        let late = round.table.iter().filter(|(_, entry)| entry.is_late());
+        let overloaded: BTreeSet<_> = late.map(|(slot, _)| slot.operator).collect();
         for slot in silent {
             let Some(entry) = round.table.get(slot) else { continue };
-            let has_had_its_time = detector.pinged_at(slot).is_some_and(|at| now >= at + detector.patience(entry) * 2);
-            let settles_at = entry.since + tuning.revival_pause * 3 / 2;
+            let patience = detector.patience(entry) * 2 + detector.allowance();
+            let has_had_its_time =
+                detector.pinged_at(slot).is_some_and(|at| now >= at + patience) && !overloaded.contains(&slot.operator);
+            // While most links are live, the silent ones may only be overloaded, and a handshake would add to that.
+            let settles_at = entry.since + if is_needed { tuning.revival_pause * 3 / 2 } else { tuning.short_cut };
             let awaits_resend = healed_at.is_some_and(|at| *at > entry.since && *at < entry.since + tuning.short_cut);
             // A path that has just opened gives the old connections a moment to show that they have outlived the cut.
             let shown_by = self.first_reopened_at + detector.patience(entry);

@@ -76,7 +76,7 @@ pub(super) fn shed(
                 }
                 false
             }
-            State::Retired(_) | State::Silent(_) => unwanted_for >= tuning.close_after,
+            State::Retired(_) | State::Late(_) | State::Silent(_) => unwanted_for >= tuning.close_after,
             State::Down => unwanted_for >= tuning.forget_after || reopened_at(slot.operator) > entry.since,
         };
         if is_spent {

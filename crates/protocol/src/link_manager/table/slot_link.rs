@@ -14,6 +14,8 @@ pub enum State {
     Live(LinkId),
     /// It is no longer wanted or reported, and stays open only for what is on its way.
     Retired(LinkId),
+    /// It speaks, but later than the rest. It is not reported or planned on, and carries what was keyed for it.
+    Late(LinkId),
     /// A ping has gone unanswered. Any frame revives it.
     Silent(LinkId),
     Down,
@@ -38,6 +40,8 @@ pub struct SlotLink {
     /// When it first failed, unless it has been live since.
     pub lost_at: Option<Time>,
     pub was_live: bool,
+    /// It was given up with all the rest, as the office was cut off. TCP resends often meanwhile.
+    pub was_cut_off: bool,
     /// When its present link was first live.
     linked_at: Option<Time>,
     /// Grows while its links end too soon to be worth their handshakes.
@@ -59,6 +63,7 @@ impl SlotLink {
             shunned_until: None,
             lost_at: None,
             was_live: false,
+            was_cut_off: false,
             linked_at: None,
             waste_pause: Time::ZERO,
         }
@@ -73,7 +78,7 @@ impl SlotLink {
 
     pub fn live_link(&self) -> Option<LinkId> {
         match self.state {
-            State::Live(link) | State::Retired(link) => Some(link),
+            State::Live(link) | State::Retired(link) | State::Late(link) => Some(link),
             _ => None,
         }
     }
@@ -82,10 +87,19 @@ impl SlotLink {
         self.live_link().is_some()
     }
 
+    pub fn is_late(&self) -> bool {
+        matches!(self.state, State::Late(_))
+    }
+
+    /// It is live, and would be given up if it left a ping unanswered.
+    pub fn is_trusted(&self) -> bool {
+        self.is_live() && !self.is_late()
+    }
+
     pub(super) fn on_dial(&mut self, now: Time, link: LinkId) {
         self.state = if self.state == State::Down { State::Dialling(link) } else { State::Redialling(link) };
         (self.since, self.round_trip, self.linked_at) = (now, None, None);
-        (self.unforeseen, self.shunned_until) = ([Time::MAX; 2], None);
+        (self.unforeseen, self.shunned_until, self.was_cut_off) = ([Time::MAX; 2], None, false);
     }
 
     pub(super) fn on_live(&mut self, now: Time, link: LinkId) {

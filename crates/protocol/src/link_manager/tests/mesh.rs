@@ -55,6 +55,8 @@ pub struct Mesh {
     pub network: Founded,
     pub relays: Vec<Relay>,
     pub processes: Vec<Process>,
+    /// How much longer all that each relay sends takes.
+    pub lateness: [Time; RELAYS],
     /// Every frame that a process has sent, by the relay's number.
     pub overheard: Vec<(usize, Vec<u8>)>,
     far_ends: BTreeMap<End, End>,
@@ -68,7 +70,16 @@ impl Mesh {
         let mut relays: Vec<Relay> = network.relays.iter().map(start).collect();
         relays.iter_mut().for_each(|relay| relay.set_wall_clock(Time::ZERO, EPOCH));
         let (processes, overheard, far_ends, in_transit) = Default::default();
-        Self { now: Time::ZERO, network, relays, processes, overheard, far_ends, in_transit }
+        Self {
+            now: Time::ZERO,
+            network,
+            relays,
+            processes,
+            lateness: [Time::ZERO; RELAYS],
+            overheard,
+            far_ends,
+            in_transit,
+        }
     }
 
     /// Returns the process's number.
@@ -192,6 +203,7 @@ impl Mesh {
                 LinkAction::Dial { link, addresses } => self.connect((node, link), &addresses[0]),
                 LinkAction::Send { link, frame } => self.transmit((node, link), Packet::Frame(frame)),
                 LinkAction::Close { link } => self.transmit((node, link), Packet::Closed),
+                LinkAction::ResendOften { .. } => {}
             }
         }
     }
@@ -206,7 +218,7 @@ impl Mesh {
             Node::Process(process) => self.processes[process].key,
         };
         // The relay's flight goes out and the dialler's comes back, as in TLS.
-        let delay = self.delay(near.0);
+        let delay = self.delay(near.0) + self.lateness[relay];
         self.in_transit.push((self.now + delay, far.0, near, Packet::Connected(relays_key)));
         self.in_transit.push((self.now + delay * 2, near.0, far, Packet::Connected(own_key)));
     }
@@ -220,7 +232,8 @@ impl Mesh {
         if let (Node::Process(_), Node::Relay(relay), Packet::Frame(frame)) = (near.0, far.0, &packet) {
             self.overheard.push((relay, frame.clone()));
         }
-        let delay = self.delay(near.0).max(self.delay(far.0));
+        let lateness = if let Node::Relay(relay) = near.0 { self.lateness[relay] } else { Time::ZERO };
+        let delay = self.delay(near.0).max(self.delay(far.0)) + lateness;
         if matches!(far.0, Node::Process(process) if self.processes[process].resets) {
             self.in_transit.push((self.now + delay * 2, near.0, near, Packet::Closed));
         } else {

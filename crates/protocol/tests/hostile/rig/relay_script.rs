@@ -49,6 +49,7 @@ impl Bench {
         while let Some(action) = self.relay.poll_link() {
             match action {
                 LinkAction::Dial { link, .. } => assert!(self.links.insert(link, None).is_none()),
+                LinkAction::ResendOften { .. } => {}
                 LinkAction::Close { link } => assert!(self.links.remove(&link).is_some()),
                 LinkAction::Send { link, frame } => {
                     self.check(link, &frame);

@@ -117,6 +117,7 @@ impl World {
     fn act(&mut self, office: OfficeId, action: LinkAction) {
         match action {
             LinkAction::Dial { link, addresses } => self.connect(office, link, &addresses[0]),
+            LinkAction::ResendOften { .. } => {}
             LinkAction::Close { link } => self.driver(office).links.retain(|_, open| *open != link),
             LinkAction::Send { link, frame } => {
                 assert!(frame.len() <= MAX_FRAME);

@@ -45,6 +45,8 @@ pub(super) struct RateEstimator {
     downlink: Downlink,
     loss: LossMeter,
     last_frame_bytes: usize,
+    /// How late the last pong was whose ping left an idle uplink.
+    idle_lag: Time,
     /// The older first. Traffic since then decides which direction a delay is put down to.
     totals: [Totals; 2],
     rng: fastrand::Rng,
@@ -60,6 +62,7 @@ impl RateEstimator {
             downlink: Downlink::new(config.downlink_kbit_s),
             loss: LossMeter::default(),
             last_frame_bytes: 0,
+            idle_lag: Time::ZERO,
             totals: Default::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
@@ -122,7 +125,9 @@ impl RateEstimator {
         let mean = if self.loss.wants_pings() { 0 } else { interval }.max(self.tuning.least_probe_bytes);
         // A fixed step could keep landing on the same few relays.
         let spacing = self.rng.u64(mean / 2..=mean * 3 / 2);
-        let timing = Timing { sent_at: now, paced: self.uplink().free_at().saturating_sub(now), round_trip };
+        let (paced, extra_flights) =
+            (self.uplink().free_at().saturating_sub(now), 1 + u32::from(self.loss.has_resent(slot)));
+        let timing = Timing { sent_at: now, paced, round_trip, extra_flights, idle_lag: self.idle_lag };
         if direction == Direction::Up {
             self.uplink.on_probe(slot, timing, spacing);
             self.loss.on_ping_behind(slot, self.last_frame_bytes);
@@ -147,6 +152,8 @@ impl RateEstimator {
             self.uplink.review(now, is_to_blame, self.jammers, &self.tuning);
         } else if self.downlink.on_pong(now, slot, pinged_at) {
             self.downlink.review(now, up < down / 4, self.jammers, &self.tuning);
+        } else if self.uplink().free_at() < pinged_at {
+            self.idle_lag = lag;
         }
     }
 }

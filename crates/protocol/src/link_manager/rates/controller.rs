@@ -27,6 +27,8 @@ pub(super) struct Observation {
     pub delay: Time,
     pub is_lossy: bool,
     pub delivered_kbit_s: u32,
+    /// That was counted as it arrived, and no resend had a part in it.
+    pub is_counted: bool,
     /// The rate was what held sending back.
     pub is_limit: bool,
     /// The link could have delivered no more.
@@ -54,6 +56,8 @@ pub(super) struct Controller {
     kbit_s: Option<u32>,
     /// The most that the link has delivered since it last slowed.
     proven_kbit_s: u32,
+    /// Only handshakes have shown that, and a busy machine sees many of them end at once.
+    is_guessed: bool,
     /// What it delivered in the rounds since then in which it was full and delivered less.
     shortfalls: Vec<u32>,
     /// A rate that was too much. Rises go a third of the way to it, and go past it by steps that grow.
@@ -74,6 +78,7 @@ impl Controller {
             declared_kbit_s,
             kbit_s: declared_kbit_s,
             proven_kbit_s: 0,
+            is_guessed: false,
             shortfalls: Vec::new(),
             failed_kbit_s: 0,
             rise_percent: DOUBLE,
@@ -131,6 +136,7 @@ impl Controller {
     /// A first estimate, which counts until mail has shown more.
     pub fn guess(&mut self, proven_kbit_s: u32, kbit_s: Option<u32>, rise_percent: u32) {
         if !self.has_measured {
+            self.is_guessed |= proven_kbit_s > self.proven_kbit_s;
             self.proven_kbit_s = self.proven_kbit_s.max(proven_kbit_s);
             (self.kbit_s, self.rise_percent) = (self.declared_kbit_s.or(kbit_s), rise_percent);
         }
@@ -179,6 +185,7 @@ impl Controller {
         self.proven_kbit_s = self.proven_kbit_s.max(kbit_s);
         if kbit_s >= percent_of(self.proven_kbit_s, tuning.in_use_percent) {
             self.shortfalls.clear();
+            self.is_guessed = false;
         }
     }
 
@@ -257,7 +264,7 @@ impl Controller {
         // Only a queue that holds all that is sent into it shows what the link carries.
         let is_exact = queue > tuning.long_queue && !seen.is_lossy;
         let kbit_s = self.kbit_s.unwrap_or(seen.delivered_kbit_s.max(self.proven_kbit_s));
-        self.note_delivered(if is_exact { seen.delivered_kbit_s } else { 0 }, tuning);
+        self.note_delivered(if is_exact || seen.is_counted { seen.delivered_kbit_s } else { 0 }, tuning);
         let mut carried = self.proven_kbit_s.min(kbit_s);
         if falls_short || is_exact && seen.is_saturated {
             carried = seen.delivered_kbit_s.min(carried).max(kbit_s / tuning.steepest_fall);
@@ -269,6 +276,21 @@ impl Controller {
             (self.failed_kbit_s, self.rise_percent) = (if is_exact { self.proven_kbit_s } else { kbit_s }, 1);
         }
         self.drain(now, carried, self.spare_for(seen, tuning));
+        if falls_short && self.declared_kbit_s.is_none() {
+            self.limit_guess(carried.saturating_mul(tuning.steepest_fall));
+        }
+        // Beside another flow, what got through was only this one's part, which grows if it asks for more.
+        if self.standing_delay > tuning.short_queue && self.shortfalls.is_empty() {
+            (self.failed_kbit_s, self.rise_percent) = (0, DOUBLE / 4);
+        }
+    }
+
+    fn limit_guess(&mut self, most_kbit_s: u32) {
+        if let Some(draining) = self.draining.as_mut().filter(|_| self.is_guessed) {
+            self.proven_kbit_s = self.proven_kbit_s.min(most_kbit_s);
+            draining.proven_before_kbit_s = draining.proven_before_kbit_s.min(most_kbit_s);
+            draining.kbit_s_before = draining.kbit_s_before.map(|kbit_s| kbit_s.min(most_kbit_s));
+        }
     }
 
     /// The part of the link that drains the queue in about a second, or on a thin link in a round.

@@ -122,7 +122,8 @@ impl Downlink {
             let has_lasted = self.late_since.is_some_and(|since| now >= since + tuning.longest_delay * 2);
             let before = self.controller.kbit_s();
             // After a loss, frames that were all but whole end together.
-            let is_recovering = !is_late && now < self.late_at + tuning.longest_delay + self.round_trip * 4;
+            let was_late = now < self.late_at + tuning.longest_delay + self.round_trip * 4;
+            let is_recovering = !is_late && was_late;
             self.late_at = if is_late { now } else { self.late_at };
             let most = if is_recovering { self.controller.proven_kbit_s() } else { u32::MAX };
             let delivered_kbit_s = arriving_kbit_s.min(most).min(before.unwrap_or(u32::MAX));
@@ -137,6 +138,7 @@ impl Downlink {
                 at: now.saturating_sub(lag),
                 delay: round.delay,
                 delivered_kbit_s,
+                is_counted: !was_late && !round.is_lossy,
                 is_limit: is_in_use
                     && is_fresh
                     && !is_recovering

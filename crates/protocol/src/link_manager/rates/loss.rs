@@ -44,6 +44,11 @@ impl LossMeter {
         self.pongs_since_loss.is_some_and(|pongs| pongs < RECENT / 2)
     }
 
+    /// Whether the link's last pong waited for TCP.
+    pub fn has_resent(&self, slot: Slot) -> bool {
+        self.trials.get(&slot).is_some_and(|trial| trial.was_resent)
+    }
+
     pub fn on_ping_behind(&mut self, slot: Slot, frame_bytes: usize) {
         self.following.insert(slot, frame_bytes / 1500);
     }

@@ -22,6 +22,10 @@ pub(super) struct Timing {
     /// How long the pacer expected the ping to wait, and its pong to take after that with no queue and no loss.
     pub paced: Time,
     pub round_trip: Time,
+    /// How many more round trips TCP's window may take to let a frame through.
+    pub extra_flights: u32,
+    /// The delay that pings behind no frame have lately met.
+    pub idle_lag: Time,
 }
 
 /// One ping, with what its direction noted as it was sent.
@@ -37,14 +41,16 @@ struct Probe<Mark> {
 impl<Mark> Probe<Mark> {
     /// At least this, until it is answered.
     ///
-    /// A connection that has once lost a packet sends its next frames in two flights, however empty the link. So a
-    /// pong that is late by just one round trip is not late. Most losses, and any queue, take longer.
+    /// A connection that has once lost a packet sends its next frames in two or three flights, however empty the
+    /// link. So a pong that is late by just whole round trips is no later than others. Another flow's queue can be as
+    /// long, but holds up every ping.
     fn delay(&self, now: Time) -> Time {
-        let Timing { sent_at, paced, round_trip } = self.timing;
+        let Timing { sent_at, paced, round_trip, extra_flights, idle_lag } = self.timing;
         let waited = self.answered_at.unwrap_or(now).saturating_sub(sent_at + round_trip);
-        let is_second_flight =
-            waited <= round_trip + paced + NOISE && (self.answered_at.is_none() || waited + NOISE >= round_trip);
-        if is_second_flight && self.is_behind_frame { Time::ZERO } else { waited.saturating_sub(paced) }
+        let fits =
+            |wait: Time| waited <= wait + paced + NOISE && (self.answered_at.is_none() || waited + NOISE >= wait);
+        let is_window = self.is_behind_frame && (1..=extra_flights).any(|flights| fits(round_trip * flights));
+        waited.saturating_sub(paced).min(if is_window { idle_lag } else { Time::MAX })
     }
 
     fn through_at(&self, now: Time) -> Time {
@@ -53,7 +59,7 @@ impl<Mark> Probe<Mark> {
 
     /// It waited for under half as long as the pacer expected.
     fn is_early(&self) -> bool {
-        let Timing { sent_at, paced, round_trip } = self.timing;
+        let Timing { sent_at, paced, round_trip, .. } = self.timing;
         self.answered_at.is_some_and(|at| at + NOISE < sent_at + paced / 2 + round_trip)
     }
 }

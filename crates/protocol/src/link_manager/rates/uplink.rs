@@ -179,6 +179,7 @@ impl Uplink {
             at: mark.leaves_at,
             delay,
             delivered_kbit_s,
+            is_counted: false,
             is_limit: is_early || !span.is_zero() && idle * 4 <= span,
             is_saturated: was_busy
                 && (is_marginal || self.was_paused || growth > (span / 50).max(tuning.short_queue / 3)),

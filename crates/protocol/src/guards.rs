@@ -11,7 +11,7 @@ pub(crate) use floods::{Excess, Junk, Kind};
 
 use crate::links::Links;
 use crate::wire::{Assignment, Frame, cost_on_link};
-use crate::{Incarnation, LinkId, Time};
+use crate::{Incarnation, LinkId, OfficeTuning, Time};
 use blame::Blame;
 use floods::Floods;
 use network_time::NetworkTime;
@@ -74,7 +74,7 @@ impl Guards {
     }
 
     pub fn note_good_tag(&mut self, now: Time, links: &Links, from: OfficeId) {
-        self.blame.note_good_tag(now, links.roster(), from, links.tuning().floods.key_change_time);
+        self.blame.note_good_tag(now, links.roster(), from, links.tuning().key_change_time());
     }
 
     /// For a bad tag that may be under this office's former key, and so counts against nobody.
@@ -108,8 +108,8 @@ impl Guards {
         let (Self { clock, twins, floods, .. }, Origin { link, slot, pinged_at }) = (self, origin);
         match frame {
             Frame::Pong { clock_ms, .. } => {
-                let (fresh_for, jammers) = (links.tuning().clock.fresh_for, links.jammers());
-                let is_prompt = pinged_at.is_some_and(|at| now < at + links.tuning().clock.longest_round_trip);
+                let (fresh_for, jammers) = (links.tuning().clock_life, links.jammers());
+                let is_prompt = pinged_at.is_some_and(|at| now < at + OfficeTuning::LONGEST_ROUND_TRIP);
                 clock_ms.iter().filter(|_| is_prompt).for_each(|ms| clock.note(now, slot, *ms, fresh_for, jammers));
                 twins.on_heard(now, links, || clock.read(now));
             }

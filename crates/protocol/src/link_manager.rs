@@ -116,8 +116,8 @@ impl LinkManager {
             fleet: Fleet::new(&roster),
             rules: roster.rules().clone(),
             table: LinkTable::default(),
-            dialler: Dialler::new(config.links, config.uplink_kbit_s, tuning.links.clone(), rng.u64(..)),
-            detector: FailureDetector::new(tuning.links.liveness, rng.u64(..)),
+            dialler: Dialler::new(config.links, config.uplink_kbit_s, tuning.links, rng.u64(..)),
+            detector: FailureDetector::new(tuning.links, rng.u64(..)),
             rates: RateEstimator::new(&config, &tuning.links, roster.rules().policy.jammers.into(), rng.u64(..)),
             probation: Probation::default(),
             readiness: Default::default(),
@@ -227,7 +227,7 @@ impl LinkManager {
 
     fn on_down(&mut self, now: Time, link: LinkId) {
         self.guards.on_down(link);
-        if let Some((slot, was_live)) = self.table.on_down(now, link, &self.tuning.links.dialling) {
+        if let Some((slot, was_live)) = self.table.on_down(now, link, &self.tuning.links) {
             self.detector.on_closed(now, slot, was_live);
             self.dialler.dial_soon(now);
         }
@@ -262,7 +262,7 @@ impl LinkManager {
     fn on_word_from_doubted(&mut self, now: Time, slot: Slot, pinged_at: Option<Time>) {
         let Some(entry) = self.table.get(slot) else { return };
         let lag = pinged_at.map(|at| (now - at).saturating_sub(entry.round_trip.unwrap_or(Time::MAX)));
-        let (is_prompt, tuning) = (lag.is_some_and(|lag| self.detector.is_prompt(lag)), &self.tuning.links.liveness);
+        let (is_prompt, tuning) = (lag.is_some_and(|lag| self.detector.is_prompt(lag)), &self.tuning.links);
         match (entry.state, pinged_at) {
             (State::Late(_), None) => {}
             (State::Late(_), Some(at)) if !is_prompt => {
@@ -291,7 +291,7 @@ impl LinkManager {
     }
 
     fn review_late_links(&mut self, now: Time) {
-        let pings = self.probation.advance(now, &mut self.table, &self.detector, &self.tuning.links.liveness);
+        let pings = self.probation.advance(now, &mut self.table, &self.detector, &self.tuning.links);
         pings.into_iter().for_each(|slot| self.ping(now, slot));
         if self.probation.due() < Time::MAX && !self.can_spare_late_links(now) {
             self.probation.release_all().for_each(|slot| self.make_live(now, slot));
@@ -329,7 +329,7 @@ impl LinkManager {
             None => Time::MAX,
             // While links are coming up by the hundred, once for each round of dialling is enough.
             Some(_) if !self.readiness.has_settled() => self.dialler.due(),
-            Some(last) if self.dialler.is_calm() => (last + self.tuning.links.refresh_pause).min(self.dialler.due()),
+            Some(last) if self.dialler.is_calm() => (last + self.tuning.links.check_pause()).min(self.dialler.due()),
             Some(_) => Time::ZERO,
         }
     }
@@ -347,12 +347,12 @@ impl LinkManager {
             self.rates.on_sent(now, outcome.bytes);
         }
         outcome.pings.into_iter().for_each(|slot| self.ping(now, slot));
-        let (short, tuning) = (outcome.shortfall, &self.tuning.links.start);
+        let (short, tuning) = (outcome.shortfall, &self.tuning.links);
         self.changes.back_online |= self.readiness.review(now, short, &self.table, &self.rules, tuning);
         self.changes.links |=
             self.reporter.set_readiness(!self.readiness.has_settled(), short.silent + short.missed > 0);
         if self.readiness.is_linking() {
-            self.dialler.dial_by(now + tuning.lull / 2);
+            self.dialler.dial_by(now + tuning.dial_ahead / 2);
         }
     }
 
@@ -361,9 +361,9 @@ impl LinkManager {
         if !self.readiness.has_settled() {
             return Time::MAX;
         }
-        let due = self.reporter.announce_at(now, &self.table, self.jammers(), &self.tuning.links.liveness);
+        let due = self.reporter.announce_at(now, &self.table, self.jammers(), &self.tuning.links);
         if now >= due {
-            self.reporter.on_announced(now, &self.tuning.links.liveness);
+            self.reporter.on_announced(now, &self.tuning.links);
             self.changes.lost_links = true;
         }
         due
@@ -371,7 +371,7 @@ impl LinkManager {
 
     /// Returns when to be called again.
     fn time_sites(&mut self, now: Time) -> Time {
-        let due = self.survey.due(self.readiness.settled_at(), &self.tuning.links.liveness.surveys);
+        let due = self.survey.due(self.readiness.settled_at(), &self.tuning.links.surveys);
         if now >= due {
             self.survey.take_slots(now, &self.table, self.jammers()).into_iter().for_each(|slot| self.ping(now, slot));
         }
@@ -386,7 +386,7 @@ impl LinkManager {
             self.lost_operators().filter(|(operator, _)| !self.table.has_late_link(*operator)).collect();
         let card = self.roster().office(self.office).and_then(|office| {
             let is_reached = |operator| self.has_operator(operator);
-            self.card.correct(now, &office.card, self.dialler.wanted_links(), &lost, is_reached, &self.tuning.links)
+            self.card.correct(now, &office.card, self.dialler.wanted_links(), &lost, is_reached, &self.tuning)
         });
         let update = card.and_then(|card| self.roster().sign_card(&self.identity, card).ok());
         if update.is_some_and(|update| self.submit_update(now, &update).is_ok()) {

@@ -11,7 +11,7 @@ pub(crate) use rate_limit::RateLimit;
 pub(crate) use witnesses::witnesses_asked;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
-use crate::tuning::{RelayTuning, Tuning};
+use crate::tuning::{LinkTuning, RelayTuning, Tuning};
 use crate::wire::{Frame, FrameError, Refusal, cost_on_link};
 use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, Warning};
 use ration::Ration;
@@ -98,7 +98,7 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(own_key: PublicKey, roster: Roster, tuning: Arc<Tuning>) -> Self {
         Self {
-            witnesses: Witnesses::new(roster.member(&own_key), &tuning.relay.gossip),
+            witnesses: Witnesses::new(roster.member(&own_key), &tuning.relay),
             own: roster.member(&own_key),
             own_key,
             roster,
@@ -129,6 +129,10 @@ impl Links {
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn link_tuning(&self) -> &LinkTuning {
+        &self.tuning.links
     }
 
     pub fn tuning(&self) -> &RelayTuning {
@@ -164,7 +168,7 @@ impl Links {
     pub fn warn_sparingly(&mut self, now: Time, warning: Warning) {
         let next = self.next_warning.entry(warning.kind()).or_default();
         if now >= *next {
-            *next = now + self.tuning.relay.table.warning_pause;
+            *next = now + self.tuning.relay.warning_pause;
             self.warn(warning);
         }
     }
@@ -186,7 +190,7 @@ impl Links {
     /// Turning newcomers away would let idle connections lock members out, so the oldest stranger goes instead.
     fn make_room(&mut self) {
         let (tuning, strangers) = (&self.tuning.relay.table, self.unadmitted.len());
-        let is_short = self.table.len() >= self.most_links && strangers >= tuning.fewest_strangers;
+        let is_short = self.table.len() >= self.most_links && strangers >= tuning.most_strangers / 256;
         let is_accepted = |link: &&LinkId| self.table.get(link).is_some_and(|state| !state.dialled);
         if (is_short || strangers >= tuning.most_strangers)
             && let Some(&oldest) = self.unadmitted.keys().find(is_accepted)
@@ -200,12 +204,7 @@ impl Links {
         self.next_link += 1;
         let link = LinkId(self.next_link);
         self.table.insert(link, Link { dialled, opened_at: now, ..Link::default() });
-        set_deadline(
-            &mut self.unadmitted,
-            &mut self.deadlines,
-            link,
-            Some(now + self.tuning.relay.table.handshake_time),
-        );
+        set_deadline(&mut self.unadmitted, &mut self.deadlines, link, Some(now + self.tuning.relay.timeout));
         link
     }
 
@@ -219,7 +218,7 @@ impl Links {
                 &mut self.unadmitted,
                 &mut self.deadlines,
                 link,
-                Some(now + self.tuning.relay.table.stranger_time),
+                Some(now + self.tuning.relay.stranger_time()),
             );
             self.ask(link, self.roster.versions(), false);
         }
@@ -291,7 +290,7 @@ impl Links {
                 &mut self.blocked,
                 &mut self.deadlines,
                 link,
-                blocked.then_some(now + self.tuning.relay.table.longest_blocked),
+                blocked.then_some(now + self.tuning.relay.longest_blocked()),
             );
         }
     }
@@ -355,7 +354,9 @@ impl Links {
         let frames = self.counters.sent_frames + self.counters.received_frames;
         let tuning = &self.tuning.relay.spacing;
         let Some(spacing) = self.meter.review(tuning, now, frames, self.table.len(), affordable) else { return };
-        let millis = spacing.min(tuning.longest).as_millis() as u8 / tuning.step_ms * tuning.step_ms;
+        // Each change costs a frame on every link, so there are only eight steps.
+        let step_ms = tuning.longest.as_millis() as u8 / 8;
+        let millis = spacing.min(tuning.longest).as_millis() as u8 / step_ms * step_ms;
         // Links come and go, so one step down is no reason to change.
         if millis > self.spacing_ms || millis <= self.spacing_ms / 2 && millis != self.spacing_ms {
             self.spacing_ms = millis;

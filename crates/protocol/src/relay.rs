@@ -5,7 +5,7 @@ mod offices;
 mod tests;
 
 use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
-use crate::tuning::MeshTuning;
+use crate::tuning::RelayTuning;
 use crate::wire::{Body, Frame, MuteTarget};
 use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, Warning};
 use offices::{NoRoute, Offices};
@@ -147,7 +147,7 @@ impl Relay {
             (Member::Office(from), Frame::Forward { to, via, body }) => match via.or_else(|| self.planted_detour()) {
                 None => self.deliver(now, link, (from, None), to, body),
                 Some(via) => {
-                    let next = self.link_to(now, via, self.links.tuning().mesh.longest_redial_pause_in_use);
+                    let next = self.link_to(now, via, self.links.tuning().upkeep_pause);
                     self.forward((link, from), next.ok_or(NoRoute::NotLinked), &Frame::Pass { from, to, body });
                 }
             },
@@ -204,7 +204,7 @@ impl Relay {
         let addresses =
             self.roster().relay(slot).filter(|_| slot != self.slot)?.addresses().map(str::to_owned).collect();
         let neighbour = self.neighbours.entry(slot).or_default();
-        if neighbour.may_dial(now, self.links.tuning().mesh.redial_pause, longest_pause) {
+        if neighbour.may_dial(now, self.links.link_tuning().retry.shortest, longest_pause) {
             let link = self.links.dial(now, addresses);
             (neighbour.dialled, neighbour.tried_at) = (Some(link), now);
             self.neighbour_on.insert(link, slot);
@@ -276,7 +276,7 @@ impl Relay {
     }
 
     fn spread(&mut self, update: Box<Update>, from: Option<LinkId>) {
-        let (frame, fan_out) = (Frame::Update(update), self.links.tuning().mesh.fan_out);
+        let (frame, fan_out) = (Frame::Update(update), self.links.tuning().fan_out);
         for own_operator in [true, false] {
             for (_, link) in self.linked(own_operator).into_iter().filter(|(_, link)| Some(*link) != from).take(fan_out)
             {
@@ -286,11 +286,10 @@ impl Relay {
     }
 
     fn upkeep(&mut self, now: Time) {
-        let tuning = self.links.tuning().mesh.clone();
-        self.next_upkeep = now + jitter(&mut self.rng, tuning.upkeep_pause);
+        let &RelayTuning { upkeep_pause, timeout, .. } = self.links.tuning();
+        self.next_upkeep = now + jitter(&mut self.rng, upkeep_pause);
         let pinged = self.neighbours.values().filter_map(|neighbour| neighbour.pinged);
-        let silent: Vec<LinkId> =
-            pinged.filter(|(_, at)| now >= *at + tuning.pong_time).map(|(link, _)| link).collect();
+        let silent: Vec<LinkId> = pinged.filter(|(_, at)| now >= *at + timeout).map(|(link, _)| link).collect();
         silent.into_iter().for_each(|link| self.links.close(link));
 
         // Its witnesses are asked in every round. A dead link within the operator is less pressing.
@@ -303,18 +302,19 @@ impl Relay {
         let own = self.slot;
         let slots = self.roster().rules().operators.get(&own.operator).map_or(0, |operator| operator.slots);
         for index in own.index + 1..slots {
-            self.link_to(now, Slot { index, ..own }, tuning.longest_redial_pause);
+            self.link_to(now, Slot { index, ..own }, self.links.link_tuning().retry.longest);
         }
-        self.ask_witnesses(now, &tuning);
+        self.ask_witnesses(now);
     }
 
     /// Keeps links to enough relays of other operators, and pings the one that testified longest ago, or all in doubt.
-    fn ask_witnesses(&mut self, now: Time, tuning: &MeshTuning) {
+    fn ask_witnesses(&mut self, now: Time) {
+        let (upkeep_pause, retry) = (self.links.tuning().upkeep_pause, self.links.link_tuning().retry);
         let is_in_doubt = self.links.witnesses().want_renewal(now);
         self.in_doubt_since = is_in_doubt.then(|| self.in_doubt_since.unwrap_or(now));
         let doubted_for = self.in_doubt_since.map(|since| now - since);
         if let Some(lasted) = doubted_for {
-            self.next_upkeep = self.next_upkeep.min(now + lasted.max(tuning.redial_pause));
+            self.next_upkeep = self.next_upkeep.min(now + lasted.max(retry.shortest));
         }
         let mut linked = self.linked(false);
         let jammers = self.links.jammers();
@@ -322,7 +322,7 @@ impl Relay {
             // When all start together, as many again dial this one.
             Some(Time::ZERO) | None => jammers + 2,
             // Doubt that lasts may mean that jammers are among them.
-            Some(lasted) if lasted >= tuning.upkeep_pause => witnesses_asked(self.roster()) + jammers,
+            Some(lasted) if lasted >= upkeep_pause => witnesses_asked(self.roster()) + jammers,
             Some(_) => witnesses_asked(self.roster()),
         };
         let missing = wanted.saturating_sub(linked.len());
@@ -333,10 +333,10 @@ impl Relay {
         linked.into_iter().for_each(|(slot, _)| self.ping(now, slot));
 
         if missing > 0 {
-            let longest = if is_in_doubt { tuning.longest_redial_pause_in_use } else { tuning.longest_redial_pause };
+            let longest = if is_in_doubt { upkeep_pause } else { retry.longest };
             let may_dial = |slot: &Slot| {
                 slot.operator != self.slot.operator
-                    && self.neighbours.get(slot).is_none_or(|known| known.may_dial(now, tuning.redial_pause, longest))
+                    && self.neighbours.get(slot).is_none_or(|known| known.may_dial(now, retry.shortest, longest))
             };
             let unlinked = self.links.roster().relays().map(|(slot, _)| slot).filter(may_dial);
             for slot in self.rng.choose_multiple(unlinked, missing) {

@@ -4,10 +4,10 @@ mod links;
 mod office;
 mod relay;
 
-pub use links::{Backoff, DialTuning, LinkTuning, LivenessTuning, RateTuning, SpareTuning, StartTuning};
+pub use links::{Backoff, LinkTuning, RateTuning};
 pub use office::OfficeTuning;
 pub use relay::RelayTuning;
-pub(crate) use relay::{FloodTuning, GossipTuning, MeshTuning, Rate, SpacingTuning};
+pub(crate) use relay::{FloodTuning, Rate, SpacingTuning};
 
 /// Nodes need not agree on any of it, and no promise rests on it.
 #[derive(Clone, Debug, Default)]

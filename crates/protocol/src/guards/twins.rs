@@ -112,9 +112,10 @@ impl Twins {
     }
 
     fn nonce(&mut self, now: Time, links: &Links) -> u64 {
-        let tuning = &links.tuning().twins;
+        let tuning = links.tuning();
         self.nonces.retain(|(_, drawn_at)| now < *drawn_at + tuning.proof_life);
-        if let Some(&(nonce, _)) = self.nonces.back().filter(|(_, drawn_at)| now < *drawn_at + tuning.ask_pause / 2) {
+        if let Some(&(nonce, _)) = self.nonces.back().filter(|(_, drawn_at)| now < *drawn_at + tuning.upkeep_pause / 2)
+        {
             return nonce;
         }
         let nonce = secret_number(&self.identity, self.seed, now);
@@ -126,7 +127,7 @@ impl Twins {
     pub fn on_heard(&mut self, now: Time, links: &Links, network_time: impl FnOnce() -> Option<Duration>) {
         let silence = now - std::mem::replace(&mut self.heard_at, now);
         let Role::Serving { from, since_ms } = &mut self.role else { return };
-        if silence > links.tuning().twins.seniority_lapse {
+        if silence > links.tuning().longest_blocked() {
             (*from, *since_ms) = (now, None);
         }
         if since_ms.is_none() {
@@ -154,7 +155,7 @@ impl Twins {
         proof: Option<&SignedPresence>,
     ) {
         if self.is_idle_member()
-            || !self.relays.get_mut(&link).is_some_and(|(_, limit)| limit.take(now, links.tuning().twins.frames))
+            || !self.relays.get_mut(&link).is_some_and(|(_, limit)| limit.take(now, links.tuning().rare_frames))
         {
             return;
         }
@@ -174,8 +175,8 @@ impl Twins {
 
     /// Returns whether the twin serves, though it is the junior.
     fn judge(&mut self, now: Time, links: &mut Links, twin: Presence) -> bool {
-        let tuning = &links.tuning().twins;
-        let (drawn, ask_at) = (self.nonces.iter().find(|(nonce, _)| *nonce == twin.nonce), now + tuning.ask_pause);
+        let tuning = links.tuning();
+        let (drawn, ask_at) = (self.nonces.iter().find(|(nonce, _)| *nonce == twin.nonce), now + tuning.upkeep_pause);
         let alive_until = drawn.map_or(Time::ZERO, |(_, drawn_at)| *drawn_at + tuning.proof_life);
         // A relay can hand this office its own question, and then its own answer.
         if alive_until <= now || twin.incarnation == self.incarnation {
@@ -220,7 +221,7 @@ impl Twins {
                 if now >= ends_at {
                     self.serve(now, links);
                 } else if now >= repeat_at {
-                    inquiry.repeat_at = now + links.tuning().twins.ask_pause;
+                    inquiry.repeat_at = now + links.tuning().upkeep_pause;
                     self.ask_all(now, links);
                 } else {
                     return ends_at.min(repeat_at);
@@ -232,7 +233,7 @@ impl Twins {
             }
             Role::StandingDown { until, ask_at } if now < *ask_at => return *ask_at.min(until),
             Role::StandingDown { ask_at, .. } => {
-                *ask_at = now + links.tuning().twins.ask_pause;
+                *ask_at = now + links.tuning().upkeep_pause;
                 for link in rng.choose_multiple(self.relays.keys().copied(), links.jammers() + 1) {
                     self.greet(now, links, link, true);
                 }

@@ -1,7 +1,7 @@
 //! Keeps the office's card true, since senders key their first messages on it.
 
 use crate::Time;
-use crate::tuning::LinkTuning;
+use crate::tuning::{LinkTuning, Tuning};
 use splitmesh_flow::OperatorId;
 use splitmesh_roster::Card;
 
@@ -15,7 +15,7 @@ impl CardKeeper {
     pub fn take_turn(&mut self, now: Time, tuning: &LinkTuning) -> bool {
         let is_due = now >= self.next_check;
         if is_due {
-            self.next_check = now + tuning.card_check;
+            self.next_check = now + tuning.notice();
         }
         is_due
     }
@@ -28,14 +28,16 @@ impl CardKeeper {
         links: Option<u16>,
         lost: &[(OperatorId, Time)],
         is_reached: impl Fn(OperatorId) -> bool,
-        tuning: &LinkTuning,
+        tuning: &Tuning,
     ) -> Option<Card> {
+        // Every card goes to every office, so good news waits until relays would take another.
+        let (pause, tuning) = (tuning.relay.gossip.period, &tuning.links);
         let mut true_card = Card { links, ..card.clone() };
         if let Some(blocked) = &card.blocked {
-            let is_new = |(id, since): &&(OperatorId, Time)| !blocked.contains(id) && now >= *since + tuning.card_check;
+            let is_new = |(id, since): &&(OperatorId, Time)| !blocked.contains(id) && now >= *since + tuning.notice();
             let has_regained = blocked.iter().any(|id| is_reached(*id));
             // A plan on a card survives the loss of one operator, so an outage makes no office publish.
-            if lost.iter().filter(is_new).count() >= 2 || has_regained && now >= self.published_at + tuning.card_pause {
+            if lost.iter().filter(is_new).count() >= 2 || has_regained && now >= self.published_at + pause {
                 true_card.blocked = Some(lost.iter().map(|(id, _)| *id).collect());
             }
         }

@@ -81,7 +81,7 @@ impl LinkManager {
                 self.ping(now, slot);
             }
         }
-        self.confirmation.of_roster = Some(Rounds { since: now, next: now + self.tuning.links.confirmation.shortest });
+        self.confirmation.of_roster = Some(Rounds { since: now, next: now + self.tuning.links.retry.shortest });
     }
 
     /// Returns when to be called again.
@@ -107,7 +107,7 @@ impl LinkManager {
             return Time::MAX;
         }
         let mut rounds = of_rules.unwrap_or(Rounds::from(now));
-        if rounds.take_if_due(now, self.tuning.links.confirmation.at_most(self.tuning.relay.mesh.upkeep_pause)) {
+        if rounds.take_if_due(now, self.tuning.links.retry.doubling().at_most(self.tuning.relay.upkeep_pause)) {
             let asked = witnesses_asked(self.roster());
             let slots = self.pick_live(asked, |manager, slot| !manager.links.witnesses().has_just_vouched(now, slot));
             slots.into_iter().for_each(|slot| self.ping(now, slot));
@@ -121,7 +121,7 @@ impl LinkManager {
             self.changes.roster_confirmed = true;
             return Time::MAX;
         }
-        if rounds.take_if_due(now, self.tuning.links.confirmation) {
+        if rounds.take_if_due(now, self.tuning.links.retry.doubling()) {
             self.doubters().into_iter().for_each(|slot| self.ping(now, slot));
         }
         self.confirmation.of_roster.insert(rounds).next

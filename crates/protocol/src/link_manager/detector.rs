@@ -10,7 +10,7 @@ use super::lateness::Lateness;
 use super::table::{LinkTable, SlotLink, State};
 use crate::Time;
 use crate::links::{Links, RateLimit, jitter};
-use crate::tuning::{LivenessTuning, Rate};
+use crate::tuning::{LinkTuning, Rate};
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{End, OperatorId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +62,7 @@ enum Doubt {
 }
 
 pub(super) struct FailureDetector {
-    tuning: LivenessTuning,
+    tuning: LinkTuning,
     pings: FxHashMap<Slot, Ping>,
     /// The newest rank, when it was first given, and to how many pings.
     batch: (u64, Time, usize),
@@ -97,7 +97,7 @@ pub(super) struct FailureDetector {
 }
 
 impl FailureDetector {
-    pub fn new(tuning: LivenessTuning, seed: u64) -> Self {
+    pub fn new(tuning: LinkTuning, seed: u64) -> Self {
         Self {
             tuning,
             pings: FxHashMap::default(),
@@ -157,12 +157,12 @@ impl FailureDetector {
             Suspicion::LostShares(slots) => self.afford(now, slots, table),
             Suspicion::MissingShares if now < self.next_sweep => return,
             Suspicion::MissingShares => {
-                self.next_sweep = now + self.tuning.sweep_pause;
+                self.next_sweep = now + self.tuning.stuck_pause;
                 let latest = |ends: &[End]| ends.iter().map(|end| end.slot).max_by_key(heard_at);
                 self.afford(now, table.ends_by_operator().filter_map(latest).collect(), table)
             }
             Suspicion::Hearsay(mut slots) => {
-                let (quiet, pause) = (self.tuning.ping_grace * 2, self.tuning.doubt_pause);
+                let (quiet, pause) = (self.tuning.ping_grace * 2, self.tuning.retry.longest);
                 slots.retain(|slot| {
                     let next = self.next_hearsay.entry(*slot).or_default();
                     let is_due = heard_at(slot).is_some_and(|at| now >= (*next).max(at + quiet));
@@ -183,7 +183,7 @@ impl FailureDetector {
     /// The budget holds one ping for each link.
     fn budget_rate(&self, table: &LinkTable) -> Rate {
         let burst = table.ends().len().max(1) as u32;
-        Rate { burst, interval: self.tuning.doubt_pause / burst }
+        Rate { burst, interval: self.tuning.retry.longest / burst }
     }
 
     /// Those that the budget has room for, the longest quiet first.
@@ -199,7 +199,7 @@ impl FailureDetector {
     pub fn probe(&mut self, now: Time, slot: Slot, leaves_at: Time, table: &LinkTable, links: &mut Links) {
         self.send_ping(now, slot, true, table, links);
         let since = *self.unanswered_since.get_or_insert(leaves_at);
-        self.next_check = self.next_check.min(since + self.tuning.probe_wait);
+        self.next_check = self.next_check.min(since + self.tuning.probe_wait());
     }
 
     pub fn on_new_link(&mut self, slot: Slot) {
@@ -211,7 +211,7 @@ impl FailureDetector {
     pub fn on_closed(&mut self, now: Time, slot: Slot, was_live: bool) {
         let pinged_at = self.pings.remove(&slot).map(|ping| ping.sent_at);
         if was_live && pinged_at.is_none() {
-            self.closing = Some((slot.operator, now + self.tuning.probe_wait));
+            self.closing = Some((slot.operator, now + self.tuning.probe_wait()));
         }
         let pinged_at =
             pinged_at.filter(|_| self.closing.is_none_or(|(it, until)| it != slot.operator || now >= until));
@@ -231,9 +231,9 @@ impl FailureDetector {
         };
         if let Some(late) = late.filter(|late| !late.is_zero()) {
             // Those that a cut has held up say nothing of the next ones, so long delays are believed by steps.
-            let most = (self.tuning.lateness_step + ping.allowance).min(self.tuning.memory);
+            let most = (self.tuning.timeout + ping.allowance).min(self.tuning.memory);
             self.lateness.note(now, slot, late.min(most), self.tuning.memory);
-            self.next_check = self.next_check.min(now + self.tuning.ping_grace / 2);
+            self.next_check = self.next_check.min(now + self.tuning.check_pause());
         }
         self.doubted.remove(&(ping.rank, slot));
         // A probe that was put in doubt later has a rank from then, and says nothing of the pings in between.
@@ -346,7 +346,8 @@ impl FailureDetector {
         let tuning = self.tuning;
         // An office that is late for this may be as late in reading its pongs.
         let own_lateness = now - std::mem::replace(&mut self.next_check, Time::MAX);
-        if now >= self.next_round || self.unanswered_since.take_if(|since| now >= *since + tuning.probe_wait).is_some()
+        if now >= self.next_round
+            || self.unanswered_since.take_if(|since| now >= *since + tuning.probe_wait()).is_some()
         {
             self.next_round = now + jitter(&mut self.rng, tuning.ping_interval);
             self.ping_next_operator(now, table, links);
@@ -364,7 +365,7 @@ impl FailureDetector {
             let later = self.doubted.iter().filter(|(other, _)| *other > rank).count();
             self.ping_for_comparison(now, later, since, table, links);
         }
-        let silence_ends = self.unanswered_since.map_or(Time::MAX, |since| since + tuning.probe_wait);
+        let silence_ends = self.unanswered_since.map_or(Time::MAX, |since| since + tuning.probe_wait());
         self.next_check = self.next_check.min(self.next_round).min(silence_ends);
     }
 
@@ -386,7 +387,7 @@ impl FailureDetector {
         };
         let patience = self.patience(entry);
         let overdue_at = entry.heard_at.max(raised_at + lag.unwrap_or_default()) + patience;
-        if now >= self.heard_at.max(raised_at) + tuning.cut_off.max(patience * 2) + allowance {
+        if now >= self.heard_at.max(raised_at) + tuning.timeout.max(patience * 2) + allowance {
             give_up_quiet_links(now, self.heard_at, table, links);
             return false;
         }
@@ -403,7 +404,7 @@ impl FailureDetector {
             return false;
         }
         self.doubted.insert(doubted);
-        self.next_check = self.next_check.min(overdue_at.max(now + tuning.ping_grace / 2));
+        self.next_check = self.next_check.min(overdue_at.max(now + tuning.check_pause()));
         now >= overdue_at + allowance && lag.is_none()
     }
 

@@ -93,7 +93,7 @@ impl Round<'_> {
             return true;
         };
         match entry.state {
-            State::Down => walk.failed.push((entry.retry_at(self.longest_retry, &tuning.dialling), slot)),
+            State::Down => walk.failed.push((entry.retry_at(self.longest_retry, &tuning), slot)),
             State::Dialling(_) | State::Redialling(_) => match self.now - entry.since {
                 waited if waited < self.patience => walk.prompt_dials += 1,
                 // The handshake was done, but the first pong never came.
@@ -119,6 +119,7 @@ pub(super) struct Dialler {
     /// How many standing links to keep. `None` links to every slot.
     wanted_links: Option<u16>,
     declared_kbit_s: Option<u32>,
+    few_links: usize,
     operators: BTreeMap<OperatorId, Operator>,
     spares: Spares,
     revival: Revival,
@@ -146,13 +147,14 @@ impl Dialler {
         Self {
             wanted_links,
             declared_kbit_s,
+            few_links: 0,
             operators: BTreeMap::new(),
             spares: Spares::default(),
             revival: Revival::default(),
             seeds: Seeds::default(),
             dial_times: Lateness::default(),
             returned: BTreeMap::new(),
-            grace: jitter(&mut rng, tuning.dialling.grace),
+            grace: jitter(&mut rng, tuning.grace),
             eager_until: Time::ZERO,
             is_calm: false,
             has_been_whole: false,
@@ -196,7 +198,7 @@ impl Dialler {
     /// A calm office waits for a random moment, or every office of a site would turn to the same relay at once.
     pub fn dial_soon(&mut self, now: Time) {
         if !std::mem::replace(&mut self.is_prompted, true) {
-            let spread = if self.is_calm { self.tuning.dialling.calm_pause * 2 } else { Time::ZERO };
+            let spread = if self.is_calm { self.tuning.calm_pause * 2 } else { Time::ZERO };
             let wait = spread.mul_f32(self.rng.f32());
             self.dial_by(now + wait);
         }
@@ -211,7 +213,7 @@ impl Dialler {
         if now >= self.eager_until {
             self.dial_by(now);
         }
-        (self.eager_until, self.is_calm) = (now + self.tuning.dialling.eager_for, false);
+        (self.eager_until, self.is_calm) = (now + self.tuning.need_life, false);
     }
 
     /// The table's list of live links is new. `had` is how many it had before.
@@ -219,16 +221,16 @@ impl Dialler {
         if table.ends().is_empty() {
             self.eager_until = now;
         }
-        if table.ends().len() < had / 2 || table.ends().len() < had.min(self.tuning.dialling.few_links) {
+        if table.ends().len() < had / 2 || table.ends().len() < had.min(self.few_links) {
             self.dial_by(now);
         }
     }
 
     /// Asks for links beyond the standing ones, in place of those last asked for on behalf of `peer`.
     pub fn demand(&mut self, now: Time, peer: OfficeId, slots: Vec<Slot>, is_peers_word: bool) {
-        if self.spares.demand(now, peer, slots, is_peers_word, &self.tuning.spares) {
-            self.revival.note_need(now + self.tuning.spares.need_life);
-            self.dial_by(now + self.tuning.dialling.shortest_pause);
+        if self.spares.demand(now, peer, slots, is_peers_word, self.tuning.retry.longest * 2) {
+            self.revival.note_need(now + self.tuning.need_life);
+            self.dial_by(now + self.tuning.shortest_pause);
         }
     }
 
@@ -240,23 +242,24 @@ impl Dialler {
     pub fn on_live(&mut self, now: Time, slot: Slot, entry: &SlotLink, was_offline: bool) {
         // One that waited for a cut to heal says nothing of how long the next will take.
         if matches!(entry.state, State::Dialling(_)) && (entry.lost_at.is_none() || !entry.was_live) {
-            self.dial_times.note(now, slot, now - entry.since, self.tuning.liveness.memory);
+            self.dial_times.note(now, slot, now - entry.since, self.tuning.memory);
         }
         self.revival.on_live(now, slot, entry, was_offline);
         if entry.lost_at.is_some() {
             self.operators.entry(slot.operator).and_modify(|operator| operator.reopened_at = now);
         }
         self.returned.extend(entry.was_live.then_some((slot, now)));
-        let tuning = &self.tuning.dialling;
+        let tuning = &self.tuning;
         self.dial_by(now + if self.is_calm { tuning.calm_pause } else { tuning.shortest_pause / 4 });
     }
 
     pub fn dial(&mut self, now: Time, around: Surroundings) -> Outcome {
         let Surroundings { table, links, detector, uplink, has_settled } = around;
-        let (jammers, tuning, memory) = (links.jammers(), self.tuning.dialling, self.tuning.liveness.memory);
+        let (jammers, tuning, memory) = (links.jammers(), self.tuning, self.tuning.memory);
+        self.few_links = tuning.few_links(links.roster().rules().policy);
         let slots: usize = self.operators.values().map(|operator| operator.ranked.len()).sum();
         let live = table.ends().len();
-        let is_eager = (has_settled && live < tuning.few_links.min(slots) || now < self.eager_until) && live > 0;
+        let is_eager = (has_settled && live < self.few_links.min(slots) || now < self.eager_until) && live > 0;
         self.returned.retain(|_, at| now < *at + memory / 2);
         let mut outcome = Outcome::default();
         outcome.shortfall.is_ending = self.returned.len() > jammers;
@@ -268,21 +271,21 @@ impl Dialler {
             table,
             is_eager,
             is_leisurely: false,
-            patience: tuning.prompt.max(self.dial_times.shared(now, jammers, 0) * 2),
+            patience: tuning.timeout.max(self.dial_times.shared(now, jammers, 0) * 2),
             grace: if is_eager && !outcome.shortfall.is_ending { Time::ZERO } else { self.grace },
             longest_silence: tuning.grace,
-            longest_retry: if is_eager { tuning.eager_pause * 2 } else { Time::MAX },
+            longest_retry: if is_eager { tuning.stuck_pause * 2 } else { Time::MAX },
             queue: Vec::new(),
-            pause: tuning.idle_pause,
+            pause: tuning.retry.longest / 3,
         };
 
         let (silent, under_way) = self.walk_operators(&mut round, &mut outcome.shortfall);
         let is_short = outcome.shortfall.missed * 2 > live;
         let is_needed = !has_settled || is_eager || is_short;
-        // Every office regains an operator, or looks for stand-ins, at the same time. Plans are hardly worse meanwhile.
+        // Every office regains an operator or two, or looks for stand-ins, at the same time. Plans are hardly worse meanwhile.
         let Shortfall { dialling, missed, .. } = outcome.shortfall;
         let lacking = self.wanted_links.map_or(slots, |wanted| slots.min(wanted.into())).saturating_sub(live);
-        let lacks_few = !is_needed && lacking.max(dialling) * tuning.leisurely_parts <= live;
+        let lacks_few = !is_needed && lacking.max(dialling) * self.operators.len() <= live * 2;
         let is_whole = dialling == 0 && round.queue.is_empty() && missed <= jammers;
         self.has_been_whole = lacks_few && (self.has_been_whole || is_whole);
         round.is_leisurely = self.has_been_whole;
@@ -291,7 +294,7 @@ impl Dialler {
         outcome.bytes = self.dial_queued(&mut round, under_way, uplink, links);
         self.seeds.dial(&mut round, links, &tuning, &mut self.rng);
         let reopened_at = |operator| self.operators.get(&operator).map_or(Time::ZERO, |it: &Operator| it.reopened_at);
-        spares::shed(&mut round, links, reopened_at, &self.tuning.spares);
+        spares::shed(&mut round, links, reopened_at, &self.tuning);
 
         (self.is_calm, self.is_prompted) = (!is_needed, false);
         let pause = round.pause.max(if self.is_calm { tuning.calm_pause } else { tuning.shortest_pause });
@@ -329,11 +332,7 @@ impl Dialler {
             *failing.entry(slot.operator).or_default() += 1;
         }
         let count = |(id, operator): (&OperatorId, &Operator)| match failing.get(id).copied().unwrap_or(0) {
-            failing
-                if round.table.operator(*id).live == 0 && failing >= self.tuning.dialling.failures_of_lost_operator =>
-            {
-                0
-            }
+            failing if round.table.operator(*id).live == 0 && failing >= self.tuning.failures_of_lost_operator() => 0,
             failing => operator.ranked.len().saturating_sub(failing),
         };
         self.operators.iter().map(count).collect()
@@ -341,8 +340,8 @@ impl Dialler {
 
     /// An operator's doubtful slots are tried one at a time, by a scout. When one comes back, the others follow.
     fn dial_operator(&mut self, round: &mut Round, id: OperatorId, mut walk: Walk) {
-        let (now, tuning, links) = (round.now, self.tuning.dialling, round.table.operator(id));
-        let is_lost = links.live == 0 && walk.lost >= tuning.failures_of_lost_operator;
+        let (now, tuning, links) = (round.now, self.tuning, round.table.operator(id));
+        let is_lost = links.live == 0 && walk.lost >= tuning.failures_of_lost_operator();
         let tries_new_slots = !is_lost || !links.was_live && round.is_eager;
         let mut room = (self.first_dials() + 2 * links.live).saturating_sub(walk.prompt_dials + walk.slow_dials);
         let Operator { scouted_at, reopened_at, .. } = self.operators[&id];
@@ -357,7 +356,7 @@ impl Dialler {
                 round.come_back_within(at - now);
             } else if !is_promising || room > 0 || walk.prompt_dials == 0 {
                 if is_scout {
-                    scout_at = now + tuning.scouting.shortest;
+                    scout_at = now + tuning.retry.shortest;
                     self.operators.entry(id).and_modify(|operator| operator.scouted_at = now);
                 }
                 round.queue.push((if is_scout { 0 } else { links.live + walk.prompt_dials }, slot));
@@ -365,53 +364,53 @@ impl Dialler {
             }
         }
         if walk.prompt_dials > 0 {
-            round.come_back_within(tuning.prompt);
+            round.come_back_within(tuning.timeout);
         }
     }
 
     /// For one operator. All operators' first dials together take a second of a declared uplink.
     fn first_dials(&self) -> usize {
-        let ([fewest, most], bytes) = (self.tuning.dialling.first_dials, self.tuning.rates.handshake_bytes);
+        let ([fewest, most], bytes) = (self.tuning.first_dials, self.tuning.rates.handshake_bytes);
         (self.declared_kbit_s.unwrap_or(0) as usize * 125 / bytes / self.operators.len().max(1)).clamp(fewest, most)
     }
 
     fn scouting_pause(&self, round: &Round, id: OperatorId, walk: &Walk) -> Time {
-        let (tuning, links) = (&self.tuning.dialling, round.table.operator(id));
+        let (tuning, links) = (&self.tuning, round.table.operator(id));
         let (backoff, since) = match links.live {
-            0 if round.table.ends().is_empty() => {
-                (tuning.scouting.at_most(tuning.longest_scouting_offline), links.changed_at)
-            }
-            0 if links.was_live => (tuning.scouting.at_most(tuning.scouting_blocked.longest), links.changed_at),
-            0 => (tuning.scouting_blocked, links.changed_at),
-            _ => (tuning.scouting, walk.last_loss),
+            0 if round.table.ends().is_empty() => (tuning.retry.at_most(tuning.memory), links.changed_at),
+            0 if links.was_live => (tuning.retry.at_most(tuning.notice()), links.changed_at),
+            // It has never answered, and is probably blocked here.
+            0 => (tuning.retry.doubling().at_most(tuning.notice()), links.changed_at),
+            _ => (tuning.retry, walk.last_loss),
         };
-        let backoff = if round.is_eager { backoff.at_most(tuning.eager_pause) } else { backoff };
+        let backoff = if round.is_eager { backoff.at_most(tuning.stuck_pause) } else { backoff };
         backoff.pause_after(self.operators[&id].scouted_at.saturating_sub(since))
     }
 
     /// Keeps the handshakes under way to what the uplink can carry soon, so that mail need not wait behind them.
     /// Returns the bytes that mail has to make room for.
     fn dial_queued(&mut self, round: &mut Round, under_way: usize, uplink: &Pacer, links: &mut Links) -> usize {
-        let (now, tuning, bytes) = (round.now, &self.tuning.dialling, self.tuning.rates.handshake_bytes);
+        let (now, tuning, bytes) = (round.now, &self.tuning, self.tuning.rates.handshake_bytes);
         let first = self.first_dials() * self.operators.len();
         // A dial takes three round trips.
         let path = Time::from_millis(round.table.site_delays().values().min().map_or(0, |delay| u64::from(*delay) * 6));
-        let carried = |kbit_s| (tuning.ahead + path).div_duration_f32(time_to_send(bytes, kbit_s)) as usize;
+        let carried = |kbit_s| (tuning.dial_ahead + path).div_duration_f32(time_to_send(bytes, kbit_s)) as usize;
         let window = uplink.kbit_s().map_or(first * 3 / 2, carried).max(first);
         let is_busy = uplink.free_at() > now;
-        let room = (if is_busy { window.div_ceil(tuning.busy_parts) } else { window }).saturating_sub(under_way);
+        // While shares wait, dials get a quarter of the uplink.
+        let room = (if is_busy { window.div_ceil(4) } else { window }).saturating_sub(under_way);
         let room = match round.is_leisurely {
             false => room,
             true if now < self.next_leisurely_dial || round.queue.is_empty() => 0,
             true => {
-                self.next_leisurely_dial = now + jitter(&mut self.rng, tuning.calm_pause * 3);
-                round.table.ends().len().div_ceil(tuning.few_links * 4)
+                self.next_leisurely_dial = now + jitter(&mut self.rng, tuning.ping_interval);
+                round.table.ends().len().div_ceil(self.few_links * 5)
             }
         };
         round.queue.sort_by_key(|(place, _)| *place);
         let room = room.max(round.queue.partition_point(|(place, _)| *place == 0));
         if round.queue.len() > room {
-            round.come_back_within(tuning.ahead.max(self.next_leisurely_dial.saturating_sub(now)));
+            round.come_back_within(tuning.dial_ahead.max(self.next_leisurely_dial.saturating_sub(now)));
         }
         let mut dialled = 0;
         for (_, slot) in round.queue.drain(..).take(room) {

@@ -5,7 +5,7 @@ use super::detector::FailureDetector;
 use super::table::{LinkTable, State};
 use crate::Time;
 use crate::links::jitter;
-use crate::tuning::LivenessTuning;
+use crate::tuning::LinkTuning;
 use splitmesh_flow::Slot;
 use std::collections::BTreeMap;
 
@@ -25,8 +25,8 @@ impl Probation {
     }
 
     /// `lasted` is how long the link is known to have been late. A pong that a cut has held up shows nothing.
-    pub fn hold(&mut self, now: Time, slot: Slot, lasted: Time, tuning: &LivenessTuning, rng: &mut fastrand::Rng) {
-        self.0.insert(slot, now + jitter(rng, lasted.min(tuning.doubt_pause / 2)));
+    pub fn hold(&mut self, now: Time, slot: Slot, lasted: Time, tuning: &LinkTuning, rng: &mut fastrand::Rng) {
+        self.0.insert(slot, now + jitter(rng, lasted.min(tuning.retry.longest / 2)));
     }
 
     pub fn release_all(&mut self) -> impl Iterator<Item = Slot> + use<> {
@@ -39,7 +39,7 @@ impl Probation {
         now: Time,
         table: &mut LinkTable,
         detector: &FailureDetector,
-        tuning: &LivenessTuning,
+        tuning: &LinkTuning,
     ) -> Vec<Slot> {
         let mut pings = Vec::new();
         self.0.retain(|&slot, due| {

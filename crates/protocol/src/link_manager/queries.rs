@@ -42,8 +42,7 @@ impl LinkManager {
 
     /// Whether a message should be keyed on the present links, and not wait for a cheaper plan.
     pub fn is_ready_for(&self, payload_len: usize, theirs: &LinkReport) -> bool {
-        self.is_settled() && !theirs.is_partial
-            || self.is_usable() && payload_len <= self.tuning.links.start.small_payload
+        self.is_settled() && !theirs.is_partial || self.is_usable() && payload_len <= self.tuning.office.small_message
     }
 
     /// Why relays turn this office away, if more say the same than there are jammers, and no more than that let it in.

@@ -115,7 +115,7 @@ impl RateEstimator {
 
     /// Such a ping has been sent. `round_trip` is what its pong would take with no queue.
     pub fn on_probe(&mut self, now: Time, direction: Direction, slot: Slot, round_trip: Time) {
-        if now >= self.totals[1].at + self.tuning.meter_time.max(round_trip) {
+        if now >= self.totals[1].at + self.tuning.meter_time().max(round_trip) {
             self.totals = [self.totals[1], self.totals(now)];
         }
         let interval = match direction {

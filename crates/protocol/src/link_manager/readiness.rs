@@ -2,7 +2,7 @@
 
 use super::table::LinkTable;
 use crate::Time;
-use crate::tuning::StartTuning;
+use crate::tuning::LinkTuning;
 use splitmesh_flow::Rules;
 use std::collections::BTreeMap;
 
@@ -77,7 +77,7 @@ impl Readiness {
         short: Shortfall,
         table: &LinkTable,
         rules: &Rules,
-        tuning: &StartTuning,
+        tuning: &LinkTuning,
     ) -> bool {
         let is_starved = short.missed > table.ends().len() * 2;
         let next = match self.stage {
@@ -104,7 +104,7 @@ impl Readiness {
         short: Shortfall,
         table: &LinkTable,
         rules: &Rules,
-        tuning: &StartTuning,
+        tuning: &LinkTuning,
     ) -> Stage {
         let Shortfall { dialling, silent, missed, .. } = short;
         let (live, waited) = (table.ends().len(), now - self.since);
@@ -112,21 +112,21 @@ impl Readiness {
         let has_operators = match table.lost_operators().count() {
             0 => true,
             1 if dialling == 0 && lanes_outside_largest_owner(table, rules) >= rules.policy.lanes_needed() * 4 => true,
-            _ => waited >= tuning.operator_wait,
+            _ => waited >= tuning.linking_wait,
         };
         let has_most = dialling * 4 + silent * 3 <= live
-            && (dialling == 0 && self.stage != Stage::Recovering || now >= self.link_gained_at + tuning.lull);
-        let has_recovered = missed * 2 <= live || waited >= tuning.operator_wait;
+            && (dialling == 0 && self.stage != Stage::Recovering || now >= self.link_gained_at + tuning.dial_ahead);
+        let has_recovered = missed * 2 <= live || waited >= tuning.linking_wait;
         if has_operators && has_most
-            || dialling == 0 && waited >= tuning.operator_wait * 2
+            || dialling == 0 && waited >= tuning.linking_wait * 2
             || self.stage == Stage::Recovering && has_recovered
-            || waited >= tuning.longest_wait
+            || waited >= tuning.grace
         {
             Stage::Settled
         } else if self.stage == Stage::FirstLinks
             && has_operators
-            && waited >= tuning.usable_after
-            && lanes_outside_largest_owner(table, rules) * 100 >= rules.policy.lanes_needed() * tuning.usable_percent
+            && waited >= tuning.linking_wait
+            && lanes_outside_largest_owner(table, rules) >= tuning.few_links(rules.policy)
         {
             Stage::Usable
         } else {

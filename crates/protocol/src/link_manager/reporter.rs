@@ -7,7 +7,7 @@
 
 use super::table::LinkTable;
 use crate::Time;
-use crate::tuning::LivenessTuning;
+use crate::tuning::LinkTuning;
 use crate::wire::LinkReport;
 use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeSet;
@@ -88,7 +88,7 @@ impl Reporter {
     }
 
     /// When the report should go round. Until more links have left it than a first wave can spare, never.
-    pub fn announce_at(&mut self, now: Time, table: &LinkTable, jammers: usize, tuning: &LivenessTuning) -> Time {
+    pub fn announce_at(&mut self, now: Time, table: &LinkTable, jammers: usize, tuning: &LinkTuning) -> Time {
         let is_whole = |operator: OperatorId| table.operator(operator).live == 0;
         if self.unannounced.len() <= jammers && !self.unannounced.iter().any(|slot| is_whole(slot.operator)) {
             self.leisurely_at = None;
@@ -105,7 +105,7 @@ impl Reporter {
         self.next_announcement.max(if has_met_it || is_beyond_reserve { Time::ZERO } else { leisurely_at })
     }
 
-    pub fn on_announced(&mut self, now: Time, tuning: &LivenessTuning) {
+    pub fn on_announced(&mut self, now: Time, tuning: &LinkTuning) {
         if now >= self.next_announcement + tuning.announcing.longest {
             self.announcing_since = now;
         }

@@ -8,7 +8,7 @@ pub(super) use slot_link::{SlotLink, State};
 
 use super::fleet::{Fleet, find_end};
 use crate::links::Links;
-use crate::tuning::DialTuning;
+use crate::tuning::LinkTuning;
 use crate::{LinkAction, LinkId, Time, Warning};
 use rustc_hash::FxHashMap;
 use site_delays::{Trips, site_delays};
@@ -201,7 +201,7 @@ impl LinkTable {
     }
 
     /// Returns its slot, and whether it was live.
-    pub fn on_down(&mut self, now: Time, link: LinkId, tuning: &DialTuning) -> Option<(Slot, bool)> {
+    pub fn on_down(&mut self, now: Time, link: LinkId, tuning: &LinkTuning) -> Option<(Slot, bool)> {
         let slot = self.slot_on.remove(&link)?;
         self.change(slot, |entry| {
             let was_live = entry.is_live();
@@ -232,7 +232,7 @@ impl LinkTable {
     pub fn on_guess(&mut self, now: Time, slot: Slot, link: LinkId, links: &mut Links) {
         let Some(entry) = self.slots.get_mut(&slot) else { return };
         self.is_outdated |= !std::mem::replace(&mut entry.guesses, true);
-        if entry.guess_limit.take(now, links.tuning().floods.guesses) {
+        if entry.guess_limit.take(now, links.tuning().rare_frames) {
             return;
         }
         if self.iter().filter(|(_, entry)| entry.shunned_until.is_some()).count() < links.jammers() {

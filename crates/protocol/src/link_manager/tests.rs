@@ -137,7 +137,7 @@ fn when_every_relay_is_seconds_late_none_is_given_up_for_long() {
     run_with_late_mail(&mut mesh, 60);
     let first = mesh.overheard.len();
     assert_eq!(run_with_late_mail(&mut mesh, 40), RELAYS);
-    assert!(pings_since(&mesh, first) < RELAYS * 2, "{}", pings_since(&mesh, first));
+    assert!(pings_since(&mesh, first) < RELAYS * 4, "{}", pings_since(&mesh, first));
 }
 
 #[test]

@@ -107,7 +107,7 @@ impl Meter {
         }
         self.window = (now, frames);
         let rate = (frames - before) * 1000 / (now - since).as_millis() as u64;
-        if rate >= if now < self.busy_until { tuning.calm_rate } else { tuning.busy_rate } {
+        if rate >= if now < self.busy_until { tuning.busy_rate / 4 * 3 } else { tuning.busy_rate } {
             self.busy_until = now + tuning.calm_for;
         }
         let wanted = Time::from_secs(links as u64) / tuning.writes_a_second;

@@ -148,7 +148,7 @@ impl Links {
     /// An office's uplink is thin. It answers at length only until relays have each other to learn from, and only so
     /// many of them at once that two are honest.
     fn may_keep_answering(&mut self, now: Time) -> bool {
-        let patience = self.tuning.relay.gossip.sync_pause_with_one;
+        let patience = self.tuning.relay.timeout;
         self.is_relay() || {
             self.answers.retain(|_, answer| now < answer.paused_at + patience);
             !self.witnesses.have_shown_lists() && self.answers.len() < self.jammers() + 2

@@ -13,19 +13,20 @@ impl Links {
         let tuning = &self.tuning.relay.gossip;
         match ration {
             Ration::Ask => Rate { burst: 1, interval: tuning.sync_pause },
-            Ration::AskOf(_) => Rate { burst: 1, interval: tuning.sync_pause_with_one },
+            // Jammers who claim another roster leave most turns to honest relays.
+            Ration::AskOf(_) => Rate { burst: 1, interval: self.tuning.relay.timeout },
             Ration::AnswerTo(_) => {
                 let burst = 2 * tuning.page_bytes[0] / tuning.sync_bytes_a_second;
                 Rate { burst: burst as u32, interval: tuning.sync_pause }
             }
             Ration::InvalidFrom(_) => tuning.invalid_updates,
-            Ration::CardBorneBy(_) => tuning.cards_borne,
-            Ration::CardSignedBy(_) => tuning.cards_signed,
+            Ration::CardBorneBy(_) => Rate { burst: 1, interval: tuning.period },
+            Ration::CardSignedBy(_) => Rate { burst: 1, ..tuning.epoch_claims },
             Ration::EpochClaimedBy(_) => tuning.epoch_claims,
             Ration::RelaySignedBy(operator) => {
                 let slots = self.roster.charter().operator(operator).map_or(0, |operator| operator.slots);
                 let burst = tuning.updates_a_slot * u32::from(slots.max(tuning.fewest_slots));
-                Rate { burst, interval: tuning.operator_period / burst }
+                Rate { burst, interval: tuning.period / burst }
             }
         }
     }

@@ -5,7 +5,7 @@
 //! nobody up: it must hand over the signed update.
 
 use crate::Time;
-use crate::tuning::GossipTuning;
+use crate::tuning::RelayTuning;
 use rustc_hash::FxHashMap;
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_planted::{Bug, is_planted};
@@ -44,11 +44,11 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
-    pub(super) fn new(own: Option<Member>, tuning: &GossipTuning) -> Self {
+    pub(super) fn new(own: Option<Member>, tuning: &RelayTuning) -> Self {
         Self {
             own_operator: if let Some(Member::Relay(slot)) = own { Some(slot.operator) } else { None },
-            testimony_life: tuning.testimony_life,
-            cut_off: tuning.cut_off,
+            testimony_life: tuning.gossip.testimony_life,
+            cut_off: tuning.cut_off(),
             by_slot: FxHashMap::default(),
             heard_at: Time::ZERO,
             online_since: Time::ZERO,

@@ -113,7 +113,7 @@ impl Offices {
     pub fn on_up(&mut self, links: &mut Links, id: OfficeId, link: LinkId) {
         let office = self.linked.entry(id).or_default();
         let members = office.links.iter().filter(|link| link.assignment.is_some()).count().min(MAX_MEMBERS);
-        if office.links.len() >= links.tuning().twins.links_an_office + members {
+        if office.links.len() >= links.tuning().table.links_an_office + members {
             let serves = |id: LinkId| office.serving().any(|link| link.id == id);
             let spare = office.links.iter().map(|link| link.id).min_by_key(|id| (serves(*id), *id));
             spare.into_iter().for_each(|oldest| links.close(oldest));
@@ -193,7 +193,7 @@ impl Offices {
 
 /// How long a link must yet stay silent to count as dead. One that has spoken lately may have a long queue before it.
 fn time_to_answer(now: Time, links: &Links, link: LinkId) -> Time {
-    let (tuning, (handshake_time, heard_at)) = (&links.tuning().twins, links.timing(link));
-    let when_idle = (handshake_time * 2 + tuning.answer_margin).min(tuning.longest_wait);
-    when_idle.max((heard_at + tuning.proof_life).saturating_sub(now))
+    let (tuning, (handshake_time, heard_at)) = (links.link_tuning(), links.timing(link));
+    let when_idle = (handshake_time * 2 + tuning.ping_grace).min(tuning.timeout);
+    when_idle.max((heard_at + links.tuning().proof_life).saturating_sub(now))
 }

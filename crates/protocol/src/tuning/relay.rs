@@ -7,75 +7,87 @@ pub struct Rate {
     pub interval: Time,
 }
 
-/// Relays, and what offices share with them: the table of links, and what is said on a link besides mail.
-#[derive(Clone, Debug, Default)]
+/// Relays, and what offices share with them: the table of links, and what is said on a link besides mail. Methods give
+/// the values that follow from these.
+#[derive(Clone, Debug)]
 pub struct RelayTuning {
+    /// A peer gets this long to prove its key, and to answer a ping or a request for updates.
+    pub timeout: Time,
+    /// Between a node's rounds of questions: a relay's pings and missing dials, and an office's inquiries for a twin.
+    pub upkeep_pause: Time,
+    /// How many relays, of its own operator and of the others, are told of an update at once. Pings catch the rest.
+    pub fan_out: usize,
+    /// Frames from one relay that an honest one seldom sends: a twin's questions and proofs, and pongs unasked.
+    pub rare_frames: Rate,
+    /// Between warnings of one kind that a peer can provoke at will.
+    pub warning_pause: Time,
+    /// How long a reading of a relay's clock counts. An ordinary crystal drifts by under a second in this time.
+    pub clock_life: Time,
+    /// A twin's proof keeps a copy down for this long from when its nonce was drawn. A link that has spoken within this
+    /// time is not taken for dead. A machine needs longer to come back from a power cut.
+    pub proof_life: Time,
     pub table: TableTuning,
-    pub mesh: MeshTuning,
     pub spacing: SpacingTuning,
     pub gossip: GossipTuning,
-    pub clock: ClockTuning,
-    pub twins: TwinTuning,
     pub floods: FloodTuning,
+}
+
+impl Default for RelayTuning {
+    fn default() -> Self {
+        Self {
+            timeout: Time::from_secs(20),
+            upkeep_pause: Time::from_secs(4),
+            fan_out: 4,
+            rare_frames: Rate { burst: 8, interval: Time::from_secs(1) },
+            warning_pause: Time::from_secs(10),
+            clock_life: Time::from_secs(3600),
+            proof_life: Time::from_secs(15),
+            table: TableTuning::default(),
+            spacing: SpacingTuning::default(),
+            gossip: GossipTuning::default(),
+            floods: FloodTuning::default(),
+        }
+    }
+}
+
+impl RelayTuning {
+    /// For a key that is not in the roster to hand over the update that enrols it. That takes one trip, where a
+    /// handshake takes three.
+    pub(crate) fn stranger_time(&self) -> Time {
+        self.timeout * 3 / 10
+    }
+
+    /// A link that takes nothing for this long is closed, so that no share rests in a queue. An office that has heard
+    /// nothing for as long has no link left, and yields to a twin that took over meanwhile.
+    pub(crate) fn longest_blocked(&self) -> Time {
+        self.timeout * 3
+    }
+
+    /// A node that has heard from no witness for three rounds has been cut off, and all that they said before is void.
+    pub(crate) fn cut_off(&self) -> Time {
+        self.upkeep_pause * 3
+    }
+
+    /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
+    pub(crate) fn key_change_time(&self) -> Time {
+        self.timeout / 2
+    }
 }
 
 /// Admitting links, and queueing for them.
 #[derive(Clone, Debug)]
 pub struct TableTuning {
-    /// To connect and prove a key.
-    pub handshake_time: Time,
-    /// For a key that is not in the roster to hand over the update that enrols it.
-    pub stranger_time: Time,
-    /// Connections that are not yet admitted: the most, and the fewest that a node keeps when it is short of sockets.
+    /// Connections that are not yet admitted. A node that is short of sockets keeps one in 256 of these.
     pub most_strangers: usize,
-    pub fewest_strangers: usize,
-    /// A link that takes nothing for this long is closed, so that no share rests in a queue.
-    pub longest_blocked: Time,
+    /// What a relay keeps for one office, besides one for each member: those of copies, and dead ones of earlier starts.
+    pub links_an_office: usize,
     pub link_queue_bytes: usize,
     pub all_queues_bytes: usize,
-    /// Between warnings of one kind that a peer can provoke at will.
-    pub warning_pause: Time,
 }
 
 impl Default for TableTuning {
     fn default() -> Self {
-        Self {
-            handshake_time: Time::from_secs(20),
-            stranger_time: Time::from_secs(6),
-            most_strangers: 4096,
-            fewest_strangers: 16,
-            longest_blocked: Time::from_secs(60),
-            link_queue_bytes: 8 << 20,
-            all_queues_bytes: 24 << 20,
-            warning_pause: Time::from_secs(10),
-        }
-    }
-}
-
-/// A relay's links to other relays.
-#[derive(Clone, Debug)]
-pub struct MeshTuning {
-    /// Between rounds of pings and any missing dials.
-    pub upkeep_pause: Time,
-    pub pong_time: Time,
-    /// How many relays, of its own operator and of the others, are told of an update at once. Pings catch the rest.
-    pub fan_out: usize,
-    /// After a failed dial. It doubles up to the second if a frame wants the link, and else up to the third.
-    pub redial_pause: Time,
-    pub longest_redial_pause_in_use: Time,
-    pub longest_redial_pause: Time,
-}
-
-impl Default for MeshTuning {
-    fn default() -> Self {
-        Self {
-            upkeep_pause: Time::from_secs(4),
-            pong_time: Time::from_secs(20),
-            fan_out: 4,
-            redial_pause: Time::from_millis(250),
-            longest_redial_pause_in_use: Time::from_secs(4),
-            longest_redial_pause: Time::from_secs(60),
-        }
+        Self { most_strangers: 4096, links_an_office: 4, link_queue_bytes: 8 << 20, all_queues_bytes: 24 << 20 }
     }
 }
 
@@ -84,16 +96,13 @@ impl Default for MeshTuning {
 pub struct SpacingTuning {
     /// The most that an office can ask of a relay.
     pub longest: Time,
-    /// Each change costs a frame on every link.
-    pub step_ms: u8,
     /// This much fills its packets by itself, and waits for nothing.
     pub full_write_bytes: usize,
     /// Over which frames are counted.
     pub window: Time,
     /// Frames a second, in and out together. Headquarters has 19,000 at the mission's load.
     pub busy_rate: u64,
-    /// Spacing ends after `calm_for` under this rate.
-    pub calm_rate: u64,
+    /// Spacing ends after this long under three quarters of that.
     pub calm_for: Time,
     /// What a busy office aims for, each way, over all its links.
     pub writes_a_second: u32,
@@ -103,11 +112,9 @@ impl Default for SpacingTuning {
     fn default() -> Self {
         Self {
             longest: Time::from_millis(40),
-            step_ms: 5,
             full_write_bytes: 32 << 10,
             window: Time::from_millis(200),
             busy_rate: 32_000,
-            calm_rate: 24_000,
             calm_for: Time::from_secs(5),
             writes_a_second: 20_000,
         }
@@ -119,26 +126,21 @@ impl Default for SpacingTuning {
 pub struct GossipTuning {
     /// Between requests for updates, so that an office with 240 links fetches each update once.
     pub sync_pause: Time,
-    /// Between requests to one member, so that jammers who claim another roster leave most turns to honest relays.
-    pub sync_pause_with_one: Time,
     /// A member that asks for updates waits as if they had gone at this rate, so that asking cannot fill an uplink.
     pub sync_bytes_a_second: u64,
     /// The first page of an answer, and the largest. Each is twice the one before.
     pub page_bytes: [u64; 2],
     /// For how long a relay's word counts that it holds no newer charter or revocation.
     pub testimony_life: Time,
-    /// A node that has heard from no witness for this long has been cut off, and all that they said before is void.
-    pub cut_off: Time,
-    /// Cards that an office hands over, and cards of one office that come through relays.
-    pub cards_borne: Rate,
-    pub cards_signed: Rate,
-    /// Claims of an epoch by one office. Its mail may wait for them, so they never queue behind its cards.
+    /// Claims of an epoch by one office. Its cards come as often, with no burst, and are counted apart since its mail
+    /// may wait for a claim.
     pub epoch_claims: Rate,
-    /// An operator may sign this many updates for each of its slots at once, and as many again in `operator_period`.
+    /// An operator may sign this many updates for each of its slots at once, and as many again in `period`.
     /// Two allow for a change of its key while its relays are replaced. A small operator counts as having more slots.
     pub updates_a_slot: u32,
     pub fewest_slots: u16,
-    pub operator_period: Time,
+    /// An office may hand over one card in this long.
+    pub period: Time,
     /// Updates from one member that fail their check, since each costs a signature's verification.
     pub invalid_updates: Rate,
 }
@@ -147,67 +149,14 @@ impl Default for GossipTuning {
     fn default() -> Self {
         Self {
             sync_pause: Time::from_secs(1),
-            sync_pause_with_one: Time::from_secs(20),
             sync_bytes_a_second: 512,
             page_bytes: [8 << 10, 128 << 10],
             testimony_life: Time::from_secs(60),
-            cut_off: Time::from_secs(12),
-            cards_borne: Rate { burst: 1, interval: Time::from_secs(600) },
-            cards_signed: Rate { burst: 1, interval: Time::from_secs(10) },
             epoch_claims: Rate { burst: 4, interval: Time::from_secs(10) },
             updates_a_slot: 2,
             fewest_slots: 20,
-            operator_period: Time::from_secs(600),
+            period: Time::from_secs(600),
             invalid_updates: Rate { burst: 64, interval: Time::from_secs(1) },
-        }
-    }
-}
-
-/// Network time.
-#[derive(Clone, Debug)]
-pub struct ClockTuning {
-    /// How long a relay's reading counts. An ordinary crystal drifts by under a second in this time.
-    pub fresh_for: Time,
-    /// A slower pong is not read. Network time is behind by less than this.
-    pub longest_round_trip: Time,
-}
-
-impl Default for ClockTuning {
-    fn default() -> Self {
-        Self { fresh_for: Time::from_secs(3600), longest_round_trip: Time::from_secs(2) }
-    }
-}
-
-/// Two running copies of one office.
-#[derive(Clone, Debug)]
-pub struct TwinTuning {
-    /// A link of an earlier start gets two of its round trips and this margin to answer.
-    pub answer_margin: Time,
-    /// The most that this comes to, and how long a start waits for a relay that says nothing. It is under `ask_pause`.
-    pub longest_wait: Time,
-    /// Between the questions of a copy that does not serve.
-    pub ask_pause: Time,
-    /// A proof keeps a copy down for this long from when its nonce was drawn. A link that has spoken within this time
-    /// is not taken for dead. A machine needs longer to come back from a power cut.
-    pub proof_life: Time,
-    /// An office that has heard from no relay for this long yields to a copy that took over meanwhile.
-    pub seniority_lapse: Time,
-    /// Questions and proofs taken from one relay. Each costs a signature or its check.
-    pub frames: Rate,
-    /// What a relay keeps for one office, besides one for each member: those of copies, and dead ones of earlier starts.
-    pub links_an_office: usize,
-}
-
-impl Default for TwinTuning {
-    fn default() -> Self {
-        Self {
-            answer_margin: Time::from_millis(200),
-            longest_wait: Time::from_secs(3),
-            ask_pause: Time::from_secs(4),
-            proof_life: Time::from_secs(15),
-            seniority_lapse: Time::from_secs(60),
-            frames: Rate { burst: 8, interval: Time::from_secs(1) },
-            links_an_office: 4,
         }
     }
 }
@@ -234,13 +183,10 @@ pub struct FloodTuning {
     pub longest_mute: Time,
     /// Mutes of lanes that an office asks of one relay.
     pub lane_mutes: Rate,
-    /// Pongs that no ping asked for. A relay that sends more is shut out, but for too short a time to strand a share.
-    pub guesses: Rate,
+    /// A relay that floods with pongs is shut out, but for too short a time to strand a share.
     pub shun: Time,
     /// What a relay keeps for one office.
     pub mutes_an_office: usize,
-    /// After a sender's tags turn from bad to good, frames under its old key may still be on their way for this long.
-    pub key_change_time: Time,
 }
 
 impl Default for FloodTuning {
@@ -257,10 +203,8 @@ impl Default for FloodTuning {
             mute_growth: 8,
             longest_mute: Time::from_secs(600),
             lane_mutes: Rate { burst: 16, interval: Time::from_secs(1) },
-            guesses: Rate { burst: 8, interval: Time::from_secs(1) },
             shun: Time::from_secs(60),
             mutes_an_office: 256,
-            key_change_time: Time::from_secs(10),
         }
     }
 }

@@ -29,10 +29,9 @@ impl Default for Inquiry {
 impl Inquiry {
     /// Returns whether the relay is to get a nonce. Only the first do, since each costs a twin an answer.
     pub fn ask(&mut self, now: Time, links: &Links, relay: Slot) -> bool {
-        let tuning = &links.tuning().twins;
-        self.repeat_at = self.repeat_at.min(now + tuning.ask_pause);
+        self.repeat_at = self.repeat_at.min(now + links.tuning().upkeep_pause);
         let is_among_first = self.answers.len() <= 4 * jammers(links);
-        let unanswered = Answer { vacant_at: now + tuning.longest_wait, is_among_first, is_empty: false };
+        let unanswered = Answer { vacant_at: now + links.link_tuning().timeout, is_among_first, is_empty: false };
         self.answers.entry(relay).or_insert(unanswered).is_among_first
     }
 

@@ -5,7 +5,7 @@ use super::Round;
 use crate::Time;
 use crate::link_manager::detector::FailureDetector;
 use crate::link_manager::table::{SlotLink, State};
-use crate::tuning::DialTuning;
+use crate::tuning::LinkTuning;
 use splitmesh_flow::Slot;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,14 +47,14 @@ impl Revival {
         is_needed: bool,
         detector: &FailureDetector,
         jammers: usize,
-        tuning: &DialTuning,
+        tuning: &LinkTuning,
         rng: &mut fastrand::Rng,
     ) -> Vec<Slot> {
         let now = round.now;
         let is_urgent = (is_needed || now < self.needed_until) && !silent.is_empty();
         let mut has_scout = is_urgent && now >= self.next_scout;
         if has_scout {
-            self.next_scout = now + tuning.revival_pause;
+            self.next_scout = now + tuning.stuck_pause / 3;
         }
         if is_urgent {
             round.come_back_within(self.next_scout - now);
@@ -71,7 +71,7 @@ impl Revival {
             pings.truncate(tuning.first_dials[0]);
         }
 
-        self.survivors.retain(|_, at| now < *at + tuning.short_cut);
+        self.survivors.retain(|_, at| now < *at + tuning.memory);
         let healed_at = self.survivors.values().min().filter(|_| self.survivors.len() > jammers);
         let late = round.table.iter().filter(|(_, entry)| entry.is_late());
         let overloaded: BTreeSet<_> = late.map(|(slot, _)| slot.operator).collect();
@@ -81,11 +81,11 @@ impl Revival {
             let has_had_its_time =
                 detector.pinged_at(slot).is_some_and(|at| now >= at + patience) && !overloaded.contains(&slot.operator);
             // While most links are live, the silent ones may only be overloaded, and a handshake would add to that.
-            let settles_at = entry.since + if is_needed { tuning.revival_pause * 3 / 2 } else { tuning.short_cut };
-            let awaits_resend = healed_at.is_some_and(|at| *at > entry.since && *at < entry.since + tuning.short_cut);
+            let settles_at = entry.since + if is_needed { tuning.stuck_pause / 2 } else { tuning.memory };
+            let awaits_resend = healed_at.is_some_and(|at| *at > entry.since && *at < entry.since + tuning.memory);
             // A path that has just opened gives the old connections a moment to show that they have outlived the cut.
             let shown_by = self.first_reopened_at + detector.patience(entry);
-            let is_on_trial = now < shown_by && self.first_reopened_at < entry.since + tuning.short_cut;
+            let is_on_trial = now < shown_by && self.first_reopened_at < entry.since + tuning.memory;
             let is_expendable = is_urgent && has_had_its_time && now >= settles_at && !awaits_resend && !is_on_trial;
             let given_up_at = entry.since + round.longest_silence;
             if now >= given_up_at || is_expendable && self.reopened_at >= settles_at {

@@ -2,7 +2,7 @@
 
 use super::Round;
 use crate::links::Links;
-use crate::tuning::DialTuning;
+use crate::tuning::LinkTuning;
 use crate::{LinkId, Time};
 
 #[derive(Default)]
@@ -16,13 +16,13 @@ impl Seeds {
         self.link == Some(link)
     }
 
-    pub fn dial(&mut self, round: &mut Round, links: &mut Links, tuning: &DialTuning, rng: &mut fastrand::Rng) {
+    pub fn dial(&mut self, round: &mut Round, links: &mut Links, tuning: &LinkTuning, rng: &mut fastrand::Rng) {
         let (now, is_offline) = (round.now, round.table.ends().is_empty());
         if is_offline {
-            round.come_back_within(tuning.seed_pause_offline);
+            round.come_back_within(tuning.memory);
         }
         if now >= self.next_dial {
-            self.next_dial = now + if is_offline { tuning.seed_pause_offline } else { tuning.seed_pause };
+            self.next_dial = now + if is_offline { tuning.memory } else { tuning.retry.longest };
             self.link.take().into_iter().for_each(|link| links.close(link));
             let is_needed = (is_offline || round.is_eager) && round.table.iter().any(|(_, it)| it.lost_at.is_some());
             let seeds: Vec<String> = links.roster().seeds().filter(|_| is_needed).map(str::to_owned).collect();

@@ -4,7 +4,8 @@ use super::{Round, Walk};
 use crate::Time;
 use crate::link_manager::table::State;
 use crate::links::Links;
-use crate::tuning::{LinkTuning, SpareTuning};
+use crate::tuning::LinkTuning;
+use crate::wire::Control;
 use splitmesh_flow::{OperatorId, Slot};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,23 +20,16 @@ pub(super) struct Spares {
 }
 
 impl Spares {
-    /// Returns whether any are now wanted for it.
-    pub fn demand(
-        &mut self,
-        now: Time,
-        peer: OfficeId,
-        mut slots: Vec<Slot>,
-        is_peers_word: bool,
-        tuning: &SpareTuning,
-    ) -> bool {
-        let until = now + tuning.demand_life;
+    /// Returns whether any are now wanted for it. In the `life` of one demand, a peer may ask for two full ones.
+    pub fn demand(&mut self, now: Time, peer: OfficeId, mut slots: Vec<Slot>, is_peers_word: bool, life: Time) -> bool {
+        let until = now + life;
         if is_peers_word {
             slots.retain(|slot| {
                 let (known, _) = self.requested.entry(peer).or_insert((BTreeSet::new(), until));
-                known.contains(slot) || known.len() < tuning.most_demanded * 2 && known.insert(*slot)
+                known.contains(slot) || known.len() < Control::MAX_PLEASE_LINK * 2 && known.insert(*slot)
             });
         }
-        slots.truncate(tuning.most_demanded);
+        slots.truncate(Control::MAX_PLEASE_LINK);
         let is_wanted = !slots.is_empty();
         self.demanded.extend(is_wanted.then_some((peer, (slots, until))));
         is_wanted
@@ -50,7 +44,7 @@ impl Spares {
             round.want(slot, &mut walk, tuning);
         }
         if !walk.failed.is_empty() {
-            round.come_back_within(tuning.dialling.prompt);
+            round.come_back_within(tuning.timeout);
         }
         let due = walk.failed.into_iter().filter(|(at, _)| *at <= round.now).map(|(_, slot)| slot);
         round.queue.extend(walk.untried.into_iter().chain(due).map(|slot| (0, slot)));
@@ -62,7 +56,7 @@ pub(super) fn shed(
     round: &mut Round,
     links: &mut Links,
     reopened_at: impl Fn(OperatorId) -> Time,
-    tuning: &SpareTuning,
+    tuning: &LinkTuning,
 ) {
     let now = round.now;
     for slot in round.table.slots_where(|_, entry| entry.wanted_at < now) {
@@ -71,18 +65,19 @@ pub(super) fn shed(
         let is_spent = match entry.state {
             State::Dialling(_) | State::Redialling(_) => now >= entry.since + round.patience,
             State::Live(_) => {
-                if unwanted_for >= tuning.retire_after {
-                    round.table.retire(slot, now - tuning.retire_after);
+                if unwanted_for >= tuning.notice() {
+                    round.table.retire(slot, now - tuning.notice());
                 }
                 false
             }
-            State::Retired(_) | State::Late(_) | State::Silent(_) => unwanted_for >= tuning.close_after,
-            State::Down => unwanted_for >= tuning.forget_after || reopened_at(slot.operator) > entry.since,
+            State::Retired(_) | State::Late(_) | State::Silent(_) => unwanted_for >= tuning.grace,
+            // It is not tried again, so its failure is believed only for a while.
+            State::Down => unwanted_for >= tuning.retry.longest * 10 || reopened_at(slot.operator) > entry.since,
         };
         if is_spent {
             round.table.forget(slot, links);
         } else if has_link {
-            round.come_back_within(tuning.retire_after / 3);
+            round.come_back_within(tuning.notice() / 3);
         }
     }
 }

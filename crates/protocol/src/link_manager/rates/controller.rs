@@ -56,8 +56,6 @@ pub(super) struct Controller {
     kbit_s: Option<u32>,
     /// The most that the link has delivered since it last slowed.
     proven_kbit_s: u32,
-    /// Only handshakes have shown that, and a busy machine sees many of them end at once.
-    is_guessed: bool,
     /// What it delivered in the rounds since then in which it was full and delivered less.
     shortfalls: Vec<u32>,
     /// A rate that was too much. Rises go a third of the way to it, and go past it by steps that grow.
@@ -78,7 +76,6 @@ impl Controller {
             declared_kbit_s,
             kbit_s: declared_kbit_s,
             proven_kbit_s: 0,
-            is_guessed: false,
             shortfalls: Vec::new(),
             failed_kbit_s: 0,
             rise_percent: DOUBLE,
@@ -106,12 +103,13 @@ impl Controller {
         self.declared_kbit_s.is_some() && self.kbit_s == self.declared_kbit_s
     }
 
-    /// It goes by what is proven, since a rate that is far too high would hardly ever be probed.
+    /// A ping follows about as much sending time as the queue that it is to find, and less while the rate is doubling.
+    /// That goes by what is proven, since a rate that is far too high would hardly ever be probed.
     pub fn bytes_between_probes(&self, tuning: &RateTuning) -> u64 {
         let interval = match self.kbit_s {
-            _ if self.is_as_declared() => tuning.declared_interval,
-            Some(_) if self.rise_percent == DOUBLE => tuning.searching_interval,
-            _ => tuning.tracking_interval,
+            _ if self.is_as_declared() => tuning.long_queue * 2,
+            Some(_) if self.rise_percent == DOUBLE => tuning.short_queue / 8,
+            _ => tuning.short_queue,
         };
         bytes_in(interval, self.proven_kbit_s.min(self.kbit_s.unwrap_or(u32::MAX))) as u64
     }
@@ -136,7 +134,6 @@ impl Controller {
     /// A first estimate, which counts until mail has shown more.
     pub fn guess(&mut self, proven_kbit_s: u32, kbit_s: Option<u32>, rise_percent: u32) {
         if !self.has_measured {
-            self.is_guessed |= proven_kbit_s > self.proven_kbit_s;
             self.proven_kbit_s = self.proven_kbit_s.max(proven_kbit_s);
             (self.kbit_s, self.rise_percent) = (self.declared_kbit_s.or(kbit_s), rise_percent);
         }
@@ -185,7 +182,6 @@ impl Controller {
         self.proven_kbit_s = self.proven_kbit_s.max(kbit_s);
         if kbit_s >= percent_of(self.proven_kbit_s, tuning.in_use_percent) {
             self.shortfalls.clear();
-            self.is_guessed = false;
         }
     }
 
@@ -276,20 +272,9 @@ impl Controller {
             (self.failed_kbit_s, self.rise_percent) = (if is_exact { self.proven_kbit_s } else { kbit_s }, 1);
         }
         self.drain(now, carried, self.spare_for(seen, tuning));
-        if falls_short && self.declared_kbit_s.is_none() {
-            self.limit_guess(carried.saturating_mul(tuning.steepest_fall));
-        }
         // Beside another flow, what got through was only this one's part, which grows if it asks for more.
         if self.standing_delay > tuning.short_queue && self.shortfalls.is_empty() {
             (self.failed_kbit_s, self.rise_percent) = (0, DOUBLE / 4);
-        }
-    }
-
-    fn limit_guess(&mut self, most_kbit_s: u32) {
-        if let Some(draining) = self.draining.as_mut().filter(|_| self.is_guessed) {
-            self.proven_kbit_s = self.proven_kbit_s.min(most_kbit_s);
-            draining.proven_before_kbit_s = draining.proven_before_kbit_s.min(most_kbit_s);
-            draining.kbit_s_before = draining.kbit_s_before.map(|kbit_s| kbit_s.min(most_kbit_s));
         }
     }
 

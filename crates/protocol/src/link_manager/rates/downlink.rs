@@ -27,7 +27,7 @@ impl Meter {
             (self.since, self.last) = ((now, self.received), None);
         }
         let (since, before) = self.since;
-        if self.received - before >= tuning.meter_bytes && now >= since + tuning.meter_time {
+        if self.received - before >= 6 * FRAME_BYTES as u64 && now >= since + tuning.meter_time() {
             let rate = kbit_s(self.received - before, now - since);
             (self.since, self.last) = ((now, self.received), Some((rate, since)));
         }

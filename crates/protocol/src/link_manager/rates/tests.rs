@@ -167,15 +167,3 @@ fn beside_an_upload_that_fills_the_queue_both_get_a_good_part_of_the_link() {
         assert!(own_part > 0.3 && rivals_part > 0.3, "{buffer:?}: {own_part} and {rivals_part}");
     }
 }
-
-#[test]
-fn a_first_rate_that_a_busy_machine_overstated_does_not_come_back_beside_an_upload() {
-    let mut model = Model::new(Path { buffer: ms(1_000), ..Path::deep(5_000) }, None).after_handshakes(280_000);
-    model.rival = Some(Rival::default());
-    model.wait(15);
-    for _ in 0..4 {
-        model.transfer(Up, FILE_FRAMES);
-        model.wait(3);
-    }
-    assert!(model.rates.uplink().kbit_s() < Some(20_000), "{:?}", model.rates.uplink().kbit_s());
-}

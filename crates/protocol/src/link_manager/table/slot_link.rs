@@ -1,7 +1,7 @@
 //! What an office knows of one slot. Only the table changes it.
 
 use crate::links::RateLimit;
-use crate::tuning::DialTuning;
+use crate::tuning::LinkTuning;
 use crate::{LinkId, Time};
 use splitmesh_roster::PublicKey;
 
@@ -114,13 +114,16 @@ impl SlotLink {
         }
     }
 
-    pub(super) fn on_down(&mut self, now: Time, tuning: &DialTuning) {
+    pub(super) fn on_down(&mut self, now: Time, tuning: &LinkTuning) {
         (self.state, self.since, self.round_trip) = (State::Down, now, None);
         self.lost_at.get_or_insert(now);
         if let Some(linked_at) = self.linked_at.take() {
-            let is_wasted = now < linked_at + tuning.useful_life;
-            self.waste_pause =
-                if is_wasted { tuning.after_waste.pause_after(self.waste_pause * 2) } else { Time::ZERO };
+            let is_wasted = now < linked_at + tuning.memory;
+            self.waste_pause = if is_wasted {
+                (self.waste_pause * 2).clamp(tuning.retry.shortest, tuning.retry.longest * 10)
+            } else {
+                Time::ZERO
+            };
         }
     }
 
@@ -152,7 +155,7 @@ impl SlotLink {
     }
 
     /// When a slot that is down may be dialled again.
-    pub fn retry_at(&self, longest: Time, tuning: &DialTuning) -> Time {
+    pub fn retry_at(&self, longest: Time, tuning: &LinkTuning) -> Time {
         let lost_for = self.since.saturating_sub(self.lost_at.unwrap_or(self.since));
         self.since + tuning.retry.pause_after(lost_for).max(self.waste_pause).min(longest)
     }

@@ -93,7 +93,7 @@ impl Round<'_> {
             return true;
         };
         match entry.state {
-            State::Down => walk.failed.push((entry.retry_at(self.longest_retry, &tuning), slot)),
+            State::Down => walk.failed.push((entry.retry_at(self.longest_retry, tuning), slot)),
             State::Dialling(_) | State::Redialling(_) => match self.now - entry.since {
                 waited if waited < self.patience => walk.prompt_dials += 1,
                 // The handshake was done, but the first pong never came.

@@ -7,6 +7,7 @@
 //! ```
 
 mod applier;
+mod backpressure;
 mod entries;
 mod gate;
 mod holding;

@@ -13,6 +13,7 @@ use splitmesh_planted::{Bug, is_planted};
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::Range;
+use std::time::Duration;
 
 /// Asks a holder to store some blobs. Their bytes travel beside it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub struct Put {
     pub holder: Session,
     /// New mail is the first to be refused as a disk fills.
     pub is_new_mail: bool,
+    /// When it was ready to go, on its writer's clock.
+    pub since: Duration,
     /// Each blob's job and length.
     pub blobs: Vec<(u64, u64)>,
 }

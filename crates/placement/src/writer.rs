@@ -2,6 +2,7 @@
 
 mod line;
 
+use crate::delay::QueueDelay;
 use crate::holder::{Put, Refusal};
 use crate::manifest::{Manifest, Receipt, Turn, Written};
 use crate::members::{MemberId, Members, Session};
@@ -74,6 +75,7 @@ struct Open {
     job: Job,
     writer: Session,
     turn: Turn,
+    since: Duration,
     copies: Vec<Copies>,
     /// Writes that have too few receipts.
     unfinished: usize,
@@ -105,6 +107,8 @@ pub struct Writer {
     next_turn: u64,
     next_put: u64,
     actions: VecDeque<Action>,
+    /// Of the office's commands, until they are applied.
+    command_delay: QueueDelay,
 }
 
 impl Writer {
@@ -125,6 +129,7 @@ impl Writer {
             next_turn,
             next_put,
             actions,
+            command_delay: QueueDelay::default(),
         }
     }
 
@@ -182,7 +187,13 @@ impl Writer {
     }
 
     pub fn on_outcome(&mut self, now: Duration, job: u64, outcome: Outcome) {
-        let Some(open) = self.proposed.remove(&job).filter(|_| outcome == Outcome::Refused) else { return };
+        let Some(open) = self.proposed.remove(&job) else { return };
+        if outcome == Outcome::Done {
+            if open.job.kind == Kind::Commands {
+                self.command_delay.note(now, open.since);
+            }
+            return;
+        }
         if Some(open.writer) != self.session {
             return self.actions.push_back(Action::Fail { ticket: open.job.ticket, why: Failure::NotServing });
         }
@@ -193,6 +204,11 @@ impl Writer {
         for open in std::iter::once(open).chain(later.into_iter().map(|(_, open)| open)) {
             self.begin(now, open.job, open.turn);
         }
+    }
+
+    /// How much longer the office's commands take than they would with no queue.
+    pub fn command_delay(&self, now: Duration) -> Duration {
+        self.command_delay.get(now).unwrap_or_default()
     }
 
     /// Whether a job has yet to be proposed.
@@ -229,8 +245,8 @@ impl Writer {
         let (number, writes) = (self.next_job, copies.len());
         let unfinished = copies.iter().filter(|copies| copies.needed > 0).count();
         self.next_job += 1;
-        self.placing
-            .insert(number, Open { job, writer, turn, copies, unfinished, starved_since: None, lacks_room: false });
+        let open = Open { job, writer, turn, since: now, copies, unfinished, starved_since: None, lacks_room: false };
+        self.placing.insert(number, open);
         if let Turn::InOrder(turn) = turn {
             self.in_order.insert(turn, number);
         }
@@ -364,7 +380,9 @@ impl Writer {
             while let Some(slots) = line.begin_put(now, self.next_put, writers, is_wanted) {
                 let bytes = slots.iter().map(|it| self.placing[&it.job].job.writes[it.write].bytes.clone()).collect();
                 let (is_new_mail, blobs) = (slots[0].is_new_mail, slots.iter().map(|it| (it.job, it.len)).collect());
-                let put = Put { writer, holder: line.holder(), is_new_mail, blobs };
+                // New mail waits because it gives way, which is no sign that the holder's link is full.
+                let since = if is_new_mail { now } else { slots[0].since };
+                let put = Put { writer, holder: line.holder(), is_new_mail, since, blobs };
                 self.actions.push_back(Action::Put { id: self.next_put, put, bytes });
                 self.next_put += 1;
             }

@@ -1,6 +1,7 @@
 //! Starts and stops a member's threads.
 
 use super::applier::{Applier, Audience, Work};
+use super::backpressure;
 use super::mending::{Mender, Nudge};
 use super::proposer::Proposer;
 use super::readiness;
@@ -172,6 +173,7 @@ impl Member {
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
         let _ = self.to_applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), signals }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
+        self.runtime.spawn(backpressure::run(shared.clone(), driver.clone()));
         let propose = move || {
             if let Err(error) = proposer.run(&requests, &sealer, &loader) {
                 tracing::error!(%error, "cannot encrypt mail, so this member stops");

@@ -1,5 +1,6 @@
 //! What a member's threads share.
 
+use super::backpressure::IncomingPuts;
 use super::gate::Gate;
 use super::holding::Holding;
 use super::mending::Nudge;
@@ -31,6 +32,7 @@ pub struct Shared {
     /// The file of bodies, for other members to read.
     pub bodies: Mutex<Arc<File>>,
     pub holding: Holding,
+    pub incoming_puts: IncomingPuts,
     pub writing: Writing,
     pub placement: Mutex<Placement>,
     /// When a read from each other member last failed.
@@ -109,6 +111,7 @@ impl Shared {
             readers: Mutex::default(),
             bodies: Mutex::new(store.file_of_bodies()),
             holding: Holding::start(member, store.dir(), named, store.pins())?,
+            incoming_puts: IncomingPuts::new(),
             writing: Writing::new(member),
             placement: Mutex::new(Placement { members: store.members().clone(), census, is_in_view: false }),
             failed_reads: Mutex::default(),

@@ -114,6 +114,7 @@ impl Peers for Transfers {
 pub fn answer(shared: &Arc<Shared>, from: MemberId, mut request: Transfer) -> BoxFuture<'static, Transfer> {
     match postcard::from_bytes(&request.head) {
         Ok(Request::Put(put)) if put.blobs.iter().map(|(_, len)| len).sum::<u64>() == request.content.len() as u64 => {
+            shared.incoming_puts.note(&put);
             let blobs = put.blobs.iter().map(|(_, len)| request.content.split_to(*len as usize)).collect();
             let stored = shared.holding.put(put, blobs);
             return stored.map(|stored| Transfer { head: head(&stored), content: Bytes::new() }).boxed();

@@ -52,6 +52,10 @@ impl Writing {
         status.borrow().members.iter().map(|member| (member.id, member.is_strained)).collect()
     }
 
+    pub fn command_delay(&self) -> Duration {
+        self.state.lock().writer.command_delay(self.started.elapsed())
+    }
+
     pub fn submit(&self, job: Job) {
         self.drive(|writer, now| writer.submit(now, job));
     }

@@ -1,5 +1,6 @@
 //! The blobs on their way from one writer to one holder.
 
+use crate::delay::QueueDelay;
 use crate::holder::Refusal;
 use crate::members::Session;
 use std::collections::{BTreeMap, VecDeque};
@@ -8,6 +9,8 @@ use std::time::Duration;
 /// Under way to one holder at once, from all the other members. More would only queue ahead of the log's messages on its link.
 const WINDOW_BYTES: u64 = 16 << 20;
 const LEAST_WINDOW_BYTES: u64 = 1 << 20;
+/// New mail has only the least window while puts queue for longer. The office's commands finish mail, and go first.
+const SHORT_QUEUE: Duration = Duration::from_millis(50);
 /// A put takes no more blobs once it has this much, so that the holder's disk works while the next is on the link.
 const PUT_BYTES: u64 = 256 << 10;
 /// A holder is late once it has answered nothing for this long, for as long as a slow link needs for the next put, and
@@ -35,10 +38,13 @@ struct UnderWay {
 
 pub struct Line {
     holder: Session,
-    waiting: VecDeque<Slot>,
+    /// The office's commands, and new mail.
+    waiting: [VecDeque<Slot>; 2],
     waiting_bytes: u64,
     puts: BTreeMap<u64, UnderWay>,
     bytes_under_way: u64,
+    new_mail_under_way: u64,
+    delay: QueueDelay,
     /// Breaks ties, so that idle holders fill evenly.
     bytes_ever: u64,
     rests_until: Duration,
@@ -54,13 +60,15 @@ fn total(slots: &[Slot]) -> u64 {
 impl Line {
     pub fn new(holder: Session) -> Self {
         let (waiting, waiting_bytes, puts, bytes_under_way, bytes_ever, rests_until) = Default::default();
-        let (answered_at, answer_time) = Default::default();
+        let (answered_at, answer_time, new_mail_under_way, delay) = Default::default();
         Self {
             holder,
             waiting,
             waiting_bytes,
             puts,
             bytes_under_way,
+            new_mail_under_way,
+            delay,
             bytes_ever,
             rests_until,
             answered_at,
@@ -82,12 +90,12 @@ impl Line {
     }
 
     pub fn waiting_since(&self) -> Option<Duration> {
-        self.waiting.front().map(|slot| slot.since)
+        self.waiting.iter().filter_map(|queue| Some(queue.front()?.since)).min()
     }
 
     pub fn push(&mut self, slot: Slot) {
         (self.waiting_bytes, self.bytes_ever) = (self.waiting_bytes + slot.len, self.bytes_ever + slot.len);
-        self.waiting.push_back(slot);
+        self.waiting[usize::from(slot.is_new_mail)].push_back(slot);
     }
 
     /// `None` if the window is full, or nothing that `is_wanted` waits. So many `writers` share the holder.
@@ -98,19 +106,28 @@ impl Line {
         writers: u64,
         is_wanted: impl Fn(&Slot) -> bool,
     ) -> Option<Vec<Slot>> {
+        let window = (WINDOW_BYTES / writers).max(LEAST_WINDOW_BYTES);
+        let is_queueing = self.delay.get(now).is_some_and(|delay| delay > SHORT_QUEUE);
+        let has_room = [
+            self.bytes_under_way - self.new_mail_under_way < window,
+            self.new_mail_under_way < if is_queueing { LEAST_WINDOW_BYTES } else { window },
+        ];
         let (mut slots, mut bytes) = (Vec::<Slot>::new(), 0);
-        while self.bytes_under_way < (WINDOW_BYTES / writers).max(LEAST_WINDOW_BYTES)
-            && bytes < PUT_BYTES
-            && let Some(slot) =
-                self.waiting.pop_front_if(|next| slots.first().is_none_or(|it| it.is_new_mail == next.is_new_mail))
-        {
-            self.waiting_bytes -= slot.len;
-            if is_wanted(&slot) {
-                bytes += slot.len;
-                slots.push(slot);
+        for (queue, _) in self.waiting.iter_mut().zip(has_room).filter(|(_, has_room)| *has_room) {
+            while bytes < PUT_BYTES
+                && let Some(slot) = queue.pop_front()
+            {
+                self.waiting_bytes -= slot.len;
+                if is_wanted(&slot) {
+                    bytes += slot.len;
+                    slots.push(slot);
+                }
+            }
+            if !slots.is_empty() {
+                break;
             }
         }
-        slots.first()?;
+        self.new_mail_under_way += if slots.first()?.is_new_mail { bytes } else { 0 };
         self.bytes_under_way += bytes;
         self.puts.insert(id, UnderWay { slots: slots.clone(), sent_at: now, is_late: false });
         Some(slots)
@@ -123,6 +140,8 @@ impl Line {
         let took = if is_late { (now - sent_at).min(self.answer_time * 2 + PATIENCE) } else { now - sent_at };
         (self.answered_at, self.answer_time) = (now, (self.answer_time * 7 + took) / 8);
         self.bytes_under_way -= total(&slots);
+        self.new_mail_under_way -= if slots[0].is_new_mail { total(&slots) } else { 0 };
+        self.delay.note(now, sent_at);
         if refusal == Some(&Refusal::Unable) {
             self.rests_until = now + REST;
         }
@@ -143,10 +162,10 @@ impl Line {
             .values_mut()
             .filter_map(|put| (!std::mem::replace(&mut put.is_late, true)).then(|| put.slots.clone()));
         self.waiting_bytes = 0;
-        Some(late.flatten().chain(self.waiting.drain(..)).collect())
+        Some(late.flatten().chain(self.waiting.iter_mut().flat_map(std::mem::take)).collect())
     }
 
     pub fn into_slots(self) -> Vec<Slot> {
-        self.puts.into_values().flat_map(|put| put.slots).chain(self.waiting).collect()
+        self.puts.into_values().flat_map(|put| put.slots).chain(self.waiting.into_iter().flatten()).collect()
     }
 }

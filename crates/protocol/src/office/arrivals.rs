@@ -4,6 +4,7 @@ use super::Office;
 use super::grant_queue::{Capacity, GrantQueue};
 use super::inbox_room::InboxRoom;
 use super::receive_memory::ReceiveMemory;
+use super::store_limit::StoreLimit;
 use crate::conversation::{ArrivingUse, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
@@ -24,6 +25,7 @@ struct Downlink {
     /// The same, or how long all first windows that have begun will take if that is longer.
     delay: Time,
     capacity: Capacity,
+    store_limit: StoreLimit,
     /// The highest `kbit_s` in this life of a link report and in the last, and when this one ends.
     highest: ([u32; 2], Time),
     /// The bytes that have lately arrived, and those since the last turn.
@@ -58,6 +60,10 @@ impl Inbound {
 
     pub fn on_inbox_measured(&mut self, bytes: u64) {
         self.inbox_room.on_measured(bytes);
+    }
+
+    pub fn on_store_delay(&mut self, now: Time, delay: Time, tuning: &OfficeTuning) {
+        self.downlink.store_limit.on_delay(now, delay, tuning);
     }
 
     pub fn book(&mut self, now: Time, peer: OfficeId, arriving: ArrivingUse, downlink: DownlinkUse) {
@@ -108,10 +114,12 @@ impl Inbound {
         let target = tuning.queue_target * 4;
         let cut =
             |kbit_s: u64| (u128::from(kbit_s) * target.as_micros() / (target + backlog).as_micros()).max(8) as u32;
-        downlink.capacity = Capacity { shared_kbit_s: cut(shared), alone_kbit_s: cut(alone) };
+        let most = downlink.store_limit.kbit_s(now, arriving.max(rate_of(tuning.first_window)), tuning);
+        let most = most.unwrap_or(u64::MAX);
+        downlink.capacity = Capacity { shared_kbit_s: cut(shared.min(most)), alone_kbit_s: cut(alone.min(most)) };
         (downlink.kbit_s, downlink.queue) = (rate as u32, on_link + backlog);
         // Pings pass the shares that wait at relays, and tell of a crowd only when it has come.
-        downlink.delay = downlink.queue.max(time_to_send(self.grant_queue.unscheduled(), downlink.kbit_s));
+        downlink.delay = downlink.queue.max(time_to_send(self.grant_queue.unscheduled(), rate.min(most).max(8) as u32));
         let ([highest, before], ends_at) = downlink.highest;
         downlink.highest = match now < ends_at {
             true => ([highest.max(downlink.kbit_s), before], ends_at),

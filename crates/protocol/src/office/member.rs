@@ -41,6 +41,11 @@ impl Office {
         self.deadlines.set_store_time(now, store_time);
     }
 
+    /// How long copies of mail queue on their way to or from this member, or its commands on their way through the log.
+    pub fn on_store_delay(&mut self, now: Time, delay: Time) {
+        self.inbound.on_store_delay(now, delay, &self.tuning.office);
+    }
+
     /// Another member has set it.
     pub fn on_epoch_state(&mut self, epoch_state: EpochState) {
         self.claims.adopt(epoch_state, &mut self.lineage);

@@ -21,6 +21,7 @@ mod send_memory;
 mod state;
 mod status;
 mod stock_memory;
+mod store_limit;
 mod tasks;
 mod uplink;
 

@@ -1,0 +1,52 @@
+//! Tells the office how long copies queue, so that it grants no more than the members can store.
+//!
+//! Shares come over hundreds of connections and copies over a few, so on a full link it is the copies that wait. Their
+//! writer cannot mend that by granting less. The holder must.
+
+use super::shared::Shared;
+use crate::runtime::Mailbox;
+use parking_lot::Mutex;
+use splitmesh_placement::{MemberId, Put, QueueDelay, Session};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// How long each other member's puts take to come.
+pub struct IncomingPuts {
+    started: Instant,
+    /// Another session may be another process, with another clock.
+    delays: Mutex<BTreeMap<MemberId, (Session, QueueDelay)>>,
+}
+
+impl IncomingPuts {
+    pub fn new() -> Self {
+        Self { started: Instant::now(), delays: Mutex::default() }
+    }
+
+    pub fn note(&self, put: &Put) {
+        let mut delays = self.delays.lock();
+        let known = delays.remove(&put.writer.member).filter(|(session, _)| *session == put.writer);
+        let mut delay = known.map(|(_, delay)| delay).unwrap_or_default();
+        delay.note(self.started.elapsed(), put.since);
+        delays.insert(put.writer.member, (put.writer, delay));
+    }
+
+    /// A queue that only some writers meet is on their side.
+    fn delay(&self) -> Duration {
+        let now = self.started.elapsed();
+        self.delays.lock().values().filter_map(|(_, delay)| delay.get(now)).min().unwrap_or_default()
+    }
+}
+
+pub async fn run(shared: Arc<Shared>, driver: Mailbox) {
+    let mut told = Duration::ZERO;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let delay = shared.writing.command_delay().max(shared.incoming_puts.delay());
+        if std::mem::replace(&mut told, delay) != delay {
+            driver.ask(move |office, _, now| office.on_store_delay(now, delay)).await;
+        }
+    }
+}

@@ -109,6 +109,7 @@ pub struct Store {
     db: Database,
     file: BodyFile,
     pins: Pins,
+    history_watchers: history::Watchers,
     /// Empty for a plain office.
     members: Members,
     commit_count: CommitCount,
@@ -165,7 +166,7 @@ impl Store {
     }
 
     pub fn backups(&self) -> Backups {
-        Backups::new(self.dir.clone(), self.db.cipher.clone(), self.pins.clone())
+        Backups::new(self.dir.clone(), self.db.cipher.clone(), self.pins.clone(), self.history_watchers.clone())
     }
 
     pub fn load(&self, request: &Load) -> Result<Loaded> {

@@ -1,50 +1,28 @@
-//! A backup is one stream: the rows of a single snapshot, the content that they name, and a digest.
+//! A backup is one stream: the history, the other rows of a single snapshot, the content that they name, and a digest.
 //! Rows and content stay encrypted as they are. Taking one needs no free disk and holds up no commit.
 
+mod history;
+mod stream;
+
 use super::bodies::{self, Pins};
-use super::cipher::{Cipher, DiskKey, encode};
-use super::database::{self, Database, NewDatabase, Schema, for_each};
+use super::cipher::{Cipher, DiskKey};
+use super::database::{self, Database, NewDatabase, Schema};
+use super::history::{Table, Watchers};
 use super::placed::{Copies, Gathering, Peers, Sealer};
 use super::recover::{FIRST_STORE_MARK, read_live_rows};
 use super::{Error, Result, rebuild, rekey, upgrade};
-use rusqlite::types::{Value, ValueRef};
-use rusqlite::{Connection, params_from_iter};
-use serde::{Deserialize, Serialize};
+use rusqlite::{Connection, ToSql, params_from_iter};
 use splitmesh_placement::MemberId;
 use splitmesh_protocol::store::EpochState;
 use splitmesh_roster::{NetworkId, OfficeId};
 use std::fs;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use stream::{Column, Entry, EntryWriter, damaged_backup, read_entries, read_format};
 
-const MAGIC: &[u8; 16] = b"splitmesh backup";
 const CHUNK: u64 = 256 << 10;
-const MAX_ENTRY: usize = 4 << 20;
-
-#[derive(Serialize, Deserialize)]
-enum Entry<'a> {
-    Row {
-        table: usize,
-        #[serde(borrow)]
-        columns: Vec<Column<'a>>,
-    },
-    Content {
-        offset: u64,
-        #[serde(with = "serde_bytes")]
-        bytes: &'a [u8],
-    },
-    /// The digest of all that came before.
-    End([u8; 32]),
-}
-
-#[derive(Serialize, Deserialize)]
-enum Column<'a> {
-    Integer(i64),
-    Blob(#[serde(with = "serde_bytes")] &'a [u8]),
-    Null,
-}
 
 /// Takes backups of a running store, from any thread.
 #[derive(Clone)]
@@ -52,13 +30,14 @@ pub struct Backups {
     dir: PathBuf,
     cipher: Arc<Cipher>,
     pins: Pins,
+    watchers: Watchers,
     /// For a member.
     peers: Option<(MemberId, Arc<dyn Peers>)>,
 }
 
 impl Backups {
-    pub(super) fn new(dir: PathBuf, cipher: Arc<Cipher>, pins: Pins) -> Self {
-        Self { dir, cipher, pins, peers: None }
+    pub(super) fn new(dir: PathBuf, cipher: Arc<Cipher>, pins: Pins, watchers: Watchers) -> Self {
+        Self { dir, cipher, pins, watchers, peers: None }
     }
 
     /// From here on its readers and backups have all that the members hold.
@@ -88,7 +67,6 @@ impl Backups {
 
     /// A member gathers the content from all, and its backup is that of a member which holds everything.
     pub fn write(&self, out: impl Write) -> Result<()> {
-        let _pins = self.peers.as_ref().map(|(_, peers)| peers.pin()).transpose()?;
         self.write_with(out, self.reader(0)?.copies())
     }
 
@@ -97,25 +75,29 @@ impl Backups {
         self.write_with(out, None)
     }
 
-    fn write_with(&self, mut out: impl Write, gather_from: Option<&Copies>) -> Result<()> {
-        // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
-        let _pin = self.pins.read();
+    fn write_with(&self, out: impl Write, gather_from: Option<&Copies>) -> Result<()> {
         let db = Database::open(&self.dir, self.cipher.clone())?;
-        db.execute_batch("BEGIN")?;
+        let (watcher, mut stream) = (self.watchers.watch(), EntryWriter::new(out));
+        history::send_ahead(&db, &watcher, &mut stream)?;
+        // Pinned before the snapshot begins, so all that the snapshot names stays where it is.
+        let _pins = gather_from.and(self.peers.as_ref()).map(|(_, peers)| peers.pin()).transpose()?;
+        let _pin = self.pins.read();
+        history::begin_and_catch_up(&db, &watcher, &mut stream)?;
+        drop(watcher);
         let mut in_use = Vec::new();
         read_live_rows(&db, &db.totals()?, |bytes| in_use.extend(Some(bytes).filter(|it| !bodies::is_placed(it))))?;
         let mut gathering = Gathering::after(in_use.iter().map(|bytes| bytes.end).max().unwrap_or(0), &db)?;
-        out.write_all(MAGIC)?;
-        out.write_all(&database::FORMAT.to_be_bytes())?;
-        let mut stream = EntryWriter { out, digest: new_digest(database::FORMAT) };
-        for (table, name) in database::SCHEMA.tables.iter().enumerate() {
+        for (table, name) in database::SCHEMA.tables.iter().enumerate().filter(|(_, name)| Table::named(name).is_none())
+        {
             match gather_from.filter(|_| *name == "copies") {
                 Some(copies) => db.visit_blobs(|blob| {
                     let (address, row) = (blob.address as i64, db.cipher.seal(&gathering.add(blob, copies)?));
-                    Ok(stream
-                        .entry(&Entry::Row { table, columns: vec![Column::Integer(address), Column::Blob(&row)] })?)
+                    Ok(stream.send_entry(&Entry::Row {
+                        table,
+                        columns: vec![Column::Integer(address), Column::Blob(&row)],
+                    })?)
                 })?,
-                None => stream.table(&db, table, name)?,
+                None => stream.send_table(&db, table, name)?,
             }
         }
         drop(db);
@@ -129,42 +111,16 @@ impl Backups {
             for offset in (bytes.start..end).step_by(CHUNK as usize) {
                 chunk.resize(CHUNK.min(end - offset) as usize, 0);
                 file.read_exact_at(&mut chunk, offset)?;
-                stream.entry(&Entry::Content { offset, bytes: &chunk })?;
+                stream.send_entry(&Entry::Content { offset, bytes: &chunk })?;
             }
         }
         if let Some(copies) = gather_from {
             gathering.read(copies, |start, sealed| {
                 let mut chunks = (start..).step_by(CHUNK as usize).zip(sealed.chunks(CHUNK as usize));
-                Ok(chunks.try_for_each(|(offset, bytes)| stream.entry(&Entry::Content { offset, bytes }))?)
+                Ok(chunks.try_for_each(|(offset, bytes)| stream.send_entry(&Entry::Content { offset, bytes }))?)
             })?;
         }
-        stream.entry(&Entry::End(stream.digest.finalize().into()))?;
-        Ok(stream.out.flush()?)
-    }
-}
-
-struct EntryWriter<W> {
-    out: W,
-    digest: blake3::Hasher,
-}
-
-impl<W: Write> EntryWriter<W> {
-    fn table(&mut self, db: &Connection, table: usize, name: &str) -> Result<()> {
-        for_each(db, (&format!("SELECT * FROM {name}"), []), |row| {
-            let columns = (0..row.as_ref().column_count()).map(|at| match row.get_ref(at)? {
-                ValueRef::Null => Ok(Column::Null),
-                ValueRef::Integer(value) => Ok(Column::Integer(value)),
-                value => Ok(Column::Blob(value.as_blob().unwrap_or_default())),
-            });
-            Ok(self.entry(&Entry::Row { table, columns: columns.collect::<Result<_>>()? })?)
-        })
-    }
-
-    fn entry(&mut self, entry: &Entry) -> io::Result<()> {
-        let bytes = encode(entry);
-        self.digest.update(&bytes);
-        self.out.write_all(&(bytes.len() as u32).to_be_bytes())?;
-        self.out.write_all(&bytes)
+        Ok(stream.finish()?)
     }
 }
 
@@ -215,72 +171,29 @@ pub(super) fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connec
     let schema: Schema = upgrade::released_schema(format).unwrap_or(database::SCHEMA);
     let (new, db) = NewDatabase::begin(dir, &schema)?;
     let bodies = database::open_private(&dir.join(bodies::FILE))?;
+    let insertions = schema.tables.iter().map(|table| insertion(&db, table)).collect::<Result<Vec<_>>>()?;
+    let deletion = |table: usize| Some(format!("DELETE {}", Table::named(schema.tables.get(table)?)?.where_key("=")));
     read_entries(backup, format, |entry| match entry {
-        Entry::Row { table, columns } => insert(&db, schema.tables.get(table).ok_or_else(damaged_backup)?, &columns),
+        Entry::Row { table, columns } => change(&db, insertions.get(table), &columns),
+        Entry::Deleted { table, key } => change(&db, deletion(table).as_ref(), &key),
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, offset)?),
         Entry::End(_) => Ok(bodies.sync_all()?),
     })?;
     Ok((new, db))
 }
 
-fn insert(db: &Connection, table: &str, columns: &[Column]) -> Result<()> {
-    let sql = format!("INSERT INTO {table} VALUES ({})", vec!["?"; columns.len()].join(", "));
-    let values = columns.iter().map(|column| match *column {
-        Column::Integer(value) => Value::Integer(value),
-        Column::Blob(bytes) => Value::Blob(bytes.to_vec()),
-        Column::Null => Value::Null,
-    });
-    match db.prepare_cached(&sql).and_then(|mut insert| insert.execute(params_from_iter(values))).map_err(Error::from) {
+/// Only what is in the backup can make such a change break a rule of the schema.
+fn change(db: &Connection, sql: Option<&String>, values: &[impl ToSql]) -> Result<()> {
+    let changed =
+        db.prepare_cached(sql.ok_or_else(damaged_backup)?).and_then(|mut it| it.execute(params_from_iter(values)));
+    match changed.map_err(Error::from) {
         Err(Error::Damaged(_)) => Err(damaged_backup()),
-        inserted => inserted.map(drop),
+        changed => changed.map(drop),
     }
 }
 
-fn read(backup: &mut impl Read, bytes: &mut [u8]) -> Result<()> {
-    match backup.read_exact(bytes) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(damaged_backup()),
-        read => Ok(read?),
-    }
-}
-
-fn read_number(backup: &mut impl Read) -> Result<u32> {
-    let mut number = [0; 4];
-    read(backup, &mut number).map(|()| u32::from_be_bytes(number))
-}
-
-fn read_format(backup: &mut impl Read) -> Result<u32> {
-    let mut magic = [0; MAGIC.len()];
-    read(backup, &mut magic)?;
-    if magic != *MAGIC {
-        return Err(Error::Backup("this is not a splitmesh backup".into()));
-    }
-    let format = read_number(backup)?;
-    database::check_format(format).map(|()| format)
-}
-
-fn read_entries(mut backup: impl Read, format: u32, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
-    let (mut digest, mut bytes) = (new_digest(format), Vec::new());
-    loop {
-        bytes.resize((read_number(&mut backup)? as usize).min(MAX_ENTRY), 0);
-        read(&mut backup, &mut bytes)?;
-        match postcard::from_bytes(&bytes).map_err(|_| damaged_backup())? {
-            end @ Entry::End(expected) if digest.finalize() == expected => return visit(end),
-            Entry::End(_) => return Err(damaged_backup()),
-            entry => visit(entry)?,
-        }
-        digest.update(&bytes);
-    }
-}
-
-fn damaged_backup() -> Error {
-    Error::Backup("the backup is cut short or altered: use another copy".into())
-}
-
-/// Since format 2 it covers the format's number too, so that no format passes for another.
-fn new_digest(format: u32) -> blake3::Hasher {
-    let mut digest = blake3::Hasher::new();
-    if format > 1 {
-        digest.update(&format.to_be_bytes());
-    }
-    digest
+fn insertion(db: &Connection, table: &str) -> Result<String> {
+    let width = db.prepare(&format!("SELECT * FROM {table}"))?.column_count();
+    let verb = if Table::named(table).is_some() { "REPLACE" } else { "INSERT" };
+    Ok(format!("{verb} INTO {table} VALUES ({})", vec!["?"; width].join(", ")))
 }

@@ -1,6 +1,7 @@
 //! Any number of commands that become durable together, or not at all.
 
 use super::bodies::{blocks, space};
+use super::history::RowKey;
 use super::placed::Staged;
 use super::repeated_bodies::RepeatedBodies;
 use super::rows::{Record, RecordKey, Totals};
@@ -36,6 +37,7 @@ pub struct Commit<'a> {
     pub(super) cursors: BTreeMap<QueueId, Option<Cursor>>,
     /// Those in which a message has settled.
     pub(super) spans: BTreeSet<u64>,
+    pub(super) history_changes: Vec<RowKey>,
     pub(super) progressed: Vec<MessageId>,
     pub(super) repeated_bodies: RepeatedBodies,
     /// The counts that it has changed.
@@ -103,6 +105,7 @@ impl Store {
             usage: None,
             cursors: BTreeMap::new(),
             spans: BTreeSet::new(),
+            history_changes: Vec::new(),
             progressed: Vec::new(),
             repeated_bodies: RepeatedBodies::default(),
             sharers: BTreeMap::new(),
@@ -202,6 +205,7 @@ impl Commit<'_> {
         self.totals.space = self.totals.space + space(&self.written) - space(&self.freed);
         self.totals.running_time = self.now;
         self.execute("UPDATE totals SET row = ?", [self.store.db.cipher.seal(&self.totals)])?;
+        let _watchers = self.store.history_watchers.before_commit(&self.history_changes);
         match self.execute("COMMIT", []) {
             Ok(_) => Ok(()),
             // The kernel took none of the write, so the log lacks the commit's end.

@@ -4,9 +4,11 @@
 //! in each block and incarnation. Within one, a recipient's numbers rise with the order, so the two allow a binary search.
 
 mod block;
+mod changes;
 mod pack;
 
 pub use block::{Block, Settled};
+pub use changes::{RowKey, Table, Watcher, Watchers};
 pub use pack::index_rows;
 
 use super::database::Database;

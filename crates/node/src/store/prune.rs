@@ -1,7 +1,7 @@
 //! Packing settled messages and later forgetting them, so that the disk levels off.
 
 use super::error::unless_damaged;
-use super::history::{self, SPAN};
+use super::history::{self, SPAN, Table};
 use super::keys::{HOUR, RETRY_WINDOW, hour_of};
 use super::{Commit, Result, Store};
 use rusqlite::OptionalExtension;
@@ -91,6 +91,7 @@ impl Commit<'_> {
     }
 
     fn add_expiry(&mut self, what: Expiring, hour: u32, span: u64) -> Result<()> {
+        self.note_history_row(Table::Expiries, &[what as i64, hour.into(), span as i64]);
         self.execute("INSERT OR IGNORE INTO expiries VALUES (?, ?, ?)", (what as u8, hour, span)).map(drop)
     }
 
@@ -101,7 +102,7 @@ impl Commit<'_> {
         let Some((hour, span)) = earliest.filter(|&(hour, _): &(u32, u64)| HOUR * hour + kept_for <= now) else {
             return Ok(None);
         };
-        self.execute("DELETE FROM expiries WHERE what = ? AND hour = ? AND span = ?", (what as u8, hour, span))?;
+        self.delete_history_row(Table::Expiries, &[what as i64, hour.into(), span as i64])?;
         Ok(Some((hour, span)))
     }
 
@@ -109,7 +110,7 @@ impl Commit<'_> {
         let Some((hour, span)) = self.take_expiry(Expiring::Keys, now, RETRY_WINDOW)? else { return Ok(false) };
         let rows = unless_damaged(history::rows(&self.store.db, span))?.unwrap_or_default();
         for row in rows.iter().filter(|row| hour_of(row.changed) <= hour) {
-            self.execute("DELETE FROM keys WHERE ord = ?", [row.order])?;
+            self.delete_history_row(Table::Keys, &[row.order as i64])?;
         }
         self.add_expiry(Expiring::Messages, hour, span)?;
         Ok(true)

@@ -98,6 +98,7 @@ impl Store {
         let store = Self {
             dir: dir.to_owned(),
             pins,
+            history_watchers: Default::default(),
             role,
             members: Default::default(),
             limits,

@@ -57,9 +57,10 @@ impl Store {
     /// Opens the snapshot that has been received. Its readers must be reopened.
     pub fn reopen(self, member: MemberId, key: &DiskKey) -> Result<(Self, Survey)> {
         let (dir, owner, limits, pins) = (self.dir.clone(), self.totals.owner, self.limits, self.pins());
+        let history_watchers = self.history_watchers.clone();
         drop(self);
         let (store, survey) = Self::open_replica(&dir, (owner, key), member, limits)?;
-        Ok((Self { pins, ..store }, survey))
+        Ok((Self { pins, history_watchers, ..store }, survey))
     }
 
     /// Overwrites and removes every file under the folder of a closed store, the log's too.

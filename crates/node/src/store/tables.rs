@@ -1,7 +1,7 @@
 //! The protocol's [`Tables`], over the database and the file of bodies.
 
 use super::bodies::{Extent, StoredContent, space};
-use super::history::SPAN;
+use super::history::{SPAN, Table};
 use super::rows::{Filed, InboxRow, OutboxRow, Record, RecordKey, StoredKeying, deadline_column};
 use super::{Commit, Error, Result, keys};
 use bytes::Bytes;
@@ -92,7 +92,9 @@ impl Tables for Commit<'_> {
             keying: None,
             changed: self.now,
         })?;
-        draft.retry.map_or(Ok(()), |retry| keys::insert(&self.store.db, message.order, retry))
+        let Some(retry) = draft.retry else { return Ok(()) };
+        self.note_history_row(Table::Keys, &[message.order as i64]);
+        keys::insert(&self.store.db, message.order, retry)
     }
 
     fn outgoing(&mut self, id: MessageId) -> Result<Option<OutboxRow>> {

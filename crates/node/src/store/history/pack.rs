@@ -1,6 +1,6 @@
 //! Moving messages from the tables `sent` and `ledgers` into their span's block.
 
-use super::{Block, SPAN, Settled, orders};
+use super::{Block, SPAN, Settled, Table, orders};
 use crate::store::database::{Database, blob, for_each};
 use crate::store::error::unless_damaged;
 use crate::store::rows::{Filed, LastLedger, LedgerRow, OutboxRow, SentRow, Stage, StoredKeying};
@@ -72,6 +72,7 @@ impl Commit<'_> {
             let sql = "DELETE FROM keys WHERE ord BETWEEN ?1 AND ?2
                        AND ord NOT IN (SELECT ord FROM sent WHERE ord BETWEEN ?1 AND ?2)";
             self.execute(sql, <[u64; 2]>::from(orders(span).into_inner()))?;
+            orders(span).for_each(|order| self.note_history_row(Table::Keys, &[order as i64]));
             return self.replace_block(span, &Index::new(), &[]).map(|()| 0);
         };
         let mut kept = Vec::new();
@@ -111,18 +112,19 @@ impl Commit<'_> {
 
     fn replace_block(&mut self, span: u64, indexed: &Index, messages: &[Settled]) -> Result<()> {
         let wanted = index(messages);
-        let cipher = &self.store.db.cipher;
+        let cipher = self.store.db.cipher.clone();
         for &(to, order, _) in indexed.difference(&wanted) {
-            self.execute(
-                "DELETE FROM history_index WHERE recipient = ? AND ord = ?",
-                (cipher.recipient_column(to), order),
-            )?;
+            self.delete_history_row(Table::Index, &[cipher.recipient_column(to), order as i64])?;
         }
-        wanted.difference(indexed).try_for_each(|&entry| self.store.db.index_block(entry))?;
-        self.execute("DELETE FROM history WHERE span = ?", [span])?;
+        for &(to, order, seq) in wanted.difference(indexed) {
+            self.note_history_row(Table::Index, &[cipher.recipient_column(to), order as i64]);
+            self.store.db.index_block((to, order, seq))?;
+        }
+        self.delete_history_row(Table::Blocks, &[span as i64])?;
         if !messages.is_empty() {
             let uncollected = messages.iter().any(|message| Stage::from(message.row.progress) != Stage::Collected);
             let block = cipher.seal(&Block::pack(span, messages));
+            self.note_history_row(Table::Blocks, &[span as i64]);
             self.execute("INSERT INTO history VALUES (?, ?, ?)", params![span, uncollected, block])?;
         }
         Ok(())

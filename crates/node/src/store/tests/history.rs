@@ -282,3 +282,65 @@ fn a_key_expires_at_the_same_time_whether_or_not_its_message_is_packed() {
     });
     assert_eq!(answers, [[true, false]; 2]);
 }
+
+/// Takes a backup's bytes, and calls a function before each write.
+struct Watched<F>(Vec<u8>, F);
+
+impl<F: FnMut()> std::io::Write for Watched<F> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.1();
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+fn history_tables(store: &Store) -> Vec<Vec<rusqlite::types::Value>> {
+    let rows_of = |table| {
+        let mut select = store.db.prepare(&format!("SELECT '{table}', * FROM {table} ORDER BY 2, 3, 4")).unwrap();
+        let width = select.column_count();
+        let rows = select.query_map([], |row| (0..width).map(|at| row.get(at)).collect());
+        rows.unwrap().map(Result::<_, _>::unwrap).collect::<Vec<_>>()
+    };
+    ["history", "history_index", "keys", "expiries", "runs"].into_iter().flat_map(rows_of).collect()
+}
+
+#[test]
+fn history_is_copied_while_it_changes_and_holds_back_neither_the_log_nor_erasing() {
+    let (_dir, mut store) = fresh();
+    let half_a_day = |store: &mut Store| {
+        carry(store, 200);
+        pass(store, DAY / 2);
+    };
+    (0..8).for_each(|_| half_a_day(&mut store));
+    let (backups, mut changes) = (store.backups(), 0);
+    let change_while_nothing_is_held = || {
+        let (frames, copied): (u64, u64) =
+            store.db.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| Ok((row.get(1)?, row.get(2)?))).unwrap();
+        if frames == copied && !store.pins().is_locked() && changes < 4 {
+            half_a_day(&mut store);
+            changes += 1;
+        }
+    };
+    let mut backup = Watched(Vec::new(), change_while_nothing_is_held);
+    backups.write(&mut backup).unwrap();
+    let (backup, copy) = (backup.0, tempfile::tempdir().unwrap());
+    assert_eq!(changes, 4);
+    restore(&backup[..], copy.path(), (OWNER, &KEY), None).unwrap();
+    let restored = open(copy.path(), 2).unwrap().0;
+    assert!(history_tables(&restored) == history_tables(&store));
+    assert_eq!(everything(&restored), everything(&store));
+}
+
+#[test]
+fn a_backup_that_is_not_read_fails_before_its_list_of_changes_grows_large() {
+    let watchers = crate::store::history::Watchers::default();
+    let (watcher, row) =
+        (watchers.watch(), crate::store::history::RowKey::new(crate::store::history::Table::Keys, &[1]));
+    drop(watchers.before_commit(&[row; 3]));
+    assert_eq!(watcher.take(|| Ok(())).unwrap().len(), 3);
+    (0..1100).for_each(|_| drop(watchers.before_commit(&[row; 1000])));
+    assert!(watcher.take(|| Ok(())).unwrap_err().to_string().contains("changed faster"));
+}

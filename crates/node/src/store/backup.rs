@@ -174,8 +174,8 @@ pub(super) fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connec
     let insertions = schema.tables.iter().map(|table| insertion(&db, table)).collect::<Result<Vec<_>>>()?;
     let deletion = |table: usize| Some(format!("DELETE {}", Table::named(schema.tables.get(table)?)?.where_key("=")));
     read_entries(backup, format, |entry| match entry {
-        Entry::Row { table, columns } => change(&db, insertions.get(table), &columns),
-        Entry::Deleted { table, key } => change(&db, deletion(table).as_ref(), &key),
+        Entry::Row { table, columns } => change(&db, insertions.get(table), columns.iter().map(Column::value)),
+        Entry::Deleted { table, key } => change(&db, deletion(table).as_ref(), key),
         Entry::Content { offset, bytes } => Ok(bodies.write_all_at(bytes, offset)?),
         Entry::End(_) => Ok(bodies.sync_all()?),
     })?;
@@ -183,7 +183,7 @@ pub(super) fn fill(backup: impl Read, dir: &Path) -> Result<(NewDatabase, Connec
 }
 
 /// Only what is in the backup can make such a change break a rule of the schema.
-fn change(db: &Connection, sql: Option<&String>, values: &[impl ToSql]) -> Result<()> {
+fn change(db: &Connection, sql: Option<&String>, values: impl IntoIterator<Item = impl ToSql>) -> Result<()> {
     let changed =
         db.prepare_cached(sql.ok_or_else(damaged_backup)?).and_then(|mut it| it.execute(params_from_iter(values)));
     match changed.map_err(Error::from) {

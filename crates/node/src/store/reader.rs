@@ -260,6 +260,12 @@ impl Reader {
         self.locate_content(row.content?)
     }
 
+    /// `None` unless the members hold it.
+    pub fn locate_document(&self, name: &str) -> Option<Locator> {
+        let bytes = self.db.document(name).ok()??.stored_bytes().filter(super::bodies::is_placed)?;
+        self.db.locate(bytes.start).ok()
+    }
+
     fn locate_content(&self, content: StoredContent) -> Option<Locator> {
         content.body().is_placed().then(|| self.db.locate(content.bytes().start).ok())?
     }

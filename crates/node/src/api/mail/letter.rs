@@ -3,7 +3,7 @@
 use crate::api::error::{Error, Result};
 use crate::api::types::Code;
 use crate::runtime::Handle;
-use crate::store::DocumentEdit;
+use crate::store::{DocumentEdit, wait_for};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
@@ -25,7 +25,7 @@ pub trait Document: Serialize + DeserializeOwned {
     const PREFIX: &str;
 
     fn load(office: &Handle, id: &str) -> Result<Option<Self>> {
-        let bytes = office.reader().document(&format!("{}{id}", Self::PREFIX))?;
+        let bytes = wait_for(office.document(&format!("{}{id}", Self::PREFIX)))?;
         let decoded = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
         decoded.map_err(|error| Error::new(Code::Corrupt, format!("the record of {id} cannot be read: {error}")))
     }
@@ -137,7 +137,7 @@ impl Stored {
     }
 
     pub fn chunk(&self, office: &Handle, file: &File, index: u64) -> Result<Option<Vec<u8>>> {
-        Ok(office.reader().document(&format!("{}{index}", self.file_prefix(file)))?)
+        Ok(wait_for(office.document(&format!("{}{index}", self.file_prefix(file))))?)
     }
 
     /// Chunks are stored in order, so a file that has one has all before it.

@@ -5,13 +5,14 @@ use super::view::{Attachment, Item};
 use crate::api::Piece;
 use crate::api::error::Result;
 use crate::runtime::Handle;
-use crate::store::{self, InboxRow};
+use crate::store::{self, InboxRow, wait_for};
 use splitmesh_protocol::MessageId;
 use splitmesh_sharing::{Envelope, Priority};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Longer text is offered as a file.
 const LONGEST_TEXT: u32 = 512 << 10;
+const TEXTS_AT_ONCE: u32 = 2 * LONGEST_TEXT;
 
 pub struct Received {
     pub row: InboxRow,
@@ -21,16 +22,20 @@ pub struct Received {
 }
 
 impl Received {
-    /// `None` if the message has just been collected.
-    pub fn read(office: &Handle, row: InboxRow) -> Result<Option<Self>> {
-        let (envelope, is_damaged) = match office.reader().envelope(&row) {
-            Err(store::Error::Damaged(_)) => (Some(Envelope::default()), true),
-            envelope => (envelope?, row.message.damaged),
-        };
-        Ok(envelope.map(|envelope| {
-            let piece = Piece::of(envelope.content_type.as_deref(), row.message.body_len);
-            Self { row, envelope, piece, is_damaged }
-        }))
+    /// Leaves out those that have just been collected. It blocks while other members answer, as `visit_texts` does.
+    pub fn read_all(office: &Handle, rows: Vec<InboxRow>) -> Result<Vec<Self>> {
+        let mut messages = Vec::new();
+        for (envelope, row) in wait_for(office.envelopes(&rows)).into_iter().zip(rows) {
+            let (envelope, is_damaged) = match envelope {
+                Err(store::Error::Damaged(_)) => (Some(Envelope::default()), true),
+                envelope => (envelope?, row.message.damaged),
+            };
+            messages.extend(envelope.map(|envelope| {
+                let piece = Piece::of(envelope.content_type.as_deref(), row.message.body_len);
+                Self { row, envelope, piece, is_damaged }
+            }));
+        }
+        Ok(messages)
     }
 
     /// The sender and the channel are part of it, so that nobody can add to another's letter.
@@ -50,21 +55,42 @@ impl Received {
         self.envelope.part.map_or(0, |part| part.index)
     }
 
-    /// What it says, if it is short text. A letter's files stay files.
-    pub fn text(&mut self, office: &Handle) -> Result<Option<String>> {
+    /// What each says, if it is short text. Several are fetched in one round trip.
+    pub fn visit_texts(
+        office: &Handle,
+        mut messages: &mut [Self],
+        mut visit: impl FnMut(&Self, Option<String>) -> Result<()>,
+    ) -> Result<()> {
+        while !messages.is_empty() {
+            let mut bytes = 0;
+            let fits = |message: &&Self| {
+                bytes += if message.may_be_text() { message.row.message.body_len } else { 0 };
+                bytes <= TEXTS_AT_ONCE
+            };
+            let batch;
+            (batch, messages) = messages.split_at_mut(messages.iter().take_while(fits).count());
+            let rows: Vec<_> = batch.iter().filter(|it| it.may_be_text()).map(|it| it.row.clone()).collect();
+            let mut contents = wait_for(office.bodies(&rows)).into_iter();
+            for message in batch {
+                let content = match message.may_be_text().then(|| contents.next()).flatten() {
+                    Some(Err(store::Error::Damaged(_))) => {
+                        message.is_damaged = true;
+                        None
+                    }
+                    content => content.transpose()?.flatten(),
+                };
+                let text = content.and_then(|content| String::from_utf8(content.body.into()).ok());
+                visit(message, text.filter(|text| !text.contains('\0')))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A letter's files stay files.
+    fn may_be_text(&self) -> bool {
         let Envelope { filename, content_type, part, .. } = &self.envelope;
         let is_typed_text = content_type.as_ref().is_some_and(|name| name.starts_with("text/")) && part.is_none();
-        if self.piece.is_some() || self.row.message.body_len > LONGEST_TEXT || filename.is_some() && !is_typed_text {
-            return Ok(None);
-        }
-        let body = match office.reader().body(&self.row) {
-            Err(store::Error::Damaged(_)) => {
-                self.is_damaged = true;
-                None
-            }
-            body => body?,
-        };
-        Ok(body.and_then(|bytes| String::from_utf8(bytes).ok()).filter(|text| !text.contains('\0')))
+        self.piece.is_none() && self.row.message.body_len <= LONGEST_TEXT && (filename.is_none() || is_typed_text)
     }
 
     fn attachment(&self) -> Attachment {
@@ -79,15 +105,15 @@ impl Received {
 
 /// `None` if all of them have been collected.
 pub fn item(office: &Handle, ids: &[MessageId]) -> Result<Option<Item>> {
-    let mut messages = Vec::new();
-    for id in ids {
-        let row = office.reader().in_inbox(*id)?;
-        messages.extend(row.map(|row| Received::read(office, row)).transpose()?.flatten());
-    }
+    let rows = ids.iter().filter_map(|id| office.reader().in_inbox(*id).transpose());
+    let mut messages = Received::read_all(office, rows.collect::<store::Result<_>>()?)?;
     messages.sort_by_key(|each| (each.part_index(), each.piece.as_ref().map(|piece| piece.index)));
-    let Some(first) = messages.first_mut() else { return Ok(None) };
-    let text = first.text(office)?;
-    let only_text = usize::from(text.is_some() && first.envelope.filename.is_none());
+    let (Some(first), mut text) = (messages.get_mut(..1), None) else { return Ok(None) };
+    Received::visit_texts(office, first, |_, said| {
+        text = said;
+        Ok(())
+    })?;
+    let only_text = usize::from(text.is_some() && first[0].envelope.filename.is_none());
     let (first, files) = (&messages[0], attachments(&messages[only_text..]));
     let parts = first.envelope.part.map_or(1, |part| part.count.into());
     let begun = BTreeSet::from_iter(messages.iter().map(Received::part_index)).len();

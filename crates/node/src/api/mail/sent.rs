@@ -11,6 +11,7 @@ use crate::api::messages::views;
 use crate::api::types::{Message, State};
 use crate::runtime::Handle;
 use crate::store::SentRow;
+use crate::store::wait_for;
 use splitmesh_protocol::MessageId;
 use splitmesh_sharing::Priority;
 use std::collections::BTreeSet;
@@ -46,7 +47,7 @@ impl From<Item> for Unfinished {
 
 pub fn by_program(office: &Handle, id: &str) -> Result<Option<Unfinished>> {
     let Some(row) = id.parse().ok().map(|id| office.reader().sent(id)).transpose()?.flatten() else { return Ok(None) };
-    let envelope = office.reader().sent_envelope(&row).unwrap_or_default();
+    let envelope = wait_for(office.sent_envelopes(std::slice::from_ref(&row))).remove(0).unwrap_or_default();
     let item = Item {
         kind: Kind::SentByProgram,
         offices: vec![office.office_name(row.id.to)],

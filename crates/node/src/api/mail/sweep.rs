@@ -120,10 +120,8 @@ fn has_grown(office: &Handle, id: &str, mark: &Removed) -> Result<bool> {
         let rows = office.reader().list_inbox(filter, BATCH)?;
         let Some(last) = rows.last() else { return Ok(false) };
         filter.after = Some(last.message.order);
-        for row in rows {
-            if Received::read(office, row)?.is_some_and(|message| message.item_id() == id) {
-                return Ok(true);
-            }
+        if Received::read_all(office, rows)?.iter().any(|message| message.item_id() == id) {
+            return Ok(true);
         }
     }
 }

@@ -9,9 +9,9 @@ use super::words::words;
 use crate::api::error::{Error, Result};
 use crate::api::types::Code;
 use crate::runtime::Handle;
-use crate::store::{Filter, InboxFilter, InboxRow, SentRow};
+use crate::store::{Filter, InboxFilter, InboxRow, SentRow, wait_for};
 use splitmesh_protocol::store::{Progress, Reason};
-use splitmesh_sharing::Priority;
+use splitmesh_sharing::{Envelope, Priority};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -128,9 +128,8 @@ impl Catalog {
 
     fn file_received(&self, office: &Handle, rows: Vec<InboxRow>) -> Result<()> {
         let (transaction, has_room) = (self.index.transaction()?, self.index.bytes()? < FULL_TEXT_LIMIT);
-        for row in rows {
-            let Some(mut message) = Received::read(office, row)? else { continue };
-            let (text, id, order) = (message.text(office)?, message.item_id(), message.row.message.order);
+        Received::visit_texts(office, &mut Received::read_all(office, rows)?, |message, text| {
+            let (id, order) = (message.item_id(), message.row.message.order);
             let envelope = &message.envelope;
             let item = self.index.file(Filing {
                 id: &id,
@@ -151,8 +150,8 @@ impl Catalog {
                 message.part_index(),
                 &words(texts.into_iter().flatten().map(String::as_str)),
             )?;
-            self.file_marks(office, &id, Kind::Received)?;
-        }
+            self.file_marks(office, &id, Kind::Received)
+        })?;
         Ok(transaction.commit()?)
     }
 
@@ -224,10 +223,12 @@ impl Catalog {
         old.retain(|row| row.order > too_many && row.accepted_at > too_old);
 
         let transaction = self.index.transaction()?;
+        let mut unknown = Vec::new();
         for row in new.iter().chain(&old) {
-            if !self.index.knows_sent(row.id)? {
-                self.file_program_message(office, row)?;
-            }
+            unknown.extend((!self.index.knows_sent(row.id)?).then(|| row.clone()));
+        }
+        for (row, envelope) in unknown.iter().zip(wait_for(office.sent_envelopes(&unknown))) {
+            self.file_program_message(office, row, envelope.unwrap_or_default())?;
         }
         self.index.trim_sent(too_many as i64)?;
         transaction.commit()?;
@@ -235,8 +236,8 @@ impl Catalog {
         Ok(new.len() == BATCH || self.sent.below.is_some())
     }
 
-    fn file_program_message(&self, office: &Handle, row: &SentRow) -> Result<()> {
-        let (id, envelope) = (row.id.to_string(), office.reader().sent_envelope(row).unwrap_or_default());
+    fn file_program_message(&self, office: &Handle, row: &SentRow, envelope: Envelope) -> Result<()> {
+        let id = row.id.to_string();
         let item = self.index.file(Filing {
             id: &id,
             kind: Kind::SentByProgram,
@@ -264,7 +265,7 @@ impl Catalog {
             // What a program's message said is erased when it settles, so it is filed anew without those words.
             if row.progress.is_settled() && self.index.number(&id.to_string())?.is_some() {
                 self.index.forget(&id.to_string())?;
-                self.file_program_message(office, &row)?;
+                self.file_program_message(office, &row, Envelope::default())?;
             } else {
                 self.note_progress(&row, item)?;
             }

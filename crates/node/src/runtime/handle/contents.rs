@@ -32,6 +32,24 @@ impl Handle {
         rows.iter().zip(fetched).map(finish).collect()
     }
 
+    /// It holds up no other use of the reader while it waits for another member.
+    pub async fn document(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        loop {
+            let (copies, locator) = {
+                let reader = self.reader();
+                let Some(placed) = reader.copies().cloned().zip(reader.locate_document(name)) else {
+                    return reader.document(name);
+                };
+                placed
+            };
+            match copies.read(std::slice::from_ref(&locator), Part::Whole).await.remove(0) {
+                // It has been rewritten meanwhile, and its space may have been used again.
+                Err(_) if self.reader().locate_document(name).is_none_or(|now| !now.is_same_blob(&locator)) => {}
+                read => return read.map(|opened| Some(opened.body)),
+            }
+        }
+    }
+
     /// `read_one` reads what the members do not hold.
     async fn read<T>(
         &self,

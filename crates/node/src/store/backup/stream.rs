@@ -3,8 +3,8 @@
 use crate::store::cipher::encode;
 use crate::store::database::{self, for_each};
 use crate::store::{Error, Result};
-use rusqlite::types::{ToSqlOutput, ValueRef};
-use rusqlite::{Connection, Row, ToSql};
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Row};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 
@@ -38,13 +38,13 @@ pub enum Column<'a> {
     Null,
 }
 
-impl ToSql for Column<'_> {
-    fn to_sql(&self) -> rusqlite::Result<ToSqlOutput<'_>> {
-        Ok(ToSqlOutput::Borrowed(match *self {
+impl Column<'_> {
+    pub fn value(&self) -> ValueRef<'_> {
+        match *self {
             Self::Integer(value) => ValueRef::Integer(value),
             Self::Blob(bytes) => ValueRef::Blob(bytes),
             Self::Null => ValueRef::Null,
-        }))
+        }
     }
 }
 

@@ -65,6 +65,10 @@ impl Locator {
         Self { address: 0, len: written.len, label, copies: written.locations().collect() }
     }
 
+    pub fn is_same_blob(&self, other: &Self) -> bool {
+        self.address == other.address
+    }
+
     /// Within the blob.
     fn range(&self, part: Part) -> Range<u64> {
         if part == Part::Whole { 0..self.len } else { self.label.at(0).body().bytes().end..self.len }

@@ -302,7 +302,7 @@ fn history_tables(store: &Store) -> Vec<Vec<rusqlite::types::Value>> {
         let mut select = store.db.prepare(&format!("SELECT '{table}', * FROM {table} ORDER BY 2, 3, 4")).unwrap();
         let width = select.column_count();
         let rows = select.query_map([], |row| (0..width).map(|at| row.get(at)).collect());
-        rows.unwrap().map(Result::<_, _>::unwrap).collect::<Vec<_>>()
+        rows.unwrap().map(|row| row.unwrap()).collect::<Vec<_>>()
     };
     ["history", "history_index", "keys", "expiries", "runs"].into_iter().flat_map(rows_of).collect()
 }

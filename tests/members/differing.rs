@@ -57,3 +57,19 @@ fn a_member_with_a_flipped_bit_confirms_nothing_wrong_and_copies_its_database_af
     sent.push(send(&members, &field, 4));
     assert_inbox(&[field], &sent);
 }
+
+#[test]
+fn a_member_finds_damage_that_no_command_has_touched_and_copies_its_database_afresh() {
+    let mut group = Group::up();
+    let (members, field) = (group.members.clone(), group.field.clone());
+    let sent = send(&members[2..], &field, 0);
+    members[2].wait_for_state(&sent, "delivered");
+    group.stop(2, Signal::TERM);
+    flip_a_bit_in_the_index_of_keys(&members[2]);
+    group.start(2);
+    eventually("it has found the damage", || findings(&members[0]).contains("member_differed").then_some(()));
+    eventually("one more can fail", || (list(&members[2])["failures_to_spare"] == 1).then_some(()));
+    // Two that differed would now stop.
+    group.stop(0, Signal::KILL);
+    assert_eq!(send(&members[2..], &field, 0), sent);
+}

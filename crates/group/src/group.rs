@@ -115,6 +115,11 @@ impl Group {
         self.0.process.vouch_for_reads().await
     }
 
+    /// For a replica that finds itself damaged. Returns once another's has replaced it, or one try has failed.
+    pub async fn copy_afresh(&self) {
+        self.0.process.copy_afresh().await;
+    }
+
     /// Whether that member answers this one's pulses.
     pub fn hears(&self, member: MemberId) -> bool {
         !self.0.process.is_silent(member)

@@ -8,6 +8,7 @@
 
 mod applier;
 mod backpressure;
+mod checking;
 mod entries;
 mod gate;
 mod holding;

@@ -154,7 +154,8 @@ impl Batch {
 
 async fn install(process: &Process, source: MemberId, last: LogId) {
     let applied = process.applied().applied;
-    if applied < Some(last) || process.matching.dispute() == Some(Dispute::Outvoted) {
+    let is_damaged = process.damage.lock().is_being_replaced;
+    if applied < Some(last) || is_damaged || process.matching.dispute() == Some(Dispute::Outvoted) {
         process.outbox.give_up("it needs a snapshot");
         if *process.is_own.borrow() {
             return;

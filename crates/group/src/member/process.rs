@@ -78,6 +78,7 @@ pub struct Process {
     /// Held while the status is worked out, so that an older one never replaces a newer.
     pub reporting: Mutex<()>,
     pub is_stopping: AtomicBool,
+    pub damage: Mutex<super::snapshot::Damage>,
     /// Held during a change of members.
     pub changing: Arc<tokio::sync::Mutex<()>>,
     pub submissions: mpsc::UnboundedSender<Submission>,
@@ -178,6 +179,7 @@ impl Process {
             status: watch::Sender::default(),
             reporting: Mutex::default(),
             is_stopping: AtomicBool::default(),
+            damage: Mutex::default(),
             changing: Arc::default(),
             started: Instant::now(),
             seat,

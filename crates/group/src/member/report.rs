@@ -94,7 +94,7 @@ fn status(process: &Process) -> Status {
         members: members.collect(),
         failures_to_spare: spare.min().unwrap_or(0).min(spare_writers).min(spare_copies),
         tolerates: applied.roll.tolerance().min(voters_bear).min(holdings.fewest_made.saturating_sub(1)),
-        times_outvoted: process.matching.times_outvoted(),
+        times_outvoted: process.matching.times_outvoted() + process.damage.lock().times_found,
         is_intact: process.matching.is_intact(),
     }
 }

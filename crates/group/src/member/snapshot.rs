@@ -16,6 +16,33 @@ use tokio::time::{sleep, timeout};
 /// The snapshot that one connection is taking.
 pub type Outflow = Mutex<Option<Pieces>>;
 
+/// What the replica has found in itself.
+#[derive(Default)]
+pub struct Damage {
+    pub is_being_replaced: bool,
+    pub times_found: u32,
+}
+
+impl Process {
+    /// Leaves the view, and tries once to take a snapshot from a member that serves. It does nothing if there is none.
+    pub async fn copy_afresh(&self) {
+        let applied = self.applied();
+        let others = applied.sessions().map(|(session, _)| session.member).filter(|&it| it != self.me);
+        let sources: Vec<_> = others.filter(|&it| !self.is_silent(it)).collect();
+        let Some(last) = applied.applied.filter(|_| !sources.is_empty()) else { return };
+        {
+            let mut damage = self.damage.lock();
+            // The last source may have been damaged too.
+            let source = sources[damage.times_found as usize % sources.len()];
+            damage.is_being_replaced = true;
+            self.wanted_snapshot.send_replace(Some((source, last)));
+        }
+        _ = self.wanted_snapshot.subscribe().wait_for(Option::is_none).await;
+        let mut damage = self.damage.lock();
+        *damage = Damage { is_being_replaced: false, times_found: damage.times_found + 1 };
+    }
+}
+
 /// Replaces the replica with one that has applied `last`.
 pub async fn pull(process: &Process, source: MemberId, last: LogId) -> io::Result<()> {
     let address = process.peers.addresses().remove(&source).ok_or(io::ErrorKind::AddrNotAvailable)?;

@@ -71,6 +71,10 @@ impl Holding {
         self.send(Work::Logged(placements, members));
     }
 
+    pub fn bytes_in_use(&self) -> u64 {
+        self.signals.bytes_in_use.load(SeqCst)
+    }
+
     pub fn awaits_sync(&self) -> bool {
         self.signals.awaits_sync.load(SeqCst)
     }

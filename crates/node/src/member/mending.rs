@@ -104,7 +104,8 @@ impl Mender {
 
     /// This and the next two take one step, and say whether there is more to do.
     fn scrub(&mut self, session: Session, members: &Members) -> Result<bool> {
-        let step = self.scrubber.step(session, members, &mut *self.reader.lock())?;
+        let step =
+            self.scrubber.step(session, members, self.shared.holding.bytes_in_use(), &mut *self.reader.lock())?;
         let Step::Report(report, _) = step else { return Ok(matches!(step, Step::Again)) };
         if let Report::Damaged(damaged) = &report {
             tracing::warn!(copies = damaged.len(), "this member's disk lacks copies, which the others will make again");

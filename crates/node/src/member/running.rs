@@ -2,6 +2,7 @@
 
 use super::applier::{Applier, Audience, Work};
 use super::backpressure;
+use super::checking;
 use super::mending::{Mender, Nudge};
 use super::proposer::Proposer;
 use super::readiness;
@@ -120,6 +121,7 @@ impl Member {
             outcome
         })?;
         runtime.spawn(keep_seat(Folder::at(folder.path()), seat, group.status()));
+        runtime.spawn(checking::run(shared.clone(), group.clone(), new_reader(&shared)?));
         let (timed, mut status) = (shared.clone(), group.status());
         runtime.spawn(async move { timed.writing.keep_time().await });
         runtime.spawn(async move {

@@ -1,10 +1,34 @@
-//! SQLite's own check of a database, which covers what no row's checksum does: the indexes and the pages' structure.
+//! Checks of a member's database that no command has asked for.
 
-use super::Reader;
+use super::recover::read_live_rows;
+use super::{Error, Reader, Result, Survey, bodies};
+
+/// Idempotency keys that one transaction checks.
+const PAGE: usize = 4096;
 
 impl Reader {
-    /// It reads the whole database.
+    /// SQLite's own check, which covers what no row's checksum does. It reads the whole database.
     pub fn is_intact(&self) -> bool {
         self.db.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)).is_ok_and(|it| it == "ok")
+    }
+
+    /// All that a start checks.
+    pub fn check_live_rows(&self) -> Result<()> {
+        self.db.release_memory()?;
+        let (_snapshot, mut placed) = (self.db.unchecked_transaction()?, 0);
+        read_live_rows(&self.db, &self.db.totals()?, |bytes| placed += u64::from(bodies::is_placed(&bytes)))?;
+        Survey::take(&self.db, 0, Default::default(), placed).map(drop)
+    }
+
+    /// That the index finds the next keys after an order, since one that it misses seems free. Gives the last, if any.
+    pub fn check_keys_after(&self, order: u64) -> Result<Option<u64>> {
+        let sql = "SELECT max(ord), count(*) - count(found) FROM (
+                       SELECT ord, (SELECT 1 FROM keys AS filed INDEXED BY keys_by_prefix
+                                    WHERE filed.prefix = keys.prefix AND filed.ord = keys.ord) AS found
+                       FROM keys NOT INDEXED WHERE ord > ? ORDER BY ord LIMIT ?)";
+        match self.db.prepare_cached(sql)?.query_row((order, PAGE), |row| row.try_into())? {
+            (last, 0) => Ok(last),
+            _ => Err(Error::damaged("the index of idempotency keys lacks one")),
+        }
     }
 }

@@ -131,7 +131,7 @@ impl Process {
         self.is_scrubbers_turn ^= true;
         let (members, shelf) = (&self.db.members, &mut OwnCopies(&self.db, disk));
         let Ok(step) = match self.is_scrubbers_turn {
-            true => self.scrubber.step(session, members, shelf),
+            true => self.scrubber.step(session, members, 0, shelf),
             false => self.repairer.step(now, members, &self.census, shelf),
         };
         if let Step::Report(report, writes) = step {

@@ -8,7 +8,8 @@ use crate::store::error::unless_damaged;
 use crate::store::{Error, Reader, Result};
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
-use splitmesh_placement::{Address, Blob, Location, MemberId, Shelf, Written};
+use rustix::fs::Advice;
+use splitmesh_placement::{Address, BLOCK, Blob, Location, MemberId, Shelf, Written};
 use splitmesh_protocol::store::{Content, with_secrets};
 use splitmesh_sharing::Envelope;
 use std::collections::BTreeMap;
@@ -238,6 +239,13 @@ impl Shelf for Reader {
     /// A sector that cannot be read is damage, if another member has the blob.
     fn read(&mut self, blob: &Blob, offset: u64) -> Result<Option<Bytes>> {
         let Some(copies) = self.bodies.copies() else { return Ok(None) };
+        // The kernel's copy would hide what has happened to the disk's.
+        let _ = rustix::fs::fadvise(
+            &*copies.file,
+            offset,
+            blob.len.next_multiple_of(BLOCK).try_into().ok(),
+            Advice::DontNeed,
+        );
         match copies.own_copy(&Locator::of(blob.clone())?, offset) {
             Err(Error::Io(_)) if blob.copies.len() > 1 => Ok(None),
             read => read,

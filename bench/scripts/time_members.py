@@ -4,6 +4,7 @@
 accept   --rate messages a second, and how long each takes to be accepted
 flood    as many as --clients can send
 repair   --gigabytes in the outbox and --rate a second; a member loses its disk, and the others make its copies again
+history  --gigabytes of history and --rate a second; a member loses its disk, and takes a snapshot
 """
 
 import argparse
@@ -14,16 +15,30 @@ import os
 import random
 import shutil
 import signal
+import sqlite3
 import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 THREADS = 16
 NOISE = memoryview(random.Random(0).randbytes(2 << 20))
+
+# As at a hub that writes to 3,000 offices: blocks of 128 messages, their index, and the keys of the last twentieth.
+# The rows are noise, under numbers that no message reaches, so they are copied and never read.
+FILL_HISTORY = """
+    PRAGMA journal_mode = OFF;
+    INSERT INTO history {count_to} {blocks}) SELECT (1 << 40) + n, 0, randomblob(17000) FROM numbers;
+    INSERT INTO history_index {count_to} {blocks} * 128) SELECT n * 3000 / ({blocks} * 128), n, n >> 12 FROM numbers;
+    INSERT INTO keys {count_to} {blocks} * 128 / 20) SELECT (1 << 47) + n, random() >> 20, randomblob(52) FROM numbers;
+    PRAGMA journal_mode = WAL;
+"""
+COUNT_TO = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n <"
+BYTES_A_BLOCK = 19_400
 
 
 @dataclass
@@ -127,6 +142,51 @@ def repair(options: argparse.Namespace, load: Load, members: list[dict[str, Any]
     return {"lost_mb": lost_bytes // 10**6, "seconds": seconds, "before": figures(before), "during": figures(during)}
 
 
+def history(options: argparse.Namespace, load: Load, members: list[dict[str, Any]]) -> dict[str, Any]:
+    def fill(member: dict[str, Any]) -> None:
+        with closing(sqlite3.connect(Path(member["dir"]) / "data/store.db")) as db:
+            db.executescript(FILL_HISTORY.format(count_to=COUNT_TO, blocks=options.gigabytes * 2**30 // BYTES_A_BLOCK))
+
+    def wait_until_whole() -> None:
+        while failures_to_spare(options.binary, members[0]) == 0:
+            time.sleep(0.2)
+
+    *kept, lost = members
+    for member in members:
+        os.kill(member["pid"], signal.SIGTERM)
+    time.sleep(5)
+    with ExitStack() as running, ThreadPoolExecutor() as pool:
+
+        def start(member: dict[str, Any]) -> subprocess.Popen[bytes]:
+            process = subprocess.Popen([options.binary, "office", "--dir", member["dir"]], stderr=subprocess.DEVNULL)
+            running.callback(running.enter_context(process).kill)
+            return process
+
+        list(pool.map(fill, kept))
+        *_, doomed = map(start, members)
+        wait_until_whole()
+        load.members, load.seconds = load.members[:-1], 5
+        before, during, most_wal = play(load), list[Sent](), 0
+        doomed.kill()
+        doomed.wait()
+        shutil.rmtree(Path(lost["dir"]) / "data")
+        began = time.time()
+        start(lost)
+        time.sleep(1)
+        whole = pool.submit(wait_until_whole)
+        ended = list[float]()
+        whole.add_done_callback(lambda _: ended.append(time.time()))
+        while not ended:
+            playing = pool.submit(play, load)
+            while not playing.done():
+                most_wal = max(most_wal, *((Path(it["dir"]) / "data/store.db-wal").stat().st_size for it in kept))
+                time.sleep(0.2)
+            during += playing.result()
+        copied = (Path(lost["dir"]) / "data/store.db").stat().st_size
+    sizes = {"copied_mb": copied // 10**6, "most_wal_mb": most_wal // 10**6}
+    return sizes | {"seconds": round(ended[0] - began), "before": figures(before), "during": figures(during)}
+
+
 def usage(member: dict[str, Any]) -> tuple[float, int]:
     """Its CPU time in seconds, and its peak memory in MB."""
     ticks = Path(f"/proc/{member['pid']}/stat").read_text().split()[13:15]
@@ -148,8 +208,8 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
     time.sleep(2)
     addresses = [member["api"].removeprefix("http://") for member in members]
     load = Load(addresses, office["token"], options.seconds, options.clients, options.rate * (options.case != "flood"))
-    if options.case == "repair":
-        return repair(options, load, members)
+    if losing := {"repair": repair, "history": history}.get(options.case):
+        return losing(options, load, members)
     sent = play(load)
     cpu, peaks = zip(*map(usage, members), strict=True)
     return figures(sent) | {"cpu_ms_a_message": round(sum(cpu) * 1000 / len(sent), 2), "peak_mb": max(peaks)}
@@ -157,7 +217,7 @@ def measure(options: argparse.Namespace, folder: Path) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("case", choices=["accept", "flood", "repair"])
+    parser.add_argument("case", choices=["accept", "flood", "repair", "history"])
     parser.add_argument("--binary", default="target/release/splitmesh")
     parser.add_argument("--dir", help="where the members keep their data")
     parser.add_argument("--tolerate", type=int, help="lost members; default: the most possible")

@@ -35,12 +35,25 @@ pub enum Refusal {
     Unable,
 }
 
+/// The blocks that a database names. A snapshot brings unadopted content at its source's offsets, where the catalog may
+/// still list copies that this member has lost. So the two can overlap, and a block is free only once neither has it.
+#[derive(Clone, Default)]
+pub struct Named {
+    /// By the catalog.
+    pub listed: RangeSet<u64>,
+    /// By rows from before there was one.
+    pub unadopted: RangeSet<u64>,
+}
+
 pub struct Holder {
     me: MemberId,
     members: Members,
     serving: Option<Serving>,
-    /// With those that a crash would bring back into the catalog.
+    /// With those that a crash would bring back into the database.
     named: RangeSet<u64>,
+    unadopted: RangeSet<u64>,
+    /// Those of `unadopted` that the catalog lists too.
+    named_twice: RangeSet<u64>,
     freed: RangeSet<u64>,
     /// Freed by entries that the database's sync under way covers.
     syncing: RangeSet<u64>,
@@ -54,10 +67,11 @@ struct Serving {
 }
 
 impl Holder {
-    /// `named` has the blocks that the database lists, as it is on the disk.
-    pub fn new(me: MemberId, named: RangeSet<u64>) -> Self {
+    /// For the database as it is on the disk.
+    pub fn new(me: MemberId, Named { listed, unadopted }: Named) -> Self {
+        let (named, named_twice) = (&listed | &unadopted, &listed & &unadopted);
         let (members, serving, freed, syncing) = Default::default();
-        Self { me, members, serving, named, freed, syncing }
+        Self { me, members, serving, named, unadopted, named_twice, freed, syncing }
     }
 
     /// `is_in_view` says whether the member's session is this very process's.
@@ -104,12 +118,20 @@ impl Holder {
     fn name(&mut self, blocks: Range<u64>) {
         self.freed.remove(blocks.clone());
         self.syncing.remove(blocks.clone());
+        let within = |own: &Range<u64>| own.start.max(blocks.start)..own.end.min(blocks.end);
+        self.named_twice.extend(self.unadopted.overlapping(&blocks).map(within));
         self.named.insert(blocks);
     }
 
-    /// The database no longer lists these blocks.
-    pub fn free(&mut self, blocks: Range<u64>) {
-        self.freed.insert(blocks);
+    /// The row that named these blocks has been adopted, or has gone.
+    pub fn free_unadopted(&mut self, blocks: Range<u64>) {
+        self.unadopted.remove(blocks.clone());
+        self.free(blocks);
+    }
+
+    fn free(&mut self, blocks: Range<u64>) {
+        self.freed.extend(self.named_twice.gaps(&blocks));
+        self.named_twice.remove(blocks);
         if is_planted(Bug::SpaceReusedTooEarly) {
             self.before_sync();
             self.after_sync();
@@ -167,5 +189,42 @@ impl Serving {
     fn end_job(&mut self, job: (Session, u64), named: &RangeSet<u64>) {
         let orphans = self.pending.remove(&job).into_iter().flatten().filter(|blocks| !named.overlaps(blocks));
         orphans.for_each(|blocks| self.space.release(blocks));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BLOCK, View};
+
+    /// Frees the two claims on the first block in the order given, and after each asks where a new blob would go.
+    fn offsets_given(is_listed_later: bool, unadopted_goes_first: bool) -> [u64; 2] {
+        let (first, mut members) = (RangeSet::from_iter(Some(0..BLOCK)), Members::default());
+        members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
+        let listed = if is_listed_later { RangeSet::new() } else { first.clone() };
+        let (mut holder, copy) =
+            (Holder::new(1, Named { listed, unadopted: first }), Location { member: 1, offset: 0 });
+        if is_listed_later {
+            holder.on_event(&Event::Moved { len: BLOCK, before: None, after: Some(vec![copy]) });
+        }
+        holder.on_members(&members, true, BLOCK);
+        let session = members.session_of(1).unwrap();
+        [unadopted_goes_first, !unadopted_goes_first].map(|is_unadopted| {
+            match is_unadopted {
+                true => holder.free_unadopted(0..BLOCK),
+                false => holder.on_event(&Event::Moved { len: BLOCK, before: Some(vec![copy]), after: None }),
+            }
+            holder.before_sync();
+            holder.after_sync();
+            let (since, blobs) = (Duration::ZERO, vec![(0, BLOCK)]);
+            holder.allocate(&Put { writer: session, holder: session, is_new_mail: true, since, blobs }).unwrap()[0]
+        })
+    }
+
+    #[test]
+    fn a_block_that_the_catalog_and_an_unadopted_row_both_name_is_freed_once() {
+        for (is_listed_later, unadopted_goes_first) in [(false, false), (false, true), (true, false), (true, true)] {
+            assert_eq!(offsets_given(is_listed_later, unadopted_goes_first), [BLOCK, 0]);
+        }
     }
 }

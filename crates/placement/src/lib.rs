@@ -24,7 +24,7 @@ mod writer;
 pub use catalog::{Address, Blob, Catalog, Event, FIRST_ADDRESS, Location, Report, Shelf, Table};
 pub use census::{Census, Holdings};
 pub use delay::QueueDelay;
-pub use holder::{Holder, Put, Refusal};
+pub use holder::{Holder, Named, Put, Refusal};
 pub use manifest::{Manifest, Receipt, Turn, Written};
 pub use members::{MemberId, Members, Session, View};
 pub use repair::{Repairer, Step};

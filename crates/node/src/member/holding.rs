@@ -3,8 +3,7 @@
 use crate::store::{BodyDisk, Pins, Placements};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rangemap::RangeSet;
-use splitmesh_placement::{Holder, MemberId, Members, Put, Refusal};
+use splitmesh_placement::{Holder, MemberId, Members, Named, Put, Refusal};
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
@@ -29,7 +28,7 @@ enum Work {
     BeforeSync,
     AfterSync,
     /// A snapshot has replaced the database, which names these blocks.
-    Reopen(RangeSet<u64>, BodyDisk, mpsc::Sender<Written>),
+    Reopen(Named, BodyDisk, mpsc::Sender<Written>),
     Stop,
 }
 
@@ -49,7 +48,7 @@ pub struct Holding {
 }
 
 impl Holding {
-    pub fn start(me: MemberId, dir: &Path, named: RangeSet<u64>, pins: Pins) -> io::Result<Self> {
+    pub fn start(me: MemberId, dir: &Path, named: Named, pins: Pins) -> io::Result<Self> {
         let ((work, to_do), signals) = (mpsc::channel(), Arc::<Signals>::default());
         let (disk, to_sync) = open(dir, &signals)?;
         let holder = Holder::new(me, named);
@@ -89,7 +88,7 @@ impl Holding {
         self.signals.pinned_until.lock().insert(member, Instant::now() + life);
     }
 
-    pub fn reopen(&self, dir: &Path, named: RangeSet<u64>) -> io::Result<()> {
+    pub fn reopen(&self, dir: &Path, named: Named) -> io::Result<()> {
         open(dir, &self.signals).map(|(disk, to_sync)| self.send(Work::Reopen(named, disk, to_sync)))
     }
 
@@ -173,7 +172,7 @@ impl Thread {
             }
             Work::Logged(Placements { events, freed, .. }, members) => {
                 events.iter().for_each(|event| self.holder.on_event(event));
-                freed.into_iter().for_each(|blocks| self.holder.free(blocks));
+                freed.into_iter().for_each(|blocks| self.holder.free_unadopted(blocks));
                 if let Some((members, is_in_view)) = members {
                     self.holder.on_members(&members, is_in_view, self.disk.file_len());
                 }

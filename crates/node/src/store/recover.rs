@@ -55,7 +55,8 @@ impl Store {
         };
         let (mut store, _) = Self::recover(dir, Self::connect(dir, owner)?, limits, replica)?;
         // A snapshot has the figure of the member that gave it.
-        store.totals.space = survey.named.iter().map(|blocks| blocks.end - blocks.start).sum();
+        let in_use = survey.named.listed.iter().chain(survey.named.unadopted.iter());
+        store.totals.space = in_use.map(|blocks| blocks.end - blocks.start).sum();
         store.members = store.db.members()?.unwrap_or_default().1;
         store.db.commit_without_syncing()?;
         Ok((store, survey))

@@ -60,7 +60,7 @@ impl Process {
         Self {
             id,
             me,
-            holder: Holder::new(me, own.collect()),
+            holder: Holder::new(me, crate::Named { listed: own.collect(), ..Default::default() }),
             census: db.census(),
             db,
             syncing: None,

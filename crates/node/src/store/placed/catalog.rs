@@ -8,7 +8,7 @@ use crate::store::database::{self, Database, blob};
 use crate::store::{Commit, Error, Result};
 use rangemap::RangeSet;
 use splitmesh_placement::{
-    Address, BLOCK, Blob, Catalog, Census, Event, Location, Manifest, MemberId, Report, Table, View, blocks,
+    Address, BLOCK, Blob, Catalog, Census, Event, Location, Manifest, MemberId, Named, Report, Table, View, blocks,
 };
 use splitmesh_protocol::store::Content;
 use splitmesh_sharing::Envelope;
@@ -58,7 +58,7 @@ impl Table for &Database {
 #[derive(Default)]
 pub struct Survey {
     /// The blocks of its file that are in use.
-    pub named: RangeSet<u64>,
+    pub named: Named,
     pub census: Census,
     /// Whether rows still name its file directly.
     pub has_unadopted: bool,
@@ -67,10 +67,11 @@ pub struct Survey {
 impl Survey {
     /// `own` has the blocks that rows name directly, and `placed` counts the blobs that they name.
     pub(in crate::store) fn take(db: &Database, me: MemberId, own: RangeSet<u64>, placed: u64) -> Result<Self> {
-        let mut survey = Self { has_unadopted: !own.is_empty(), named: own, census: Census::default() };
+        let (has_unadopted, named) = (!own.is_empty(), Named { listed: RangeSet::new(), unadopted: own });
+        let mut survey = Self { has_unadopted, named, census: Census::default() };
         database::scan(db, "copies", placed, |columns| {
             let blob: Blob = db.cipher.unseal(blob(columns, 0)?, WHAT)?;
-            survey.named.extend(blob.offset_at(me).map(|offset| blocks(offset..offset + blob.len)));
+            survey.named.listed.extend(blob.offset_at(me).map(|offset| blocks(offset..offset + blob.len)));
             survey.census.add(&blob.copies);
             Ok(true)
         })?;

@@ -22,8 +22,8 @@ const BATCH_MESSAGES: usize = 256;
 pub async fn stream(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
     let limit = query.limit;
     let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
-    let mut batches =
-        Batches { api: api.0.clone(), rows: Walk::new(Rows(inbox), after, limit), unread: VecDeque::new() };
+    let rows = Walk::new(Rows(inbox), after, limit);
+    let mut batches = Batches { api: api.0.clone(), rows, unread: VecDeque::new(), is_vouched_for: false };
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded) = next {
@@ -56,6 +56,9 @@ struct Batches {
     api: Arc<Api>,
     rows: Walk<Rows>,
     unread: VecDeque<InboxRow>,
+    /// A majority has matched what `unread` was read from. On a busy member that takes a commit's time, which must
+    /// not be spent on every megabyte.
+    is_vouched_for: bool,
 }
 
 impl Batches {
@@ -67,6 +70,7 @@ impl Batches {
                     let id = self.unread.pop_front().expect("it stopped at this row").message.id;
                     if inbox::load(&self.api, id).await?.is_some() {
                         self.api.office.reader().in_inbox(id)?.into_iter().for_each(|row| self.unread.push_front(row));
+                        self.is_vouched_for = false;
                     }
                 }
                 Batch::Stopped(error) => return Err(Error::from(error)),
@@ -91,6 +95,8 @@ impl Batches {
                 };
                 let mut row = self.unread.pop_front().expect("each content has its row");
                 row.message.damaged = false;
+                // That it has been collected is news from a later entry.
+                self.is_vouched_for &= content.is_some();
                 if let Some(Content { envelope, body }) = content {
                     let mut line = serde_json::to_vec(&inbox::entry(&api, &row, envelope)).expect("it is plain data");
                     line.push(b'\n');
@@ -98,9 +104,21 @@ impl Batches {
                 }
             }
             if !parts.is_empty() {
-                return peers::vouch(&api).await.map(|()| Batch::Read(Loaded { parts, memory }));
+                if !std::mem::replace(&mut self.is_vouched_for, true) {
+                    peers::vouch(&api).await?;
+                }
+                return Ok(Batch::Read(Loaded { parts, memory }));
             }
         }
+    }
+
+    async fn read_more_rows(&mut self) -> Result<()> {
+        for _ in 0..BATCH_MESSAGES {
+            let Some(row) = self.rows.next().await? else { break };
+            self.unread.push_back(row);
+            self.is_vouched_for = false;
+        }
+        Ok(())
     }
 
     /// How many of the unread rows make the next batch, and their bytes.
@@ -108,7 +126,7 @@ impl Batches {
         let (mut count, mut bytes) = (0, 0);
         while count < BATCH_MESSAGES {
             if count == self.unread.len() {
-                self.unread.extend(self.rows.next().await?);
+                self.read_more_rows().await?;
             }
             let len = self.unread.get(count).map(|row| u64::from(row.message.body_len));
             let Some(len) = len.filter(|len| count == 0 || bytes + len <= BATCH_BYTES) else { break };

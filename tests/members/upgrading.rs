@@ -21,11 +21,13 @@ fn run_again_in_a_namespace() {
     assert!(common::Ran(ran.unwrap()).ok().stdout().contains("1 passed"));
 }
 
+/// Each priority keeps an order of its own, so `names` has the bulk mail last.
 #[track_caller]
 fn assert_files(office: &Office, names: &[&str]) {
     let office = std::slice::from_ref(office);
     let listed = || insist(office, "GET", "/v1/inbox", &[], b"").json()["messages"].as_array().cloned();
-    let inbox = eventually("all the mail has come", || listed().filter(|inbox| inbox.len() >= names.len()));
+    let mut inbox = eventually("all the mail has come", || listed().filter(|inbox| inbox.len() >= names.len()));
+    inbox.sort_by_key(|entry| entry["priority"] == "bulk");
     assert_eq!(Vec::from_iter(inbox.iter().map(|entry| entry["filename"].as_str().unwrap())), names);
     for (entry, name) in inbox.iter().zip(names) {
         let path = format!("/v1/inbox/{}", entry["id"].as_str().unwrap());

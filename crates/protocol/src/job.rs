@@ -3,7 +3,7 @@
 mod buffer;
 mod gathered;
 
-pub(crate) use buffer::{Buffer, Extent};
+pub(crate) use buffer::{Block, Buffer, Extent};
 pub use buffer::{HeapScratch, Scratch, Spilled};
 pub(crate) use gathered::Gathered;
 

@@ -12,8 +12,8 @@ pub(crate) use witnesses::witnesses_asked;
 
 use crate::fair_queue::{FairQueue, Queue, Source};
 use crate::tuning::{LinkTuning, RelayTuning, Tuning};
-use crate::wire::{Frame, FrameError, Refusal, cost_on_link};
-use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, Warning};
+use crate::wire::{Frame, FrameError, OutgoingFrame, Refusal, cost_on_link};
+use crate::{LinkAction, LinkId, MAX_FRAME, Notice, OfficeName, Time, UnsealedAction, Warning};
 use ration::Ration;
 use rustc_hash::FxHashMap;
 use spacing::{Meter, Spacer};
@@ -89,7 +89,7 @@ pub(crate) struct Links {
     next_warning: BTreeMap<&'static str, Time>,
     /// The relays that have refused this node, and not answered a ping since.
     refusers: BTreeSet<Slot>,
-    pub actions: VecDeque<LinkAction>,
+    pub actions: VecDeque<UnsealedAction>,
     pub notices: VecDeque<Notice>,
     pub events: VecDeque<LinkEvent>,
     pub counters: LinkCounters,
@@ -179,7 +179,7 @@ impl Links {
 
     pub fn dial(&mut self, now: Time, addresses: Vec<String>) -> LinkId {
         let link = self.open(now, true);
-        self.actions.push_back(LinkAction::Dial { link, addresses });
+        self.actions.push_back(LinkAction::Dial { link, addresses }.into());
         link
     }
 
@@ -269,7 +269,7 @@ impl Links {
     pub fn close(&mut self, link: LinkId) {
         if self.table.contains_key(&link) {
             self.spacer.set(link, Time::ZERO, &mut self.actions);
-            self.actions.push_back(LinkAction::Close { link });
+            self.actions.push_back(LinkAction::Close { link }.into());
             self.on_closed(link);
         }
     }
@@ -300,15 +300,17 @@ impl Links {
     }
 
     /// Sends now, or queues until the link is admitted and has room.
-    pub fn send(&mut self, link: LinkId, source: Source, frame: Vec<u8>) {
-        if frame.len() > MAX_FRAME || !self.table.contains_key(&link) {
+    pub fn send(&mut self, link: LinkId, source: Source, frame: impl Into<OutgoingFrame>) {
+        let frame = frame.into();
+        if frame.byte_len() > MAX_FRAME || !self.table.contains_key(&link) {
             self.counters.overflowed += 1;
         } else if self.is_writable(link) && !self.queues.contains_key(&link) {
             self.emit(link, frame);
         } else {
             let queue = self.queues.entry(link).or_default();
             self.queued_bytes -= queue.bytes();
-            queue.push((source.0, (source.1, ())), frame);
+            // It may wait for long, and must not keep its transfer's other shares meanwhile.
+            queue.push((source.0, (source.1, ())), frame.seal());
             self.queued_bytes += queue.bytes();
             self.shed_down_to(link, self.tuning.relay.table.link_queue_bytes);
             while self.queued_bytes > self.tuning.relay.table.all_queues_bytes
@@ -344,9 +346,9 @@ impl Links {
         self.queued_bytes += queue.bytes();
     }
 
-    fn emit(&mut self, link: LinkId, frame: Vec<u8>) {
+    fn emit(&mut self, link: LinkId, frame: impl Into<OutgoingFrame>) {
         self.counters.sent_frames += 1;
-        self.spacer.send(link, frame, &mut self.actions);
+        self.spacer.send(link, frame.into(), &mut self.actions);
     }
 
     /// For an office: while it is busy, both ends of each link space their writes, by no more than `affordable`.
@@ -364,6 +366,11 @@ impl Links {
             let admitted: BTreeSet<LinkId> = admitted.map(|(link, _)| *link).collect();
             admitted.into_iter().for_each(|link| self.agree_spacing(link));
         }
+    }
+
+    /// What this office has asked of its relays.
+    pub fn spacing(&self) -> Time {
+        Time::from_millis(self.spacing_ms.into())
     }
 
     fn agree_spacing(&mut self, link: LinkId) {
@@ -410,17 +417,26 @@ impl Links {
 
     /// Deals with upkeep, and returns a member's frame if the owner has anything to do with it.
     pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, bytes: &'a [u8]) -> Option<(Member, Frame<'a>)> {
+        self.on_parsed(now, link, bytes.len(), Frame::parse(bytes))
+    }
+
+    pub fn on_parsed<'a>(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        len: usize,
+        frame: Result<Frame<'a>, FrameError>,
+    ) -> Option<(Member, Frame<'a>)> {
         let state = self.table.get_mut(&link)?;
         state.heard_at = now;
         state.member.into_iter().for_each(|member| self.witnesses.hear(now, member));
         self.counters.received_frames += 1;
-        let frame = Frame::parse(bytes);
         self.counters.malformed += u64::from(matches!(frame, Err(FrameError::Malformed)));
         let frame = frame.ok()?;
         match (state.member, frame) {
             (_, Frame::Update(update)) => {
                 let is_news = self.on_update(now, link, &update);
-                self.note_fetched(now, link, bytes.len() as u64, is_news);
+                self.note_fetched(now, link, len as u64, is_news);
             }
             (_, Frame::MoreUpdates) => self.on_page_end(link),
             (None, Frame::Ping) => state.owed_pong = true,

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::warning::Warning;
-use crate::wire::GoodTag;
+use crate::wire::{CheckedShare, OutgoingFrame};
 use splitmesh_roster::{PublicKey, Update};
 
 pub const MAX_FRAME: usize = 65_535;
@@ -33,6 +33,43 @@ pub enum LinkAction {
     },
 }
 
+/// A [`LinkAction`] whose last work can be left to the thread that carries it out.
+#[derive(Debug)]
+pub enum UnsealedAction {
+    Send { link: LinkId, frame: OutgoingFrame },
+    Ready(LinkAction),
+}
+
+impl UnsealedAction {
+    pub fn link(&self) -> LinkId {
+        match self {
+            Self::Send { link, .. } => *link,
+            Self::Ready(
+                LinkAction::Dial { link, .. }
+                | LinkAction::Send { link, .. }
+                | LinkAction::Close { link }
+                | LinkAction::ResendOften { link, .. },
+            ) => *link,
+        }
+    }
+
+    pub fn seal(self) -> LinkAction {
+        match self {
+            Self::Send { link, frame } => LinkAction::Send { link, frame: frame.seal() },
+            Self::Ready(action) => action,
+        }
+    }
+}
+
+impl From<LinkAction> for UnsealedAction {
+    fn from(action: LinkAction) -> Self {
+        match action {
+            LinkAction::Send { link, frame } => Self::Send { link, frame: frame.into() },
+            other => Self::Ready(other),
+        }
+    }
+}
+
 pub trait Machine {
     /// Someone has connected. `None` refuses them.
     fn on_incoming(&mut self, now: Time) -> Option<LinkId>;
@@ -42,8 +79,8 @@ pub trait Machine {
     fn on_old_protocol(&mut self, _now: Time, _key: PublicKey) {}
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]);
     /// The same, for a frame that this machine's [`TagChecker`](crate::wire::TagChecker) has passed.
-    fn on_checked_frame(&mut self, now: Time, link: LinkId, frame: &[u8], _tag: GoodTag) {
-        self.on_frame(now, link, frame);
+    fn on_checked_share(&mut self, now: Time, link: LinkId, share: &CheckedShare) {
+        self.on_frame(now, link, &share.frame().encode());
     }
     /// The link has ended, or its dial has failed.
     fn on_closed(&mut self, now: Time, link: LinkId);
@@ -52,6 +89,14 @@ pub trait Machine {
     /// Call after each batch of inputs and when the returned time comes, then drain the polls.
     fn advance(&mut self, now: Time) -> Time;
     fn poll_link(&mut self) -> Option<LinkAction>;
+    /// In place of [`Self::poll_link`], for a driver whose links are on other threads.
+    fn poll_unsealed(&mut self) -> Option<UnsealedAction> {
+        self.poll_link().map(UnsealedAction::from)
+    }
+    /// The driver may leave this long between turns, so that each takes more inputs at once.
+    fn turn_gap(&self) -> Time {
+        Time::ZERO
+    }
     fn poll_notice(&mut self) -> Option<Notice>;
 }
 

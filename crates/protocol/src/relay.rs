@@ -7,7 +7,7 @@ mod tests;
 use crate::links::{LinkEvent, Links, backoff, jitter, witnesses_asked};
 use crate::tuning::RelayTuning;
 use crate::wire::{Body, Frame, MuteTarget};
-use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, Warning};
+use crate::{LinkAction, LinkId, Machine, Notice, StartError, Time, UnsealedAction, Warning};
 use offices::{NoRoute, Offices};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -391,7 +391,7 @@ impl Machine for Relay {
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
-        self.links.actions.pop_front()
+        self.links.actions.pop_front().map(UnsealedAction::seal)
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {

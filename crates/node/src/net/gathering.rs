@@ -17,13 +17,15 @@ impl Gathering {
         Self { period, ..Self::default() }
     }
 
-    pub fn on_turn(&mut self, now: Time, links_with_input: usize) {
+    /// A machine may allow a longer pause than the period: `turn_gap`.
+    pub fn on_turn(&mut self, now: Time, links_with_input: usize, turn_gap: Duration) {
+        let period = self.period.max(turn_gap);
         self.pause_until = None;
-        if links_with_input == 0 || self.period.is_zero() {
+        if links_with_input == 0 || period.is_zero() {
             return;
         }
-        let soon_after_last = self.last_input.replace(now).is_some_and(|last| now < last + self.period);
-        self.pause_until = (soon_after_last || links_with_input > 1).then_some(now + self.period);
+        let soon_after_last = self.last_input.replace(now).is_some_and(|last| now < last + period);
+        self.pause_until = (soon_after_last || links_with_input > 1).then_some(now + period);
     }
 
     pub fn pause_until(&self) -> Option<Time> {
@@ -39,7 +41,7 @@ mod tests {
     fn only_a_burst_causes_a_pause() {
         let mut gathering = Gathering::every(Duration::from_millis(10));
         let pauses = [(0, 1), (50, 1), (52, 1), (62, 7), (72, 0), (200, 1)].map(|(at, links)| {
-            gathering.on_turn(Time::from_millis(at), links);
+            gathering.on_turn(Time::from_millis(at), links, Duration::ZERO);
             gathering.pause_until().map(|until| until.as_millis())
         });
         assert_eq!(pauses, [None, None, Some(62), Some(72), None, None]);

@@ -1,8 +1,8 @@
 //! What passes between a machine's thread and one thread of links: actions one way and inputs the other, in batches.
 
 use super::transport::Waker;
-use splitmesh_protocol::wire::{GoodTag, TagChecker};
-use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time};
+use splitmesh_protocol::wire::{CheckedShare, TagChecker};
+use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time, UnsealedAction};
 use splitmesh_roster::PublicKey;
 use std::collections::VecDeque;
 use std::mem;
@@ -16,32 +16,40 @@ const MOST_OUTPUT: usize = 2 << 20;
 enum Input {
     Connected(PublicKey),
     OldProtocol(PublicKey),
-    Frame { len: usize, tag: Option<GoodTag> },
+    Frame { len: usize },
     Closed,
     Pressure(bool),
 }
 
 #[derive(Default)]
 pub struct Inputs {
+    shares: Vec<(LinkId, CheckedShare)>,
+    share_bytes: usize,
+    /// All else, and its frames end to end.
     list: Vec<(LinkId, Input)>,
-    /// The frames, end to end.
     frames: Vec<u8>,
 }
 
+/// Shares go first, each sender's together, so that its conversation is fetched into the cache once.
+pub fn feed(batches: &mut [Inputs], machine: &mut impl Machine, now: Time) {
+    let shares = batches.iter().flat_map(|batch| &batch.shares);
+    let mut shares: Vec<_> = shares.map(|entry| (entry.1.sender(), entry)).collect();
+    shares.sort_by_key(|(sender, _)| *sender);
+    shares.into_iter().for_each(|(_, (link, share))| machine.on_checked_share(now, *link, share));
+    batches.iter_mut().for_each(|batch| batch.feed_rest(machine, now));
+}
+
 impl Inputs {
-    pub fn feed(&mut self, machine: &mut impl Machine, now: Time) {
+    fn feed_rest(&mut self, machine: &mut impl Machine, now: Time) {
         let mut frames = &self.frames[..];
         for (link, input) in self.list.drain(..) {
             match input {
                 Input::Connected(key) => machine.on_connected(now, link, key),
                 Input::OldProtocol(key) => machine.on_old_protocol(now, key),
-                Input::Frame { len, tag } => {
+                Input::Frame { len } => {
                     let frame;
                     (frame, frames) = frames.split_at(len);
-                    match tag {
-                        Some(tag) => machine.on_checked_frame(now, link, frame, tag),
-                        None => machine.on_frame(now, link, frame),
-                    }
+                    machine.on_frame(now, link, frame);
                 }
                 Input::Closed => machine.on_closed(now, link),
                 Input::Pressure(blocked) => machine.on_pressure(now, link, blocked),
@@ -50,14 +58,20 @@ impl Inputs {
         self.frames.clear();
     }
 
+    fn is_empty(&self) -> bool {
+        self.list.is_empty() && self.shares.is_empty()
+    }
+
     fn bytes(&self) -> usize {
-        self.frames.len() + size_of_val(&self.list[..])
+        self.frames.len() + size_of_val(&self.list[..]) + self.share_bytes + size_of_val(&self.shares[..])
     }
 
     fn append(&mut self, later: &mut Self) {
-        if self.list.is_empty() {
+        if self.is_empty() {
             return mem::swap(self, later);
         }
+        self.shares.append(&mut later.shares);
+        self.share_bytes += mem::take(&mut later.share_bytes);
         self.list.append(&mut later.list);
         self.frames.append(&mut later.frames);
     }
@@ -67,12 +81,13 @@ impl Inputs {
 pub struct Deputy {
     tag_checker: TagChecker,
     inputs: Inputs,
-    actions: VecDeque<LinkAction>,
+    actions: VecDeque<UnsealedAction>,
+    turn_gap: Time,
 }
 
 impl Deputy {
     pub fn new(tag_checker: TagChecker) -> Self {
-        Self { tag_checker, inputs: Inputs::default(), actions: VecDeque::new() }
+        Self { tag_checker, inputs: Inputs::default(), actions: VecDeque::new(), turn_gap: Time::ZERO }
     }
 }
 
@@ -90,8 +105,13 @@ impl Machine for Deputy {
     }
 
     fn on_frame(&mut self, _now: Time, link: LinkId, frame: &[u8]) {
-        self.inputs.list.push((link, Input::Frame { len: frame.len(), tag: self.tag_checker.check(frame) }));
-        self.inputs.frames.extend_from_slice(frame);
+        if let Some(share) = self.tag_checker.check(frame) {
+            self.inputs.shares.push((link, share));
+            self.inputs.share_bytes += frame.len();
+        } else {
+            self.inputs.list.push((link, Input::Frame { len: frame.len() }));
+            self.inputs.frames.extend_from_slice(frame);
+        }
     }
 
     fn on_closed(&mut self, _now: Time, link: LinkId) {
@@ -107,7 +127,11 @@ impl Machine for Deputy {
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
-        self.actions.pop_front()
+        self.actions.pop_front().map(UnsealedAction::seal)
+    }
+
+    fn turn_gap(&self) -> Time {
+        self.turn_gap
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {
@@ -118,8 +142,11 @@ impl Machine for Deputy {
 #[derive(Default)]
 struct Waiting {
     inputs: Inputs,
-    actions: VecDeque<LinkAction>,
+    /// Shares that the machine has seen. Their own thread frees them.
+    spent: Vec<Vec<(LinkId, CheckedShare)>>,
+    actions: VecDeque<UnsealedAction>,
     action_bytes: usize,
+    turn_gap: Time,
 }
 
 /// Each side wakes the other only with the first of what it leaves, so a busy side takes more at a time.
@@ -139,15 +166,18 @@ impl Handover {
         self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn give_actions(&self, actions: &mut Vec<LinkAction>) {
+    pub fn give_actions(&self, actions: &mut Vec<UnsealedAction>, turn_gap: Time) {
         if actions.is_empty() {
             return;
         }
-        let frame_len = |action: &LinkAction| if let LinkAction::Send { frame, .. } = action { frame.len() } else { 0 };
+        let frame_len = |action: &UnsealedAction| {
+            if let UnsealedAction::Send { frame, .. } = action { frame.byte_len() } else { 0 }
+        };
         let bytes = size_of_val(&actions[..]) + actions.iter().map(frame_len).sum::<usize>();
         let mut waiting = self.lock();
         waiting.actions.extend(actions.drain(..));
         waiting.action_bytes += bytes;
+        waiting.turn_gap = turn_gap;
         let is_first = waiting.action_bytes == bytes;
         drop(waiting);
         if is_first {
@@ -159,8 +189,14 @@ impl Handover {
         self.lock().action_bytes > MOST_OUTPUT
     }
 
+    /// In place of `inputs`, which have been fed.
     pub fn take_inputs(&self, inputs: &mut Inputs) {
-        inputs.append(&mut self.lock().inputs);
+        let spent = mem::take(&mut inputs.shares);
+        inputs.share_bytes = 0;
+        let mut waiting = self.lock();
+        waiting.spent.extend((spent.capacity() > 0).then_some(spent));
+        inputs.append(&mut waiting.inputs);
+        drop(waiting);
         if inputs.bytes() > MOST_INPUT {
             self.inputs_taken.notify_one();
         }
@@ -170,9 +206,11 @@ impl Handover {
     pub fn trade(&self, deputy: &mut Deputy) {
         let is_full = |waiting: &mut Waiting| waiting.inputs.bytes() > MOST_INPUT && !self.links.is_stopped();
         let mut waiting = self.inputs_taken.wait_while(self.lock(), is_full).unwrap_or_else(PoisonError::into_inner);
-        let is_first = waiting.inputs.list.is_empty() && !deputy.inputs.list.is_empty();
+        let is_first = waiting.inputs.is_empty() && !deputy.inputs.is_empty();
         waiting.inputs.append(&mut deputy.inputs);
         deputy.actions.append(&mut waiting.actions);
+        deputy.turn_gap = waiting.turn_gap;
+        let _spent = mem::take(&mut waiting.spent);
         let was_behind = mem::take(&mut waiting.action_bytes) > MOST_OUTPUT;
         drop(waiting);
         if is_first || was_behind {

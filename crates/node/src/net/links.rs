@@ -96,7 +96,7 @@ impl<T: Transport> Carrier for Links<T> {
             self.on_event(event, machine, now);
         }
         self.events = events;
-        self.gathering.on_turn(now, self.read_queue.len());
+        self.gathering.on_turn(now, self.read_queue.len(), machine.turn_gap());
         self.read_in_turns(machine, now);
         self.machine_has_news = false;
         Ok(())

@@ -1,13 +1,13 @@
 //! A hub's links, dealt over several threads, so that system calls and TLS leave the machine its own.
 
 use super::clock::Clock;
-use super::handover::{Deputy, Handover, Inputs};
+use super::handover::{self, Deputy, Handover, Inputs};
 use super::links::{Carrier, Links};
 use super::proxy::Proxy;
 use super::transport::{Transport, Waker};
 use anyhow::{Context, Result, anyhow};
 use splitmesh_protocol::wire::TagChecker;
-use splitmesh_protocol::{LinkAction, Machine, Time};
+use splitmesh_protocol::{Machine, Time, UnsealedAction};
 use splitmesh_roster::Identity;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -18,7 +18,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 struct LinkThread {
     handover: Arc<Handover>,
     /// Polled from the machine, and not yet handed over.
-    actions: Vec<LinkAction>,
+    actions: Vec<UnsealedAction>,
     thread: JoinHandle<Result<()>>,
 }
 
@@ -29,7 +29,9 @@ pub struct LinkThreads<T> {
     waker: Waker,
     clock: Clock,
     threads: Vec<LinkThread>,
-    inputs: Inputs,
+    /// From each thread.
+    inputs: Vec<Inputs>,
+    fed_at: Time,
 }
 
 impl<T: Transport> LinkThreads<T> {
@@ -44,7 +46,8 @@ impl<T: Transport> LinkThreads<T> {
         tag_checker: &TagChecker,
     ) -> Result<Self> {
         let waker = transport.waker();
-        let mut this = Self { transport, waker, clock, threads: Vec::new(), inputs: Inputs::default() };
+        let inputs = (0..count).map(|_| Inputs::default()).collect();
+        let mut this = Self { transport, waker, clock, threads: Vec::new(), inputs, fed_at: Time::ZERO };
         for _ in 0..count {
             let mut links = Links::new(identity, this.transport.sibling()?, clock)?;
             links.gather_bursts(burst_period);
@@ -67,23 +70,18 @@ impl<T: Transport> LinkThreads<T> {
     }
 
     fn hand_out(&mut self, machine: &mut impl Machine) {
-        while let Some(action) = machine.poll_link() {
-            let (LinkAction::Dial { link, .. }
-            | LinkAction::Send { link, .. }
-            | LinkAction::Close { link }
-            | LinkAction::ResendOften { link, .. }) = &action;
-            let place = link.0 as usize % self.threads.len();
+        while let Some(action) = machine.poll_unsealed() {
+            let place = action.link().0 as usize % self.threads.len();
             self.threads[place].actions.push(action);
         }
-        self.threads.iter_mut().for_each(|each| each.handover.give_actions(&mut each.actions));
+        self.threads.iter_mut().for_each(|each| each.handover.give_actions(&mut each.actions, machine.turn_gap()));
     }
 
     fn sleep_and_feed(&mut self, machine: &mut impl Machine, sleep: Duration) -> Result<()> {
         self.transport.wait(sleep.min(LONGEST_SLEEP), &mut Vec::new()).context("cannot wait for the links")?;
-        for each in &self.threads {
-            each.handover.take_inputs(&mut self.inputs);
-            self.inputs.feed(machine, self.clock.now());
-        }
+        self.threads.iter().zip(&mut self.inputs).for_each(|(each, inputs)| each.handover.take_inputs(inputs));
+        self.fed_at = self.clock.now();
+        handover::feed(&mut self.inputs, machine, self.fed_at);
         Ok(())
     }
 }
@@ -103,6 +101,7 @@ impl<T: Transport> Carrier for LinkThreads<T> {
 
     fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
         self.hand_out(machine);
+        thread::sleep((self.fed_at + machine.turn_gap()).saturating_sub(self.now()));
         self.sleep_and_feed(machine, due.saturating_sub(self.now()))?;
         // Advancing would only make more frames. Input still flows, since a thread may be waiting to hand it over.
         while !self.is_stopped() && self.threads.iter().any(|each| each.handover.is_behind()) {

@@ -86,7 +86,7 @@ impl Driver {
 
     /// Says whether a job ran here, in which case the machine must advance again before any sleep.
     pub fn hand_out_tasks(&mut self, now: Time) -> bool {
-        let mut requests = Vec::new();
+        let (mut requests, mut jobs) = (Vec::new(), Vec::new());
         let mut has_news = false;
         while let Some(task) = self.office.poll_task() {
             match (task, &self.workers) {
@@ -95,7 +95,7 @@ impl Driver {
                     Some(loader) => loader.submit(load),
                     None => requests.push(Request::Load(load)),
                 },
-                (Task::Work(job), Some(workers)) => workers.submit(job),
+                (Task::Work(job), Some(_)) => jobs.push(job),
                 (Task::Work(job), None) => {
                     // The disk works while this thread does.
                     self.send(std::mem::take(&mut requests));
@@ -105,6 +105,9 @@ impl Driver {
             }
         }
         self.send(requests);
+        if let Some(workers) = &self.workers {
+            workers.submit(jobs);
+        }
         has_news
     }
 

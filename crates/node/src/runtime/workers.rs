@@ -7,6 +7,7 @@ use splitmesh_sharing::Threads;
 use std::sync::Arc;
 
 /// The threads end when this is dropped and their jobs are done.
+#[derive(Clone)]
 pub struct Workers {
     pool: Arc<ThreadPool>,
     driver: Mailbox,
@@ -18,11 +19,24 @@ impl Workers {
         (threads > 0).then(|| Ok(Self { pool: Arc::new(pool()?), driver: driver.clone() })).transpose()
     }
 
-    /// The queue is bounded by the protocol, which charges each job to its memory budget.
-    pub fn submit(&self, job: Job) {
-        let (pool, driver) = (self.pool.clone(), self.driver.clone());
+    /// The queue is bounded by the protocol, which charges each job to its memory budget. Waking a thread is a system
+    /// call, so the caller makes one, and a worker the rest.
+    pub fn submit(&self, mut jobs: Vec<Job>) {
+        if jobs.is_empty() {
+            return;
+        }
+        let workers = self.clone();
         self.pool.spawn_fifo(move || {
-            driver.post([Event::Done(job.run_with(Threads::Pool(&pool), &mut Threads::Pool(&pool)))])
+            for job in jobs.drain(1..) {
+                let other = workers.clone();
+                workers.pool.spawn_fifo(move || other.run(job));
+            }
+            jobs.into_iter().for_each(|first| workers.run(first));
         });
+    }
+
+    fn run(&self, job: Job) {
+        let mut threads = Threads::Pool(&self.pool);
+        self.driver.post([Event::Done(job.run_with(threads, &mut threads))]);
     }
 }

@@ -19,6 +19,9 @@ impl Conversation {
     /// `back` is the lane that it came by, reversed.
     pub fn on_control(&mut self, cx: &mut Context, sealed: SealedControl, back: Lane) -> Intake {
         let Some(keys) = &self.keys else { return Intake::Useless };
+        if sealed.fingerprint().is_some_and(|it| Some(it) == self.session.fingerprint) {
+            return Intake::Spare;
+        }
         let frame = match sealed.open(keys.receiving()) {
             None => return Intake::BadTag,
             Some(Err(_)) => return Intake::Useless,
@@ -33,6 +36,7 @@ impl Conversation {
         }
         let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());
         let owed = Owed { lane: back, lanes: frame.ask.max(cx.tuning.few_lanes) };
+        self.session.fingerprint = sealed.fingerprint();
         match self.session.hear(cx.incarnation(), &frame) {
             Heard::Repeat => return Intake::Spare,
             Heard::Unproven => {

@@ -42,6 +42,8 @@ pub(super) struct Session {
     count: u64,
     count_at_adoption: u64,
     windows: VecDeque<ReplayWindow>,
+    /// Of the last frame heard. Each comes on several lanes, and the later copies need not be opened.
+    pub fingerprint: Option<u64>,
 }
 
 impl Session {

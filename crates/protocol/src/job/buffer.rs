@@ -1,6 +1,7 @@
 //! Bytes of arriving mail, in memory or spilled to the scratch disk.
 
 use std::io;
+use std::ops::{Deref, Range};
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// Where an office keeps what does not fit in memory. Only jobs call it, and nothing in it outlives the process.
@@ -13,8 +14,38 @@ pub trait Spilled: Send {
     fn read(self: Box<Self>) -> io::Result<Vec<Vec<u8>>>;
 }
 
+pub(crate) enum Block {
+    Own(Vec<u8>),
+    /// A share, left in the frame that it came in.
+    Within(Arc<[u8]>, Range<usize>),
+}
+
+impl Block {
+    pub fn memory(&self) -> usize {
+        match self {
+            Self::Own(bytes) => bytes.capacity(),
+            Self::Within(frame, _) => frame.len() + 2 * size_of::<Self>(),
+        }
+    }
+
+    fn into_vec(self) -> Vec<u8> {
+        if let Self::Own(bytes) = self { bytes } else { self.to_vec() }
+    }
+}
+
+impl Deref for Block {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Own(bytes) => bytes,
+            Self::Within(frame, range) => &frame[range.clone()],
+        }
+    }
+}
+
 enum Blocks {
-    Resident(Vec<Vec<u8>>),
+    Resident(Vec<Block>),
     Spilled(Box<dyn Spilled>),
 }
 
@@ -25,17 +56,19 @@ pub(crate) struct Extent(Arc<Mutex<Blocks>>);
 impl Extent {
     pub(super) fn spill(&self, scratch: &dyn Scratch) -> io::Result<()> {
         let mut blocks = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Blocks::Resident(resident) = &*blocks {
-            *blocks = Blocks::Spilled(scratch.write(resident)?);
-        }
+        let Blocks::Resident(resident) = &mut *blocks else { return Ok(()) };
+        let own: Vec<Vec<u8>> = resident.drain(..).map(Block::into_vec).collect();
+        let spilled = scratch.write(&own);
+        resident.extend(own.into_iter().map(Block::Own));
+        *blocks = Blocks::Spilled(spilled?);
         Ok(())
     }
 
-    fn take(self) -> io::Result<Vec<Vec<u8>>> {
+    fn take(self) -> io::Result<Vec<Block>> {
         let mut blocks = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         match std::mem::replace(&mut *blocks, Blocks::Resident(Vec::new())) {
             Blocks::Resident(resident) => Ok(resident),
-            Blocks::Spilled(spilled) => spilled.read(),
+            Blocks::Spilled(spilled) => Ok(spilled.read()?.into_iter().map(Block::Own).collect()),
         }
     }
 }
@@ -44,30 +77,40 @@ impl Extent {
 #[derive(Default)]
 pub(crate) struct Buffer {
     extents: Vec<Extent>,
-    resident: Vec<Vec<u8>>,
+    resident: Vec<Block>,
+    resident_bytes: usize,
 }
 
 impl Buffer {
     pub fn of(blocks: Vec<Vec<u8>>) -> Self {
-        Self { extents: Vec::new(), resident: blocks }
+        let mut buffer = Self::default();
+        blocks.into_iter().for_each(|block| buffer.push(Block::Own(block)));
+        buffer
     }
 
-    pub fn push(&mut self, block: Vec<u8>) {
+    pub fn push(&mut self, block: Block) {
+        self.resident_bytes += block.memory();
         self.resident.push(block);
     }
 
-    /// The last block, unless it is spilled.
-    pub fn last_mut(&mut self) -> Option<&mut Vec<u8>> {
-        self.resident.last_mut()
+    /// Appends to the last block if that is in memory and has room, and says whether it did.
+    pub fn append(&mut self, bytes: &[u8]) -> bool {
+        let Some(Block::Own(last)) = self.resident.last_mut() else { return false };
+        let has_room = last.capacity() - last.len() >= bytes.len();
+        if has_room {
+            last.extend_from_slice(bytes);
+        }
+        has_room
     }
 
     pub fn resident_bytes(&self) -> usize {
-        self.resident.iter().map(Vec::capacity).sum()
+        self.resident_bytes
     }
 
     /// Hands over what is in memory, for a job to write.
     pub fn begin_spill(&mut self) -> Option<Extent> {
         let blocks = Some(std::mem::take(&mut self.resident)).filter(|blocks| !blocks.is_empty())?;
+        self.resident_bytes = 0;
         let extent = Extent(Arc::new(Mutex::new(Blocks::Resident(blocks))));
         self.extents.push(extent.clone());
         Some(extent)
@@ -75,6 +118,10 @@ impl Buffer {
 
     /// All its blocks, in order. It may read the disk.
     pub(super) fn load(self) -> io::Result<Vec<Vec<u8>>> {
+        Ok(self.load_blocks()?.into_iter().map(Block::into_vec).collect())
+    }
+
+    pub(super) fn load_blocks(self) -> io::Result<Vec<Block>> {
         if self.extents.is_empty() {
             return Ok(self.resident);
         }

@@ -1,6 +1,6 @@
-//! The shares of one stripe, packed into a few blocks: an allocation for each share was a fifth of a hub's work.
+//! The shares of one stripe. Those that no other thread has copied are packed, since an allocation for each is dear.
 
-use super::buffer::Buffer;
+use super::buffer::{Block, Buffer};
 use crate::wire::Bits;
 use splitmesh_sharing::STRIPE_LEN;
 
@@ -41,25 +41,28 @@ impl Gathered {
 
     /// Takes a share that it lacks. Returns the memory that it allocated.
     pub fn add(&mut self, index: u16, share: &[u8]) -> usize {
-        let mut allocated = 0;
-        match self.blocks.last_mut().filter(|block| block.capacity() - block.len() >= share.len()) {
-            Some(block) => block.extend_from_slice(share),
-            None => {
+        self.add_or_keep(index, share, || None)
+    }
+
+    /// The same, with no copy if `keep` gives those bytes in a block of their own.
+    pub fn add_or_keep(&mut self, index: u16, share: &[u8], keep: impl FnOnce() -> Option<Block>) -> usize {
+        let before = self.blocks.resident_bytes();
+        if !self.blocks.append(share) {
+            self.blocks.push(keep().unwrap_or_else(|| {
                 let mut block = Vec::with_capacity((BLOCK_LEN / self.share_len).min(self.lacking) * self.share_len);
                 block.extend_from_slice(share);
-                allocated = block.capacity();
-                self.blocks.push(block);
-            }
+                Block::Own(block)
+            }));
         }
         self.have.insert(index);
         self.indices.push(index);
         self.lacking -= 1;
-        allocated
+        self.blocks.resident_bytes() - before
     }
 
     /// Calls `read` with its shares, which may come from the disk.
     pub(super) fn with_shares<T>(self, read: impl FnOnce(&[(u16, &[u8])]) -> T) -> std::io::Result<T> {
-        let blocks = self.blocks.load()?;
+        let blocks = self.blocks.load_blocks()?;
         let shares = blocks.iter().flat_map(|block| block.chunks(self.share_len));
         Ok(read(&self.indices.into_iter().zip(shares).collect::<Vec<_>>()))
     }
@@ -89,10 +92,12 @@ mod tests {
     }
 
     #[test]
-    fn shares_come_back_whether_or_not_their_spill_has_run() {
+    fn copied_and_kept_shares_come_back_whether_or_not_their_spill_has_run() {
         let mut gathered = Gathered::new(30, 400);
         for index in 10..40 {
-            gathered.add(index, &[index as u8; 400]);
+            let frame = [&b"head"[..], &[index as u8; 400], b"tag"].concat();
+            let keep = || (index % 5 != 4).then(|| Block::Within(frame.as_slice().into(), 4..404));
+            gathered.add_or_keep(index, &frame[4..404], keep);
             let extent = (index % 7 == 0).then(|| gathered.blocks.begin_spill().unwrap());
             extent.filter(|_| index % 2 == 0).into_iter().for_each(|extent| extent.spill(&HeapScratch).unwrap());
         }

@@ -6,8 +6,8 @@ use super::rates::Direction;
 use crate::guards::{Excess, Junk};
 use crate::links::{LinkCounters, LinkEvent};
 use crate::pacer::Pacer;
-use crate::wire::{Assignment, Frame, cost_on_link};
-use crate::{Incarnation, LinkAction, LinkId, Notice, Time, Warning};
+use crate::wire::{Assignment, Frame, FrameError, OutgoingFrame, cost_on_link};
+use crate::{Incarnation, LinkId, Notice, Time, UnsealedAction, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{Applied, Member, OfficeId, PublicKey, Roster, Update};
 use std::time::Duration;
@@ -27,10 +27,16 @@ impl LinkManager {
     }
 
     /// The frame may have changed the roster, so look at [`Self::take_changes`] before trusting a later delivery.
-    pub fn on_frame<'a>(&mut self, now: Time, link: LinkId, frame: &'a [u8]) -> Option<Delivery<'a>> {
-        self.rates.on_received(now, cost_on_link(frame.len()));
+    pub fn on_frame<'a>(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        len: usize,
+        frame: Result<Frame<'a>, FrameError>,
+    ) -> Option<Delivery<'a>> {
+        self.rates.on_received(now, cost_on_link(len));
         let mut delivery = None;
-        if let Some((Member::Relay(slot), frame)) = self.links.on_frame(now, link, frame) {
+        if let Some((Member::Relay(slot), frame)) = self.links.on_parsed(now, link, len, frame) {
             self.on_relay_frame(now, link, slot, &frame);
             if let Frame::Deliver { from, via, body } = frame
                 && self.serves()
@@ -65,7 +71,7 @@ impl LinkManager {
         if is_unfinished { now } else { due.min(self.due()).max(now) }
     }
 
-    pub fn poll_link(&mut self) -> Option<LinkAction> {
+    pub fn poll_link(&mut self) -> Option<UnsealedAction> {
         self.links.actions.pop_front()
     }
 
@@ -74,13 +80,19 @@ impl LinkManager {
     }
 
     /// Sends an encoded [`Frame::Forward`] for `peer`. Returns its cost on the uplink, or 0 if `first` has no live link.
-    pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: Vec<u8>) -> usize {
-        let cost = cost_on_link(frame.len());
+    pub fn send(&mut self, now: Time, first: Slot, peer: OfficeId, frame: impl Into<OutgoingFrame>) -> usize {
+        let frame = frame.into();
+        let cost = cost_on_link(frame.byte_len());
         let Some(link) = self.table.live_link(first).filter(|_| self.serves()) else { return 0 };
         self.rates.on_sent(now, cost);
         self.links.send(link, (link, peer), frame);
         self.measure(now, first, Direction::Up);
         cost
+    }
+
+    /// The least time between two writes on a link. It is zero unless the office is busy.
+    pub fn spacing(&self) -> Time {
+        self.links.spacing()
     }
 
     pub fn uplink(&self) -> &Pacer {

@@ -174,7 +174,7 @@ impl LinkTable {
 
     pub fn on_live(&mut self, now: Time, slot: Slot, link: LinkId, links: &mut Links) {
         if self.change(slot, |entry| std::mem::take(&mut entry.was_cut_off)) == Some(true) {
-            links.actions.push_back(LinkAction::ResendOften { link, is_on: false });
+            links.actions.push_back(LinkAction::ResendOften { link, is_on: false }.into());
         }
         self.change(slot, |entry| entry.on_live(now, link));
     }
@@ -195,7 +195,7 @@ impl LinkTable {
     pub fn on_cut(&mut self, now: Time, slot: Slot, links: &mut Links) {
         if let Some(link) = self.live_link(slot) {
             self.change(slot, |entry| entry.was_cut_off = true);
-            links.actions.push_back(LinkAction::ResendOften { link, is_on: true });
+            links.actions.push_back(LinkAction::ResendOften { link, is_on: true }.into());
         }
         self.on_silence(now, slot);
     }

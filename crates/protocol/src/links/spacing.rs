@@ -1,7 +1,8 @@
 //! Spaces out the writes on a busy office's links, so that several frames share each packet and system call.
 
 use crate::tuning::SpacingTuning;
-use crate::{LinkAction, LinkId, Time};
+use crate::wire::OutgoingFrame;
+use crate::{LinkId, Time, UnsealedAction};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -13,13 +14,13 @@ const FRAME_OVERHEAD: usize = 64;
 struct Spaced {
     spacing: Time,
     next_write: Time,
-    frames: Vec<Vec<u8>>,
+    frames: Vec<OutgoingFrame>,
     bytes: usize,
 }
 
 impl Spaced {
-    fn release(&mut self, link: LinkId, actions: &mut VecDeque<LinkAction>) {
-        actions.extend(self.frames.drain(..).map(|frame| LinkAction::Send { link, frame }));
+    fn release(&mut self, link: LinkId, actions: &mut VecDeque<UnsealedAction>) {
+        actions.extend(self.frames.drain(..).map(|frame| UnsealedAction::Send { link, frame }));
         self.bytes = 0;
     }
 }
@@ -39,7 +40,7 @@ impl Spacer {
     }
 
     /// Zero sends what is held, and forgets the link.
-    pub fn set(&mut self, link: LinkId, spacing: Time, actions: &mut VecDeque<LinkAction>) {
+    pub fn set(&mut self, link: LinkId, spacing: Time, actions: &mut VecDeque<UnsealedAction>) {
         if !spacing.is_zero() {
             self.links.entry(link).or_default().spacing = spacing.min(self.longest);
         } else if let Some(mut spaced) = self.links.remove(&link) {
@@ -52,24 +53,24 @@ impl Spacer {
     }
 
     pub fn retain(&mut self, link: LinkId, keep: impl Fn(&[u8]) -> bool) {
-        self.links.get_mut(&link).into_iter().for_each(|spaced| spaced.frames.retain(|frame| keep(frame)));
+        self.links.get_mut(&link).into_iter().for_each(|spaced| spaced.frames.retain(|frame| keep(frame.head())));
     }
 
-    pub fn send(&mut self, link: LinkId, frame: Vec<u8>, actions: &mut VecDeque<LinkAction>) {
+    pub fn send(&mut self, link: LinkId, frame: OutgoingFrame, actions: &mut VecDeque<UnsealedAction>) {
         let Some(spaced) = self.links.get_mut(&link) else {
-            return actions.push_back(LinkAction::Send { link, frame });
+            return actions.push_back(UnsealedAction::Send { link, frame });
         };
         if spaced.frames.is_empty() {
             self.writes.push(Reverse((spaced.next_write, link)));
         }
-        spaced.bytes += frame.len() + FRAME_OVERHEAD;
+        spaced.bytes += frame.byte_len() + FRAME_OVERHEAD;
         spaced.frames.push(frame);
         if spaced.bytes >= self.full_write_bytes {
             spaced.release(link, actions);
         }
     }
 
-    pub fn release_due(&mut self, now: Time, actions: &mut VecDeque<LinkAction>) {
+    pub fn release_due(&mut self, now: Time, actions: &mut VecDeque<UnsealedAction>) {
         while let Some(&Reverse((at, link))) = self.writes.peek().filter(|Reverse((at, _))| *at <= now) {
             self.writes.pop();
             if let Some(spaced) = self.links.get_mut(&link).filter(|spaced| spaced.next_write == at) {
@@ -131,7 +132,7 @@ mod tests {
         spacer.set(LINK, spacing, &mut actions);
         let turn = |now| {
             for (_, len) in offers.iter().filter(|(at, _)| *at == now) {
-                spacer.send(LINK, vec![0; *len], &mut actions);
+                spacer.send(LINK, vec![0; *len].into(), &mut actions);
             }
             spacer.release_due(ms(now), &mut actions);
             (!actions.is_empty()).then(|| (now, actions.drain(..).count()))

@@ -6,8 +6,8 @@ use crate::conversation::Intake;
 use crate::job::Output;
 use crate::link_manager::Delivery;
 use crate::store::{Admission, Change, Load, Loaded, Reason};
-use crate::wire::{Body, GoodTag, Refusal, TagChecker};
-use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time};
+use crate::wire::{Body, CheckedShare, Frame, Refusal, TagChecker};
+use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time, UnsealedAction};
 use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
 use splitmesh_sharing::Priority;
@@ -190,27 +190,18 @@ impl Office {
         self.conversations.tag_checker()
     }
 
-    fn take_frame(&mut self, now: Time, link: LinkId, frame: &[u8], tag: Option<GoodTag>) {
-        self.now = now;
-        if let Some(delivery) = self.links.on_frame(now, link, frame) {
-            self.on_delivery(delivery, tag);
-        }
-        self.apply_link_changes();
-    }
-
-    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, tag: Option<GoodTag>) {
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedShare>) {
         self.counters.received_frames += 1;
         self.inbound.note_arrival(body.len());
         let is_enrolled = self.conversations.get(from).is_some() || self.roster().office(from).is_some();
-        let intake = match Body::parse(body) {
+        let intake = match checked.map_or_else(|| Body::parse(body), |checked| Ok(Body::Shares(checked.share()))) {
             _ if !is_enrolled => Intake::Useless,
             // Relays hear of a new shard map a moment after the members.
             _ if !self.owned.holds(from) => Intake::NoRoom,
             Ok(Body::Shares(frame)) => {
-                let frame = frame.checked_as(tag);
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
-                    if tag.is_none() {
+                    if checked.is_none() {
                         self.conversations.teach_tag_checker(from);
                     }
                     self.note_share_from(from);
@@ -267,11 +258,18 @@ impl Machine for Office {
     }
 
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
-        self.take_frame(now, link, frame, None);
+        self.now = now;
+        if let Some(delivery) = self.links.on_frame(now, link, frame.len(), Frame::parse(frame)) {
+            self.on_delivery(delivery, None);
+        }
+        self.apply_link_changes();
     }
 
-    fn on_checked_frame(&mut self, now: Time, link: LinkId, frame: &[u8], tag: GoodTag) {
-        self.take_frame(now, link, frame, Some(tag));
+    fn on_checked_share(&mut self, now: Time, link: LinkId, share: &CheckedShare) {
+        self.now = now;
+        if let Some(delivery) = self.links.on_frame(now, link, share.frame_len(), Ok(share.frame())) {
+            self.on_delivery(delivery, Some(share));
+        }
     }
 
     fn on_closed(&mut self, now: Time, link: LinkId) {
@@ -292,7 +290,16 @@ impl Machine for Office {
     }
 
     fn poll_link(&mut self) -> Option<LinkAction> {
+        self.poll_unsealed().map(UnsealedAction::seal)
+    }
+
+    fn poll_unsealed(&mut self) -> Option<UnsealedAction> {
         self.links.poll_link()
+    }
+
+    /// A message takes about ten turns, so together they add under half as much as one spaced write does.
+    fn turn_gap(&self) -> Time {
+        self.links.spacing() / 12
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {

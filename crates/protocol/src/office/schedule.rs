@@ -138,7 +138,7 @@ impl Office {
             let most = if is_contended { STRIPE_LEN } else { left };
             let mut sent = 1;
             for share in self.call(peer, |it, cx| it.send_shares(cx, priority, most)) {
-                let len = share.frame.len() as u64;
+                let len = share.frame.byte_len() as u64;
                 let cost = self.links.send(self.now, share.first, peer, share.frame);
                 let bytes = &mut self.counters.sent_bytes;
                 *(if share.is_repair { &mut bytes.repair } else { &mut bytes.first_wave }) +=

@@ -8,12 +8,14 @@
 //! ```
 
 use super::cbor::append;
-use super::{Control, GoodTag, Health, Malformed, Manifest, TransferId, forward_header};
+use super::{CheckedShare, Control, Health, Malformed, Manifest, TransferId, forward_header};
 use crate::Incarnation;
+use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
 use splitmesh_flow::Clearance;
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{TAG_LEN, TagKey};
+use std::ops::Range;
 
 const SHARES: u8 = 0;
 const CONTROL: u8 = 1;
@@ -63,8 +65,8 @@ impl<'a> Body<'a> {
     }
 }
 
-#[derive(Clone, Copy, Encode, Decode)]
-struct Place {
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(super) struct Place {
     #[n(0)]
     index: u16,
     /// Left out for the first.
@@ -73,6 +75,35 @@ struct Place {
     /// Left out until the transfer has a grant.
     #[n(2)]
     offset_kib: Option<u32>,
+}
+
+impl Place {
+    pub fn new(index: u16, stripe: u16, offset: Option<u64>) -> Self {
+        let offset_kib = offset.map(|offset| u32::try_from(offset >> 10).unwrap_or(u32::MAX));
+        Self { index, stripe: (stripe > 0).then_some(stripe), offset_kib }
+    }
+}
+
+/// What parsing finds in a share's body.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Layout {
+    token: Token,
+    place: Place,
+    manifest_at: usize,
+    data_at: usize,
+}
+
+impl Layout {
+    fn of(body: &[u8]) -> Option<Self> {
+        let mut decoder = Decoder::new(body.get(1..body.len().checked_sub(TAG_LEN)?)?);
+        let (place, manifest_at) = (decoder.decode().ok()?, 1 + decoder.position());
+        decoder.skip().ok()?;
+        Some(Self { token: Token(body[0] & !SHARES_WITH_TOKEN), place, manifest_at, data_at: 1 + decoder.position() })
+    }
+
+    pub fn data(&self, body_len: usize) -> Range<usize> {
+        self.data_at..body_len - TAG_LEN
+    }
 }
 
 /// An ack gives one, and shares repeat the newest that their sender has heard. Zero is none.
@@ -86,7 +117,7 @@ impl Token {
         Self((self.0 + rng.u8(..8)) % (SHARES_WITH_TOKEN - 1) + 1)
     }
 
-    fn kind(self) -> u8 {
+    pub(super) fn kind(self) -> u8 {
         if self.0 == 0 { SHARES } else { SHARES_WITH_TOKEN | self.0 }
     }
 }
@@ -110,23 +141,31 @@ pub struct ShareFrame<'a> {
     manifest: &'a [u8],
     tagged: &'a [u8],
     tag: &'a [u8; TAG_LEN],
-    checked: Option<GoodTag>,
+    layout: Layout,
+    checked: Option<&'a CheckedShare>,
 }
 
 impl<'a> ShareFrame<'a> {
     fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let (tagged, tag) = bytes.split_last_chunk()?;
-        let mut decoder = Decoder::new(tagged.get(1..)?);
-        let Place { index, stripe, offset_kib } = decoder.decode().ok()?;
-        let start = decoder.position();
-        decoder.skip().ok()?;
-        let (manifest, data) = decoder.input()[start..].split_at(decoder.position() - start);
-        let (token, offset) = (Token(tagged[0] & !SHARES_WITH_TOKEN), offset_kib.map(|kib| u64::from(kib) << 10));
-        Some(Self { index, stripe: stripe.unwrap_or(0), token, offset, data, manifest, tagged, tag, checked: None })
+        Some(Self::laid_out(bytes, Layout::of(bytes)?, None))
     }
 
-    pub(crate) fn checked_as(self, checked: Option<GoodTag>) -> Self {
-        Self { checked, ..self }
+    /// It reads none of `body`.
+    pub(super) fn laid_out(body: &'a [u8], layout: Layout, checked: Option<&'a CheckedShare>) -> Self {
+        let (tagged, tag) = body.split_last_chunk().expect("a layout leaves room for the tag");
+        let (manifest, data) = (&body[layout.manifest_at..layout.data_at], &body[layout.data(body.len())]);
+        let Layout { token, place: Place { index, stripe, offset_kib }, .. } = layout;
+        let (stripe, offset) = (stripe.unwrap_or(0), offset_kib.map(|kib| u64::from(kib) << 10));
+        Self { index, stripe, token, offset, data, manifest, tagged, tag, layout, checked }
+    }
+
+    pub(super) fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// `data`, if another thread has copied it and nobody has taken that copy.
+    pub(crate) fn take_block(&self) -> Option<Block> {
+        self.checked?.block.take()
     }
 
     pub fn transfer(&self) -> TransferId {
@@ -142,33 +181,10 @@ impl<'a> ShareFrame<'a> {
         self.checked.is_some_and(|checked| checked.key == key.id()) || key.verify(self.tagged, self.tag)
     }
 
-    /// For tests that play a stolen office. An office sends shares only by [`Self::forward`].
+    /// For tests that play a stolen office. An office sends shares only with a [`Clearance`].
     pub fn seal(manifest: &[u8], (index, stripe): (u16, u16), data: &[u8], key: &TagKey) -> Vec<u8> {
-        append_shares(Vec::new(), (Progress::default(), manifest), (index, stripe), data, key)
+        append_tagged(Vec::new(), (SHARES, &Place::new(index, stripe, None)), [manifest, data], key)
     }
-
-    /// The whole frame for a link, along the lane that the ledger cleared.
-    pub(crate) fn forward(
-        (clearance, stripe): (&Clearance, u16),
-        (manifest, data): (&[u8], &[u8]),
-        (to, progress): (OfficeId, Progress),
-        key: &TagKey,
-    ) -> Vec<u8> {
-        let header = forward_header(to, clearance.lane().second, 16 + manifest.len() + data.len() + TAG_LEN);
-        append_shares(header, (progress, manifest), (clearance.index(), stripe), data, key)
-    }
-}
-
-fn append_shares(
-    bytes: Vec<u8>,
-    (progress, manifest): (Progress, &[u8]),
-    (index, stripe): (u16, u16),
-    data: &[u8],
-    key: &TagKey,
-) -> Vec<u8> {
-    let offset_kib = progress.offset.map(|offset| u32::try_from(offset >> 10).unwrap_or(u32::MAX));
-    let place = Place { index, stripe: (stripe > 0).then_some(stripe), offset_kib };
-    append_tagged(bytes, (progress.token.kind(), &place), [manifest, data], key)
 }
 
 fn append_tagged(
@@ -251,6 +267,11 @@ impl<'a> StockFrame<'a> {
 pub struct SealedControl<'a>(&'a [u8]);
 
 impl SealedControl<'_> {
+    /// The same for each copy of one frame. Anyone can forge it, as anyone can replay that frame.
+    pub(crate) fn fingerprint(self) -> Option<u64> {
+        Some(u64::from_le_bytes(*self.0.last_chunk()?) ^ self.0.len() as u64)
+    }
+
     /// `None` if its tag is wrong.
     pub fn open(self, key: &TagKey) -> Option<Result<Control, Malformed>> {
         let plain = key.open(&[CONTROL], self.0)?;

@@ -7,6 +7,7 @@ mod control;
 mod frame;
 mod health;
 mod manifest;
+mod outgoing;
 mod report;
 mod tag_checker;
 
@@ -22,5 +23,7 @@ pub(crate) use frame::cost_on_link;
 pub use frame::{Assignment, Frame, FrameError, Malformed, MuteTarget, Refusal, forward_header};
 pub use health::Health;
 pub use manifest::{Manifest, Spend, TransferId};
+pub(crate) use outgoing::ShareHead;
+pub use outgoing::{OutgoingFrame, UnsealedShare};
 pub use report::LinkReport;
-pub use tag_checker::{GoodTag, TagChecker};
+pub use tag_checker::{CheckedShare, TagChecker};

@@ -156,7 +156,8 @@ impl Partial {
             *stripe = StripeState::Gathering(Gathered::new(self.manifest.train.shape().needed(), share.len()));
         }
         let StripeState::Gathering(gathered) = stripe else { return (0, false) };
-        let allocated = gathered.add(frame.index, share);
+        let allocated =
+            gathered.add_or_keep(frame.index, share, || frame.take_block().filter(|block| block.len() == share.len()));
         (self.shares, self.received, self.progress_at) =
             (self.shares + 1, self.received + frame.data.len() as u64, now);
         if frame.stripe == 0 && gathered.is_enough() {

@@ -373,7 +373,7 @@ impl Sender {
             && self.transfers[at].credit.ready_at() <= cx.now + PACE_AHEAD
         {
             let Some(out) = self.transfers[at].next_frame((&routes, self.token), key, &mut self.rng) else { break };
-            let bytes = crate::wire::cost_on_link(out.frame.len());
+            let bytes = crate::wire::cost_on_link(out.frame.byte_len());
             [&mut uplink, &mut self.downlink].into_iter().for_each(|pacer| pacer.charge(cx.now, bytes));
             if !self.transfers[at].credit.spend(cx.now, out.len, bytes) {
                 self.window.spend(priority, out.len);

@@ -6,7 +6,7 @@ use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
 use crate::store::{Command, Keying, Load, Message};
-use crate::wire::{Bits, Manifest, Progress, ShareFrame, Token, TransferAck, TransferId};
+use crate::wire::{Bits, Manifest, OutgoingFrame, Progress, ShareHead, Token, TransferAck, TransferId, UnsealedShare};
 use crate::{MessageId, QueueId, Task, Time};
 use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
 use splitmesh_sharing::{Key, Priority, Shares, TagKey};
@@ -29,7 +29,7 @@ enum Cache {
     Splitting {
         ticket: u64,
     },
-    Whole(Shares),
+    Whole(Arc<Shares>),
     /// By stripe and index, the few that a slow path will take soon.
     Some(BTreeMap<(usize, u16), Vec<u8>>),
 }
@@ -52,7 +52,7 @@ pub(super) struct Transfer {
     pub queue: QueueId,
     pub positions: Vec<u64>,
     pub manifest: Manifest,
-    encoded_manifest: Vec<u8>,
+    encoded_manifest: Arc<[u8]>,
     stage: Stage,
     cache: Cache,
     waves: Vec<Wave>,
@@ -71,7 +71,7 @@ pub(super) struct Transfer {
 /// A frame, the slot to hand it to, and its share's bytes.
 pub(crate) struct ShareOut {
     pub first: Slot,
-    pub frame: Vec<u8>,
+    pub frame: OutgoingFrame,
     pub is_repair: bool,
     pub(super) len: usize,
 }
@@ -100,7 +100,7 @@ impl Transfer {
             queue,
             positions,
             manifest,
-            encoded_manifest,
+            encoded_manifest: encoded_manifest.into(),
             stage: Stage::Checked(checked, !was_keyed_before),
             cache,
             waves,
@@ -233,7 +233,7 @@ impl Transfer {
 
     /// Stores new keys, and leaves the number of that command in `last_keying`.
     pub fn on_split(mut self, cx: &mut Context, (keys, shares): (Vec<Key>, Shares), last_keying: &mut u64) -> Self {
-        self.cache = Cache::Whole(shares);
+        self.cache = Cache::Whole(Arc::new(shares));
         if let Stage::Checked(checked, true) = &self.stage {
             let (ledger, sharing) = (Arc::new(checked.ledger().clone()), self.manifest.sharing);
             let keying = |(key, &shape)| Keying { sharing, shape, ledger: ledger.clone(), key };
@@ -272,12 +272,14 @@ impl Transfer {
             let stocked = if self.waves[stripe].is_repair() { 0 } else { self.manifest.stocked(next.1, stripe as u16) };
             let data = &self.share(next)?[stocked..];
             let progress = Progress { token, offset: self.credit.offset_after(data.len()) };
-            let frame = ShareFrame::forward(
-                (&clearance, stripe as u16),
-                (&self.encoded_manifest, data),
-                (self.queue.peer, progress),
-                key,
-            );
+            let head = ShareHead::new(&clearance, stripe as u16, self.queue.peer, progress);
+            let frame = if let Cache::Whole(shares) = &self.cache {
+                let (whole, manifest) = (self.manifest.train.columns(stripe), self.encoded_manifest.clone());
+                let (shares, index, columns) = (shares.clone(), next.1, whole.start + stocked..whole.end);
+                OutgoingFrame::Share(UnsealedShare { head, manifest, shares, index, columns, key: key.clone() })
+            } else {
+                head.seal(&self.encoded_manifest, data, key).into()
+            };
             let out = ShareOut {
                 first: clearance.lane().first,
                 frame,

@@ -168,7 +168,9 @@ impl Mesh {
             (Node::Process(at), Packet::Closed) => self.processes[at].links.on_closed(now, link),
             (Node::Process(at), Packet::Frame(frame)) => {
                 let Process { links, got, .. } = &mut self.processes[at];
-                let Some(delivery) = links.on_frame(now, link, &frame) else { return };
+                let Some(delivery) = links.on_frame(now, link, frame.len(), crate::wire::Frame::parse(&frame)) else {
+                    return;
+                };
                 let (from, back, len) = (delivery.from, delivery.back, delivery.body.len());
                 match delivery.body[0] {
                     GOOD => links.note_good_tag(now, from),
@@ -195,7 +197,7 @@ impl Mesh {
                         warnings.push(warning);
                     }
                 }
-                std::iter::from_fn(|| links.poll_link()).collect()
+                std::iter::from_fn(|| links.poll_link()).map(crate::UnsealedAction::seal).collect()
             }
         };
         for action in actions {

@@ -93,6 +93,7 @@ class Run:
         first, last = self.samples[0], max(self.samples, key=lambda sample: sample.running.total())
         busy = [sample for sample in self.samples if sample.at <= first.at + self.due[-1] / 1e3][-1]
         figures["idle_cores"] = (busy.idle - first.idle) / (busy.at - first.at)
+        figures["written_mb_a_second"] = (busy.written_mb - first.written_mb) / (busy.at - first.at)
         for name, ran_ns in reversed((last.running - first.running).most_common(6)):
             waited_ns = last.waiting_for_a_core[name] - first.waiting_for_a_core[name]
             figures[f"{name}_waiting_ms_a_message"] = waited_ns / 1e9 * ms_a_message
@@ -222,14 +223,26 @@ def jammed(bench: Bench) -> Figures:
     return {"honest_p90_ms": honest, "jammed_p90_ms": cunning, "added_p90_ms": cunning - honest}
 
 
+def read_a_second(run: Run, begin: float, end: float) -> float:
+    """Between two fractions of the traffic's time."""
+    begin, end = begin * run.due[-1], end * run.due[-1]
+    return 1e3 * sum(begin <= at < end for at in run.read) / (end - begin)
+
+
+def one_rate(bench: Bench) -> Figures:
+    """One step of `overload`, and where its time went."""
+    run = bench.play()
+    thirds = {f"read_a_second_in_third_{n + 1}": read_a_second(run, n / 3, (n + 1) / 3) for n in range(3)}
+    return run.costs() | run.processors() | thirds
+
+
 def overload(bench: Bench) -> Figures:
     """Raises the rate until headquarters falls behind. The most that it delivered is its limit."""
 
     def deliver(rate: float) -> tuple[float, float]:
         """Messages read a second after the first third of the traffic, and headquarters' peak memory."""
         run = bench.play(f"--rate={rate}")
-        begin, end = run.due[-1] / 3, run.due[-1]
-        return 1e3 * sum(begin <= at < end for at in run.read) / (end - begin), float(run.nodes["hq"]["peak_rss_mb"])
+        return read_a_second(run, 1 / 3, 1), float(run.nodes["hq"]["peak_rss_mb"])
 
     rate = float([option for option in bench.variant if option.startswith("--rate=")][-1].partition("=")[2])
     best = 0.0
@@ -327,6 +340,11 @@ CASES: dict[str, tuple[Callable[[Bench], Figures], str, str]] = {
         "fan-in --offices 21 --relays 120 --seconds 12 --mbit-s 1000 --bytes 4096 --rate=8000",
         "--observe 100 --drain-s 0 --no-shaping --one-core hq",
     ),
+    "overload-crowd": (
+        overload,
+        "fan-in --offices 3001 --relays 120 --seconds 24 --mbit-s 1000 --bytes 4096 --rate=1000",
+        "--observe 100 --drain-s 0 --no-shaping --one-core hq",
+    ),
 }
 
 
@@ -342,6 +360,7 @@ def main() -> None:
     parser.add_argument("--simulate", action="store_true", help="under virtual time, which measures no CPU or memory")
     parser.add_argument("--played", type=Path, nargs=2, metavar=("WORKLOAD", "RECORD"), help="use a run already made")
     parser.add_argument("--own-cores", type=int, default=0, help="set so many aside for the first office")
+    parser.add_argument("--once", action="store_true", help="play an overload case at its --rate alone")
     args, overrides = parser.parse_known_args()
     if not args.played and not args.lab.is_file():
         parser.error(f"{args.lab} is missing: run `cargo build --release`, or give --lab")
@@ -351,7 +370,7 @@ def main() -> None:
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
     arguments = variant.split() + overrides, options.split()
     bench = Bench(args.lab, verb, args.seed, args.scratch, *arguments, args.played, args.own_cores)
-    figures = compute(bench)
+    figures = (one_rate if args.once else compute)(bench)
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")
 

@@ -17,6 +17,7 @@ class Sample:
 
     at: float
     idle: float
+    written_mb: float
     running: Counter[str]
     waiting_for_a_core: Counter[str]
 
@@ -38,7 +39,8 @@ def sample(pid: int, at: float) -> Sample:
         running[name] += ran_ns
         waiting[name] += waited_ns
     ticks = sum(map(int, Path("/proc/stat").read_text().split()[IDLE_FIELDS]))
-    return Sample(at, ticks / os.sysconf("SC_CLK_TCK"), running, waiting)
+    written_kib = int(Path("/proc/vmstat").read_text().partition("pgpgout")[2].split()[0])
+    return Sample(at, ticks / os.sysconf("SC_CLK_TCK"), written_kib * 1024 / 1e6, running, waiting)
 
 
 def watch(lab: subprocess.Popen[bytes], record: Path, cores: set[int]) -> list[Sample]:

@@ -119,3 +119,24 @@ fn a_member_that_is_cut_off_never_says_that_nothing_came() {
         assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
     }
 }
+
+#[test]
+fn no_write_of_a_token_takes_effect_at_any_member_once_it_is_revoked() {
+    let (network, members) = group();
+    let path = format!("/v1/messages?to={}", network.pair().1.name);
+    let accepted = || members[0].get("/v1/messages")["messages"].as_array().unwrap().len();
+    for _ in 0..3 {
+        let (token, before) = (members[0].run(&["token", "create", "leaver", "--can", "send"]).ok().stdout(), accepted());
+        let write = |member: &Office| {
+            let leaver = Office { token: token.clone(), ..member.clone() };
+            while leaver.http("POST", &path, &[], &[0; 50_000]).status != 401 {}
+        };
+        let at_revocation = std::thread::scope(|scope| {
+            members.iter().cycle().take(12).for_each(|member| drop(scope.spawn(|| write(member))));
+            eventually("it writes", || (accepted() > before).then_some(()));
+            assert_eq!(members[0].http("DELETE", "/v1/tokens/leaver", &[], b"").status, 204);
+            accepted()
+        });
+        assert_eq!(accepted(), at_revocation);
+    }
+}

@@ -191,7 +191,7 @@ fn a_cursor_that_was_made_again_does_not_pass_delivered_mail_off_as_skipped() {
 
 /// The backup holds delivered mail. With a restart, the watermark is in a later incarnation than that mail's.
 #[test]
-fn a_restored_sender_does_not_make_a_recipient_that_has_forgotten_warn_of_its_own_disk() {
+fn neither_office_takes_a_forgotten_cursor_for_a_rollback_of_the_recipient() {
     let warnings = [false, true].map(|restarts| {
         let mut sim = recipient_away(4, 4096);
         sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
@@ -214,7 +214,7 @@ fn a_restored_sender_does_not_make_a_recipient_that_has_forgotten_warn_of_its_ow
         sim.restore_backup(SENDER);
         sim.run_for(minutes(5));
         assert!(count_of(&sim, "cursor forgotten") > 0);
-        count_of(&sim, "inbox_rolled_back")
+        count_of(&sim, "inbox_rolled_back") + count_of(&sim, "recipient_rolled_back")
     });
     assert_eq!(warnings, [0; 2]);
 }

@@ -10,7 +10,7 @@ use splitmesh_protocol::wire::Frame;
 use std::time::Duration;
 
 pub const MAILBOX: usize = 2;
-const THIRD: usize = 3;
+pub const THIRD: usize = 3;
 
 pub fn workload() -> Workload {
     let mut workload = uniform_workload(12, 72, 4);

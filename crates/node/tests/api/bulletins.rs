@@ -98,3 +98,23 @@ fn a_repeat_that_reaches_a_left_out_office_keeps_one_id_which_names_only_its_own
     office.restart();
     assert_eq!(report(&office, &first), cancelled);
 }
+
+/// Each repeat adds an office that no other does.
+#[test]
+fn repeats_at_the_same_moment_leave_no_office_out_of_the_report() {
+    let mut network = Network::start(0);
+    let office = network.office(0);
+    let sites = Vec::from_iter((0..8).map(|n| format!("site{n}")));
+    let send = |query: &str| {
+        office.post(&format!("/v1/bulletins{query}"), &[("Idempotency-Key", "curfew")], b"a").json(202)
+    };
+    sites.iter().for_each(|site| enrol(&mut network, &office, [format!("old {site}")].into_iter(), site));
+    let first = send("");
+    sites.iter().for_each(|site| enrol(&mut network, &office, [format!("new {site}")].into_iter(), site));
+    std::thread::scope(|scope| {
+        for site in &sites {
+            scope.spawn(|| assert_eq!(send(&["?site=", site].concat())["id"], first["id"]));
+        }
+    });
+    assert_eq!(report(&office, &first)["counts"], json!({"waiting": 2 + 2 * sites.len()}));
+}

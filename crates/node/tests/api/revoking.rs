@@ -3,6 +3,7 @@
 use crate::harness::{Client, Network, Office, SAFE_FLEET, multipart, noise, text};
 use serde_json::json;
 use splitmesh_node::api::Right::{Read, Send};
+use splitmesh_node::api::proof;
 use std::io::{BufRead, BufReader, Read as _, Write};
 use std::net::TcpStream;
 
@@ -16,6 +17,11 @@ fn request(client: &Client, line: &str, headers: &str) -> BufReader<TcpStream> {
 
 fn head(stream: &mut BufReader<TcpStream>) -> String {
     stream.lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect::<Vec<_>>().join("\n")
+}
+
+fn proof_on(stream: &mut BufReader<TcpStream>, query: &str) -> String {
+    write!(stream.get_mut(), "HEAD /healthz?challenge=1{query} HTTP/1.1\r\nHost: x\r\n\r\n").unwrap();
+    head(stream).lines().find_map(|line| line.strip_prefix("splitmesh-proof: ")).unwrap().to_owned()
 }
 
 /// Revokes the token `leaver` when the office has admitted the request and awaits its body. Gives the answer's head.
@@ -104,6 +110,9 @@ fn a_token_of_the_last_release_keeps_what_it_owns() {
     let old = Client::new(office.address, "desk.secret".into());
     let receipt = send(&old);
     assert_eq!(send(&old)["id"], receipt["id"]);
+    let mut stream = BufReader::new(TcpStream::connect(office.address).unwrap());
+    let expected = proof::expected(&old.token, "1", stream.get_ref().local_addr().unwrap(), office.address);
+    assert_eq!(proof_on(&mut stream, "&token=desk"), expected);
     office.tokens().revoke("desk").unwrap();
     assert_ne!(send(&office.scoped("desk", &[Send], &[]))["id"], receipt["id"]);
 }
@@ -113,10 +122,7 @@ fn healthz_answers_alike_for_names_that_exist_and_names_that_do_not() {
     let office = Network::start(0).office(0);
     office.scoped("payroll", &[Send], &[]);
     let mut stream = BufReader::new(TcpStream::connect(office.address).unwrap());
-    let mut proof = |query: &str| {
-        write!(stream.get_mut(), "HEAD /healthz?challenge=1{query} HTTP/1.1\r\nHost: x\r\n\r\n").unwrap();
-        head(&mut stream).lines().find(|line| line.starts_with("splitmesh-proof")).unwrap().to_owned()
-    };
+    let mut proof = |query| proof_on(&mut stream, query);
     let queries = ["", "&token=payroll", "&token=nobody", "&token=neither"];
     let proofs = queries.map(&mut proof);
     assert_eq!(std::collections::BTreeSet::from_iter(&proofs).len(), 4);
@@ -124,4 +130,21 @@ fn healthz_answers_alike_for_names_that_exist_and_names_that_do_not() {
 
     std::fs::write(office.dir.path().join("token-payroll.toml"), "damaged").unwrap();
     Client::new(office.address, "payroll.guess".into()).get("/v1/token").error(401, "unauthorized");
+}
+
+/// Asks with the same challenge on the same connection, as only a stranger would.
+#[test]
+fn healthz_does_not_show_when_a_token_of_a_guessed_name_is_made_or_revoked() {
+    let office = Network::start(0).office(0);
+    let mut stream = BufReader::new(TcpStream::connect(office.address).unwrap());
+    let (client, server) = (stream.get_ref().local_addr().unwrap(), office.address);
+    let mut proof = |name: &str| proof_on(&mut stream, &format!("&token={name}"));
+    let before = proof("payroll");
+    let token = office.scoped("payroll", &[Send], &[]).token;
+    assert_eq!(proof("payroll"), before);
+    let (own, expected) = (token.rsplit_once('.').unwrap().0, proof::expected(&token, "1", client, server));
+    assert_eq!(proof(own), expected);
+    office.tokens().revoke("payroll").unwrap();
+    assert_eq!(proof("payroll"), before);
+    assert_ne!(proof(own), expected);
 }

@@ -159,3 +159,27 @@ fn a_disk_that_fails_is_not_called_full() {
     sender.await_state(&id, "delivered");
     assert_eq!(ids(&sender.list("/v1/messages")), [id]);
 }
+
+#[test]
+fn revoking_a_token_waits_for_its_write_that_is_being_committed() {
+    let (office, disk) = on_faulty_disk(&Network::start(0), 0);
+    let client = office.scoped("leaver", &[splitmesh_node::api::Right::Send], &[]);
+    let ((arrive, arrived), (go_on, may_go_on)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    disk.follow(move |call| {
+        if call.is(Kind::Sync, "bodies") && arrive.send(()).is_ok() {
+            let _ = may_go_on.recv();
+        }
+        Verdict::Succeed
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| client.unchecked_call("POST", "/v1/messages?to=office-1", &[], &noise(1, 10_000)));
+        arrived.recv().unwrap();
+        let revoking = scope.spawn(|| office.tokens().revoke("leaver").unwrap());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let has_returned = revoking.is_finished();
+        drop(go_on);
+        assert!(!has_returned);
+        revoking.join().unwrap();
+        assert_eq!(office.list("/v1/messages").len(), 1);
+    });
+}

@@ -1,0 +1,157 @@
+//! After a disk has gone back, offices warn once and only of what happened, and mark and lose no more than they must.
+
+use crate::mailboxes::{MAILBOX, THIRD, await_held, day, recipient_away, shift, workload};
+use crate::support::*;
+use splitmesh_lab::sim::{Reader, Sim};
+use splitmesh_lab::workload::{Action, Node};
+use splitmesh_protocol::store::Progress;
+use splitmesh_protocol::wire::{Body, Frame};
+
+const NEEDLESS_MARK: &str = "marked, though shown for the first time";
+
+fn stop_and_start(sim: &mut Sim, which: usize) {
+    act(sim, [Action::Stop(office(which)), Action::Start(office(which))]);
+    sim.run_for(minutes(1));
+}
+
+#[test]
+fn both_ends_warn_of_a_lost_outbox_once_however_often_they_start() {
+    let mut sim = small_network(2);
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Snapshot { office: SENDER }, Action::Start(office(SENDER))]);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Restore { office: SENDER }]);
+    for which in [RECIPIENT, SENDER, RECIPIENT, SENDER, SENDER] {
+        sim.send(RECIPIENT, SENDER, 10);
+        sim.run_for(minutes(1));
+        stop_and_start(&mut sim, which);
+    }
+    assert_eq!(["outbox_lost", "sender_replaced"].map(|warning| count_of(&sim, warning)), [1, 1]);
+    assert_no_breach_of_small_policy(&mut sim);
+}
+
+fn is_senders_share(frame: &Frame) -> bool {
+    matches!(frame, Frame::Deliver { from, body, .. } if from.0 as usize == SENDER && matches!(Body::parse(body), Ok(Body::Shares(_))))
+}
+
+/// The mail is offered and keyed, and no share of it arrives. Then the recipient claims its epoch, with the sender cut off.
+fn offered_to_a_store_with_no_epoch_yet() -> (Sim, Vec<usize>) {
+    let mut sim = up(&workload());
+    sim.run_for(seconds(10));
+    introduce(&mut sim);
+    // The recipient misses an update, so the two meet before its roster is confirmed.
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Wipe { office: THIRD }]);
+    sim.run_for(seconds(10));
+    let passes = |at, frame: &Frame| at != Node::Office(RECIPIENT) || !matches!(frame, Frame::Update(_));
+    sim.set_filter(Some(Box::new(passes)));
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }]);
+    let first = sim.send(SENDER, RECIPIENT, 10);
+    assert_read_within(&mut sim, first, seconds(10));
+    sim.run_for(seconds(1));
+    sim.set_filter(Some(Box::new(move |at, frame| passes(at, frame) && !is_senders_share(frame))));
+    let rows = send_many(&mut sim, 3, 4_000);
+    sim.run_for(seconds(1));
+    act(&mut sim, [Action::Cut(office(SENDER))]);
+    sim.set_filter(Some(Box::new(|_, frame| !is_senders_share(frame))));
+    sim.run_for(seconds(30));
+    (sim, rows)
+}
+
+#[test]
+fn mail_is_not_marked_for_a_store_that_took_its_name_and_then_stopped_cleanly() {
+    for (ending, marks) in [(Action::Stop as fn(_) -> _, 0), (Action::Kill, 3)] {
+        let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet();
+        let marked = count_of(&sim, NEEDLESS_MARK);
+        act(&mut sim, [ending(office(RECIPIENT)), Action::Heal(office(SENDER))]);
+        sim.set_filter(None);
+        await_held(&mut sim, &rows);
+        day(&mut sim);
+        assert_eq!(count_of(&sim, NEEDLESS_MARK) - marked, marks);
+        assert_all_delivered(&mut sim, seconds(1));
+    }
+}
+
+#[test]
+fn mail_that_was_sealed_for_a_new_store_is_not_marked_when_it_goes_on_directly() {
+    let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet();
+    let marked = count_of(&sim, NEEDLESS_MARK);
+    act(&mut sim, [Action::Heal(office(SENDER))]);
+    sim.run_for(seconds(30));
+    act(&mut sim, [Action::Cut(office(RECIPIENT))]);
+    sim.set_filter(None);
+    await_held(&mut sim, &rows);
+    act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Heal(office(RECIPIENT))]);
+    assert_all_delivered(&mut sim, minutes(5));
+    assert_eq!(count_of(&sim, NEEDLESS_MARK), marked);
+}
+
+/// The snapshot is of the very incarnation that takes the mail, so nobody can tell that the disk has gone back.
+#[test]
+fn mail_that_arrived_despite_its_cancel_comes_back_after_a_rollback_that_nobody_notices() {
+    for meets_sender in [true, false] {
+        let mut sim = recipient_away(&workload());
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Peeks);
+        let row = sim.send(SENDER, RECIPIENT, 100);
+        await_held(&mut sim, &[row]);
+        sim.set_faults(MAILBOX, |office| office.cheating = 1.0);
+        sim.cancel(row);
+        sim.run_for(seconds(1));
+        sim.set_faults(MAILBOX, |office| office.cheating = 0.0);
+        act(&mut sim, [Action::Stop(office(MAILBOX))]);
+        shift(&mut sim, RECIPIENT, seconds(10));
+        act(&mut sim, [Action::Snapshot { office: RECIPIENT }, Action::Start(office(MAILBOX))]);
+        day(&mut sim);
+        assert_eq!(sim.progress(row), Some(Progress::Delivered));
+
+        act(&mut sim, [Action::Stop(office(SENDER)), Action::Restore { office: RECIPIENT }]);
+        shift(&mut sim, RECIPIENT, minutes(1));
+        sim.replay_parcel(MAILBOX, Some(1));
+        sim.run_for(minutes(1));
+        assert_eq!(count_of(&sim, "outbox_lost"), 0);
+        sim.set_faults(RECIPIENT, |office| office.reader = Reader::Collects);
+        if meets_sender {
+            act(&mut sim, [Action::Start(office(SENDER))]);
+            sim.run_for(seconds(10));
+        } else {
+            (0..4).for_each(|_| day(&mut sim));
+        }
+        assert_eq!(sim.progress(row), Some(Progress::Collected), "{meets_sender}");
+        assert_eq!(count_of(&sim, "shown again, and marked"), 1);
+        assert_no_breach(&mut sim);
+    }
+}
+
+#[test]
+fn mail_reaches_a_recipient_that_always_comes_after_its_parcels_have_expired() {
+    let mut sim = up(&workload());
+    for which in [SENDER, RECIPIENT, MAILBOX] {
+        sim.configure(which, |config| std::sync::Arc::make_mut(&mut config.tuning).office.parcel_life = minutes(30));
+        restart(&mut sim, which);
+    }
+    sim.run_for(seconds(10));
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    let rows = send_many(&mut sim, 3, 100);
+    for _ in 0..9 {
+        sim.run_for(minutes(1));
+        act(&mut sim, [Action::Stop(office(SENDER))]);
+        sim.run_for(minutes(4));
+        act(&mut sim, [Action::Start(office(SENDER))]);
+    }
+    day(&mut sim);
+    assert_eq!(rows_read(&sim), rows);
+    assert_eq!(count_of(&sim, "held"), 6, "each was renewed once");
+    assert_all_delivered(&mut sim, seconds(1));
+}
+
+#[test]
+fn a_wiped_recipient_does_not_wait_for_held_mail_that_it_cannot_open() {
+    let mut workload = workload();
+    workload.offices[RECIPIENT].down_mbit_s = 2.0;
+    let mut sim = recipient_away(&workload);
+    let mut rows: Vec<usize> = (0..5).map(|_| sim.send(THIRD, RECIPIENT, 1_000_000)).collect();
+    await_held(&mut sim, &rows);
+    act(&mut sim, [Action::Stop(office(THIRD))]);
+    rows.push(sim.send(SENDER, RECIPIENT, 100));
+    await_held(&mut sim, &rows);
+    act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
+    assert!(sim.run_until(seconds(15), |sim| sim.wait_of(rows[5]).is_some()));
+}

@@ -126,7 +126,8 @@ fn no_write_of_a_token_takes_effect_at_any_member_once_it_is_revoked() {
     let path = format!("/v1/messages?to={}", network.pair().1.name);
     let accepted = || members[0].get("/v1/messages")["messages"].as_array().unwrap().len();
     for _ in 0..3 {
-        let (token, before) = (members[0].run(&["token", "create", "leaver", "--can", "send"]).ok().stdout(), accepted());
+        let (token, before) =
+            (members[0].run(&["token", "create", "leaver", "--can", "send"]).ok().stdout(), accepted());
         let write = |member: &Office| {
             let leaver = Office { token: token.clone(), ..member.clone() };
             while leaver.http("POST", &path, &[], &[0; 50_000]).status != 401 {}

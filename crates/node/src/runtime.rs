@@ -28,7 +28,7 @@ pub use heap::fit_heap_to;
 pub use loader::Loader;
 pub use mailbox::{Event, Mailbox};
 pub use peers::{Peers, Question, ViewState};
-pub use request::{Answer, Client, Failure, Operation, Request};
+pub use request::{Answer, Client, Failure, Operation, Precondition, Request};
 pub use scratch::ScratchFile;
 pub use signals::{Signals, Stall};
 pub use upkeep::Upkeep;

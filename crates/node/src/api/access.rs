@@ -1,7 +1,7 @@
 //! Whose request this is, and what it may do.
 
 use super::error::{Error, Result};
-use super::tokens::{Scope, Token, Tokens};
+use super::tokens::{Permit, Scope, Token, Tokens};
 use super::types::{Code, DEFAULT_CHANNEL, Right};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -25,6 +25,13 @@ impl Access {
     /// Fails if the token has been revoked since the request began.
     pub fn confirm(&self) -> Result<()> {
         self.scoped.as_ref().is_none_or(|token| self.tokens.still_has(token)).then_some(()).ok_or_else(unauthorized)
+    }
+
+    pub fn permit(&self) -> Result<Permit> {
+        self.scoped
+            .as_ref()
+            .map_or(Some(Permit::Unconditional), |token| self.tokens.permit(token))
+            .ok_or_else(unauthorized)
     }
 
     pub fn name(&self) -> Option<&str> {

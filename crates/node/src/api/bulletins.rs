@@ -105,8 +105,7 @@ async fn accept(
     memory: OwnedSemaphorePermit,
 ) -> Result<BulletinReceipt> {
     let record_name = key.map(|key| format!("key/{}", blake3::hash(key).to_hex()));
-    let earlier = record_name.as_ref().map(|name| Bundle::load(api, name)).transpose()?.flatten();
-    if let Some(earlier) = &earlier {
+    if let Some(earlier) = record_name.as_ref().map(|name| Bundle::load(api, name)).transpose()?.flatten() {
         narrow_repeat(&mut blanks, &earlier.rows(api)?);
     }
     let (digest, body) = (blake3::hash(&body), Bytes::from(body));
@@ -117,20 +116,32 @@ async fn accept(
         Draft { content: Content { body: body.clone(), ..draft.content }, ..draft }
     };
     let (admissions, left_out) = accept_where_room(api, blanks.into_iter().map(fill).collect(), memory).await?;
-    let mut messages: BTreeSet<_> = admissions.iter().map(Admission::id).collect();
-    // Once its keys have expired, the same key makes another bulletin.
-    let is_repeat = |earlier: &Bundle| earlier.messages.iter().any(|id| messages.contains(id));
-    let earlier = earlier.filter(is_repeat);
-    messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
-    let id = earlier.as_ref().map_or_else(|| id_of(api, &admissions), |earlier| Ok(earlier.id.clone()))?;
-    let bundle = Bundle { id, messages: messages.into_iter().collect() };
-    if let Some(name) = record_name.filter(|_| earlier.as_ref() != Some(&bundle)) {
-        api.office.note(vec![bundle.put(&name), bundle.put(&bundle.id)]).await.map_err(|error| {
+    let (id, recipients) = match record_name {
+        None => (id_of(api, &admissions)?, admissions.len()),
+        Some(name) => record(api, &name, &admissions).await.map(|it| (it.id, it.messages.len())).map_err(|error| {
             Error::new(Code::OutcomeUnknown, format!("the bulletin is accepted, but not recorded: {error}"))
-        })?;
-    }
+        })?,
+    };
     let left_out = left_out.into_iter().map(|office| api.office.office_name(office)).collect();
-    Ok(BulletinReceipt { id: bundle.id, recipients: bundle.messages.len(), left_out })
+    Ok(BulletinReceipt { id, recipients, left_out })
+}
+
+/// Adds the messages to those of the key's bulletin, also while other requests add theirs.
+async fn record(api: &Api, name: &str, admissions: &[Admission]) -> Result<Bundle> {
+    loop {
+        let mut messages: BTreeSet<_> = admissions.iter().map(Admission::id).collect();
+        let (earlier, unchanged) = Bundle::load_to_change(api, name)?;
+        // Once its keys have expired, the same key makes another bulletin.
+        let earlier = earlier.filter(|earlier| earlier.messages.iter().any(|id| messages.contains(id)));
+        messages.extend(earlier.iter().flat_map(|earlier| &earlier.messages));
+        let id = earlier.as_ref().map_or_else(|| id_of(api, admissions), |earlier| Ok(earlier.id.clone()))?;
+        let bundle = Bundle { id, messages: messages.into_iter().collect() };
+        if earlier.as_ref() == Some(&bundle)
+            || api.office.note_provided([unchanged], vec![bundle.put(name), bundle.put(&bundle.id)]).await?
+        {
+            return Ok(bundle);
+        }
+    }
 }
 
 /// While a bulletin is under way, a repeat passes over those who have had it, whose own keys may have expired.

@@ -3,6 +3,7 @@
 use super::Api;
 use super::error::{Error, Result};
 use super::types::Code;
+use crate::runtime::Precondition;
 use crate::store::{DocumentEdit, SentRow};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
@@ -23,9 +24,16 @@ pub struct Bundle {
 impl Bundle {
     /// `name` is its id, or another name that it has been filed under.
     pub fn load(api: &Api, name: &str) -> Result<Option<Self>> {
-        let bytes = api.office.reader().document(&format!("{PREFIX}{name}"))?;
-        let bundle = bytes.map(|bytes| postcard::from_bytes(&bytes)).transpose();
-        bundle.map_err(|error| Error::new(Code::Corrupt, format!("the record of {name} cannot be read: {error}")))
+        Self::load_to_change(api, name).map(|(bundle, _)| bundle)
+    }
+
+    /// With the precondition that no other request changes it first.
+    pub fn load_to_change(api: &Api, name: &str) -> Result<(Option<Self>, Precondition)> {
+        let document = format!("{PREFIX}{name}");
+        let bytes = api.office.reader().document(&document)?;
+        let unreadable = |error| Error::new(Code::Corrupt, format!("the record of {name} cannot be read: {error}"));
+        let bundle = bytes.as_deref().map(postcard::from_bytes).transpose().map_err(unreadable)?;
+        Ok((bundle, Precondition::new(document, bytes.as_deref())))
     }
 
     pub fn put(&self, name: &str) -> DocumentEdit {
@@ -52,15 +60,19 @@ pub async fn sweep(api: Arc<Api>) {
 }
 
 async fn erase_outlived(api: &Api) -> Result<()> {
-    let (names, mut outlived) = (api.office.reader().document_names("")?, Vec::new());
+    let (names, mut outlived, mut provided) = (api.office.reader().document_names("")?, Vec::new(), Vec::new());
     for name in names {
-        if let Some(bundle) = name.strip_prefix(PREFIX).and_then(|name| Bundle::load(api, name).ok()?) {
+        if let Some(Ok((Some(bundle), unchanged))) = name.strip_prefix(PREFIX).map(|it| Bundle::load_to_change(api, it))
+        {
             let is_forgotten = |id: &MessageId| matches!(api.office.reader().sent(*id), Ok(None));
-            outlived.extend(bundle.messages.iter().rev().all(is_forgotten).then_some((name, None)));
+            if bundle.messages.iter().rev().all(is_forgotten) {
+                outlived.push((name, None));
+                provided.push(unchanged);
+            }
             tokio::task::yield_now().await;
         } else if name.starts_with(OLD_LEASES) {
             outlived.push((name, None));
         }
     }
-    if outlived.is_empty() { Ok(()) } else { api.office.note(outlived).await }
+    if outlived.is_empty() { Ok(()) } else { api.office.note_provided(provided, outlived).await.map(drop) }
 }

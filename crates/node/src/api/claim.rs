@@ -25,7 +25,7 @@ use futures_util::future::select;
 use grant::{Change, Grant};
 use queues::{Candidate, Ready};
 use serde::Deserialize;
-use splitmesh_protocol::store::{InboxQueue, Lease};
+use splitmesh_protocol::store::{InboxQueue, Incoming, Lease};
 use splitmesh_protocol::{OfficeName, Warning};
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
@@ -56,7 +56,6 @@ pub struct ClaimQuery {
 struct Claim<'a> {
     selection: Selection,
     limit: usize,
-    lease: Duration,
     holder: Option<&'a str>,
 }
 
@@ -74,7 +73,7 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
     if lease.is_zero() || lease > LONGEST_LEASE {
         return Err(Error::bad_request("`lease_s` must be over 0, and at most a day"));
     }
-    let (claim, mut poll) = (Claim { selection, limit, lease, holder: access.owner() }, LongPoll::new(query.wait_s));
+    let (claim, mut poll) = (Claim { selection, limit, holder: access.owner() }, LongPoll::new(query.wait_s));
     let (mut arrivals, mut freed) = (api.office.signals.inbox.subscribe(), api.office.signals.queue_freed.subscribe());
     loop {
         let (takes, look_again_in) = claim.choose(&api, poll.is_last_look())?;
@@ -83,7 +82,7 @@ pub async fn claim(api: App, access: Access, Query(query): Query<ClaimQuery>) ->
             if !poll.wait(&api, timeout(look_again_in, select(news.0, news.1))).await? {
                 return Ok(Json(Messages { messages: Vec::new() }));
             }
-        } else if let messages = hand_out(&api, takes).await?
+        } else if let messages = hand_out(&api, takes, lease).await?
             && !messages.is_empty()
         {
             return Ok(Json(Messages { messages }));
@@ -112,8 +111,7 @@ impl Claim<'_> {
     }
 
     fn take_from<'a>(&self, api: &Api, candidates: impl Iterator<Item = Candidate<'a>>) -> Result<Vec<Take>> {
-        let (mut takes, mut room, until) = (Vec::new(), self.limit, Some(leases::now(api) + self.lease));
-        let blank = Lease { until, ..leases::new_lease(api, self.holder)? };
+        let (mut takes, mut room, blank) = (Vec::new(), self.limit, leases::new_lease(api, self.holder)?);
         for Candidate { queue, head, lease: earlier } in candidates {
             let lapsed_through = earlier.map_or(0, |lease| queues::lapsed_through(lease, api.office.incarnation));
             // It may be what killed a worker, and must not take other mail down with it again.
@@ -139,22 +137,28 @@ impl Claim<'_> {
 }
 
 /// The entries of those whose leases this member wins. If the request ends first, the leases are taken back.
-async fn hand_out(api: &Arc<Api>, takes: Vec<Take>) -> Result<Vec<InboxEntry>> {
+///
+/// Reading the entries can take long, so that comes first. A lease that lapsed meanwhile would count as an attempt.
+async fn hand_out(api: &Arc<Api>, takes: Vec<Take>, lease: Duration) -> Result<Vec<InboxEntry>> {
     let mut grant = Grant::begin(api, takes.iter().map(|take| take.change.clone()).collect());
-    let (mut rows, mut attempts, mut warning) = (Vec::new(), HashMap::new(), None);
+    let mut rows: Vec<InboxRow> = takes.iter().flat_map(|take| take.rows.iter().cloned()).collect();
+    rows.sort_by_key(|row| row.message.order);
+    let mut entries = inbox::entries(api, &rows).await?;
+    grant.run_for(lease);
+    let (mut attempts, mut warning) = (HashMap::new(), None);
     for (take, _) in takes.into_iter().zip(grant.commit().await?).filter(|(_, is_won)| *is_won) {
-        for mut row in take.rows {
-            let (id, attempt) = (row.message.id, queues::attempts_of(&take.change.after.attempts, row.message.order));
-            row.message.in_doubt |= attempt > 1;
+        for InboxRow { message: Incoming { id, order, .. }, .. } in take.rows {
+            let attempt = queues::attempts_of(&take.change.after.attempts, order);
             let from = || OfficeName::of(&api.office.roster(), id.from);
             warning = warning.or(take.has_lapsed.then(|| Warning::LeaseLapsed { id, from: from(), attempt }));
             attempts.insert(id.to_string(), attempt);
-            rows.push(row);
         }
     }
-    rows.sort_by_key(|row| row.message.order);
-    let mut entries = inbox::entries(api, &rows).await?;
-    entries.iter_mut().for_each(|entry| entry.attempts = attempts.get(&entry.id).copied());
+    entries.retain_mut(|entry| {
+        entry.attempts = attempts.get(&entry.id).copied();
+        entry.redelivered |= entry.attempts > Some(1);
+        entry.attempts.is_some()
+    });
     if let Some(warning) = warning {
         api.office.warn(warning).await;
     }

@@ -88,6 +88,7 @@ impl Error {
             Failure::Refused(Refusal::NoRoom(cause)) => {
                 Self::new(Code::DiskFull, format!("this office cannot write to its disk ({cause}): free some space"))
             }
+            Failure::Outdated => Self::new(Code::IdempotencyConflict, "another request changed it at the same moment"),
             Failure::Disk(cause) => {
                 Self::new(Code::DiskError, format!("this office's disk failed ({cause}), and nothing was changed"))
             }

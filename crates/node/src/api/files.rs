@@ -38,10 +38,14 @@ pub async fn bundle(api: App, access: Access, body: Body) -> Result<Json<Message
         return Err(Error::bad_request("these are not the pieces of one file, in order"));
     }
     let bundle = Bundle { id: last.id.to_string(), messages: ids.clone() };
-    match Bundle::load(&api, &bundle.id)? {
-        None => api.office.note(vec![bundle.put(&bundle.id)]).await?,
-        Some(earlier) if earlier == bundle => {}
-        Some(_) => return Err(Error::new(Code::IdempotencyConflict, format!("{} stands for other pieces", bundle.id))),
+    loop {
+        match Bundle::load_to_change(&api, &bundle.id)? {
+            (None, is_free) => drop(api.office.note_provided([is_free], vec![bundle.put(&bundle.id)]).await?),
+            (Some(earlier), _) if earlier == bundle => break,
+            (Some(_), _) => {
+                return Err(Error::new(Code::IdempotencyConflict, format!("{} stands for other pieces", bundle.id)));
+            }
+        }
     }
     Ok(Json(view_of_all(last.id, messages::views(&api, &rows).await?)))
 }

@@ -27,7 +27,7 @@ pub async fn found(api: App, access: super::access::Access, body: Body) -> Resul
     let Place { address, listen } = serde_json::from_slice(&json)
         .map_err(|error| Error::bad_request(format!("expected {{\"address\": \"HOST:PORT\"}}: {error}")))?;
     let internal = |error: anyhow::Error| Error::new(Code::Internal, format!("{error:#}"));
-    let _one_at_a_time = api.changing_tokens.lock().await;
+    let _one_at_a_time = api.founding.lock().await;
     let pending = api.office.signals.restart.lock().clone().flatten();
     if let Some(seat) = api.folder.seat().map_err(internal)?.or(pending) {
         return Ok(Json(seat));

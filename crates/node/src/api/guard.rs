@@ -1,10 +1,11 @@
 //! What every request passes through. The one rule on revocation is here: a token is checked again whenever its
-//! request takes bytes in, gives bytes out or writes to the store, and once a second while it waits.
+//! request takes bytes in or gives bytes out, and once a second while it waits. Each of its writes needs a [`Permit`].
 
 use super::access::Access;
 use super::connections::{Connection, Holder};
 use super::error::{Error, Result};
 use super::peers::{catch_up, vouch};
+use super::tokens::Permit;
 use super::{Api, App, encoding};
 use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
@@ -28,6 +29,11 @@ tokio::task_local! {
 pub fn caller() -> Result<Option<Access>> {
     let caller = CALLER.try_with(Clone::clone).ok().flatten();
     caller.iter().try_for_each(Access::confirm).map(|()| caller)
+}
+
+/// Hold it for as long as a change that this task has begun can take effect.
+pub fn permit() -> Result<Permit> {
+    CALLER.try_with(Clone::clone).ok().flatten().map_or(Ok(Permit::Unconditional), |access| access.permit())
 }
 
 /// For work that a request hands to another task.

@@ -18,7 +18,7 @@ const LOOKUP_TIME: Duration = Duration::from_millis(2);
 #[derive(Deserialize)]
 pub struct Challenge {
     challenge: String,
-    /// A scoped token's name.
+    /// A scoped token, up to its last dot.
     token: Option<String>,
 }
 

@@ -1,9 +1,9 @@
 //! The office as a request reaches it. Every write passes here, so none is made for a token that has been revoked.
 
 use super::error::{Error, Result};
-use super::guard::caller;
+use super::guard::{caller, permit};
 use super::outbox_room::OutboxRoom;
-use crate::runtime::{Failure, Handle};
+use crate::runtime::{Failure, Handle, Operation, Precondition};
 use crate::store::DocumentEdit;
 use splitmesh_protocol::store::{Admission, Amount, Command, Draft, Payer};
 use splitmesh_protocol::{MessageId, Warning};
@@ -17,7 +17,7 @@ pub struct Office {
     pub outbox_room: OutboxRoom,
 }
 
-/// For reading. The methods below hide those of the handle that write.
+/// For reading. [`Office::write`] hides the method of the handle that writes.
 impl Deref for Office {
     type Target = Handle;
 
@@ -42,11 +42,11 @@ impl Office {
             last_body = body;
         }
         loop {
-            let outcome = self.handle.accept(drafts.clone(), memory.clone()).await?;
+            let outcome =
+                self.write(Operation::Apply(Command::Accept(drafts.clone()).into()), None, memory.clone()).await?;
             if let Err(Failure::Refused(refusal)) = &outcome
                 && self.outbox_room.make_room_for(self, &drafts, refusal).await?
             {
-                caller()?;
                 continue;
             }
             self.outbox_room.note_outcome(self, payer.account, &outcome).await;
@@ -62,20 +62,46 @@ impl Office {
         self.apply(Command::Cancel(id)).await
     }
 
+    /// For a command whose answer says only that it is durable.
     pub async fn apply(&self, command: Command) -> Answer<()> {
-        caller()?;
-        Ok(self.handle.apply(command).await?)
+        Ok(self.write(Operation::Apply(command.into()), None, ()).await?.map(drop))
     }
 
     pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
-        caller()?;
-        Ok(self.handle.edit_documents(edits).await?)
+        Ok(self.write(Operation::EditDocuments(edits), None, ()).await?.map(drop))
     }
 
-    /// For documents that hold no content, and that every member reads.
+    /// For documents that hold no content, and that every member reads. They need no room.
     pub async fn note(&self, edits: Vec<DocumentEdit>) -> Result<()> {
-        caller()?;
-        self.handle.note(edits).await?.map_err(|failure| Error::refused(failure, self))
+        self.note_provided([], edits).await.map(drop)
+    }
+
+    /// Says whether the preconditions held.
+    pub async fn note_provided(
+        &self,
+        provided: impl IntoIterator<Item = Precondition>,
+        edits: Vec<DocumentEdit>,
+    ) -> Result<bool> {
+        match self.write(Operation::Note(edits), provided, ()).await? {
+            Ok(_) => Ok(true),
+            Err(Failure::Outdated) => Ok(false),
+            Err(failure) => Err(Error::refused(failure, self)),
+        }
+    }
+
+    async fn write(
+        &self,
+        operation: Operation,
+        provided: impl IntoIterator<Item = Precondition>,
+        memory: impl Send + 'static,
+    ) -> Answer<Vec<Admission>> {
+        let permit = permit()?;
+        let provided = provided.into_iter().chain(permit.precondition()).collect();
+        let outcome = self.handle.write(operation, provided, (memory, permit)).await?;
+        if matches!(outcome, Err(Failure::Outdated)) {
+            caller()?;
+        }
+        Ok(outcome)
     }
 
     pub async fn warn(&self, warning: Warning) {

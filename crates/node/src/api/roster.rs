@@ -47,7 +47,9 @@ pub async fn submit(api: App, body: Body) -> Result<impl IntoResponse> {
     let updates = file::decode_updates(&bytes).map_err(|error| Error::bad_request(error.to_string()))?;
     let (total, mut new, mut outdated) = (updates.len(), 0, None);
     for update in updates {
-        match api.office.ask(move |office, _, now| office.submit_update(now, &update)).await? {
+        let permit = super::guard::permit()?;
+        let submitted = api.office.ask(move |office, _, now| (office.submit_update(now, &update), permit));
+        match submitted.await?.0 {
             Ok(Applied::New) => new += 1,
             Ok(Applied::Known) => {}
             Err(error) if error.is_outdated() => outdated = outdated.or(Some(error)),

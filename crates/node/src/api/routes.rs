@@ -42,7 +42,7 @@ pub fn router(api: Arc<Api>) -> Router {
     let administering = Router::new()
         .route("/v1/roster", post(roster::submit).get(roster::export))
         .route("/v1/members", post(founding::found))
-        .route("/v1/tokens", post(manage::create).route_layer(at_the_keeper.clone()).get(manage::list))
+        .route("/v1/tokens", post(manage::create).get(manage::list))
         .route("/v1/tokens/{name}", delete(manage::revoke))
         .route("/v1/audit", get(audit::export))
         .route("/v1/backup", get(backup::stream));

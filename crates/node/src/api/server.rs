@@ -52,7 +52,7 @@ impl Server {
             office: Office::new(office, outbox),
             traffic,
             folder: folder.clone(),
-            changing_tokens: Default::default(),
+            founding: Default::default(),
             uploads,
             downloads: Budget::new(budget, folder.data_path()),
             saved_reports: Default::default(),

@@ -17,7 +17,7 @@ pub struct Api {
     pub folder: crate::folder::Folder,
     pub traffic: Arc<Traffic>,
     pub tokens: Arc<Tokens>,
-    pub changing_tokens: tokio::sync::Mutex<()>,
+    pub founding: tokio::sync::Mutex<()>,
     pub uploads: Budget,
     pub downloads: Budget,
     pub claims: parking_lot::Mutex<super::claim::Index>,

@@ -1,4 +1,4 @@
-//! The office's tokens. A scoped one reads `NAME.SECRET`, and only a record of its digest and scope is kept.
+//! The office's tokens. A scoped one reads `NAME.ID.SECRET`, and only a record of its digest and scope is kept.
 //!
 //! Records are read at each use, so a token works, and stops working, at once.
 
@@ -9,14 +9,15 @@ pub use files::TokenFiles;
 
 use super::types::{Right, check_channel};
 use crate::folder::Folder;
-use crate::runtime::Handle;
+use crate::runtime::{Handle, Precondition};
 use crate::store::Reader;
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::{constant_time, digest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::sync::{Arc, Weak};
 
 const DOCUMENT_PREFIX: &str = "token/";
 const LONGEST_NAME: usize = 64;
@@ -65,7 +66,8 @@ impl Record {
         ensure!(!is_taken, "there is a token named {name} already: revoke it first, or choose another name");
         let mut random = [0; 40];
         getrandom::fill(&mut random).map_err(|error| anyhow!("the system's random source failed: {error}"))?;
-        let (secret, id) = (format!("{name}.{}", hex::encode(&random[..32])), hex::encode(&random[32..]));
+        let id = hex::encode(&random[32..]);
+        let secret = format!("{name}.{id}.{}", hex::encode(&random[..32]));
         let record = Self { sha256: Digest::of(&secret), id: Some(id), can, channels, outbox_mb };
         Ok((secret, record))
     }
@@ -88,11 +90,32 @@ impl Token {
     }
 }
 
+fn document_of(name: &str) -> String {
+    format!("{DOCUMENT_PREFIX}{name}")
+}
+
 pub fn check_name(name: &str) -> Result<()> {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
     let fits = (1..=LONGEST_NAME).contains(&name.len());
     ensure!(is_plain && fits, "a token's name has 1 to {LONGEST_NAME} of A-Z, a-z, 0-9, - and _");
     Ok(())
+}
+
+/// Makes a write take effect before its token's revocation returns, or not at all.
+pub enum Permit {
+    Unconditional,
+    /// A shared lock on the token's file, which revoking waits for.
+    Lock {
+        _file: Arc<File>,
+    },
+    /// The log puts the write and the revocation in order.
+    Provided(Precondition),
+}
+
+impl Permit {
+    pub fn precondition(&self) -> Option<Precondition> {
+        if let Self::Provided(precondition) = self { Some(precondition.clone()) } else { None }
+    }
 }
 
 /// Where the records lie.
@@ -108,6 +131,8 @@ pub struct Tokens {
     /// Of the file `token`.
     own: Digest,
     home: Home,
+    /// By owner. A token's writes share one open file.
+    locks: Mutex<BTreeMap<String, Weak<File>>>,
 }
 
 impl Tokens {
@@ -117,7 +142,7 @@ impl Tokens {
             None => Home::Files(files),
             Some(_) => files.remove_all().map(|()| Home::Replica(office.shared_reader()))?,
         };
-        Ok(Self { own: Digest::of(&folder.token()?), home })
+        Ok(Self { own: Digest::of(&folder.token()?), home, locks: Mutex::default() })
     }
 
     pub fn is_own(&self, secret: &str) -> bool {
@@ -134,17 +159,38 @@ impl Tokens {
         self.stored(&token.name).is_ok_and(|stored| stored.as_ref() == Some(&token.stored))
     }
 
-    /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.
-    pub fn is_revoked(&self, owner: &str) -> bool {
-        let name = owner.split_once('.').map_or(owner, |(name, _)| name);
-        self.named(name).is_ok_and(|token| token.is_none_or(|token| token.owner != owner))
+    /// `None` if it has been revoked.
+    pub fn permit(&self, token: &Token) -> Option<Permit> {
+        let permit = match &self.home {
+            Home::Files(files) => {
+                let mut locks = self.locks.lock();
+                locks.retain(|_, lock| lock.strong_count() > 0);
+                let held = locks.get(&token.owner).and_then(Weak::upgrade);
+                let lock = held.or_else(|| files.hold(&token.name).map(Arc::new))?;
+                locks.insert(token.owner.clone(), Arc::downgrade(&lock));
+                Permit::Lock { _file: lock }
+            }
+            Home::Replica(_) => Permit::Provided(Precondition::new(document_of(&token.name), Some(&token.stored))),
+        };
+        self.still_has(token).then_some(permit)
     }
 
-    /// What proves the office to the holder of a token. A name that no token has gets a key of its own, like any other.
-    pub fn proof_key(&self, name: Option<&str>) -> Digest {
-        let Some(name) = name else { return self.own };
-        let decoy = Digest(blake3::keyed_hash(&self.own.0, name.as_bytes()).into());
-        self.named(name).ok().flatten().map_or(decoy, |token| token.digest)
+    /// Whether the token of this [`Token::owner`] has been revoked. One that cannot be read has not.
+    pub fn is_revoked(&self, owner: &str) -> bool {
+        self.owned_by(owner).is_ok_and(|token| token.is_none())
+    }
+
+    fn owned_by(&self, owner: &str) -> Result<Option<Token>> {
+        let name = owner.split_once('.').map_or(owner, |(name, _)| name);
+        Ok(self.named(name)?.filter(|token| token.owner == owner))
+    }
+
+    /// What proves the office to the holder of a token, who gives its [`Token::owner`]. Nobody can guess that, and
+    /// any other text gets a key of its own, so a stranger's answers never change.
+    pub fn proof_key(&self, owner: Option<&str>) -> Digest {
+        let Some(owner) = owner else { return self.own };
+        let decoy = Digest(blake3::keyed_hash(&self.own.0, owner.as_bytes()).into());
+        self.owned_by(owner).ok().flatten().map_or(decoy, |token| token.digest)
     }
 
     /// A stranger must not learn from an error that the name exists.
@@ -166,7 +212,7 @@ impl Tokens {
     fn stored(&self, name: &str) -> Result<Option<Vec<u8>>> {
         match &self.home {
             Home::Files(files) => files.stored(name),
-            Home::Replica(reader) => Ok(reader.lock().document(&format!("{DOCUMENT_PREFIX}{name}"))?),
+            Home::Replica(reader) => Ok(reader.lock().document(&document_of(name))?),
         }
     }
 }

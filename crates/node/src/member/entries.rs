@@ -119,11 +119,11 @@ impl Effects {
                     self.applied.note(command, is_own, apply(commit, command, &self.replication.shard_map)?);
                 }
             }
-            Action::Client { operation, has_room } => {
+            Action::Client { operation, provided, has_room } => {
                 commit.stall((!has_room).then_some(NO_ROOM));
                 let apply =
                     |commit: &mut Commit, command: &Command| apply(commit, command, &self.replication.shard_map);
-                let answer = operation.carry_out(commit, &mut self.applied, is_own, apply)?;
+                let answer = operation.carry_out(&provided, commit, &mut self.applied, is_own, apply)?;
                 commit.stall(None);
                 return Ok(answer);
             }

@@ -1,6 +1,6 @@
 //! An entry of the log, after its manifest. It has no content, but only says which of the manifest's blobs is what.
 
-use crate::runtime::Operation;
+use crate::runtime::{Operation, Precondition};
 use crate::store::{Item, Slot, stand_ins};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,7 @@ pub enum Action {
     /// Without room its content has not been written, and only a repeat is answered.
     Client {
         operation: Operation,
+        provided: Vec<Precondition>,
         has_room: bool,
     },
     Readiness(Readiness),
@@ -64,10 +65,10 @@ impl Proposal {
         let mut proposal: Self = postcard::from_bytes(rest).map_err(|_| Unreadable)?;
         let (commands, edits): (&mut [_], &mut [_]) = match &mut proposal.action {
             Action::Commands { commands, .. } => (commands, &mut []),
-            Action::Client { operation: Operation::Apply(command), has_room: true } => {
+            Action::Client { operation: Operation::Apply(command), has_room: true, .. } => {
                 (std::slice::from_mut(command), &mut [])
             }
-            Action::Client { operation: Operation::EditDocuments(edits), has_room: true } => (&mut [], edits),
+            Action::Client { operation: Operation::EditDocuments(edits), has_room: true, .. } => (&mut [], edits),
             _ => (&mut [], &mut []),
         };
         stand_ins(&proposal.slots, commands, edits).ok_or(Unreadable)?;

@@ -55,7 +55,7 @@ impl Proposer {
                     Request::Client(client) => self.propose_for(client, sealer),
                     Request::Damaged(id) => {
                         let operation = Operation::Apply(Command::MarkDamaged(id).into());
-                        self.propose_aside(Action::Client { operation, has_room: true });
+                        self.propose_aside(Action::Client { operation, provided: Vec::new(), has_room: true });
                     }
                     Request::Stop { .. } => return self.propose_commands(&mut chain, sealer),
                 }
@@ -108,7 +108,7 @@ impl Proposer {
         Ok(())
     }
 
-    fn propose_for(&self, Client { mut operation, memory, reply }: Client, sealer: &Sealer) {
+    fn propose_for(&self, Client { mut operation, provided, memory, reply }: Client, sealer: &Sealer) {
         let mut staging = sealer.staging();
         let contents = match &mut operation {
             Operation::Apply(command) => self.stage(&mut staging, command),
@@ -119,7 +119,8 @@ impl Proposer {
             Ok(contents) => contents,
             Err(error) => return drop(reply.map(|reply| reply.send(Err(Failure::Disk(error.to_string()))))),
         };
-        let proposal = Proposal::new(self.limits, Action::Client { operation, has_room: true }, staging.slots);
+        let proposal =
+            Proposal::new(self.limits, Action::Client { operation, provided, has_room: true }, staging.slots);
         let (entry, without_room) = (proposal.encode(), (!staging.writes.is_empty()).then(|| proposal.into()));
         let ticket = self.shared.ticket(Some(Proposed::Client { reply, memory, contents, without_room }));
         self.shared.writing.submit(Job { ticket, kind: Kind::Request, entry, writes: staging.writes });

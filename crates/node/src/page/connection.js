@@ -24,9 +24,12 @@ export class Refusal extends Error {
 let proven = "";
 let lastTried = "";
 
-/** @param {string} token From `splitmesh token create`, or else it has no name. */
+/**
+ * The part of a token that says which one it is, and opens nothing.
+ * @param {string} token From `splitmesh token create`, or else it has none.
+ */
 function nameOf(token) {
-  return /^([^.]+)\./.exec(token)?.[1];
+  return /^(.+)\./.exec(token)?.[1];
 }
 
 export function wasLinkScoped() {

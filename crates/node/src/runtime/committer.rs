@@ -216,7 +216,10 @@ impl Committer {
             applied.note(command, true, commit.apply(command)?);
         }
         for client in clients.iter_mut() {
-            let answer = match (client.operation.carry_out(&mut commit, &mut applied, true, Commit::apply)?, stall) {
+            let answer = match (
+                client.operation.carry_out(&client.provided, &mut commit, &mut applied, true, Commit::apply)?,
+                stall,
+            ) {
                 (Err(Failure::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
                 (answer, _) => answer,
             };

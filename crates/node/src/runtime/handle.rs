@@ -4,13 +4,13 @@ mod contents;
 
 use super::mailbox::Mailbox;
 use super::peers::Peers;
-use super::request::{Client, Failure, Operation, Request};
+use super::request::{Client, Failure, Operation, Precondition, Request};
 use super::signals::Signals;
 use crate::net::Notices;
-use crate::store::{Backups, DocumentEdit, Reader};
+use crate::store::{Backups, Reader};
 use parking_lot::{Mutex, MutexGuard};
 use splitmesh_group::Group;
-use splitmesh_protocol::store::{Admission, Command, Draft};
+use splitmesh_protocol::store::Admission;
 use splitmesh_protocol::{Incarnation, Office, Time};
 use splitmesh_roster::{OfficeId, Roster};
 use std::sync::{Arc, mpsc};
@@ -88,25 +88,6 @@ impl Handle {
         let _ = self.signals.awaits_epoch.subscribe().wait_for(|awaits| !awaits).await;
     }
 
-    /// `memory` is held until the office has taken the content.
-    pub async fn accept(&self, drafts: Vec<Draft>, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
-        self.request(Operation::Apply(Command::Accept(drafts).into()), memory).await
-    }
-
-    /// For a command whose answer says only that it is durable.
-    pub async fn apply(&self, command: Command) -> Answer<()> {
-        Ok(self.request(Operation::Apply(command.into()), ()).await?.map(drop))
-    }
-
-    pub async fn edit_documents(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
-        Ok(self.request(Operation::EditDocuments(edits), ()).await?.map(drop))
-    }
-
-    /// For a few bytes that hold no content. They need no room, and every member has them.
-    pub async fn note(&self, edits: Vec<DocumentEdit>) -> Answer<()> {
-        Ok(self.request(Operation::Note(edits), ()).await?.map(drop))
-    }
-
     /// Runs `question` on the link thread, so it must be brief.
     pub async fn ask<T: Send + 'static>(
         &self,
@@ -115,9 +96,15 @@ impl Handle {
         self.driver.ask(question).await.ok_or(Stopping)
     }
 
-    async fn request(&self, operation: Operation, memory: impl Send + 'static) -> Answer<Vec<Admission>> {
+    /// `memory` is held until the office has taken the content.
+    pub async fn write(
+        &self,
+        operation: Operation,
+        provided: Vec<Precondition>,
+        memory: impl Send + 'static,
+    ) -> Answer<Vec<Admission>> {
         let (reply, answer) = oneshot::channel();
-        let client = Client { operation, memory: Box::new(memory), reply: Some(reply) };
+        let client = Client { operation, provided, memory: Box::new(memory), reply: Some(reply) };
         self.committer.send(vec![Request::Client(client)]).map_err(|_| Stopping)?;
         answer.await.map_err(|_| Stopping)
     }

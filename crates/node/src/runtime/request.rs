@@ -26,9 +26,24 @@ pub enum Request {
 
 pub struct Client {
     pub operation: Operation,
-    /// Whatever keeps the request's memory charged. It is dropped once the office has taken the content.
+    pub provided: Vec<Precondition>,
+    /// Whatever keeps the request's memory charged, and its token in force. It is dropped once the office has taken the content.
     pub memory: Box<dyn Send>,
     pub reply: Option<oneshot::Sender<Answer>>,
+}
+
+/// A write takes effect only if this note is still as it was read.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Precondition {
+    name: String,
+    /// `None` if there was none.
+    hash: Option<[u8; 32]>,
+}
+
+impl Precondition {
+    pub fn new(name: String, bytes: Option<&[u8]>) -> Self {
+        Self { name, hash: bytes.map(|bytes| blake3::hash(bytes).into()) }
+    }
 }
 
 /// It is serialized without its content, and by position, so new variants go at the end.
@@ -44,6 +59,8 @@ pub enum Operation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Failure {
     Refused(Refusal),
+    /// A precondition no longer held.
+    Outdated,
     Damaged(String),
     /// The disk failed, and the request took no effect.
     Disk(String),
@@ -59,11 +76,17 @@ impl Operation {
     /// `apply` carries out a command in the commit. `is_own` says whether this process's client asked.
     pub fn carry_out<'a>(
         &self,
+        provided: &[Precondition],
         commit: &mut Commit<'a>,
         applied: &mut Applied,
         is_own: bool,
         apply: impl FnOnce(&mut Commit<'a>, &Command) -> store::Result<Vec<Change>>,
     ) -> store::Result<Answer> {
+        for Precondition { name, hash } in provided {
+            if !commit.note_has_hash(name, *hash)? {
+                return Ok(Err(Failure::Outdated));
+            }
+        }
         let refusal = match self {
             Self::Note(edits) => commit.edit_notes(edits).map(|()| None)?,
             Self::EditDocuments(edits) => commit.edit_documents(edits)?,

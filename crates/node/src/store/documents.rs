@@ -63,6 +63,16 @@ impl Database {
 }
 
 impl Commit<'_> {
+    /// `None` is the hash of no note.
+    pub fn note_has_hash(&self, name: &str, hash: Option<[u8; 32]>) -> Result<bool> {
+        Ok(match self.store.db.document(name)?.map(|document| document.place) {
+            None => hash.is_none(),
+            Some(Place::InRow(bytes)) => hash == Some(blake3::hash(&bytes).into()),
+            // Only version 0.3 put notes there, which not every member can read. So it has not been rewritten.
+            Some(Place::InBodies(_)) => hash.is_some(),
+        })
+    }
+
     /// Makes all of the edits, or refuses all. Deleting needs no room.
     pub fn edit_documents(&mut self, edits: &[DocumentEdit]) -> Result<Option<Refusal>> {
         self.repeated_bodies = Default::default();

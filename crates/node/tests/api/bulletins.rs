@@ -105,9 +105,8 @@ fn repeats_at_the_same_moment_leave_no_office_out_of_the_report() {
     let mut network = Network::start(0);
     let office = network.office(0);
     let sites = Vec::from_iter((0..8).map(|n| format!("site{n}")));
-    let send = |query: &str| {
-        office.post(&format!("/v1/bulletins{query}"), &[("Idempotency-Key", "curfew")], b"a").json(202)
-    };
+    let send =
+        |query: &str| office.post(&format!("/v1/bulletins{query}"), &[("Idempotency-Key", "curfew")], b"a").json(202);
     sites.iter().for_each(|site| enrol(&mut network, &office, [format!("old {site}")].into_iter(), site));
     let first = send("");
     sites.iter().for_each(|site| enrol(&mut network, &office, [format!("new {site}")].into_iter(), site));

@@ -1,7 +1,7 @@
 //! Changes to leases on their way through the log.
 
 use crate::api::error::Result;
-use crate::api::{Api, leases};
+use crate::api::{Api, guard, leases};
 use splitmesh_protocol::store::{InboxQueue, Lease, LeaseEdit, LeaseKey};
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,6 +55,12 @@ impl Grant {
         Ok(won)
     }
 
+    /// Has its leases run from now.
+    pub fn run_for(&mut self, time: Duration) {
+        let until = leases::now(&self.api) + time;
+        self.changes.iter_mut().for_each(|change| change.after.until = Some(until));
+    }
+
     pub fn keep(mut self) {
         self.is_kept = true;
     }
@@ -87,6 +93,8 @@ fn unreserve(api: &Api, changes: &[Change]) {
 
 /// Brings the index up to date with whatever comes of the edits.
 async fn apply(api: &Api, edits: &[LeaseEdit]) -> Result<Vec<bool>> {
+    // A plain office's leases take effect in the index alone.
+    let _permit = guard::permit()?;
     let won = leases::commit(api, edits).await?;
     let mut index = api.claims.lock();
     for (LeaseEdit { key, lease, .. }, is_won) in edits.iter().zip(&won) {

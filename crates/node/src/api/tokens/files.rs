@@ -28,13 +28,23 @@ impl TokenFiles {
         Ok(secret)
     }
 
+    /// Returns once the token's writes that are under way have ended.
     pub fn revoke(&self, name: &str) -> Result<()> {
-        match std::fs::remove_file(self.path(name)?) {
+        let path = self.path(name)?;
+        // One that cannot be opened has no writes, and must still be revocable.
+        let record = File::open(&path).ok();
+        match std::fs::remove_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(anyhow!("there is no token named {name}")),
             removed => removed
                 .and_then(|()| File::open(&self.dir)?.sync_all())
+                .and_then(|()| record.iter().try_for_each(File::lock))
                 .with_context(|| format!("cannot revoke {name}")),
         }
+    }
+
+    /// Keeps [`Self::revoke`] from returning, unless that has removed the record already.
+    pub(super) fn hold(&self, name: &str) -> Option<File> {
+        File::open(self.path(name).ok()?).ok().filter(|record| record.try_lock_shared().is_ok())
     }
 
     /// Held while the files are changed, and by an office from when it takes them into its store until it is a member.

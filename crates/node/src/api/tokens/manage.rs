@@ -1,10 +1,11 @@
 //! `/v1/tokens`: making, listing and revoking the tokens of an office of several members.
 
-use super::{DOCUMENT_PREFIX, Record, Scope, TokenFiles, check_name};
+use super::{DOCUMENT_PREFIX, Record, Scope, TokenFiles, check_name, document_of};
 use crate::api::access::Access;
 use crate::api::error::{Error, Result};
 use crate::api::types::{Code, NamedToken, NewToken};
 use crate::api::{Api, App};
+use crate::runtime::Precondition;
 use crate::store::DocumentEdit;
 use axum::Json;
 use axum::body::Body;
@@ -44,11 +45,16 @@ pub async fn create(api: App, access: Access, body: Body) -> Result<Json<NewToke
     let (json, _memory) = api.uploads.read(body, LONGEST_BODY).await?;
     let NamedToken { name, can, channels, outbox_mb } =
         serde_json::from_slice(&json).map_err(|error| Error::bad_request(error.to_string()))?;
-    let _one_at_a_time = api.changing_tokens.lock().await;
-    let is_taken = api.tokens.stored(&name).map_err(internal)?.is_some();
-    let (token, record) = Record::mint(&name, Scope { can, channels, outbox_mb }, is_taken)
-        .map_err(|error| Error::bad_request(error.to_string()))?;
-    api.office.note(vec![edit(&name, Some(&record))]).await.map(|()| Json(NewToken { token }))
+    let scope = Scope { can, channels, outbox_mb };
+    loop {
+        let is_taken = api.tokens.stored(&name).map_err(internal)?.is_some();
+        let (token, record) =
+            Record::mint(&name, scope.clone(), is_taken).map_err(|error| Error::bad_request(error.to_string()))?;
+        let is_free = Precondition::new(document_of(&name), None);
+        if api.office.note_provided([is_free], vec![edit(&name, Some(&record))]).await? {
+            return Ok(Json(NewToken { token }));
+        }
+    }
 }
 
 pub async fn revoke(api: App, access: Access, Path(name): Path<String>) -> Result<StatusCode> {
@@ -79,7 +85,7 @@ fn admit(api: &Api, access: &Access) -> Result<()> {
 
 fn edit(name: &str, record: Option<&Record>) -> DocumentEdit {
     let json = record.map(|record| serde_json::to_vec(record).expect("plain data always encodes"));
-    (format!("{DOCUMENT_PREFIX}{name}"), json)
+    (document_of(name), json)
 }
 
 fn internal(error: anyhow::Error) -> Error {

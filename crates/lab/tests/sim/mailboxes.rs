@@ -413,3 +413,20 @@ fn mail_offered_to_a_restored_office_is_not_marked_when_it_goes_on_by_mailbox() 
     assert_eq!(count_of(&sim, "marked, though shown for the first time"), marked);
     assert_no_breach(&mut sim);
 }
+
+#[test]
+fn mail_that_a_busy_mailbox_has_lost_goes_directly_within_seconds() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(MAILBOX, |mailbox| mailbox.cheating = 1.0);
+    let rows = [Priority::Urgent, Priority::Normal]
+        .map(|priority| sim.send_as(SENDER, RECIPIENT, 4_000, Mail { priority, ..Mail::default() }));
+    await_held(&mut sim, &rows);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    for _ in 0..8 {
+        sim.send(MAILBOX, RECIPIENT, 100);
+        sim.send_as(SENDER, RECIPIENT, 100, Mail { channel: Some(0), ..Mail::default() });
+        sim.run_for(seconds(1));
+    }
+    assert!(rows.iter().all(|row| sim.wait_of(*row).is_some()));
+    assert_all_delivered(&mut sim, minutes(1));
+}

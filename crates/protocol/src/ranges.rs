@@ -62,6 +62,10 @@ impl Ranges {
         overlapping.map(move |range| range.start.max(start)..range.end.min(end))
     }
 
+    pub fn last(&self) -> Option<Range<u64>> {
+        self.0.last().cloned()
+    }
+
     pub fn first(&self) -> Option<u64> {
         self.0.first().map(|range| range.start)
     }

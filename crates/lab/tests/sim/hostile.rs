@@ -101,6 +101,7 @@ fn endless_offer(ended: std::ops::Range<u64>) -> Offer {
             doubt_below,
             delivered_below,
             after: None,
+            reopen_below: Some(end),
         }
     };
     let queues = ended.map(Incarnation).map(Some).chain([None]).map(claim).collect();

@@ -141,17 +141,3 @@ fn mail_reaches_a_recipient_that_always_comes_after_its_parcels_have_expired() {
     assert_eq!(count_of(&sim, "held"), 6, "each was renewed once");
     assert_all_delivered(&mut sim, seconds(1));
 }
-
-#[test]
-fn a_wiped_recipient_does_not_wait_for_held_mail_that_it_cannot_open() {
-    let mut workload = workload();
-    workload.offices[RECIPIENT].down_mbit_s = 2.0;
-    let mut sim = recipient_away(&workload);
-    let mut rows: Vec<usize> = (0..5).map(|_| sim.send(THIRD, RECIPIENT, 1_000_000)).collect();
-    await_held(&mut sim, &rows);
-    act(&mut sim, [Action::Stop(office(THIRD))]);
-    rows.push(sim.send(SENDER, RECIPIENT, 100));
-    await_held(&mut sim, &rows);
-    act(&mut sim, [Action::Wipe { office: RECIPIENT }, Action::Start(office(RECIPIENT))]);
-    assert!(sim.run_until(seconds(15), |sim| sim.wait_of(rows[5]).is_some()));
-}

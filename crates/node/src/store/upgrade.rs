@@ -18,7 +18,7 @@ use conversations::{Conversations, RecordKey};
 use released::{BodyFile, RetryRow};
 use rusqlite::types::Value;
 use rusqlite::{Connection, OptionalExtension};
-use splitmesh_protocol::store::{Charge, Deadline, EpochState, Header, Incoming, Outgoing, RetryKey};
+use splitmesh_protocol::store::{Charge, Deadline, EpochState, Incoming, Outgoing, RetryKey};
 use splitmesh_protocol::{Incarnation, Stream};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::Shape;
@@ -43,30 +43,18 @@ pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, epoch_st
     }
     tracing::info!(format = database::FORMAT, "upgrading and encrypting the store");
     let row: Vec<u8> = old.query_row("SELECT row FROM totals", [], |row| row.get(0))?;
-    let counts: released::Totals = unchecksummed(&row, "the row of totals")?;
-    if counts.owner != owner {
+    let released: released::Totals = unchecksummed(&row, "the row of totals")?;
+    if released.owner != owner {
         return Err(Error::Foreign);
     }
-    CommitCount::open(dir, counts.commits)?;
-    let released::Totals { accepted, received, outbox_messages, outbox_bytes, inbox_messages, inbox_bytes, .. } =
-        counts;
-    let header = Header {
-        accepted,
-        received,
-        outbox_messages,
-        outbox_bytes,
-        inbox_messages,
-        inbox_bytes,
-        epoch_state,
-        ..Header::default()
-    };
-    let totals = Totals { header, commits: counts.commits, running_time: counts.running_time, ..Totals::new(owner) };
+    CommitCount::open(dir, released.commits)?;
+    let totals = Totals { commits: released.commits, running_time: released.running_time, ..Totals::new(owner) };
 
     let old_bodies = BodyFile(database::open_private(&dir.join(bodies::FILE))?);
     rebuild(dir, key, totals, move |new| {
-        new.totals.header.stream_key = new.db.cipher.stream_key();
+        new.totals.header = released.counts.header(epoch_state, &new.db.cipher);
         let mut copy = Copy { old: &old, old_bodies, new };
-        copy.live_rows(&counts)?;
+        copy.live_rows(&released)?;
         copy.settled()?;
         if format == 1 { copy.first_keys() } else { copy.history() }
     })?;
@@ -74,7 +62,7 @@ pub fn connect(dir: &Path, owner: (NetworkId, OfficeId), key: &DiskKey, epoch_st
 }
 
 impl Copy<'_> {
-    fn live_rows(&mut self, counts: &released::Totals) -> Result<()> {
+    fn live_rows(&mut self, released::Totals { counts, records, .. }: &released::Totals) -> Result<()> {
         let mut conversations = Conversations::default();
         scan(self.old, "outbox", counts.outbox_messages, |columns| {
             let row: released::SentRow = unchecksummed(blob(columns, 0)?, OutboxRow::WHAT)?;
@@ -84,7 +72,7 @@ impl Copy<'_> {
         scan(self.old, "inbox", counts.inbox_messages, |columns| {
             self.received(unchecksummed(blob(columns, 0)?, InboxRow::WHAT)?).map(|()| true)
         })?;
-        scan(self.old, "records", counts.records, |columns| {
+        scan(self.old, "records", *records, |columns| {
             let (key, value): (RecordKey, Vec<u8>) = unchecksummed(blob(columns, 0)?, Record::WHAT)?;
             conversations.convert(key, &value)?.map_or(Ok(()), |record| self.record(&record)).map(|()| true)
         })?;

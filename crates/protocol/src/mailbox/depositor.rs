@@ -5,7 +5,8 @@ use super::{Address, Item, SealedHeader};
 use crate::conversation::{Context, Event, Keys, Outbox, Queue};
 use crate::job::{Sealing, Work};
 use crate::links::backoff;
-use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Round, Route};
+use crate::pacer::time_to_send;
+use crate::store::{Command, Content, Draft, Load, Loaded, Reason, Route};
 use crate::{QueueId, StoreId, Task, Time, Warning};
 use bytes::Bytes;
 use splitmesh_roster::OfficeId;
@@ -13,6 +14,8 @@ use splitmesh_sharing::{Envelope, Error, Priority};
 
 /// Ranges of positions in one load.
 const LOAD_RANGES: usize = 64;
+/// More than a plan on a small fleet costs.
+const SHARE_BYTES_PER_BYTE: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum SealingTurn {
@@ -56,7 +59,7 @@ pub(crate) struct Depositor {
     stage: Stage,
     mailbox: Option<OfficeId>,
     /// The round in which the batch under way was begun.
-    begun_in: Option<Round>,
+    begun_in: Option<u32>,
     paces: [Pace; 3],
     paused_until: Time,
     /// Rounds that the recipient has caused since its last news.
@@ -65,6 +68,7 @@ pub(crate) struct Depositor {
     inquiries: u32,
     /// Until then, mail that is held is not sent directly. `None` until the recipient has said whether it is fetching.
     left_to_mailbox_until: Option<Time>,
+    held_at_last_ack: u64,
 }
 
 impl Depositor {
@@ -86,14 +90,16 @@ impl Depositor {
         let Some((mailbox, route)) = is_away.then(|| route(cx, outbox)).flatten() else {
             return (Time::MAX, SealingTurn::Unwanted);
         };
-        let (depositor, last_round) = (own.get_or_insert_default(), outbox.round());
+        let (depositor, last_round) = (own.get_or_insert_default(), outbox.round_number());
         outbox.take_route(cx, route);
-        if last_round.is_some() && last_round != outbox.round() {
+        if last_round.is_some() && last_round != outbox.round_number() {
             depositor.paces = Default::default();
             depositor.on_new_round(cx);
         }
-        (depositor.mailbox, depositor.begun_in) = (Some(mailbox), outbox.round());
-        depositor.begin_batch(cx, outbox, keys)
+        let renew_at = outbox.renew_held(cx);
+        (depositor.mailbox, depositor.begun_in) = (Some(mailbox), outbox.round_number());
+        let (wake_at, turn) = depositor.begin_batch(cx, outbox, keys);
+        (wake_at.min(renew_at), turn)
     }
 
     /// Whether it may deposit while offers still go out. If the two named different stores, each would put the other's mail in doubt.
@@ -257,9 +263,13 @@ impl Depositor {
             cx.emit(Event::WarnSparingly(Warning::SealingFailed(cx.peer_name(), error.to_string())));
             self.paused_until = cx.now + cx.tuning.sealing_pause;
         });
-        let Some(bodies) = sealed.ok().filter(|_| self.begun_in == outbox.round() && originals().all(is_owed)) else {
+        let Some(bodies) = sealed.ok().filter(|_| self.begun_in == outbox.round_number() && originals().all(is_owed))
+        else {
             return outbox.queues_mut().iter_mut().for_each(Queue::ask_again);
         };
+        if originals().next().is_some() {
+            outbox.note_deposit(cx);
+        }
         for (id, position) in originals() {
             outbox.get_mut(id).into_iter().for_each(|queue| queue.note_deposited(position));
         }
@@ -285,14 +295,25 @@ impl Depositor {
     }
 
     /// The recipient has answered directly. While it fetches from its mailbox, what is held there is not sent as well.
-    pub fn on_ack(&mut self, cx: &Context, is_fetching: bool, is_news: bool) {
-        let (until, renewed) = (self.left_to_mailbox_until, cx.now + cx.tuning.longest_wait_for_mailbox);
-        self.left_to_mailbox_until =
-            Some(if is_fetching { until.filter(|_| !is_news).unwrap_or(renewed) } else { Time::ZERO });
+    /// That ends once none of it has arrived for as long as a message takes, since the mailbox may have lost it.
+    pub fn on_ack(&mut self, cx: &Context, outbox: &Outbox, is_fetching: bool, kbit_s: u32) {
+        let held = || outbox.queues().iter().filter(|queue| queue.held() > 0);
+        let held_before = std::mem::replace(&mut self.held_at_last_ack, held().map(Queue::held).sum());
+        let shares = held().map(Queue::longest_body).max().unwrap_or(0) * SHARE_BYTES_PER_BYTE;
+        self.left_to_mailbox_until = Some(match self.left_to_mailbox_until {
+            _ if !is_fetching => Time::ZERO,
+            Some(until) if until <= cx.now || self.held_at_last_ack >= held_before => until,
+            _ => cx.now + cx.tuning.fetching + time_to_send(shares, kbit_s),
+        });
     }
 
     pub fn leaves_held_mail(&self, now: Time) -> bool {
         self.left_to_mailbox_until.is_none_or(|until| now < until)
+    }
+
+    /// When it stops leaving mail to the mailbox, if it does now.
+    pub fn patience_ends_at(&self, now: Time) -> Time {
+        self.left_to_mailbox_until.filter(|until| now < *until).unwrap_or(Time::MAX)
     }
 
     pub fn awaits_disk(&self) -> bool {

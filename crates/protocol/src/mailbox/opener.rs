@@ -55,9 +55,15 @@ impl Opener {
     /// Returns the place and number of the message, if this delivered it.
     pub fn on_mail(&mut self, cx: &mut Context, cursors: &mut Cursors, mail: SealedMail) -> Option<(Place, u64)> {
         let header = &mail.header;
+        let can_reopen = |(incarnation, position)| cursors.can_reopen((header.stream, incarnation), position);
         let outcome = match header.item {
             _ if header.withdraws_in.is_some_and(|epoch| cx.lineage.was_found_old_since(epoch)) => Outcome::Refused,
-            Item::Message { seq, in_doubt } => release(cx, cursors, &mail, seq, in_doubt),
+            Item::Message { seq, in_doubt } => {
+                let is_unvouched =
+                    header.needs_vouching.and(header.knew).is_some_and(|it| !cx.lineage.accounts_for(it));
+                release(cx, cursors, &mail, seq, in_doubt || is_unvouched)
+            }
+            Item::Inquiry if header.reopens.and(header.predecessor).is_some_and(can_reopen) => Outcome::Refused,
             Item::Inquiry if cursors.has_predecessor(header) && !cursors.has_damage_in(header.stream) => Outcome::Noted,
             Item::Inquiry => Outcome::Refused,
             Item::Tombstone(_) => {
@@ -130,7 +136,7 @@ impl Opener {
         self.paid_at = self.paid_at.max(cx.now) + gap;
         let queues = next.tell(cx, cursors);
         let refused = std::mem::take(&mut next.refused).into_iter().collect();
-        let vouches = next.knew.map(|knew| (knew, knew == cx.incarnation() || cx.lineage.vouches_for(knew)));
+        let vouches = next.knew.map(|knew| (knew, cx.lineage.accounts_for(knew)));
         self.next_receipt = Some(next).filter(|rest| !rest.asked.is_empty());
         Ok((Receipt { store, queues, refused, vouches }, mailbox))
     }

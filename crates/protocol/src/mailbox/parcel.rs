@@ -65,6 +65,12 @@ pub struct SealedHeader {
     /// may have delivered them first, and must be able to take them again.
     #[n(12)]
     pub withdraws_in: Option<u32>,
+    /// The message, or an inquiry's predecessor, had been delivered. So the recipient may take back its skip of it.
+    #[n(13)]
+    pub reopens: Option<bool>,
+    /// `knew` may have shown it, on another store.
+    #[n(14)]
+    pub needs_vouching: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

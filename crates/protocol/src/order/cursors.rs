@@ -3,6 +3,7 @@
 mod acks;
 mod forgetting;
 mod release;
+mod reopening;
 
 pub(crate) use release::{Due, Release};
 
@@ -32,6 +33,8 @@ pub(crate) struct Cursors {
     watermark: Option<Box<Watermark>>,
     /// The queues of the last offer, sorted. They are never forgotten.
     offered: Box<[QueueKey]>,
+    /// The skipped positions that the last offer asks to have delivered after all.
+    reopened: Vec<(QueueKey, Ranges)>,
     top_rank: u64,
     last_received: Option<Box<Latest>>,
     /// The disk that uncollected mail takes: the urgent, and all.
@@ -107,7 +110,13 @@ impl Cursors {
         self.queues.keys().any(|(_, known)| *known == incarnation)
     }
 
+    /// The position that is due under the last offer.
     pub fn next(&self, key: QueueKey) -> u64 {
+        self.first_reopened(key).unwrap_or_else(|| self.passed_below(key))
+    }
+
+    /// Every position below this is delivered or skipped.
+    fn passed_below(&self, key: QueueKey) -> u64 {
         self.queues.get(&key).map_or(0, |queue| queue.cursor.next)
     }
 
@@ -187,7 +196,7 @@ impl Cursors {
         self.top_rank += u64::from(!is_same);
         let rank = self.top_rank;
         self.change(place, |queue, position| {
-            queue.cursor.deliver(channel, message.seq, rank, message.era);
+            queue.cursor.deliver(channel, (place.2, message.seq), rank, message.era);
             queue.inbox.uncollected.insert(position);
         });
         self.last_received = Some(Box::new(message));

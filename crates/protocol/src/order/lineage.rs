@@ -59,6 +59,11 @@ impl Lineage {
         self.ended.get(&incarnation).is_some_and(|start| start.stopped_cleanly)
     }
 
+    /// The same, or it is the living one.
+    pub fn accounts_for(&self, incarnation: Incarnation) -> bool {
+        incarnation == self.incarnation() || self.vouches_for(incarnation)
+    }
+
     /// The incarnations with mail that this store went through before `start`, the latest first.
     pub fn before(&self, start: &Start) -> Vec<Incarnation> {
         let mut earlier: Vec<&Start> =

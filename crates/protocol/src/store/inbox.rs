@@ -27,10 +27,10 @@ pub fn deliver<T: Tables>(
     let (stream, position) = (Stream::of(&content.envelope), content.envelope.position.unwrap_or(id.seq));
     let queue = QueueId { peer: id.from, stream, incarnation: id.incarnation };
     let mut cursor = tables.cursor(queue)?.unwrap_or_default();
-    if cursor.next != position && !is_planted(Bug::ReleaseOutOfOrder) {
+    if !cursor.can_deliver(position) && !is_planted(Bug::ReleaseOutOfOrder) {
         return Err(Inconsistent(format!("message {id} is not the next of its channel")).into());
     }
-    cursor.deliver(Stream::by_name(&content.envelope), id.seq, rank, era);
+    cursor.deliver(Stream::by_name(&content.envelope), (position, id.seq), rank, era);
     // Only a stolen sender gives one id to two messages. The second is dropped.
     if tables.incoming(id)?.is_some() {
         cursor.write_off(position..position + 1);

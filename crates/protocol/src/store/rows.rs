@@ -316,6 +316,11 @@ pub struct Contact {
     pub store: Option<StoreId>,
     /// `None` until mail is first deposited.
     pub round: Option<Box<Round>>,
+    /// `store` has changed since that offer. Unless the new one vouches for `incarnation`, what was keyed is in doubt.
+    pub has_moved: bool,
+    /// The lost incarnations that the peer's last mail was found to be from: this office's, and the peer's own.
+    pub own_lost: Option<Incarnation>,
+    pub their_lost: Option<Incarnation>,
 }
 
 /// Deposits are begun again in a new round, so that a refusal of the earlier ones is not taken for one of the later.
@@ -323,6 +328,8 @@ pub struct Contact {
 pub struct Round {
     pub number: u32,
     pub route: Route,
+    /// In network time. The oldest copy that the recipient has yet to fetch was left about then.
+    pub held_since: Option<Time>,
 }
 
 /// The three stores that a deposit rests on. If any of them is replaced, the mail is sealed again.
@@ -407,9 +414,21 @@ impl Cursor {
         self.lost.keep_highest(Self::LOST_RANGES_KEPT);
     }
 
-    pub(crate) fn deliver(&mut self, channel: Stream, seq: u64, rank: u64, era: Era) {
+    /// The first of the positions that it has skipped since its last delivery.
+    pub(crate) fn reopens_from(&self) -> Option<u64> {
+        let last = self.skipped.last().filter(|last| last.end == self.next)?;
+        Some(last.start.max(self.lost.end())).filter(|from| *from < self.next)
+    }
+
+    /// Whether a message at this position would be in order.
+    pub(crate) fn can_deliver(&self, position: u64) -> bool {
+        (self.reopens_from().unwrap_or(self.next)..=self.next).contains(&position)
+    }
+
+    pub(crate) fn deliver(&mut self, channel: Stream, (position, seq): (u64, u64), rank: u64, era: Era) {
         self.channel.get_or_insert(channel);
-        (self.next, self.last_seq, self.rank, self.era) = (self.next + 1, seq, rank, era);
+        self.skipped.remove(position..position + 1);
+        (self.next, self.last_seq, self.rank, self.era) = (self.next.max(position + 1), seq, rank, era);
     }
 }
 

@@ -30,7 +30,11 @@ pub struct StoredQueue {
     pub offered: Ranges,
     pub delivered: Ranges,
     pub keyed_below: u64,
+    /// A slow split can be overtaken, so some of these may lie below `keyed_below`.
+    pub unkeyed: Ranges,
     pub seqs: SeqBounds,
+    /// Of all that it has had.
+    pub longest_body: u32,
     /// The order of one of its messages, which places it among the other queues of its stream.
     pub order: u64,
     /// `None` unless some of it has been sealed for a mailbox.
@@ -87,8 +91,12 @@ impl Stored {
 impl StoredQueue {
     pub(crate) fn add(&mut self, message: &Outgoing) {
         let position = message.position..message.position + 1;
-        self.order = message.order;
-        self.keyed_below = self.keyed_below.max(if message.keyed { position.end } else { 0 });
+        (self.order, self.longest_body) = (message.order, self.longest_body.max(message.body_len));
+        if message.keyed {
+            self.keyed_below = self.keyed_below.max(position.end);
+        } else {
+            self.unkeyed.insert(position.clone());
+        }
         self.seqs.add(message.position, message.id.seq, self.unsettled.first());
         self.unsettled.insert(position.clone());
         if message.carriage.was_sealed() {

@@ -223,6 +223,9 @@ pub struct QueueOffer {
     /// The sender has proof that this queue is later than that incarnation's.
     #[n(9)]
     pub after: Option<Incarnation>,
+    /// The owed positions below this had been delivered, so the recipient may take back its skip of them.
+    #[n(10)]
+    pub reopen_below: Option<u64>,
 }
 
 /// What a recipient has done with an offer. All in `queues` is durable.
@@ -307,6 +310,12 @@ pub struct QueueAck {
     /// The recipient's watermark. A message below it that is said to be skipped may have been collected.
     #[n(12)]
     pub forgotten: Option<Latest>,
+    /// Nothing has been delivered since it skipped the positions from this one on, so it can still take them in order.
+    #[n(13)]
+    pub reopens_from: Option<u64>,
+    /// In an answer: it lacks mail that the offer says it had stored.
+    #[n(14)]
+    pub has_gone_back: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -50,6 +50,8 @@ impl Carrier {
         SealedHeader {
             settled_below: None,
             withdraws_in: None,
+            reopens: None,
+            needs_vouching: None,
             store: self.store,
             round,
             stream,
@@ -147,6 +149,7 @@ fn any_parcel(draw: &mut Draw, carrier: &mut Carrier) -> Bytes {
         began: Era { key: draw.number(), epoch: draw.number() as u32 },
         epoch: draw.number() as u32,
         asks: Vec::from_iter(draw.maybe(place)),
+        reopens: draw.any(),
         ..carrier.header(item)
     };
     let envelope = Envelope { position: draw.maybe(Draw::number), ..Envelope::default() };

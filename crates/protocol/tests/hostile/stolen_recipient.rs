@@ -110,6 +110,8 @@ fn asking_again_for_a_message_whose_key_is_not_yet_stored_does_not_key_it_twice(
             let both = |is_so: bool| Ranges::from(0..if is_so { 2 } else { 0 });
             let queue = QueueAck {
                 forgotten: None,
+                reopens_from: None,
+                has_gone_back: None,
                 stream: Stream::of(&Envelope::default()),
                 ended: None,
                 next: 2,

@@ -2,6 +2,7 @@
 //!
 //! The types here are that format's, and must not change. Those that they borrow may only gain variants at their ends.
 
+use super::released::Counts;
 use crate::store::bodies::{Extent, StoredContent};
 use crate::store::commit_count::CommitCount;
 use crate::store::database::{self, Database, FileId, blob, for_each};
@@ -9,9 +10,9 @@ use crate::store::rows::{self, Filed, Record, StoredKeying};
 use crate::store::{Error, Result};
 use serde::Deserialize;
 use splitmesh_protocol::store::{
-    self, Carriage, Charge, Deadline, EpochState, Era, Floor, OutboxUsage, Progress, Start, Watermark,
+    self, Carriage, Charge, Deadline, EpochState, Era, Floor, OutboxUsage, Progress, Round, Route, Start, Watermark,
 };
-use splitmesh_protocol::{MessageId, QueueId, Ranges, Stream, Time};
+use splitmesh_protocol::{Incarnation, MessageId, QueueId, Ranges, StoreId, Stream, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -23,12 +24,7 @@ const FULL_TABLE: usize = 1024;
 
 #[derive(Deserialize)]
 struct Totals {
-    accepted: u64,
-    received: u64,
-    outbox_messages: u64,
-    _outbox_bytes: u64,
-    inbox_messages: u64,
-    inbox_bytes: u64,
+    counts: Counts,
     start: Option<Start>,
     epoch_state: EpochState,
     clock_offset: Option<(Time, bool)>,
@@ -62,17 +58,37 @@ struct OutboxRow {
 
 /// The other kinds of record have not changed, and do not decode as this.
 #[derive(Deserialize)]
-enum CursorRecord {
-    Cursor {
-        queue: QueueId,
-        next: u64,
-        skipped: Ranges,
-        lost: Ranges,
-        known_from: u64,
-        rank: u64,
-        era: Era,
-        last_seq: u64,
-    },
+enum ChangedRecord {
+    Cursor(QueueId, Cursor),
+    Contact(OfficeId, Contact),
+}
+
+#[derive(Deserialize)]
+struct Cursor {
+    next: u64,
+    skipped: Ranges,
+    lost: Ranges,
+    known_from: u64,
+    rank: u64,
+    era: Era,
+    last_seq: u64,
+}
+
+#[derive(Deserialize)]
+struct Contact {
+    incarnation: Option<Incarnation>,
+    offered_by: u64,
+    doubts: Vec<(Stream, Incarnation, u64)>,
+    store: Option<StoreId>,
+    /// Its number and its route.
+    round: Option<(u32, Route)>,
+}
+
+impl From<Contact> for store::Contact {
+    fn from(Contact { incarnation, offered_by, doubts, store, round }: Contact) -> Self {
+        let round = round.map(|(number, route)| Box::new(Round { number, route, held_since: None }));
+        Self { incarnation, offered_by, doubts, store, round, ..Self::default() }
+    }
 }
 
 /// Does nothing to a later format. With `dir`, a database that has lost its end is refused first.
@@ -86,31 +102,21 @@ pub fn upgrade(db: &Database, dir: Option<&Path>) -> Result<()> {
     tracing::info!(format = database::FORMAT, "upgrading the store");
     // After a failure the caller drops the connection, which undoes this.
     db.execute_batch("SAVEPOINT upgrade")?;
-    let (outbox_bytes, watermarks) = (rewrite_outbox(db)?, rewrite_cursors(db)?);
+    let (outbox_bytes, watermarks) = (rewrite_outbox(db)?, rewrite_records(db)?);
     let Totals {
-        accepted,
-        received,
-        outbox_messages,
-        inbox_messages,
-        inbox_bytes,
+        counts,
         start,
         epoch_state,
         clock_offset,
-        ..
+        commits,
+        owner,
+        file,
+        running_time,
+        records,
+        documents,
+        space,
     } = old;
-    let header = store::Header {
-        accepted,
-        received,
-        outbox_messages,
-        outbox_bytes,
-        inbox_messages,
-        inbox_bytes,
-        start,
-        epoch_state,
-        clock_offset,
-        stream_key: db.cipher.stream_key(),
-    };
-    let Totals { commits, owner, file, running_time, records, documents, space, .. } = old;
+    let header = store::Header { outbox_bytes, start, clock_offset, ..counts.header(epoch_state, &db.cipher) };
     let totals =
         rows::Totals { header, commits, owner, file, running_time, records: records + watermarks, documents, space };
     db.change("UPDATE totals SET row = ?", [db.cipher.seal(&totals)])?;
@@ -176,9 +182,13 @@ fn rewrite_outbox(db: &Database) -> Result<u64> {
 }
 
 /// Returns how many watermarks it added.
-fn rewrite_cursors(db: &Database) -> Result<u64> {
+fn rewrite_records(db: &Database) -> Result<u64> {
     let mut tables = BTreeMap::<OfficeId, (usize, Option<Floor>)>::new();
-    rewrite(db, |CursorRecord::Cursor { queue, next, skipped, lost, known_from, rank, era, last_seq }| {
+    rewrite(db, |old| {
+        let (queue, Cursor { next, skipped, lost, known_from, rank, era, last_seq }) = match old {
+            ChangedRecord::Cursor(queue, cursor) => (queue, cursor),
+            ChangedRecord::Contact(peer, contact) => return Record::Contact(peer, contact.into()),
+        };
         let (len, oldest) = tables.entry(queue.peer).or_default();
         *len += 1;
         if rank > 0 && oldest.is_none_or(|oldest| rank < oldest.rank) {

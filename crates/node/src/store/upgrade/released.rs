@@ -1,12 +1,14 @@
 //! The tables and rows of formats 1 and 2. Each row is under a plain checksum.
 
 use crate::store::bodies::read_at;
+use crate::store::cipher::Cipher;
 use crate::store::cipher::{TAG_LEN, encode};
 use crate::store::database::{HISTORY_TABLES, SCHEMA, Schema};
 use crate::store::{Error, Result};
 use serde::Deserialize;
 use splitmesh_flow::Exposure;
 use splitmesh_protocol::store::{Content, Progress, RetryKey};
+use splitmesh_protocol::store::{EpochState, Header};
 use splitmesh_protocol::{Incarnation, MessageId, Time};
 use splitmesh_roster::{NetworkId, OfficeId};
 use splitmesh_sharing::{Envelope, Priority};
@@ -58,13 +60,38 @@ pub struct Totals {
     pub owner: (NetworkId, OfficeId),
     pub running_time: Time,
     pub commits: u64,
-    pub accepted: u64,
-    pub received: u64,
-    pub outbox_messages: u64,
-    pub outbox_bytes: u64,
-    pub inbox_messages: u64,
-    pub inbox_bytes: u64,
+    pub counts: Counts,
     pub records: u64,
+}
+
+/// Formats 1 to 3 have these in a row, among their totals.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Counts {
+    accepted: u64,
+    received: u64,
+    pub outbox_messages: u64,
+    outbox_bytes: u64,
+    pub inbox_messages: u64,
+    inbox_bytes: u64,
+}
+
+impl Counts {
+    pub fn header(self, epoch_state: EpochState, cipher: &Cipher) -> Header {
+        let Self { accepted, received, outbox_messages, outbox_bytes, inbox_messages, inbox_bytes } = self;
+        let (start, clock_offset, stream_key) = (None, None, cipher.stream_key());
+        Header {
+            accepted,
+            received,
+            outbox_messages,
+            outbox_bytes,
+            inbox_messages,
+            inbox_bytes,
+            start,
+            epoch_state,
+            clock_offset,
+            stream_key,
+        }
+    }
 }
 
 #[derive(Deserialize)]

@@ -15,7 +15,8 @@ impl Sender {
     }
 
     pub fn deposit(&mut self, cx: &mut Context, keys: &Keys, is_away: bool) -> (Time, SealingTurn) {
-        Depositor::step(&mut self.depositor, cx, &mut self.outbox, keys, is_away)
+        let (wake_at, turn) = Depositor::step(&mut self.depositor, cx, &mut self.outbox, keys, is_away);
+        (self.depositor.iter().map(|depositor| depositor.patience_ends_at(cx.now)).fold(wake_at, Time::min), turn)
     }
 
     /// Hands a load to whichever route asked for it. `None` if the read failed.
@@ -41,25 +42,30 @@ impl Sender {
     }
 
     pub fn on_receipt(&mut self, cx: &mut Context, receipt: &Receipt) {
-        let last_round = self.outbox.round();
+        let last_round = self.outbox.round_number();
         if self.outbox.on_receipt(cx, receipt) {
             self.waiting_since = cx.now;
             self.depositor.iter_mut().for_each(|depositor| depositor.on_news());
         }
-        if last_round != self.outbox.round() {
+        if last_round != self.outbox.round_number() {
             self.depositor.get_or_insert_default().on_new_round(cx);
         }
         self.land();
     }
 
-    pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool, is_news: bool) {
+    pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool, _: bool) {
         if self.outbox.queues().iter().any(Queue::is_next_held) {
-            self.depositor.get_or_insert_default().on_ack(cx, is_fetching, is_news);
+            let kbit_s = self.downlink.kbit_s().unwrap_or(cx.tuning.nominal_kbit_s);
+            self.depositor.get_or_insert_default().on_ack(cx, &self.outbox, is_fetching, kbit_s);
         }
     }
 
+    /// Urgent mail goes both ways.
     pub(super) fn leaves_to_mailbox(&self, cx: &Context, queue: &Queue) -> bool {
-        queue.is_next_held() && self.depositor.as_ref().is_none_or(|depositor| depositor.leaves_held_mail(cx.now))
+        queue.is_next_held()
+            && queue.id.stream.priority() != Priority::Urgent
+            && self.outbox.can_open_held()
+            && self.depositor.as_ref().is_none_or(|depositor| depositor.leaves_held_mail(cx.now))
     }
 
     pub fn abandon_deposit(&mut self) {

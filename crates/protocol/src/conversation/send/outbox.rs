@@ -157,7 +157,10 @@ impl Outbox {
             self.queues.iter_mut().for_each(Queue::doubt_sealed);
         }
         let store = self.their_store;
-        self.store_contact(cx, Contact { incarnation: Some(to), offered_by, store, ..self.contact.clone() });
+        self.store_contact(
+            cx,
+            Contact { incarnation: Some(to), offered_by, store, has_moved: false, ..self.contact.clone() },
+        );
         self.queues.retain(|queue| queue.id.incarnation == living || !queue.is_empty());
 
         // There is room for one more than the streams, which are limited, so that ended queues get their turns.

@@ -9,6 +9,7 @@ use crate::store::{Command, Load, Loaded, Message, Outgoing, Reason, StoredQueue
 use crate::wire::{Latest, QueueAck, QueueOffer};
 use crate::{Incarnation, MessageId, QueueId, Ranges, Time, Warning};
 use splitmesh_planted::{Bug, is_planted};
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 /// Ranges of positions in one load.
@@ -41,6 +42,8 @@ pub(crate) struct Queue {
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
+    /// The recipient has skipped mail that had been delivered, and can take that back.
+    reopens: bool,
     /// The recipient's latest incarnation in this stream, once this queue is proved to be later.
     after: Option<Incarnation>,
     /// A parcel has asked after it since the last round of inquiries.
@@ -98,6 +101,7 @@ impl Queue {
             audit_from: 0,
             doubt_below: 0,
             delivered_below,
+            reopens: false,
             after: None,
             is_asked: false,
         }
@@ -206,11 +210,19 @@ impl Queue {
 
     pub fn note_keyed(&mut self, position: u64) {
         self.rows.keyed_below = self.rows.keyed_below.max(position + 1);
+        self.rows.unkeyed.remove(position..position + 1);
     }
 
     /// An incarnation of the recipient may have shown all that is keyed, and its successor not know.
     pub fn doubt_keyed(&mut self) {
-        self.doubt(self.rows.keyed_below);
+        self.doubt(self.may_be_shown_below());
+    }
+
+    /// By the direct route. Nothing is shown past a pending message that has never left.
+    pub fn may_be_shown_below(&self) -> u64 {
+        let unkeyed: Ranges = self.rows.unkeyed.within(self.sealed_below()..self.rows.keyed_below).collect();
+        let never_left = unkeyed.intersection(&self.rows.offered).difference(&self.rows.delivered);
+        never_left.first_from(self.delivered_below).unwrap_or(self.rows.keyed_below)
     }
 
     fn doubt(&mut self, below: u64) {
@@ -281,7 +293,7 @@ impl Queue {
     pub fn on_new_recipient(&mut self) {
         self.unload(0);
         (self.unresolved, self.unloaded) = (self.rows.unsettled.clone(), self.rows.offered.clone());
-        (self.damaged, self.after, self.loading) = Default::default();
+        (self.damaged, self.after, self.loading, self.reopens) = Default::default();
     }
 
     pub fn load(&mut self, cx: &mut Context, bytes: usize) {
@@ -346,8 +358,10 @@ impl Queue {
     }
 
     fn forget(&mut self, settled: &Ranges) {
-        let StoredQueue { unsettled, offered, delivered, .. } = &mut self.rows;
-        [unsettled, offered, delivered, &mut self.unresolved].into_iter().for_each(|set| set.remove_all(settled));
+        let StoredQueue { unsettled, offered, delivered, unkeyed, .. } = &mut self.rows;
+        [unsettled, offered, delivered, unkeyed, &mut self.unresolved]
+            .into_iter()
+            .for_each(|set| set.remove_all(settled));
         self.stop_sending(settled);
         self.forget_copies(settled);
     }
@@ -388,17 +402,31 @@ impl Queue {
             doubt_below: nonzero(self.doubt_below).filter(|below| *below > ask_from),
             delivered_below: nonzero(self.delivered_below).filter(|below| *below > ask_from),
             after: self.after,
+            reopen_below: self.reopens.then(|| self.rows.delivered.end()).filter(|below| *below > ask_from),
         }
+    }
+
+    /// The ack as if the recipient had yet to skip the delivered mail that it can take again.
+    fn reopen<'a>(&mut self, ack: &'a QueueAck) -> Cow<'a, QueueAck> {
+        let can_go_again = |from| {
+            let skipped = self.rows.delivered.within(from..ack.next);
+            skipped.filter_map(|positions| self.rows.offered.within(positions).next()).next()
+        };
+        let Some(again) = ack.reopens_from.and_then(can_go_again) else { return Cow::Borrowed(ack) };
+        self.reopens = true;
+        self.doubt(self.rows.delivered.end());
+        Cow::Owned(QueueAck { next: again.start, ..ack.clone() })
     }
 
     /// With `is_next`, no earlier queue of its stream is unresolved.
     pub fn on_ack(&mut self, cx: &mut Context, ack: &QueueAck, is_next: bool) -> Effect {
-        let fates = self.read(cx, ack, &self.unresolved, is_next);
-        if ack.next < self.delivered_below && self.unresolved.first().is_some_and(|first| first < self.delivered_below)
-        {
+        if ack.has_gone_back == Some(true) {
             cx.warn_about_peer(Warning::RecipientRolledBack);
         }
+        let (was_reopening, ack) = (self.reopens, &*self.reopen(ack));
+        let fates = self.read(cx, ack, &self.unresolved, is_next);
         let mut effect = self.record(cx, ack, &fates);
+        effect.needs_ask |= self.reopens && !was_reopening;
         self.unresolved.remove_all(&fates.present);
         self.stop_sending(&fates.present);
         self.on_damage(&ack.damaged);
@@ -500,8 +528,9 @@ impl Queue {
 
     pub fn trim(&mut self) {
         self.ready.shrink_to_fit();
-        let StoredQueue { unsettled, offered, delivered, .. } = &mut self.rows;
-        let sets = [unsettled, offered, delivered, &mut self.unresolved, &mut self.unloaded, &mut self.damaged];
+        let StoredQueue { unsettled, offered, delivered, unkeyed, .. } = &mut self.rows;
+        let sets =
+            [unsettled, offered, delivered, unkeyed, &mut self.unresolved, &mut self.unloaded, &mut self.damaged];
         // An emptied B-tree keeps its root.
         sets.into_iter().filter(|set| set.is_empty()).for_each(|set| *set = Ranges::default());
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 /// A receipt repeats so many of the last positions, in case the one before it was lost.
 const REPEATED: u64 = 32;
 /// A sealed receipt names every queue's incarnation, since none is known to be the living one.
-const NONE_LIVING: Incarnation = Incarnation(0);
+pub(super) const NONE_LIVING: Incarnation = Incarnation(0);
 
 impl Cursors {
     /// What became of a queue's positions from the given one on, for a sealed receipt, and where its `room` ran out.
@@ -26,7 +26,8 @@ impl Cursors {
             // Each gets a range, so that ragged queues cannot keep the later ones from ever being told of.
             (room, audit_room) = (room.max(1), audit_room.max(1));
             let key = (offered.stream, offered.ended.unwrap_or(living));
-            let mut ack = self.bare_ack(key, living);
+            let has_gone_back = self.lacks_delivered(offered, living).then_some(true);
+            let mut ack = QueueAck { has_gone_back, ..self.bare_ack(key, living) };
             let cut = self.describe(key, offered.ask_from..u64::MAX, &mut room, &mut ack);
             if let Some(from) = offered.audit_from {
                 ack.audit_cut_at = self.describe(key, from..offered.ask_from, &mut audit_room, &mut ack);
@@ -37,6 +38,12 @@ impl Cursors {
         let acks = offer.iter().map(&mut answer).collect();
         self.news.retain(|_, news| !news.is_empty());
         acks
+    }
+
+    /// Whether the offer shows that this store has gone back.
+    pub fn lacks_delivered(&self, offered: &QueueOffer, living: Incarnation) -> bool {
+        let key = (offered.stream, offered.ended.unwrap_or(living));
+        offered.delivered_below > Some(self.next(key)) && !self.may_have_forgotten_queue(key, living)
     }
 
     /// Tells the news, as far as one frame has room.
@@ -65,7 +72,9 @@ impl Cursors {
         QueueAck {
             stream: key.0,
             ended,
-            next: self.next(key),
+            next: self.passed_below(key),
+            reopens_from: self.reopens_from(key),
+            has_gone_back: None,
             uncollected: Ranges::default(),
             collected: Ranges::default(),
             skipped: Ranges::default(),

@@ -52,6 +52,7 @@ impl Cursors {
     pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
         self.offered = offer.queues.iter().map(|queue| (queue.stream, queue.ended.unwrap_or(living))).collect();
         self.offered.sort_unstable();
+        self.reopen(offer, living);
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
             if self.offered.binary_search(key).is_err() {
@@ -107,7 +108,7 @@ impl Cursors {
                 cx.warn_about_peer(Warning::InboxFull);
                 return None;
             }
-            for old in oldest.iter().filter(|old| self.next(**old) > 0) {
+            for old in oldest.iter().filter(|old| self.passed_below(**old) > 0) {
                 let seq = watermark.above.entry(old.1).or_default();
                 *seq = self.queues[old].passed_below_seq().unwrap_or(u64::MAX).max(*seq);
             }

@@ -106,11 +106,13 @@ impl Cursors {
     /// withdrawn it durably, or it would be offered again, and shown late, after the loss of this store.
     fn awaits_withdrawal(&self, key: QueueKey, offered: &QueueOffer) -> bool {
         let Some(skipped) = self.queues.get(&key).map(|queue| &queue.cursor.skipped) else { return false };
-        offered.owed.iter().any(|positions| skipped.within(positions).next().is_some())
+        offered.owed.within(0..self.next(key)).any(|positions| skipped.within(positions).next().is_some())
     }
 
     pub fn has_predecessor(&self, header: &SealedHeader) -> bool {
-        header.predecessor.is_none_or(|(incarnation, position)| self.next((header.stream, incarnation)) > position)
+        header
+            .predecessor
+            .is_none_or(|(incarnation, position)| self.passed_below((header.stream, incarnation)) > position)
             || is_planted(Bug::IgnorePredecessor)
     }
 
@@ -124,7 +126,8 @@ impl Cursors {
         sender_key: u64,
     ) -> Release {
         let key = (header.stream, header.incarnation);
-        if envelope.position.unwrap_or(seq) < self.next(key) {
+        let position = envelope.position.unwrap_or(seq);
+        if position < self.passed_below(key) && !(header.reopens == Some(true) && self.can_reopen(key, position)) {
             return Release::Passed;
         }
         if self.may_be_forgotten(key, seq) {
@@ -145,7 +148,7 @@ impl Cursors {
     pub fn skip_for(&mut self, cx: &mut Context, header: &SealedHeader, position: u64) -> Option<()> {
         let key = (header.stream, header.incarnation);
         self.ensure_cursor(cx, key)?;
-        if position > self.next(key) {
+        if position > self.passed_below(key) {
             // A parcel is at least 4 KiB for one skip, so it needs no limit of its own.
             self.unsynced_skips = 0;
             self.skip(cx, key, position)?;

@@ -120,6 +120,7 @@ impl<'a> Draw<'a> {
             doubt_below: draw.maybe(Self::number),
             delivered_below: draw.maybe(Self::number),
             after: draw.maybe(Self::incarnation),
+            reopen_below: draw.maybe(Self::number),
         });
         queues.sort_by_key(|queue| (queue.stream, queue.ended.is_none()));
         Offer {
@@ -161,6 +162,8 @@ impl<'a> Draw<'a> {
             damaged: draw.ranges(),
             latest: draw.maybe(Self::latest),
             is_overtaken: draw.any(),
+            reopens_from: draw.maybe(Self::number),
+            has_gone_back: draw.any(),
         });
         let ids = [transfers, &[TransferId(0)]].concat();
         let grant = |draw: &mut Self| Grant {

@@ -46,6 +46,7 @@ pub fn queue_offer(ended: Option<u64>, owed: impl Into<Ranges>, end: u64) -> Que
         doubt_below,
         delivered_below,
         after: None,
+        reopen_below: None,
     }
 }
 

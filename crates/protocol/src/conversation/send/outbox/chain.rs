@@ -5,7 +5,7 @@ use crate::conversation::context::Context;
 use crate::conversation::send::queue::Queue;
 use crate::store::{Contact, Round, Route};
 use crate::wire::{Item, Receipt, SealedHeader};
-use crate::{QueueId, Ranges, StoreId, Stream};
+use crate::{QueueId, Ranges, StoreId, Stream, Time};
 
 /// A queue's first parcel carries its whole proof of order. The rest need one only if that parcel is withdrawn.
 const SHORT_PROOF: usize = 8;
@@ -20,13 +20,59 @@ impl Outbox {
         self.adopted.is_none() || self.their_store == Some(store)
     }
 
-    pub fn round(&self) -> Option<Round> {
+    pub fn round_number(&self) -> Option<u32> {
+        self.round().map(|round| round.number)
+    }
+
+    fn round(&self) -> Option<Round> {
         self.contact.round.as_deref().copied()
     }
 
+    /// Whether the recipient's living incarnation can open what its mailbox holds, as far as is known.
+    pub fn can_open_held(&self) -> bool {
+        self.round().is_none_or(|round| self.offers_only_to(round.route.recipient))
+    }
+
     fn begin_round(&mut self, cx: &mut Context, route: Route, store: Option<StoreId>) {
-        let round = Round { number: self.round().map_or(0, |last| last.number.wrapping_add(1)), route };
-        self.store_contact(cx, Contact { store, round: Some(Box::new(round)), ..self.contact.clone() });
+        let (number, held_since) =
+            self.round().map_or((0, None), |last| (last.number.wrapping_add(1), last.held_since));
+        let round = Some(Box::new(Round { number, route, held_since }));
+        let has_moved = self.contact.has_moved || store != self.contact.store;
+        self.store_contact(cx, Contact { store, round, has_moved, ..self.contact.clone() });
+    }
+
+    fn has_held(&self) -> bool {
+        self.queues.iter().any(|queue| queue.held() > 0)
+    }
+
+    fn restart_holding(&mut self, cx: &mut Context) {
+        let held_since = cx.links.network_time(cx.now);
+        let round = self.round().map(|round| Box::new(Round { held_since, ..round }));
+        self.store_contact(cx, Contact { round, ..self.contact.clone() });
+    }
+
+    /// Call before each batch is stored.
+    pub fn note_deposit(&mut self, cx: &mut Context) {
+        if !self.has_held() {
+            self.restart_holding(cx);
+        }
+    }
+
+    /// Seals held mail again before its mailbox erases it, so that a recipient finds it however late it comes.
+    /// Returns when to look again.
+    pub fn renew_held(&mut self, cx: &mut Context) -> Time {
+        let (Some(round), Some(now)) = (self.round().filter(|_| self.has_held()), cx.links.network_time(cx.now)) else {
+            return Time::MAX;
+        };
+        match round.held_since.map(|since| (since + cx.tuning.parcel_life * 2 / 3).saturating_sub(now)) {
+            Some(left) if !left.is_zero() => return cx.now + left,
+            Some(_) => {
+                self.queues.iter_mut().for_each(|queue| queue.renew(cx));
+                self.begin_round(cx, round.route, self.contact.store);
+            }
+            None => self.restart_holding(cx),
+        }
+        cx.now
     }
 
     /// Call before each deposit. What went by another route goes again.
@@ -38,9 +84,6 @@ impl Outbox {
         for queue in &mut self.queues {
             if is_new_store {
                 queue.doubt_sealed();
-                if was_offered(cx, &self.contact, queue) {
-                    queue.doubt_keyed();
-                }
             }
             queue.recall_from(cx, 0, is_new_store);
         }
@@ -66,7 +109,19 @@ impl Outbox {
         let is_first_unsettled = queue.id.incarnation == cx.incarnation()
             && self.queues.iter().all(|other| other.id.incarnation == cx.incarnation() || other.is_empty());
         let their_epoch = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
+        let predecessor =
+            own.map(|own| (queue, own)).or_else(|| self.earlier(at).find_map(|it| Some((it, last_in(it, u64::MAX)?))));
+        let (reopens, needs_vouching) = match item {
+            Item::Message { .. } => {
+                let was_under_way = was_offered(cx, &self.contact, queue) && position < queue.may_be_shown_below();
+                (queue.reopens(position), self.contact.has_moved && was_under_way)
+            }
+            Item::Inquiry => (predecessor.is_some_and(|(queue, (_, position))| queue.is_delivered(position)), false),
+            Item::Tombstone(_) => (false, false),
+        };
         Some(SealedHeader {
+            reopens: reopens.then_some(true),
+            needs_vouching: needs_vouching.then_some(true),
             settled_below: is_first_unsettled.then(|| self.least_seq(cx.incarnation())),
             withdraws_in: (item != Item::Inquiry && in_stream().any(Queue::has_withdrawn)).then_some(their_epoch),
             store: self.round()?.route.recipient,
@@ -74,7 +129,7 @@ impl Outbox {
             stream: queue.id.stream,
             incarnation: queue.id.incarnation,
             item,
-            predecessor: own.or_else(|| self.earlier(at).find_map(|earlier| last_in(earlier, u64::MAX))),
+            predecessor: predecessor.map(|(_, place)| place),
             follows: queue.after().into_iter().chain(earlier).take(proof_len).collect(),
             began: start.map(|start| start.era).unwrap_or_default(),
             epoch: cx.lineage.highest_epoch?,
@@ -132,6 +187,10 @@ impl Outbox {
                 self.queues[at].on_refused(cx, told_of(id));
                 is_refused = true;
             }
+        }
+        // The recipient has been at its mailbox, so what is still held was left since.
+        if is_news && self.has_held() {
+            self.restart_holding(cx);
         }
         if let Some(round) = round.filter(|_| is_refused) {
             self.begin_round(cx, round.route, self.contact.store);

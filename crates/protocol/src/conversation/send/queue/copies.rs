@@ -52,6 +52,30 @@ impl Queue {
         self.rows.offered.contains(position)
     }
 
+    pub fn is_delivered(&self, position: u64) -> bool {
+        self.rows.delivered.contains(position)
+    }
+
+    pub fn reopens(&self, position: u64) -> bool {
+        self.reopens && self.is_delivered(position)
+    }
+
+    pub fn longest_body(&self) -> usize {
+        self.rows.longest_body as usize
+    }
+
+    /// How many are at the mailbox, and not known to have arrived.
+    pub fn held(&self) -> u64 {
+        self.copies().map_or(0, |copies| copies.held.count())
+    }
+
+    /// What is held needs new copies, since the mailbox will soon erase it.
+    pub fn renew(&mut self, cx: &mut Context) {
+        let held = self.copies().map(|copies| copies.held.clone()).unwrap_or_default();
+        self.recall(cx, &held);
+        self.ask_again();
+    }
+
     pub fn last_offered_before(&self, position: u64) -> Option<u64> {
         self.rows.offered.within(0..position).last().map(|range| range.end - 1)
     }
@@ -135,7 +159,7 @@ impl Queue {
     /// A receipt may be old, so unlike an ack it never shows what the living recipient holds. With `is_next`, no
     /// earlier queue of its stream has pending mail.
     pub fn on_receipt(&mut self, cx: &mut Context, told: &QueueAck, is_next: bool) -> Effect {
-        let undelivered = self.rows.unsettled.difference(&self.rows.delivered);
+        let (told, undelivered) = (&*self.reopen(told), self.rows.unsettled.difference(&self.rows.delivered));
         // Overdue mail may have arrived too. It need not be told of before what follows it, but waits for what precedes it.
         let mut fates = self.read(cx, told, &if is_next { self.pending() } else { undelivered.clone() }, is_next);
         let known = 0..fates.first_untold.unwrap_or(u64::MAX).min(told.next);
@@ -148,7 +172,8 @@ impl Queue {
 
     /// The recipient could not go on in this stream. `told` is where it stands in this queue, if it has said.
     pub fn on_refused(&mut self, cx: &mut Context, told: Option<&QueueAck>) {
-        self.recall_from(cx, told.map_or(0, |told| told.next), told.is_some());
+        let next = told.map_or(0, |told| self.reopen(told).next);
+        self.recall_from(cx, next, told.is_some());
         told.into_iter().for_each(|told| self.recall(cx, &told.damaged));
     }
 }

@@ -17,9 +17,9 @@ mod peers;
 mod request;
 mod scratch;
 mod signals;
-mod upkeep;
 mod workers;
 
+pub use crate::store::Upkeep;
 pub use announcement::Announcement;
 pub use committer::Committer;
 pub use driver::Driver;
@@ -31,5 +31,4 @@ pub use peers::{Peers, Question, ViewState};
 pub use request::{Answer, Client, Failure, Operation, Precondition, Request};
 pub use scratch::ScratchFile;
 pub use signals::{Signals, Stall};
-pub use upkeep::Upkeep;
 pub use workers::Workers;

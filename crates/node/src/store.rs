@@ -39,6 +39,7 @@ mod spares;
 mod syncer;
 mod tables;
 mod upgrade;
+mod upkeep;
 mod write_behind;
 
 #[cfg(test)]
@@ -64,6 +65,7 @@ pub use recover::FIRST_STORE_MARK;
 pub use rekey::rekey;
 pub use rows::{InboxRow, LedgerRow, Replication, SentRow, Stage, Totals};
 pub use syncer::Syncer;
+pub use upkeep::Upkeep;
 
 use crate::net::Clock;
 use bodies::{Bodies, BodyFile};
@@ -127,6 +129,10 @@ pub struct Store {
 impl Store {
     pub fn clock(&self) -> Clock {
         self.clock
+    }
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.clock = clock;
     }
 
     /// Running time.

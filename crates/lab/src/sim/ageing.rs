@@ -1,6 +1,7 @@
 //! The `age` command: a small network lives for months, with a mailbox, restarts, churn and ever new channels.
-//! What its offices keep, spend and wait must level off.
+//! They have the node's own store and upkeep. What they keep, spend and wait must level off.
 
+use super::office::RealStore;
 use super::{Mail, Options, Sim, uniform_workload};
 use crate::check::Promise;
 use crate::workload::{Action, Node, Target};
@@ -28,6 +29,9 @@ pub struct AgeArgs {
     /// Growth is judged from 30 days up, since some tables take ten to fill
     #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u16).range(1..))]
     pub days: u16,
+    /// How long the offices keep their history
+    #[arg(long, default_value_t = 10)]
+    pub history_days: u16,
 }
 
 /// Each measure, for each day.
@@ -38,13 +42,16 @@ pub fn age(args: &AgeArgs) -> Result<bool> {
     let mut options = Options { any_mailbox: true, wide: true, ..Options::new(args.seed) };
     options.deployment.policy = Policy { spies: 1, jammers: 1 };
     let mut sim = Sim::new(&uniform_workload(3, 6, OFFICES), options)?;
+    sim.use_real_stores(24 * HOUR * u32::from(args.history_days))?;
     sim.set_mailbox(ON_SHIFTS, Some(MAILBOX));
     (0..OFFICES).for_each(|office| sim.set_faults(office, |faults| faults.disk_bytes = Some(DISK_BYTES)));
     sim.bring_up();
-    let (mut random, mut gauges) = (Rng::with_seed(args.seed), Gauges::new());
+    let (mut random, mut gauges, mut first_rows) = (Rng::with_seed(args.seed), Gauges::new(), Vec::new());
     for day in 0..usize::from(args.days) {
         let (first_row, bytes_before) = (sim.workload().traffic.len(), sim.pipes(Node::Office(0)).0.bytes);
         live_a_day(&mut sim, day, &mut random)?;
+        first_rows.push(first_row);
+        check_upkeep(&mut sim, &first_rows, args.history_days.into())?;
         let sent = ("bytes that the first office sent", sim.pipes(Node::Office(0)).0.bytes - bytes_before);
         let measures = measure(&sim, first_row).into_iter().chain([sent]);
         measures.for_each(|(name, value)| gauges.entry(name).or_default().push(value));
@@ -97,7 +104,28 @@ fn live_a_day(sim: &mut Sim, day: usize, random: &mut Rng) -> Result<()> {
     Ok(())
 }
 
-fn measure(sim: &Sim, first_row: usize) -> [(&'static str, u64); 5] {
+fn real_store(sim: &Sim, office: usize) -> &RealStore {
+    sim.office_node(office).real_store.as_ref().expect("every office was given one")
+}
+
+/// At the end of a day, when no mail has moved for a while. `first_rows` has each day's first message, which the first
+/// office sent. A message's key lasts for a day and up to an hour, and its record at least as long.
+fn check_upkeep(sim: &mut Sim, first_rows: &[usize], history_days: usize) -> Result<()> {
+    for office in 0..OFFICES {
+        if let blocks @ 1.. = real_store(sim, office).unerased_blocks()? {
+            sim.checker.breach(Promise::Secrecy, format_args!("office {office} has not erased {blocks} blocks"));
+        }
+    }
+    for (days_ago, is_kept) in [(history_days.max(1), true), (history_days.max(1) + 1, false)] {
+        let Some(id) = first_rows.len().checked_sub(days_ago).and_then(|day| sim.id(first_rows[day])) else { continue };
+        if real_store(sim, 0).remembers(id)? != Some(is_kept) {
+            sim.checker.breach(Promise::Progress, format_args!("after {days_ago} days, {id} is kept: {}", !is_kept));
+        }
+    }
+    Ok(())
+}
+
+fn measure(sim: &Sim, first_row: usize) -> [(&'static str, u64); 6] {
     let stored: Vec<_> = (0..OFFICES).map(|office| sim.office_node(office).disk.tables.stored()).collect();
     let most = |count: &dyn Fn(usize) -> usize| (0..OFFICES).map(count).max().unwrap_or_default() as u64;
     let rows = (first_row..).zip(&sim.workload().traffic[first_row..]);
@@ -108,6 +136,7 @@ fn measure(sim: &Sim, first_row: usize) -> [(&'static str, u64); 5] {
         ("cursors of one pair", stored[RESTARTING].cursors.len() as u64),
         ("queues with unsettled mail", most(&|office| stored[office].outbox.len())),
         ("bytes in flight when idle", most(&|office| sim.status(office).map_or(0, |status| status.memory_bytes))),
+        ("bytes on disk", most(&|office| real_store(sim, office).bytes() as usize)),
         ("bytes of the roster", splitmesh_roster::file::export(&sim.founded().roster).len() as u64),
         ("p90 of waits in ms", waits[waits.len() * 9 / 10].as_millis() as u64),
     ]

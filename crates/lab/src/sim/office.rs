@@ -4,9 +4,11 @@ mod clients;
 mod commit;
 mod log;
 mod mailbox;
+mod real_store;
 
 pub use clients::{Answer, Reader};
 pub use log::{Entry, Log, MemberProcess, Proposal, Proposer};
+pub use real_store::RealStore;
 
 use super::checker;
 use super::context::{Context, Event, Line, Step};
@@ -60,6 +62,7 @@ pub enum OfficeEvent {
     Done(Box<Done>),
     Loaded(Box<(Load, Option<Loaded>)>),
     Read,
+    Upkeep,
     Cancel(MessageId),
     Proposed(Proposal),
 }
@@ -69,6 +72,8 @@ pub struct OfficeNode {
     pub config: OfficeConfig,
     pub disk: Disk,
     pub snapshot: Option<Disk>,
+    /// It cannot be rolled back, or run as members.
+    pub real_store: Option<Box<RealStore>>,
     pub faults: MachineFaults,
     /// By row. The client keeps trying each until it has an answer.
     pub requests: BTreeMap<usize, Request>,
@@ -191,6 +196,7 @@ impl OfficeNode {
             config,
             disk,
             snapshot,
+            real_store: None,
             faults,
             requests,
             answers,
@@ -237,7 +243,12 @@ impl OfficeNode {
         if self.disk.tables.header.start.is_none() {
             self.disk.tables.header.stream_key = StreamKey(u128::from(incarnation.0).to_le_bytes());
         }
-        let stored = self.disk.tables.open();
+        let mut stored = self.disk.tables.open();
+        if let Some(real) = &mut self.real_store {
+            let opened = real.open((roster.network(), id), identity, incarnation);
+            (stored, self.disk.running_time) = opened.expect("a real store opens whole");
+            self.disk.tables.header.stream_key = stored.header.stream_key;
+        }
         let report = checker::report_of_start(id, &self.disk, &stored, incarnation);
         let (config, now) = (self.config.clone(), self.disk.running_time);
         let audience = match self.member_lag {
@@ -293,6 +304,7 @@ impl OfficeNode {
         }
         self.commit(context, kept);
         self.process = None;
+        self.real_store.iter_mut().for_each(|real| real.close(context.clock(), cleanly));
         if let (id, false) = (self.id, cleanly || self.is_twin) {
             context.report(move |checker| checker.crashed(id));
         }
@@ -322,6 +334,7 @@ impl OfficeNode {
                     office.on_loaded(context.clock(), &answer.0, answer.1);
                 }
             }
+            OfficeEvent::Upkeep => self.keep_up(context),
             OfficeEvent::Read => self.read_inbox(context),
             OfficeEvent::Cancel(id) => process.issue(Issuer::Client, Command::Cancel(id)),
         }
@@ -351,7 +364,9 @@ impl OfficeNode {
                 Task::Load(load) => {
                     // Commits may overtake it, so its answer can be out of date.
                     let fails = context.random.f64() < faults.failing_reads;
-                    let loaded = store::load(&mut self.disk.tables, &load).ok().filter(|_| !fails);
+                    let from_model = || store::load(&mut self.disk.tables, &load).ok();
+                    let loaded = self.real_store.as_ref().map_or_else(from_model, |real| real.load(&load));
+                    let loaded = loaded.filter(|_| !fails);
                     if fails {
                         context.count("failed read");
                     }
@@ -378,9 +393,16 @@ impl OfficeNode {
             context.step()?;
             self.announce(context, outcome);
         }
-        self.tell_limits(context);
+        self.keep_up(context);
         self.call_reader(context);
         Ok(())
+    }
+
+    fn keep_up(&mut self, context: &mut Context) {
+        if let Some(due_in) = self.real_store.as_mut().and_then(|real| real.keep_up(context.clock())) {
+            context.events.after(nanos(due_in), Event::Office(context.starts, OfficeEvent::Upkeep));
+        }
+        self.tell_limits(context);
     }
 
     fn tell_limits(&mut self, context: &mut Context) {
@@ -390,7 +412,11 @@ impl OfficeNode {
             .min(left_of(self.faults.disk_bytes, header.inbox_bytes + header.outbox_bytes));
         let Some(process) = &mut self.process else { return };
         process.audience.office_mut().into_iter().for_each(|office| office.set_budget_spent(self.faults.budget_spent));
-        if let Some(room) = process.inbox_room.report(room, &header) {
+        let new_room = match &mut self.real_store {
+            Some(real) => real.new_inbox_room(self.faults.disk_bytes),
+            None => process.inbox_room.report(room, &header),
+        };
+        if let Some(room) = new_room {
             match &mut process.audience {
                 Audience::Office(office) => office.set_inbox_room(context.clock(), room),
                 Audience::Members(log) => log.tell_all(context, |_| MemberEvent::InboxRoom(room)),
@@ -404,7 +430,7 @@ impl OfficeNode {
         if !self.faults.disk_full {
             disk.running_time = context.clock();
         }
-        let store = process.store_context(self.id, context);
+        let (store, mut for_real_store) = (process.store_context(self.id, context), Vec::new());
         let apply = |operation| match operation {
             Operation::Apply(issuer, command) if self.is_twin => {
                 if let Command::Key { .. } | Command::Deliver { .. } | Command::Skip(..) = *command {
@@ -423,6 +449,7 @@ impl OfficeNode {
                     return Outcome(issuer, Applied::default());
                 }
                 let changes = commit::apply(disk, context, &store, process.audience.roster(), &command);
+                for_real_store.extend(self.real_store.is_some().then(|| (Command::clone(&command), changes.clone())));
                 if let Some(log) = process.audience.log() {
                     log.note(proposer.map(|proposer| proposer.process), &command, &changes);
                 }
@@ -436,6 +463,10 @@ impl OfficeNode {
         };
         let outcomes = process.queue.drain(..count).map(apply).collect();
         process.audience.log().into_iter().for_each(|log| log.end_batch(context, &disk.tables));
+        if let Some(Err(error)) = self.real_store.as_mut().map(|real| real.commit(&store, &for_real_store)) {
+            let what = format!("the real store of office {} differs from the model: {error}", store.office.0);
+            context.report(move |checker| checker.breach(Promise::ExactlyOnce, what));
+        }
         outcomes
     }
 

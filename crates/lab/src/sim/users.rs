@@ -34,6 +34,15 @@ impl Default for Mail {
 }
 
 impl Sim {
+    /// Gives every office the node's own store and upkeep, with a history of `retention`. Call before they first start.
+    pub fn use_real_stores(&mut self, retention: Duration) -> anyhow::Result<()> {
+        for office in 0..self.offices() {
+            let store = Box::new(super::office::RealStore::new(retention)?);
+            self.at_office(office, |node, _| node.real_store = Some(store));
+        }
+        Ok(())
+    }
+
     /// Takes effect at the office's next start.
     pub fn configure(&mut self, office: usize, change: impl FnOnce(&mut OfficeConfig)) {
         self.at_office(office, |node, _| change(&mut node.config));

@@ -5,17 +5,23 @@ use splitmesh_protocol::Time;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    started: Time,
+    /// `None` if it stands still.
+    started: Option<Time>,
     start: Time,
 }
 
 impl Clock {
     pub fn starting_at(start: Time) -> Self {
-        Self { started: since_boot(), start }
+        Self { started: Some(since_boot()), start }
+    }
+
+    /// For a simulation, which sets the time itself.
+    pub fn stopped_at(start: Time) -> Self {
+        Self { started: None, start }
     }
 
     pub fn now(&self) -> Time {
-        self.start + (since_boot() - self.started)
+        self.start + self.started.map_or(Time::ZERO, |started| since_boot() - started)
     }
 }
 

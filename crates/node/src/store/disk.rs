@@ -20,11 +20,13 @@ impl Disk {
         let disk = rustix::fs::fstatvfs(bodies)?;
         // Once a file's times have been read, Linux stamps its next write afresh, and a sync may then write its inode too.
         let len = bodies.seek(SeekFrom::End(0))?;
-        Ok(Self {
-            free: disk.f_bavail * disk.f_frsize,
-            reusable: len.saturating_sub(in_use),
-            reserve: (disk.f_blocks * disk.f_frsize / 8).min(LARGEST_RESERVE),
-        })
+        let unplaced = Self { free: 0, reusable: len.saturating_sub(in_use), reserve: 0 };
+        Ok(unplaced.on_volume(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
+    }
+
+    /// The same files on a volume of `size` bytes.
+    pub fn on_volume(self, size: u64, free: u64) -> Self {
+        Self { free, reserve: (size / 8).min(LARGEST_RESERVE), ..self }
     }
 
     pub fn can_accept(self, bytes: u64) -> bool {

@@ -27,11 +27,11 @@ pub struct Totals {
     pub(super) owner: (NetworkId, OfficeId),
     /// Tells the database that it was written in from a copy. `None` until the store is first opened.
     pub(super) file: Option<FileId>,
-    pub(super) running_time: Time,
+    pub running_time: Time,
     pub(super) records: u64,
     pub(super) documents: u64,
     /// Bytes in use in the file of bodies.
-    pub(super) space: u64,
+    pub space: u64,
 }
 
 impl Totals {

@@ -1,7 +1,8 @@
 //! What the store's thread does between commits: erasing, pruning, checkpoints, and watching the disk's free space.
+//! It goes by the store's clock alone, so the simulator runs it too.
 
-use crate::store::Store;
-use splitmesh_protocol::RoomReporter;
+use super::{Disk, Store};
+use splitmesh_protocol::{RoomReporter, Time};
 use std::time::{Duration, Instant};
 
 /// Freed space is zeroed within two of these.
@@ -15,8 +16,8 @@ const PRUNE_IDLE: Duration = Duration::from_secs(3600);
 const MEASURE_ROOM_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Upkeep {
-    erase_at: Option<Instant>,
-    pruned_at: Instant,
+    erase_at: Option<Time>,
+    pruned_at: Time,
     has_more_to_prune: bool,
     inbox_room: RoomReporter,
 }
@@ -24,23 +25,32 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn new(store: &Store) -> Self {
         let has_more_to_prune = store.totals().header.accepted > 0;
-        Self { erase_at: None, pruned_at: Instant::now(), has_more_to_prune, inbox_room: RoomReporter::default() }
+        Self { erase_at: None, pruned_at: store.clock.now(), has_more_to_prune, inbox_room: RoomReporter::default() }
     }
 
     pub fn due_at(&mut self, store: &Store) -> Instant {
+        Instant::now() + self.due_in(store)
+    }
+
+    /// How long it has nothing to do.
+    pub fn due_in(&mut self, store: &Store) -> Duration {
         if self.erase_at.is_none() && store.has_bytes_to_erase() {
-            self.erase_at = Some(Instant::now() + ERASE_ROUND);
+            self.erase_at = Some(store.clock.now() + ERASE_ROUND);
         }
         let is_room_short = self.inbox_room.is_short(&store.totals().header);
-        let measure_at = is_room_short.then(|| Instant::now() + MEASURE_ROOM_EVERY);
-        [self.erase_at, measure_at].into_iter().flatten().fold(self.prune_at(store), Instant::min)
+        let measure_at = is_room_short.then(|| store.clock.now() + MEASURE_ROOM_EVERY);
+        [self.erase_at, measure_at]
+            .into_iter()
+            .flatten()
+            .fold(self.prune_at(store), Time::min)
+            .saturating_sub(store.clock.now())
     }
 
     pub fn do_what_is_due(&mut self, store: &mut Store) {
-        if self.erase_at.is_some_and(|at| at <= Instant::now()) {
+        if self.erase_at.is_some_and(|at| at <= store.clock.now()) {
             self.erase(store);
         }
-        if self.prune_at(store) <= Instant::now() {
+        if self.prune_at(store) <= store.clock.now() {
             self.prune(store);
         }
         if store.is_checkpoint_due() {
@@ -58,20 +68,24 @@ impl Upkeep {
 
     /// The disk that the inbox may still take, if the office must hear of it.
     pub fn new_inbox_room(&mut self, store: &Store) -> Option<u64> {
-        self.inbox_room.report(store.disk().ok()?.inbox_room(), &store.totals().header)
+        self.new_inbox_room_on(store.disk().ok()?, store)
+    }
+
+    pub fn new_inbox_room_on(&mut self, disk: Disk, store: &Store) -> Option<u64> {
+        self.inbox_room.report(disk.inbox_room(), &store.totals().header)
     }
 
     fn erase(&mut self, store: &mut Store) {
         self.erase_at = match store.erase() {
-            Ok(has_more) => has_more.then(Instant::now),
+            Ok(has_more) => has_more.then(|| store.clock.now()),
             Err(error) => {
                 tracing::warn!(%error, "cannot erase settled messages yet");
-                Some(Instant::now() + PRUNE_WITH_OUTBOX)
+                Some(store.clock.now() + PRUNE_WITH_OUTBOX)
             }
         };
     }
 
-    fn prune_at(&self, store: &Store) -> Instant {
+    fn prune_at(&self, store: &Store) -> Time {
         self.pruned_at
             + match store.totals().header.outbox_messages {
                 _ if self.has_more_to_prune || store.has_spans_to_pack() => PRUNE_PAUSE,
@@ -82,7 +96,7 @@ impl Upkeep {
 
     /// Stores the running time, and prunes by it.
     fn prune(&mut self, store: &mut Store) {
-        self.pruned_at = Instant::now();
+        self.pruned_at = store.clock.now();
         self.has_more_to_prune = store.prune(store.now()).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot prune old ledgers yet");
             false

@@ -116,6 +116,7 @@ fn advice_on(kind: &str) -> &'static str {
         "send_refused" => {
             "`splitmesh status --state waiting` shows what fills it. Cancel some, or raise the limit that was reached."
         }
+        "spares_forgotten" => "Have that office collect its mail, or send to it on fewer channels.",
         "spares_released" => "Have the recipients collect their mail, or raise `outbox_mb` in settings.toml.",
         "lease_lapsed" => "Read the worker's log for that message. If no worker can take it, run `recv --discard`.",
         "damaged" => "Check the disk's health.",

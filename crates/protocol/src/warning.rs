@@ -82,6 +82,10 @@ pub enum Warning {
     Damaged(MessageId),
     #[error("the outbox was full, so it erased its copies of {0} delivered messages that nobody had collected")]
     SparesReleased(usize),
+    #[error(
+        "the outbox has stopped following delivered mail that {0} has not collected, so a loss of it will not be reported"
+    )]
+    SparesForgotten(OfficeName),
     #[error("a send was refused, since {0}")]
     SendRefused(String),
     #[error("message {id} from {from} was claimed and not collected in time, and now goes alone, in attempt {attempt}")]

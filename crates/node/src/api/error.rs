@@ -81,7 +81,7 @@ impl Error {
             Failure::Refused(Refusal::TooManyChannels(to)) => Self::new(
                 Code::OutboxFull,
                 format!(
-                    "{MAX_CHANNELS} channels of that priority have mail for {}: use one of those, or wait",
+                    "{MAX_CHANNELS} channels of that priority have undelivered mail for {}: use one of those, or wait",
                     office.office_name(to)
                 ),
             ),

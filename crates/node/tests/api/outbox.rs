@@ -109,3 +109,25 @@ fn one_token_cannot_fill_a_recipients_part_of_the_outbox() {
     let [greedy, modest] = ["greedy", "modest"].map(|name| office.scoped(name, &[Right::Send], &[]));
     assert_eq!((fill(&greedy, 0), fill(&modest, 0)), (14, 2));
 }
+
+#[test]
+fn a_channel_of_spares_gives_way_to_a_new_one_and_a_channel_of_undelivered_mail_does_not() {
+    let network = Network::start(SAFE_FLEET);
+    let (office, _recipient) = (network.office(0), network.office(1));
+    let send = |to: &str, channel| office.post(&format!("/v1/messages?to={to}&channel=c{channel}"), &[], b"");
+    let fill = |to: &str| {
+        let parts =
+            (0..100).chain(1..100).map(|channel| format!("To: {to}\r\nChannel: c{channel}\r\n")).collect::<Vec<_>>();
+        let batch = crate::harness::multipart(parts.iter().map(|head| (&**head, Vec::new())));
+        crate::harness::ids(office.batch("", &batch).json(202)["messages"].as_array().unwrap())
+    };
+    fill("office-2");
+    send("office-2", 100).error(507, "outbox_full");
+
+    let spares = fill("office-1");
+    spares.iter().for_each(|id| drop(office.await_state(id, "delivered")));
+    send("office-1", 100).json(202);
+    assert_eq!(office.message(&spares[0])["state"], "delivered");
+    assert_eq!(status(&office)["store"]["outbox_messages"], 2 * spares.len(), "the smallest channel has gone");
+    eventually("it warns", || status(&office)["warnings"].to_string().contains("spares_forgotten"));
+}

@@ -2,10 +2,11 @@
 
 use super::Office;
 use super::status::OfficeStatus;
+use crate::Warning;
 use crate::conversation::Intake;
 use crate::job::Output;
 use crate::link_manager::Delivery;
-use crate::store::{Admission, Change, Load, Loaded, Reason};
+use crate::store::{Admission, Change, Load, Loaded, Progress, Reason};
 use crate::wire::{Body, CheckedShare, Frame, Refusal, TagChecker};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time, UnsealedAction};
 use splitmesh_flow::{Planner, Request};
@@ -50,7 +51,12 @@ impl Office {
         };
         if self.owned.holds(peer) {
             self.agenda.wake(peer);
-            self.call(peer, |it, cx| it.on_change(cx, &change));
+            self.call(peer, |it, cx| {
+                if matches!(change, Change::Withdrawn(row) if row.progress == Progress::DeliveredAndForgotten) {
+                    cx.warn_about_peer(Warning::SparesForgotten);
+                }
+                it.on_change(cx, &change)
+            });
         }
     }
 

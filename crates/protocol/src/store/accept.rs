@@ -4,12 +4,12 @@ use super::{
     Account, Admission, Amount, Backlog, Carriage, Change, Charge, Context, Deadline, Draft, MAX_CHANNELS, Numbering,
     OutboxUsage, Outgoing, Payer, Progress, Refusal, Tables, outbox,
 };
-use crate::{Incarnation, MessageId, Stream};
+use crate::{Incarnation, MessageId, QueueId, Stream};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::collections::{BTreeMap, BTreeSet};
 
-pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) -> Result<Change, T::Error> {
+pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) -> Result<Vec<Change>, T::Error> {
     // For each draft: the stored message that it repeats, or else the first draft of this batch with its key.
     let (mut originals, mut in_batch) = (Vec::with_capacity(drafts.len()), BTreeMap::new());
     for (index, draft) in drafts.iter().enumerate() {
@@ -24,7 +24,7 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
             None => (drafts[first].to, drafts[first].retry) == (draft.to, draft.retry),
         };
         if !is_same {
-            return Ok(Change::Refused(Refusal::KeyConflict(index)));
+            return Ok(vec![Change::Refused(Refusal::KeyConflict(index))]);
         }
         originals.push(stored.map(|(id, _)| id).ok_or(first));
     }
@@ -37,10 +37,11 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
         .filter(|index| originals[*index] == Err(*index))
         .map(|index| (&drafts[index], bodies[index]))
         .collect();
+    let mut giving_way = Vec::new();
     if !new.is_empty()
-        && let Some(refusal) = refusal(tables, context, &new)?
+        && let Some(refusal) = refusal(tables, context, &new, &mut giving_way)?
     {
-        return Ok(Change::Refused(refusal));
+        return Ok(vec![Change::Refused(refusal)]);
     }
     let mut admissions: Vec<Admission> = Vec::with_capacity(drafts.len());
     let mut first_orders = BTreeMap::new();
@@ -56,18 +57,27 @@ pub fn accept<T: Tables>(tables: &mut T, context: &Context, drafts: &[Draft]) ->
             }
         });
     }
-    Ok(Change::Accepted(admissions))
+    let mut changes = vec![Change::Accepted(admissions)];
+    for queue in giving_way {
+        changes.extend(outbox::forget_spares(tables, queue)?);
+    }
+    Ok(changes)
 }
 
-/// `new` is not empty, and has each draft with the number of its body.
-fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]) -> Result<Option<Refusal>, T::Error> {
+/// `new` is not empty, and has each draft with the number of its body. `giving_way` gets the queues that must go to make room.
+fn refusal<T: Tables>(
+    tables: &mut T,
+    context: &Context,
+    new: &[(&Draft, usize)],
+    giving_way: &mut Vec<QueueId>,
+) -> Result<Option<Refusal>, T::Error> {
     let is_urgent = new.iter().all(|(draft, _)| draft.content.envelope.priority == Priority::Urgent);
     let exceeds = |used: u64, limit: u64| used > limit.saturating_add(if is_urgent { limit.div_ceil(8) } else { 0 });
     let mut by_recipient = BTreeMap::<OfficeId, (u64, u64, BTreeSet<Stream>)>::new();
     for (draft, _) in new {
         let (messages, bytes, streams) = by_recipient.entry(draft.to).or_default();
         (*messages, *bytes) = (*messages + 1, *bytes + draft.content.body.len() as u64);
-        streams.insert(stream_of(tables, context, draft));
+        streams.insert(stream_of(tables, draft));
     }
     let (header, limits) = (*tables.header(), context.limits);
     let all_bytes: u64 = new.chunk_by(|a, b| a.1 == b.1).map(|sharers| sharers[0].0.content.body.len() as u64).sum();
@@ -85,7 +95,7 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]
     {
         return Ok(Some(Refusal::OutboxFull));
     }
-    for (to, (messages, bytes, mut streams)) in by_recipient {
+    for (to, (messages, bytes, streams)) in by_recipient {
         let backlog = tables.backlog(to);
         let overflows = |used: Amount, part: fn(u64) -> u64| {
             exceeds(used.messages + messages, part(limits.messages_per_recipient))
@@ -98,38 +108,57 @@ fn refusal<T: Tables>(tables: &mut T, context: &Context, new: &[(&Draft, usize)]
         {
             return Ok(Some(Refusal::RecipientFull(to)));
         }
-        streams.extend(backlog.streams.keys());
-        let channels =
-            |priority| streams.iter().filter(|stream| stream.priority() == priority && !stream.is_of_parcels()).count();
-        if Priority::ALL.into_iter().any(|priority| channels(priority) > MAX_CHANNELS) {
-            return Ok(Some(Refusal::TooManyChannels(to)));
+        let Some(idle) = channels_to_forget(backlog, &streams) else { return Ok(Some(Refusal::TooManyChannels(to))) };
+        for stream in idle {
+            giving_way.extend(backlog.queues_of(stream).map(|(incarnation, _)| QueueId {
+                peer: to,
+                stream,
+                incarnation,
+            }));
         }
     }
     Ok(tables.lacks_room(all_bytes)?.map(Refusal::NoRoom))
 }
 
-/// A stream that format 3 numbered keeps that number while its mail may be under way, since order holds only within one.
-fn stream_of<T: Tables>(tables: &mut T, context: &Context, Draft { to, content, .. }: &Draft) -> Stream {
+/// Those with nothing but spares that must go for `wanted` to fit, the smallest first. `None` if there are too few.
+fn channels_to_forget(backlog: &Backlog, wanted: &BTreeSet<Stream>) -> Option<Vec<Stream>> {
+    let mut to_forget = Vec::new();
+    if wanted.iter().all(|stream| backlog.has_stream(*stream)) {
+        return Some(to_forget);
+    }
+    let all: BTreeSet<Stream> = backlog.queues.keys().map(|(stream, _)| stream).chain(wanted).copied().collect();
+    for priority in Priority::ALL {
+        let channels = || all.iter().copied().filter(|it| it.priority() == priority && !it.is_of_parcels());
+        let Some(excess @ 1..) = channels().count().checked_sub(MAX_CHANNELS) else { continue };
+        let is_idle =
+            |stream: &Stream| !wanted.contains(stream) && backlog.queues_of(*stream).all(|it| it.1.others == 0);
+        let mut idle: Vec<_> = channels().filter(is_idle).collect();
+        idle.sort_by_cached_key(|stream| backlog.queues_of(*stream).map(|(_, tally)| tally.spares).sum::<u64>());
+        to_forget.extend(idle.get(..excess)?);
+    }
+    Some(to_forget)
+}
+
+/// A channel keeps the number that format 3 gave it until none of its mail is unsettled, since order holds only within one.
+fn stream_of<T: Tables>(tables: &mut T, Draft { to, content, .. }: &Draft) -> Stream {
     let (key, by_name) = (tables.header().stream_key, Stream::by_name(&content.envelope));
-    let Backlog { streams, numbering, .. } = tables.backlog(*to);
-    let is_numbered =
-        numbering.incarnation == Some(context.incarnation) && numbering.next_positions.contains_key(&by_name);
-    if is_numbered || streams.contains_key(&by_name) { by_name } else { key.stream(*to, &content.envelope) }
+    if tables.backlog(*to).has_stream(by_name) { by_name } else { key.stream(*to, &content.envelope) }
 }
 
 /// The next message's number, and its position in `stream`.
-fn take_numbers(Backlog { numbering, streams, .. }: &mut Backlog, living: Incarnation, stream: Stream) -> (u64, u64) {
+fn take_numbers(backlog: &mut Backlog, living: Incarnation, stream: Stream) -> (u64, u64) {
+    let mut numbering = std::mem::take(&mut backlog.numbering);
     if numbering.incarnation != Some(living) {
-        *numbering = Numbering { incarnation: Some(living), ..Numbering::default() };
+        numbering = Numbering { incarnation: Some(living), ..Numbering::default() };
     }
     let (seq, positions) = (numbering.next_seq, &mut numbering.next_positions);
     if positions.len() > MAX_CHANNELS && !positions.contains_key(&stream) {
-        positions.retain(|stream, _| streams.contains_key(stream));
+        positions.retain(|stream, _| backlog.has_stream(*stream));
     }
     // No position is above its message's number, so a stream that has been forgotten can safely go on from there.
     let position = positions.get(&stream).copied().unwrap_or(seq);
     positions.insert(stream, position + 1);
-    numbering.next_seq += 1;
+    backlog.numbering = Numbering { next_seq: seq + 1, ..numbering };
     (seq, position)
 }
 
@@ -146,7 +175,7 @@ pub fn admit<T: Tables>(
     header.start.iter_mut().for_each(|start| start.had_mail = true);
     let (order, network_time) = (header.accepted, header.network_time(context.now));
 
-    let (stream, backlog) = (stream_of(tables, context, &draft), tables.backlog(draft.to));
+    let (stream, backlog) = (stream_of(tables, &draft), tables.backlog(draft.to));
     let (seq, position) = take_numbers(backlog, context.incarnation, stream);
     let message = Outgoing {
         id: MessageId { from: context.office, to: draft.to, incarnation: context.incarnation, seq },

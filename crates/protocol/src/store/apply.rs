@@ -8,7 +8,7 @@ const IDLE_STARTS_KEPT: u64 = 256;
 /// The same tables, context and command always give the same tables and changes.
 pub fn apply<T: Tables>(tables: &mut T, context: &Context, command: &Command) -> Result<Vec<Change>, T::Error> {
     match command {
-        Command::Accept(drafts) => return Ok(vec![accept::accept(tables, context, drafts)?]),
+        Command::Accept(drafts) => return accept::accept(tables, context, drafts),
         Command::Cancel(id) => return outbox::cancel(tables, context, *id),
         Command::Expire { revoked } => return outbox::expire(tables, context, revoked),
         Command::Withdraw { queue, positions, reason } => {

@@ -61,6 +61,15 @@ pub fn release<T: Tables>(tables: &mut T, ids: &[MessageId], forgets: bool) -> R
     Ok(changes)
 }
 
+/// For a queue that has nothing but spares.
+pub fn forget_spares<T: Tables>(tables: &mut T, queue: QueueId) -> Result<Vec<Change>, T::Error> {
+    let mut changes = Vec::new();
+    for_each(tables, queue, &(0..u64::MAX).into(), |tables, row| {
+        release(tables, &[row.borrow().id], true).map(|change| changes.extend(change))
+    })?;
+    Ok(changes)
+}
+
 pub fn cancel<T: Tables>(tables: &mut T, context: &Context, id: MessageId) -> Result<Vec<Change>, T::Error> {
     let Some(row) = tables.outgoing(id)? else { return Ok(Vec::new()) };
     give_up(tables, context, row, Reason::Cancelled)

@@ -166,7 +166,7 @@ pub enum Progress {
         reason: Reason,
         maybe_delivered: bool,
     },
-    /// Nothing more will be heard of it: it gave way in an outbox with too many rows, or its recipient has forgotten it.
+    /// Nothing more will be heard of it: it gave way in an outbox with too many rows or channels, or its recipient has forgotten it.
     DeliveredAndForgotten,
 }
 
@@ -257,10 +257,16 @@ pub struct Backlog {
     /// What is not yet delivered, by the length of each body.
     pub(super) undelivered: BTreeMap<Account, Amount>,
     pub numbering: Numbering,
-    /// The streams that have unsettled messages, and how many.
-    pub(super) streams: BTreeMap<Stream, u64>,
+    /// The queues that have unsettled messages.
+    pub(super) queues: BTreeMap<(Stream, Incarnation), QueueTally>,
     /// The disk that the parcels take which this office holds as a mailbox, by sender and whether they are urgent.
     pub(super) parcels: BTreeMap<(OfficeId, bool), u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct QueueTally {
+    pub spares: u64,
+    pub others: u64,
 }
 
 /// The next numbers for one recipient. Only members store it, since their incarnation outlives a process.
@@ -274,16 +280,33 @@ pub struct Numbering {
 impl Backlog {
     pub(super) fn add(&mut self, message: &Outgoing) {
         self.book_undelivered(message, u64::saturating_add);
-        *self.streams.entry(message.stream).or_default() += 1;
+        self.book_queue(message, u64::saturating_add);
         self.book_parcel(message, u64::saturating_add);
     }
 
     pub(super) fn remove(&mut self, message: &Outgoing) {
         self.book_undelivered(message, u64::saturating_sub);
-        if *self.streams.entry(message.stream).and_modify(|messages| *messages -= 1).or_default() == 0 {
-            self.streams.remove(&message.stream);
-        }
+        self.book_queue(message, u64::saturating_sub);
         self.book_parcel(message, u64::saturating_sub);
+    }
+
+    pub(super) fn queues_of(&self, stream: Stream) -> impl Iterator<Item = (Incarnation, QueueTally)> {
+        let queues = self.queues.range((stream, Incarnation(0))..=(stream, Incarnation(u64::MAX)));
+        queues.map(|((_, incarnation), tally)| (*incarnation, *tally))
+    }
+
+    pub(super) fn has_stream(&self, stream: Stream) -> bool {
+        self.queues_of(stream).next().is_some()
+    }
+
+    fn book_queue(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {
+        let key = (message.stream, message.id.incarnation);
+        let tally = self.queues.entry(key).or_default();
+        let count = if message.is_spare() { &mut tally.spares } else { &mut tally.others };
+        *count = change(*count, 1);
+        if *tally == QueueTally::default() {
+            self.queues.remove(&key);
+        }
     }
 
     fn book_undelivered(&mut self, message: &Outgoing, change: fn(u64, u64) -> u64) {

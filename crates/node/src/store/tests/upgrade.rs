@@ -272,7 +272,7 @@ fn a_successor_takes_over_an_encrypted_store_or_backup() {
 }
 
 #[test]
-fn a_channel_keeps_its_number_while_it_has_mail_from_before_the_upgrade() {
+fn a_channel_keeps_its_old_number_only_until_its_mail_has_settled() {
     let (fixture, dir) = (&ENCRYPTED[0], ENCRYPTED[0].store());
     let (mut store, stored) = fixture.open(&dir).unwrap();
     let to = stored.outbox.keys().next().unwrap().peer;
@@ -283,6 +283,14 @@ fn a_channel_keeps_its_number_while_it_has_mail_from_before_the_upgrade() {
         assert_eq!(sent.stream == by_name, is_kept);
         assert_eq!(Stream::of(&load(&mut store, sent.id).unwrap().content.envelope), sent.stream);
     }
+    let unsettled = store.stored().unwrap().outbox.into_iter();
+    apply(
+        &mut store,
+        unsettled.map(|(queue, it)| Command::Settle { queue, positions: it.unsettled, verdict: Verdict::Collected }),
+    );
+    let envelope = Envelope { channel: Some("cases".into()), ..Envelope::default() };
+    let (by_name, content) = (Stream::by_name(&envelope), Content { envelope, ..content(2) });
+    assert_ne!(accept_all(&mut store, vec![Draft { to, content, ..draft(2) }])[0].stream, by_name);
 }
 
 /// An upgrade in place writes only to the log, so a crash leaves some first part of that.

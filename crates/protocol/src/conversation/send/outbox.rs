@@ -8,7 +8,7 @@ use crate::store::{Command, Contact, Content, Message, Outgoing, Reason, StoredQ
 use crate::wire::{Ack, Control, Known, QueueOffer, Settled};
 use crate::{Incarnation, QueueId, Ranges, StoreId};
 
-/// Streams with no mail stay in the offer, so that their next message needs no new one.
+/// Streams that have lately had mail stay in the offer, so that their next message needs no new one.
 const IDLE_QUEUES_KEPT: usize = 16;
 
 #[derive(Default)]
@@ -161,7 +161,9 @@ impl Outbox {
             cx,
             Contact { incarnation: Some(to), offered_by, store, has_moved: false, ..self.contact.clone() },
         );
-        self.queues.retain(|queue| queue.id.incarnation == living || !queue.is_empty());
+        let is_in_use =
+            |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.report_life;
+        self.queues.retain(|queue| !queue.is_empty() || is_in_use(queue));
 
         // There is room for one more than the streams, which are limited, so that ended queues get their turns.
         let streams = self.queues.chunk_by(|a, b| a.id.stream == b.id.stream).count();

@@ -124,4 +124,25 @@ mod tests {
         assert_eq!(reached(&dialling, &format!("{address},known")).await, address);
         assert!(dialling.dial(&format!("{address},unknown")).await.is_err());
     }
+
+    /// A member gives up each dial sooner than such a lookup ends.
+    #[tokio::test]
+    async fn a_member_whose_name_is_slow_to_look_up_is_reached_by_a_later_dial_and_holds_up_no_other() {
+        static SLOW: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let look_up = |name: String| {
+            drop(name.ends_with("slow").then(|| SLOW.blocking_lock()));
+            spelled_out(name)
+        };
+        let (listener, stall) = (TcpListener::bind("127.0.0.1:0").unwrap(), SLOW.lock().await);
+        let (address, dialling) = (listener.local_addr().unwrap(), Dialling::start(look_up).unwrap());
+        let slow = format!("{address},slow");
+        for _ in 0..3 {
+            assert!(tokio::time::timeout(Time::from_millis(10), dialling.dial(&slow)).await.is_err());
+        }
+        assert_eq!(reached(&dialling, &format!("{address},quick")).await, address);
+        drop(stall);
+        assert_eq!(reached(&dialling, &slow).await, address);
+        let _stall = SLOW.lock().await;
+        assert_eq!(reached(&dialling, &slow).await, address);
+    }
 }

@@ -105,6 +105,15 @@ impl Resolver {
     }
 }
 
+impl Drop for Resolver {
+    /// A lookup may take minutes, and its handle must not be dropped. So one that is still running is left as it is.
+    fn drop(&mut self) {
+        for (_, thread) in self.running.drain() {
+            if thread.is_finished() { drop(thread.join()) } else { std::mem::forget(thread) }
+        }
+    }
+}
+
 fn answer(sender: &Sender<Answer>, waker: &Waker, answer: Answer) {
     if sender.send(answer).is_ok() {
         waker.wake();
@@ -126,4 +135,75 @@ pub fn alternate_families(addresses: impl Iterator<Item = SocketAddr>) -> Vec<So
         *rank
     });
     addresses
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::{Tcp, Transport};
+    use parking_lot::RwLock;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+
+    fn resolver(look_up: LookUp) -> Resolver {
+        Resolver::new(Tcp::new(None).unwrap().waker(), look_up)
+    }
+
+    fn next_answer(resolver: &mut Resolver, now: Time) -> String {
+        loop {
+            match resolver.poll(now) {
+                Some((name, _)) => return name,
+                None => thread::sleep(Time::from_micros(100)),
+            }
+        }
+    }
+
+    #[test]
+    fn a_slow_lookup_holds_up_neither_its_last_answer_nor_other_names() {
+        static SLOW: RwLock<()> = RwLock::new(());
+        let mut resolver = resolver(|name| {
+            drop((name == "slow").then(|| SLOW.read()));
+            (name, vec![ADDRESS])
+        });
+        resolver.resolve(Time::ZERO, "slow");
+        next_answer(&mut resolver, Time::ZERO);
+        let stall = SLOW.write();
+        for _ in 0..2 * MAX_LOOKUPS {
+            assert_eq!(resolver.resolve(FRESH_FOR, "slow"), [ADDRESS]);
+        }
+        resolver.resolve(FRESH_FOR, "other");
+        assert_eq!(next_answer(&mut resolver, FRESH_FOR), "other");
+        drop(stall);
+        assert_eq!(next_answer(&mut resolver, FRESH_FOR), "slow");
+    }
+
+    /// A thread that was detached as it ended once crashed the process. Only one that is joined has surely ended.
+    #[test]
+    fn a_lookups_thread_has_ended_by_the_time_that_its_answer_is_given() {
+        static ENDED: AtomicUsize = AtomicUsize::new(0);
+        struct SlowEnd;
+        impl Drop for SlowEnd {
+            fn drop(&mut self) {
+                thread::sleep(Time::from_millis(20));
+                ENDED.fetch_add(1, SeqCst);
+            }
+        }
+        thread_local!(static END: SlowEnd = const { SlowEnd });
+        let mut resolver = resolver(|name| END.with(|_| (name, vec![ADDRESS])));
+        resolver.resolve(Time::ZERO, "name");
+        next_answer(&mut resolver, Time::ZERO);
+        assert_eq!(ENDED.load(SeqCst), 1);
+    }
+
+    #[test]
+    fn past_their_limit_the_names_that_were_answered_longest_ago_are_forgotten() {
+        let mut resolver = resolver(|name| (name, vec![ADDRESS]));
+        let answered = |n| (format!("name-{n}"), (Time::from_micros(n as u64), vec![ADDRESS]));
+        resolver.remembered.extend((0..MAX_REMEMBERED).map(answered));
+        resolver.resolve(Time::from_secs(1), "one more");
+        next_answer(&mut resolver, Time::from_secs(1));
+        let known = [0, MAX_REMEMBERED - 1].map(|n| resolver.resolve(Time::from_secs(1), &format!("name-{n}")).len());
+        assert_eq!((known, resolver.remembered.len()), ([0, 1], MAX_REMEMBERED / 2));
+    }
 }

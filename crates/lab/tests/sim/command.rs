@@ -70,3 +70,9 @@ fn explore_sums_up_its_seeds_and_refuses_a_bad_range() {
         assert_eq!(lab(&["explore", "--seeds", bad], dir.path()).status.code(), Some(2));
     }
 }
+
+#[test]
+fn offices_age_with_the_nodes_own_store_which_erases_and_forgets_on_time() {
+    let output = lab(&["age", "--days", "2", "--history-days", "1"], tempfile::tempdir().unwrap().path());
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("2 days, "), "{output:?}");
+}

@@ -60,8 +60,8 @@ impl Conversation {
                 );
                 frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
-                let disowned = unknown.map(|last| last.incarnation);
-                if std::mem::replace(&mut self.disowned, disowned) != disowned {
+                self.disowned = unknown.map(|last| last.incarnation);
+                if self.disowned != self.sender.outbox.own_lost() {
                     cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
                 }
             }
@@ -126,9 +126,13 @@ impl Conversation {
         if !cx.room.is_budget_spent && std::mem::take(&mut self.has_told_of_budget) {
             self.announcement = Announcement::Greeting;
         }
+        // It is stored after the claim that it led to, so no crash keeps the note alone.
+        if let Some(lost) = self.disowned.filter(|lost| Some(*lost) != self.sender.outbox.own_lost()) {
+            self.sender.outbox.note_own_lost(cx, lost);
+        }
         // A peer that kept the old name would take this office for two stores, and mark mail that goes on by mailbox.
-        if cx.lineage.is_current && self.named_store.is_some() && self.named_store != cx.lineage.store {
-            (self.named_store, self.renamed_after) = (cx.lineage.store, Some(self.session.count()));
+        if cx.lineage.is_current && self.named_store.is_some_and(|named| named != cx.lineage.store) {
+            (self.named_store, self.renamed_after) = (Some(cx.lineage.store), Some(self.session.count()));
             self.announcement = Announcement::Greeting;
         }
         if let Some(withheld) = self.withheld.take_if(|withheld| withheld.command <= cx.durable) {
@@ -183,7 +187,7 @@ impl Conversation {
     }
 
     fn greeting(&mut self, cx: &Context, they_knew: Known) -> Greeting {
-        self.named_store = self.named_store.or(cx.lineage.store);
+        self.named_store.get_or_insert(cx.lineage.store);
         Greeting {
             knew: [self.sender.last_offered_to(), self.session.adopted().map(|serial| serial.incarnation)],
             vouches_for: they_knew.map(|knew| knew.filter(|incarnation| cx.lineage.vouches_for(*incarnation))),

@@ -89,10 +89,8 @@ pub(crate) struct Conversation {
     pub(super) report_sent: u32,
     /// An incarnation of this office that the peer had mail from, and that this store does not know.
     pub(super) disowned: Option<Incarnation>,
-    /// The same of the peer, once that has been reported.
-    reported_lost: Option<Incarnation>,
-    /// The store that this office's greetings have named to the peer.
-    pub(super) named_store: Option<StoreId>,
+    /// The store that this office's greetings have named to the peer, which is none while it awaits its epoch.
+    pub(super) named_store: Option<Option<StoreId>>,
     /// It has become another since. Frames after this count say so, until one is echoed.
     pub(super) renamed_after: Option<u64>,
     pub(super) announcement: Announcement,
@@ -133,7 +131,6 @@ impl Conversation {
             they_knew: Known::default(),
             report_sent: 0,
             disowned: None,
-            reported_lost: None,
             named_store: None,
             renamed_after: None,
             announcement: Announcement::None,
@@ -210,7 +207,7 @@ impl Conversation {
     /// The peer has lost the store that its last message came from. Says so once.
     pub(super) fn note_replaced_store(&mut self, cx: &mut Context) {
         let Some(last) = self.receiver.last_received() else { return };
-        if self.reported_lost.replace(last.incarnation) != Some(last.incarnation) {
+        if self.sender.outbox.note_their_lost(cx, last.incarnation) {
             let last = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: last.incarnation, seq: last.seq };
             cx.emit(Event::Warn(Warning::SenderReplaced { from: cx.peer_name(), last }));
         }

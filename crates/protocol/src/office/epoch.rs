@@ -40,7 +40,6 @@ impl Claims {
     pub fn on_unknown_incarnation(&mut self, latest: Latest, lineage: &mut Lineage, events: &mut Events) {
         let era = lineage.living.era;
         let is_provably_earlier = latest.era.key != era.key || latest.era.epoch < era.epoch;
-        lineage.claims_at_each_start |= !is_provably_earlier && latest.era.epoch == u32::MAX;
         if !is_provably_earlier
             && !self.has_claimed
             && matches!(self.epoch_state, EpochState::First | EpochState::Holding(_))

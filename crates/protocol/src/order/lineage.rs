@@ -15,9 +15,6 @@ pub(crate) struct Lineage {
     pub store: Option<StoreId>,
     /// The relays have shown that no other store has taken its place.
     pub is_current: bool,
-    /// A peer's last mail from this office has no epoch and is unknown here. No claim can outdate it, so each start
-    /// makes another until the peer has newer mail.
-    pub claims_at_each_start: bool,
     ended: BTreeMap<Incarnation, Start>,
     /// Hashes of the office's keys, oldest first.
     keys: Vec<u64>,
@@ -29,21 +26,12 @@ impl Lineage {
         let ended =
             stored.starts.iter().chain(&stored.header.start).filter(|start| start.incarnation != living.incarnation);
         let ended = ended.map(|start| (start.incarnation, *start)).collect();
-        Self {
-            office,
-            living,
-            highest_epoch: None,
-            store: None,
-            is_current: false,
-            claims_at_each_start: false,
-            ended,
-            keys,
-        }
+        Self { office, living, highest_epoch: None, store: None, is_current: false, ended, keys }
     }
 
-    /// Whether this store has been found to be old since `epoch`. A claim that each start repeats does not show that.
+    /// Whether this store has been found to be old since `epoch`.
     pub fn was_found_old_since(&self, epoch: u32) -> bool {
-        epoch < self.living.era.epoch && !self.claims_at_each_start
+        epoch < self.living.era.epoch
     }
 
     pub fn incarnation(&self) -> Incarnation {

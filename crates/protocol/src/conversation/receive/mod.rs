@@ -133,11 +133,7 @@ impl Receiver {
     }
 
     pub fn on_offer(&mut self, cx: &mut Context, mut offer: Offer, serial: Serial, key: u64) {
-        let lacks_delivered = |queue: &crate::wire::QueueOffer| {
-            let key = (queue.stream, queue.ended.unwrap_or(serial.incarnation));
-            queue.delivered_below > Some(self.cursors.next(key))
-                && !self.cursors.may_have_forgotten_queue(key, serial.incarnation)
-        };
+        let lacks_delivered = |queue| self.cursors.lacks_delivered(queue, serial.incarnation);
         match &self.offer {
             Some(standing) if standing.serial.count >= serial.count => return,
             None if offer.queues.iter().any(lacks_delivered) => cx.warn_about_peer(Warning::InboxRolledBack),
@@ -147,6 +143,9 @@ impl Receiver {
             cx.emit(Event::Links(LinkHint::PeerNeeds(offer.slots_to_link())));
         }
         self.cursors.on_offer(cx, &offer, serial.incarnation);
+        if self.cursors.reopen(&offer, serial.incarnation) {
+            self.transfers.forget_finished();
+        }
         self.met_at.get_or_insert(cx.now);
         self.on_demand(cx, offer.demand.take());
         let is_offered = |incarnation| {

@@ -53,7 +53,7 @@ impl Sender {
         self.land();
     }
 
-    pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool, _: bool) {
+    pub(super) fn note_fetching(&mut self, cx: &Context, is_fetching: bool) {
         if self.outbox.queues().iter().any(Queue::is_next_held) {
             let kbit_s = self.downlink.kbit_s().unwrap_or(cx.tuning.nominal_kbit_s);
             self.depositor.get_or_insert_default().on_ack(cx, &self.outbox, is_fetching, kbit_s);

@@ -140,6 +140,22 @@ impl Outbox {
         (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
     }
 
+    /// The incarnation of this office that the peer's last mail is from, if the store has dealt with its loss.
+    pub fn own_lost(&self) -> Option<Incarnation> {
+        self.contact.own_lost
+    }
+
+    pub fn note_own_lost(&mut self, cx: &mut Context, lost: Incarnation) {
+        self.store_contact(cx, Contact { own_lost: Some(lost), ..self.contact.clone() });
+    }
+
+    /// The peer has lost the store that its last mail came from. Returns whether that is news.
+    pub fn note_their_lost(&mut self, cx: &mut Context, lost: Incarnation) -> bool {
+        let is_news = self.contact.their_lost != Some(lost);
+        self.store_contact(cx, Contact { their_lost: Some(lost), ..self.contact.clone() });
+        is_news
+    }
+
     /// Stores it with the queues' doubts, if either is news.
     fn store_contact(&mut self, cx: &mut Context, contact: Contact) {
         let doubtful = self.queues.iter().filter(|queue| queue.doubt_below > 0);

@@ -21,7 +21,7 @@ impl Sender {
         self.stock.on_ack(ack.stock.take().unwrap_or_default());
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
         let is_news = self.outbox.on_ack(cx, &ack);
-        self.note_fetching(cx, ack.is_fetching.is_some(), is_news);
+        self.note_fetching(cx, ack.is_fetching.is_some());
         if is_news {
             self.note_progress(cx.now);
             self.waiting_since = cx.now;

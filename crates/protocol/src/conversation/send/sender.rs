@@ -49,7 +49,7 @@ pub(super) struct Polling {
 }
 
 pub(crate) struct Sender {
-    pub(super) outbox: Outbox,
+    pub(in crate::conversation) outbox: Outbox,
     /// In the order that they were launched.
     pub(super) transfers: Vec<Transfer>,
     pub(super) planning: Planning,

@@ -38,7 +38,7 @@ impl Cursors {
     }
 
     /// Whether a watermark may stand for its cursor. A floor covers earlier incarnations too, which `living` cannot be.
-    pub fn may_have_forgotten_queue(&self, key: QueueKey, living: Incarnation) -> bool {
+    pub(super) fn may_have_forgotten_queue(&self, key: QueueKey, living: Incarnation) -> bool {
         self.may_be_forgotten(key, 0) || key.1 != living && !self.has_delivered(key) && self.watermark().floor.is_some()
     }
 
@@ -52,7 +52,6 @@ impl Cursors {
     pub fn on_offer(&mut self, cx: &mut Context, offer: &Offer, living: Incarnation) {
         self.offered = offer.queues.iter().map(|queue| (queue.stream, queue.ended.unwrap_or(living))).collect();
         self.offered.sort_unstable();
-        self.reopen(offer, living);
         let Some(settled) = offer.settled.filter(|_| self.queues.len() > cx.tuning.cursors_kept) else { return };
         for (key, queue) in self.queues.iter_mut().filter(|(key, _)| key.1 == living) {
             if self.offered.binary_search(key).is_err() {

@@ -191,4 +191,14 @@ mod tests {
         });
         assert_eq!(spent, [false, true, false]);
     }
+
+    #[test]
+    fn the_oldest_month_gives_way() {
+        let mut months = Months::default();
+        for month in 0..=MONTHS_KEPT as u32 {
+            months
+                .book(ByteCounts::default(), SystemTime::UNIX_EPOCH + std::time::Duration::from_hours(31 * 24) * month);
+        }
+        assert_eq!((months.counts.len(), months.counts.keys().next().unwrap().as_str()), (MONTHS_KEPT, "1970-02"));
+    }
 }

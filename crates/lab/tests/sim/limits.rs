@@ -4,7 +4,7 @@ use crate::support::*;
 use splitmesh_lab::sim::Reader;
 use splitmesh_lab::workload::Action;
 use splitmesh_protocol::store::Progress;
-use splitmesh_protocol::wire::Control;
+use splitmesh_protocol::wire::{Control, SealedHeader};
 
 #[test]
 fn a_backlog_with_more_gaps_than_an_offer_holds_is_delivered_and_collected() {
@@ -67,4 +67,25 @@ fn an_office_takes_many_times_its_free_disk_while_its_mail_is_collected() {
         let row = sim.send(SENDER, RECIPIENT, 500_000);
         assert_read_within(&mut sim, row, seconds(5));
     }
+}
+
+#[test]
+fn held_mail_of_more_incarnations_than_a_parcel_names_or_asks_about_arrives_in_order() {
+    use crate::mailboxes::{await_held, day, recipient_away, workload};
+    let mut sim = recipient_away(&workload());
+    let on_own_channel = splitmesh_lab::sim::Mail { channel: Some(0), ..Default::default() };
+    let first = sim.send_as(SENDER, RECIPIENT, 10, on_own_channel);
+    await_held(&mut sim, &[first]);
+    day(&mut sim);
+    for _ in 0..SealedHeader::MAX_FOLLOWS + 2 {
+        sim.send(SENDER, RECIPIENT, 10);
+        sim.run_for(ms(5));
+        restart(&mut sim, SENDER);
+    }
+    let last = sim.send_as(SENDER, RECIPIENT, 10, on_own_channel);
+    await_held(&mut sim, &Vec::from_iter(first + 1..=last));
+    day(&mut sim);
+    assert_eq!(sim.wait_of(last), None, "its parcel cannot name the incarnation of the channel's last delivery");
+    (0..5).for_each(|_| day(&mut sim));
+    assert_all_delivered(&mut sim, seconds(1));
 }

@@ -151,3 +151,14 @@ fn parts_split_the_inbox_by_sender_for_lists_bodies_and_claims() {
     let home = json!({"part": "0/1", "member": null, "address": format!("http://{}", recipient.address)});
     assert_eq!(recipient.get("/v1/parts").json(200), json!({ "parts": [home] }));
 }
+
+#[test]
+fn a_claim_after_more_commits_than_its_index_follows_gets_the_next_hundred() {
+    let network = Network::start(SAFE_FLEET);
+    let (sender, recipient) = (network.office(0), network.office(1));
+    let sent = send_all(&sender, vec![vec![]; 370]);
+    recipient.await_inbox(sent.len());
+    assert_eq!(ids(&claim(&recipient, "limit=1&lease_s=600")), sent[..1]);
+    sent[..260].iter().for_each(|id| drop(recipient.delete(&format!("/v1/inbox/{id}")).bytes(204)));
+    assert_eq!(ids(&claim(&recipient, "")), sent[260..360]);
+}

@@ -168,4 +168,26 @@ mod tests {
         use Heard::*;
         assert_eq!(heard, [Adopted, Fresh, Repeat, Repeat, Fresh, Repeat]);
     }
+
+    #[test]
+    fn a_century_of_frames_stays_within_its_term() {
+        let (mut session, century) = (Session::default(), 66 * 86_400 * 36_525);
+        let challenge = Some(session.next_serial(OWN));
+        session.hear(OWN, &frame(20, Serial::start_of(1) + 1, challenge));
+        assert_eq!(session.hear(OWN, &frame(20, Serial::start_of(1) + century, challenge)), Heard::Fresh);
+        let later = Some(session.next_serial(OWN));
+        assert_eq!(session.hear(OWN, &frame(20, Serial::start_of(2) + 1, later)), Heard::Adopted);
+    }
+
+    #[test]
+    fn a_replay_from_an_incarnation_whose_window_has_gone_is_challenged_and_not_believed() {
+        let mut session = Session::default();
+        let first = frame(0, 1, Some(session.next_serial(OWN)));
+        assert_eq!([(); 2].map(|()| session.hear(OWN, &first)), [Heard::Adopted, Heard::Repeat]);
+        for incarnation in 1..=REMEMBERED as u64 {
+            let challenge = Some(session.next_serial(OWN));
+            assert_eq!(session.hear(OWN, &frame(incarnation, 1, challenge)), Heard::Adopted);
+        }
+        assert_eq!((session.hear(OWN, &first), session.windows.len()), (Heard::Unproven, REMEMBERED));
+    }
 }

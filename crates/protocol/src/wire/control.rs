@@ -19,14 +19,17 @@ pub struct Serial {
 }
 
 impl Serial {
+    /// Enough for a century at 66 frames a second. The bits above hold 67 million terms.
+    const BITS_IN_A_TERM: u32 = 38;
+
     /// Where a term's counts begin, and its columns of stock.
     pub(crate) fn start_of(term: u32) -> u64 {
-        u64::from(term) << 32
+        u64::from(term) << Self::BITS_IN_A_TERM
     }
 
     /// Rises when the conversation moves to another member of the speaker's office.
     pub(crate) fn term(self) -> u32 {
-        (self.count >> 32) as u32
+        (self.count >> Self::BITS_IN_A_TERM) as u32
     }
 
     /// The one process that spoke, for as long as it held the conversation.

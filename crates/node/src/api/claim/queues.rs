@@ -240,4 +240,18 @@ mod tests {
             assert!(attempts.len() <= 20);
         }
     }
+
+    #[test]
+    fn finished_leases_are_deleted_only_past_their_limit() {
+        let (incarnation, mut queues) = (Incarnation(1), Queues::new(Incarnation(1), true));
+        let (until, holder, member, last, lapsed_through, attempts) = Default::default();
+        let lease = Lease { version: 7, incarnation, until, holder, member, last, lapsed_through, attempts };
+        for sender in 0..=FINISHED_KEPT as u32 {
+            assert!(queues.take_finished().is_empty());
+            queues.set_lease(&InboxQueue { from: OfficeId(sender), channel: None }, Some(lease.clone()));
+        }
+        let edits = queues.take_finished();
+        assert!(edits.len() == DELETED_AT_ONCE && edits.iter().all(|it| it.expected == Some(7) && it.lease.is_none()));
+        assert!(queues.take_finished().is_empty());
+    }
 }

@@ -344,3 +344,16 @@ fn a_backup_that_is_not_read_fails_before_its_list_of_changes_grows_large() {
     (0..1100).for_each(|_| drop(watchers.before_commit(&[row; 1000])));
     assert!(watcher.take(|| Ok(())).unwrap_err().to_string().contains("changed faster"));
 }
+
+#[test]
+fn a_span_that_found_no_place_among_those_that_wait_is_packed_by_the_sweep() {
+    let (_dir, mut store) = fresh();
+    pass(&mut store, Duration::ZERO);
+    (1_000..11_000).for_each(|span| store.packing.add_complete(span));
+    let sent = accept_new(&mut store, 0..SPAN - 1);
+    apply(&mut store, sent.iter().map(|message| settle(message.id)));
+    pass(&mut store, Duration::ZERO);
+    assert_eq!(count(&store, UNPACKED), SPAN - 1);
+    pass(&mut store, HOUR);
+    assert_eq!(count(&store, UNPACKED), 0);
+}

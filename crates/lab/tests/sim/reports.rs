@@ -33,8 +33,8 @@ fn is_senders_share(frame: &Frame) -> bool {
     matches!(frame, Frame::Deliver { from, body, .. } if from.0 as usize == SENDER && matches!(Body::parse(body), Ok(Body::Shares(_))))
 }
 
-/// The mail is offered and keyed, and no share of it arrives. Then the recipient claims its epoch, with the sender cut off.
-fn offered_to_a_store_with_no_epoch_yet() -> (Sim, Vec<usize>) {
+/// The mail is offered and keyed, and no share of it arrives. Then the recipient claims its epoch.
+fn offered_to_a_store_with_no_epoch_yet(meanwhile: Option<Action>) -> (Sim, Vec<usize>) {
     let mut sim = up(&workload());
     sim.run_for(seconds(10));
     introduce(&mut sim);
@@ -50,7 +50,7 @@ fn offered_to_a_store_with_no_epoch_yet() -> (Sim, Vec<usize>) {
     sim.set_filter(Some(Box::new(move |at, frame| passes(at, frame) && !is_senders_share(frame))));
     let rows = send_many(&mut sim, 3, 4_000);
     sim.run_for(seconds(1));
-    act(&mut sim, [Action::Cut(office(SENDER))]);
+    act(&mut sim, meanwhile);
     sim.set_filter(Some(Box::new(|_, frame| !is_senders_share(frame))));
     sim.run_for(seconds(30));
     (sim, rows)
@@ -59,9 +59,9 @@ fn offered_to_a_store_with_no_epoch_yet() -> (Sim, Vec<usize>) {
 #[test]
 fn mail_is_not_marked_for_a_store_that_took_its_name_and_then_stopped_cleanly() {
     for (ending, marks) in [(Action::Stop as fn(_) -> _, 0), (Action::Kill, 3)] {
-        let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet();
+        let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(Some(Action::Stop(office(SENDER))));
         let marked = count_of(&sim, NEEDLESS_MARK);
-        act(&mut sim, [ending(office(RECIPIENT)), Action::Heal(office(SENDER))]);
+        act(&mut sim, [ending(office(RECIPIENT)), Action::Start(office(SENDER))]);
         sim.set_filter(None);
         await_held(&mut sim, &rows);
         day(&mut sim);
@@ -72,15 +72,14 @@ fn mail_is_not_marked_for_a_store_that_took_its_name_and_then_stopped_cleanly() 
 
 #[test]
 fn mail_that_was_sealed_for_a_new_store_is_not_marked_when_it_goes_on_directly() {
-    let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet();
+    let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(None);
     let marked = count_of(&sim, NEEDLESS_MARK);
-    act(&mut sim, [Action::Heal(office(SENDER))]);
-    sim.run_for(seconds(30));
     act(&mut sim, [Action::Cut(office(RECIPIENT))]);
     sim.set_filter(None);
     await_held(&mut sim, &rows);
     act(&mut sim, [Action::Stop(office(MAILBOX)), Action::Heal(office(RECIPIENT))]);
-    assert_all_delivered(&mut sim, minutes(5));
+    assert!(sim.run_until(minutes(5), |sim| rows.iter().all(|row| sim.wait_of(*row).is_some())));
+    assert_no_breach(&mut sim);
     assert_eq!(count_of(&sim, NEEDLESS_MARK), marked);
 }
 
@@ -138,6 +137,6 @@ fn mail_reaches_a_recipient_that_always_comes_after_its_parcels_have_expired() {
     }
     day(&mut sim);
     assert_eq!(rows_read(&sim), rows);
-    assert_eq!(count_of(&sim, "held"), 6, "each was renewed once");
+    assert_eq!(count_of(&sim, "held"), 9, "each was renewed twice");
     assert_all_delivered(&mut sim, seconds(1));
 }

@@ -451,7 +451,7 @@ impl Cursor {
     pub(crate) fn deliver(&mut self, channel: Stream, (position, seq): (u64, u64), rank: u64, era: Era) {
         self.channel.get_or_insert(channel);
         self.skipped.remove(position..position + 1);
-        (self.next, self.last_seq, self.rank, self.era) = (self.next.max(position + 1), seq, rank, era);
+        (self.next, self.last_seq, self.rank, self.era) = (self.next + u64::from(position >= self.next), seq, rank, era);
     }
 }
 

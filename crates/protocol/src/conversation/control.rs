@@ -8,6 +8,7 @@ use super::send::Path;
 use super::session::Heard;
 use super::state::{Announcement, Conversation, Needs, Owed, Unproven, Withheld};
 use crate::ids::short_hash;
+use crate::store::Losses;
 use crate::wire::{Control, Greeting, Known, SealedControl, Serial, cost_on_link};
 use crate::{Time, Warning};
 use splitmesh_flow::Lane;
@@ -61,7 +62,7 @@ impl Conversation {
                 frame.greeting.iter().for_each(|greeting| self.sender.on_store_named(greeting.store));
                 let unknown = greeting.last_received.filter(|last| cx.lineage.start(last.incarnation).is_none());
                 self.disowned = unknown.map(|last| last.incarnation);
-                if self.disowned != self.sender.outbox.own_lost() {
+                if self.disowned != self.sender.outbox.losses().own {
                     cx.events.queue.extend(unknown.map(Event::StoreIsBehind));
                 }
             }
@@ -127,8 +128,9 @@ impl Conversation {
             self.announcement = Announcement::Greeting;
         }
         // It is stored after the claim that it led to, so no crash keeps the note alone.
-        if let Some(lost) = self.disowned.filter(|lost| Some(*lost) != self.sender.outbox.own_lost()) {
-            self.sender.outbox.note_own_lost(cx, lost);
+        let losses = self.sender.outbox.losses();
+        if self.disowned.is_some() && self.disowned != losses.own {
+            self.sender.outbox.note_losses(cx, Losses { own: self.disowned, ..losses });
         }
         // A peer that kept the old name would take this office for two stores, and mark mail that goes on by mailbox.
         if cx.lineage.is_current && self.named_store.is_some_and(|named| named != cx.lineage.store) {

@@ -11,7 +11,7 @@ use crate::job::{Extent, Output};
 use crate::mailbox::{Absence, SealingTurn};
 use crate::pacer::Pacer;
 use crate::store::{
-    Change, Contact, Content, Cursor, Era, Load, Loaded, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
+    Change, Contact, Content, Cursor, Era, Load, Loaded, Losses, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
 };
 use crate::wire::{Known, Serial, ShareFrame, StockFrame};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time, Tuning, Warning};
@@ -207,7 +207,9 @@ impl Conversation {
     /// The peer has lost the store that its last message came from. Says so once.
     pub(super) fn note_replaced_store(&mut self, cx: &mut Context) {
         let Some(last) = self.receiver.last_received() else { return };
-        if self.sender.outbox.note_their_lost(cx, last.incarnation) {
+        let losses = self.sender.outbox.losses();
+        if losses.theirs != Some(last.incarnation) {
+            self.sender.outbox.note_losses(cx, Losses { theirs: Some(last.incarnation), ..losses });
             let last = MessageId { from: cx.peer, to: cx.lineage.office, incarnation: last.incarnation, seq: last.seq };
             cx.emit(Event::Warn(Warning::SenderReplaced { from: cx.peer_name(), last }));
         }

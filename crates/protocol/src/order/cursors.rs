@@ -22,6 +22,8 @@ struct Queue {
     inbox: StoredInbox,
     /// A skip does not show the numbers of the messages that it passes. An offer has since shown them to be below this.
     skipped_below_seq: Option<u64>,
+    /// The skipped positions that its last offer asks to have delivered after all.
+    reopened: Option<Box<Ranges>>,
 }
 
 #[derive(Default)]
@@ -33,8 +35,6 @@ pub(crate) struct Cursors {
     watermark: Option<Box<Watermark>>,
     /// The queues of the last offer, sorted. They are never forgotten.
     offered: Box<[QueueKey]>,
-    /// The skipped positions that the last offer asks to have delivered after all.
-    reopened: Vec<(QueueKey, Ranges)>,
     top_rank: u64,
     last_received: Option<Box<Latest>>,
     /// The disk that uncollected mail takes: the urgent, and all.
@@ -58,7 +58,7 @@ impl Cursors {
                 Some(Box::new(Latest { incarnation: id.incarnation, seq: cursor.last_seq, era: cursor.era }));
         }
         self.rebook(id.stream, |bytes| bytes + inbox.bytes);
-        self.queues.insert(key, Box::new(Queue { cursor, inbox, skipped_below_seq: None }));
+        self.queues.insert(key, Box::new(Queue { cursor, inbox, ..Queue::default() }));
     }
 
     /// Call after the cursors.

@@ -34,8 +34,8 @@ pub use outline::with_secrets;
 
 pub(crate) use rows::inbox_disk_for;
 pub use rows::{
-    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, Keying, Numbering,
-    Outgoing, Progress, Reason, Round, Route, Start,
+    Backlog, Carriage, Contact, Content, Cursor, Deadline, Epoch, EpochState, Era, Header, Incoming, Keying, Losses,
+    Numbering, Outgoing, Progress, Reason, Round, Route, Start,
 };
 pub use stored::{Stored, StoredCopies, StoredInbox, StoredQueue};
 pub use tables::{Inconsistent, Tables};

@@ -339,11 +339,14 @@ pub struct Contact {
     pub store: Option<StoreId>,
     /// `None` until mail is first deposited.
     pub round: Option<Box<Round>>,
-    /// `store` has changed since that offer. Unless the new one vouches for `incarnation`, what was keyed is in doubt.
-    pub has_moved: bool,
-    /// The lost incarnations that the peer's last mail was found to be from: this office's, and the peer's own.
-    pub own_lost: Option<Incarnation>,
-    pub their_lost: Option<Incarnation>,
+    pub losses: Option<Box<Losses>>,
+}
+
+/// The lost incarnations that a pair's last mail was found to be from, so that each is dealt with once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    pub own: Option<Incarnation>,
+    pub theirs: Option<Incarnation>,
 }
 
 /// Deposits are begun again in a new round, so that a refusal of the earlier ones is not taken for one of the later.
@@ -353,6 +356,9 @@ pub struct Round {
     pub route: Route,
     /// In network time. The oldest copy that the recipient has yet to fetch was left about then.
     pub held_since: Option<Time>,
+    /// The contact's store has changed since its last offer. Unless the new one vouches for the incarnation that had
+    /// that offer, what was keyed is in doubt.
+    pub has_moved: bool,
 }
 
 /// The three stores that a deposit rests on. If any of them is replaced, the mail is sealed again.
@@ -451,7 +457,8 @@ impl Cursor {
     pub(crate) fn deliver(&mut self, channel: Stream, (position, seq): (u64, u64), rank: u64, era: Era) {
         self.channel.get_or_insert(channel);
         self.skipped.remove(position..position + 1);
-        (self.next, self.last_seq, self.rank, self.era) = (self.next + u64::from(position >= self.next), seq, rank, era);
+        (self.next, self.last_seq, self.rank, self.era) =
+            (self.next + u64::from(position >= self.next), seq, rank, era);
     }
 }
 

@@ -93,7 +93,9 @@ fn report_before(disk: &mut Disk, context: &mut Context, store: &store::Context,
         Command::Heal { .. } => context.count("damaged body fetched again"),
         Command::Cancel(id) => context.report(move |checker| checker.cancelled(id)),
         Command::SetContact(peer, ref contact) => {
-            if let (Some(theirs), knows_store) = (contact.incarnation, contact.store.is_some()) {
+            // A store that came with a route is the roster's word, and not that incarnation's.
+            let is_named = contact.round.as_ref().is_none_or(|round| !round.has_moved);
+            if let (Some(theirs), knows_store) = (contact.incarnation.filter(|_| is_named), contact.store.is_some()) {
                 context.report(move |checker| checker.met(office, peer, theirs, knows_store));
             }
         }

@@ -86,7 +86,7 @@ struct Contact {
 
 impl From<Contact> for store::Contact {
     fn from(Contact { incarnation, offered_by, doubts, store, round }: Contact) -> Self {
-        let round = round.map(|(number, route)| Box::new(Round { number, route, held_since: None }));
+        let round = round.map(|(number, route)| Box::new(Round { number, route, held_since: None, has_moved: false }));
         Self { incarnation, offered_by, doubts, store, round, ..Self::default() }
     }
 }

@@ -4,7 +4,7 @@ mod chain;
 
 use super::queue::{Effect, Queue};
 use crate::conversation::context::Context;
-use crate::store::{Command, Contact, Content, Message, Outgoing, Reason, StoredQueue};
+use crate::store::{Command, Contact, Content, Losses, Message, Outgoing, Reason, StoredQueue};
 use crate::wire::{Ack, Control, Known, QueueOffer, Settled};
 use crate::{Incarnation, QueueId, Ranges, StoreId};
 
@@ -140,20 +140,12 @@ impl Outbox {
         (self.last_withdrawal, self.is_outdated) = (self.last_withdrawal.max(self.last_settlement), true);
     }
 
-    /// The incarnation of this office that the peer's last mail is from, if the store has dealt with its loss.
-    pub fn own_lost(&self) -> Option<Incarnation> {
-        self.contact.own_lost
+    pub fn losses(&self) -> Losses {
+        self.contact.losses.as_deref().copied().unwrap_or_default()
     }
 
-    pub fn note_own_lost(&mut self, cx: &mut Context, lost: Incarnation) {
-        self.store_contact(cx, Contact { own_lost: Some(lost), ..self.contact.clone() });
-    }
-
-    /// The peer has lost the store that its last mail came from. Returns whether that is news.
-    pub fn note_their_lost(&mut self, cx: &mut Context, lost: Incarnation) -> bool {
-        let is_news = self.contact.their_lost != Some(lost);
-        self.store_contact(cx, Contact { their_lost: Some(lost), ..self.contact.clone() });
-        is_news
+    pub fn note_losses(&mut self, cx: &mut Context, losses: Losses) {
+        self.store_contact(cx, Contact { losses: Some(losses.into()), ..self.contact.clone() });
     }
 
     /// Stores it with the queues' doubts, if either is news.
@@ -172,11 +164,10 @@ impl Outbox {
         if self.their_store.is_none() || self.their_store != self.contact.store {
             self.queues.iter_mut().for_each(Queue::doubt_sealed);
         }
-        let store = self.their_store;
-        self.store_contact(
-            cx,
-            Contact { incarnation: Some(to), offered_by, store, has_moved: false, ..self.contact.clone() },
-        );
+        let mut contact =
+            Contact { incarnation: Some(to), offered_by, store: self.their_store, ..self.contact.clone() };
+        contact.round.iter_mut().for_each(|round| round.has_moved = false);
+        self.store_contact(cx, contact);
         let is_in_use =
             |queue: &Queue| queue.id.incarnation == living && cx.now < queue.keyed_at + cx.tuning.report_life;
         self.queues.retain(|queue| !queue.is_empty() || is_in_use(queue));

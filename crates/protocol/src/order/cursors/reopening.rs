@@ -8,7 +8,7 @@ use super::Cursors;
 use super::acks::NONE_LIVING;
 use crate::Incarnation;
 use crate::order::QueueKey;
-use crate::wire::{Offer, QueueOffer};
+use crate::wire::Offer;
 
 impl Cursors {
     /// A cursor that was forgotten and made again also skips what it has delivered.
@@ -22,15 +22,16 @@ impl Cursors {
 
     /// Returns whether the offer asks for any.
     pub fn reopen(&mut self, offer: &Offer, living: Incarnation) -> bool {
-        let asked = |queue: &QueueOffer| {
-            Some(((queue.stream, queue.ended.unwrap_or(living)), queue.owed.within(0..queue.reopen_below?).collect()))
-        };
-        self.reopened = offer.queues.iter().filter_map(asked).collect();
-        !self.reopened.is_empty()
+        for offered in &offer.queues {
+            if let Some(queue) = self.queues.get_mut(&(offered.stream, offered.ended.unwrap_or(living))) {
+                queue.reopened = offered.reopen_below.map(|below| Box::new(offered.owed.within(0..below).collect()));
+            }
+        }
+        offer.queues.iter().any(|offered| offered.reopen_below.is_some())
     }
 
     pub(super) fn first_reopened(&self, key: QueueKey) -> Option<u64> {
-        let (_, positions) = self.reopened.iter().find(|(asked, _)| *asked == key)?;
+        let positions = self.queues.get(&key)?.reopened.as_ref()?;
         positions.first_from(self.reopens_from(key)?).filter(|position| *position < self.passed_below(key))
     }
 }

@@ -34,11 +34,14 @@ impl Outbox {
     }
 
     fn begin_round(&mut self, cx: &mut Context, route: Route, store: Option<StoreId>) {
-        let (number, held_since) =
-            self.round().map_or((0, None), |last| (last.number.wrapping_add(1), last.held_since));
-        let round = Some(Box::new(Round { number, route, held_since }));
-        let has_moved = self.contact.has_moved || store != self.contact.store;
-        self.store_contact(cx, Contact { store, round, has_moved, ..self.contact.clone() });
+        let has_moved = store != self.contact.store;
+        let round = self.round().map_or(Round { number: 0, route, held_since: None, has_moved }, |last| Round {
+            number: last.number.wrapping_add(1),
+            route,
+            has_moved: last.has_moved || has_moved,
+            ..last
+        });
+        self.store_contact(cx, Contact { store, round: Some(round.into()), ..self.contact.clone() });
     }
 
     fn has_held(&self) -> bool {
@@ -114,7 +117,7 @@ impl Outbox {
         let (reopens, needs_vouching) = match item {
             Item::Message { .. } => {
                 let was_under_way = was_offered(cx, &self.contact, queue) && position < queue.may_be_shown_below();
-                (queue.reopens(position), self.contact.has_moved && was_under_way)
+                (queue.reopens(position), self.round()?.has_moved && was_under_way)
             }
             Item::Inquiry => (predecessor.is_some_and(|(queue, (_, position))| queue.is_delivered(position)), false),
             Item::Tombstone(_) => (false, false),

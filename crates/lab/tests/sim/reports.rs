@@ -140,3 +140,17 @@ fn mail_reaches_a_recipient_that_always_comes_after_its_parcels_have_expired() {
     assert_eq!(count_of(&sim, "held"), 9, "each was renewed twice");
     assert_all_delivered(&mut sim, seconds(1));
 }
+
+#[test]
+fn every_message_of_a_train_is_marked_when_it_is_shown_again() {
+    let mut sim = small_network(2);
+    introduce(&mut sim);
+    act(&mut sim, [Action::Snapshot { office: RECIPIENT }]);
+    filter_control(&mut sim, RECIPIENT, SENDER, |_| false);
+    let rows = send_many(&mut sim, 20, 10);
+    assert_read_within(&mut sim, rows[19], seconds(1));
+    act(&mut sim, [Action::Restore { office: RECIPIENT }]);
+    sim.set_filter(None);
+    assert!(sim.settle(minutes(1)));
+    assert_eq!(count_of(&sim, "shown again, and marked"), 20);
+}

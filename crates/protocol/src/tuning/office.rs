@@ -168,8 +168,6 @@ pub struct OfficeTuning {
     pub direct_receipts_within: Time,
     /// An office counts as fetching from its mailbox for this long after it comes online, or has a share from it.
     pub fetching: Time,
-    /// The longest that a sender leaves its mail to such a mailbox, while none of it arrives.
-    pub longest_wait_for_mailbox: Time,
     /// Tombstones that wait for their predecessors, from one sender, and that are sealed at once.
     pub tombstones: usize,
     /// What a mailbox holds for an office that it does not serve: the receipts from those that it does.
@@ -317,7 +315,6 @@ impl Default for OfficeTuning {
             queues_per_sealed_receipt: Control::MAX_QUEUES,
             direct_receipts_within: seconds(30),
             fetching: seconds(3),
-            longest_wait_for_mailbox: seconds(120),
             tombstones: 64,
             quota_for_receipts: 4 << 20,
 

@@ -240,11 +240,7 @@ impl Sender {
         match split {
             Ok(split) => {
                 let transfer = self.transfers.remove(at).on_split(cx, split, &mut self.last_keying);
-                self.outbox
-                    .get_mut(queue)
-                    .zip(transfer.positions.last())
-                    .into_iter()
-                    .for_each(|(queue, last)| queue.note_keyed(*last));
+                self.outbox.get_mut(queue).into_iter().for_each(|queue| queue.note_keyed(&transfer.positions));
                 return self.transfers.insert(at, transfer);
             }
             Err(error @ Error::Entropy(_)) => {

@@ -208,9 +208,11 @@ impl Queue {
         self.rows.keyed_below.max(self.sealed_below())
     }
 
-    pub fn note_keyed(&mut self, position: u64) {
-        self.rows.keyed_below = self.rows.keyed_below.max(position + 1);
-        self.rows.unkeyed.remove(position..position + 1);
+    pub fn note_keyed(&mut self, positions: &[u64]) {
+        for position in positions {
+            self.rows.keyed_below = self.rows.keyed_below.max(position + 1);
+            self.rows.unkeyed.remove(*position..position + 1);
+        }
     }
 
     /// An incarnation of the recipient may have shown all that is keyed, and its successor not know.

@@ -6,7 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-const HEAD_START: Duration = Duration::from_secs(6);
+/// Hosts agree on time 0 before they set up, so this must cover the set-up on a slow machine. Nothing is judged in it.
+const HEAD_START: Duration = Duration::from_secs(30);
 
 /// How many processes name `path` in their arguments.
 fn processes_using(path: &Path) -> usize {
@@ -75,7 +76,7 @@ fn members_on_hosts_of_their_own_form_one_office_that_outlives_one_host() {
     let bench = Bench::new(&workload);
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let hosts = Vec::from_iter((11..16).map(|host| format!("127.{high}.{low}.{host}"))).join(",");
-    let start = SystemTime::now() + 2 * HEAD_START;
+    let start = SystemTime::now() + HEAD_START;
     let start_at = start.duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
     let shared = format!("--hosts {hosts} --member-hosts 4 --start-at {start_at} --seed 1 --drain-s 10");
     let run = |host| bench.command(&format!("run workload --no-shaping --out out/{host} --host {host} {shared}"));

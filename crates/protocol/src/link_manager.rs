@@ -262,20 +262,20 @@ impl LinkManager {
     fn on_word_from_doubted(&mut self, now: Time, slot: Slot, pinged_at: Option<Time>) {
         let Some(entry) = self.table.get(slot) else { return };
         let lag = pinged_at.map(|at| (now - at).saturating_sub(entry.round_trip.unwrap_or(Time::MAX)));
-        let (is_prompt, tuning) = (lag.is_some_and(|lag| self.detector.is_prompt(lag)), &self.tuning.links);
-        match (entry.state, pinged_at) {
-            (State::Late(_), None) => {}
-            (State::Late(_), Some(at)) if !is_prompt => {
-                let lasted = if at < entry.since { Time::ZERO } else { now - entry.since };
-                self.probation.hold(now, slot, lasted, tuning, &mut self.rng);
-            }
-            (State::Silent(link), _) if !is_prompt && !entry.was_cut_off && self.can_spare_late_links(now) => {
+        let is_prompt = lag.is_some_and(|lag| self.detector.is_prompt(lag));
+        match entry.state {
+            State::Late(_) if is_prompt => self.end_probation(now, Some(slot.operator)),
+            State::Late(_) => {}
+            State::Silent(_) if !is_prompt && !entry.was_cut_off && self.can_spare_late_links(now) => {
                 self.dialler.on_live(now, slot, entry, false);
-                self.table.on_late(now, slot, link);
-                self.probation.hold(now, slot, Time::ZERO, tuning, &mut self.rng);
+                self.probation.admit(now, slot, &mut self.table, &self.detector);
             }
             _ => self.make_live(now, slot),
         }
+    }
+
+    fn end_probation(&mut self, now: Time, operator: Option<OperatorId>) {
+        self.probation.release(operator, &self.table).into_iter().for_each(|slot| self.make_live(now, slot));
     }
 
     fn can_spare_late_links(&self, now: Time) -> bool {
@@ -291,10 +291,10 @@ impl LinkManager {
     }
 
     fn review_late_links(&mut self, now: Time) {
-        let pings = self.probation.advance(now, &mut self.table, &self.detector, &self.tuning.links);
+        let pings = self.probation.advance(now, &mut self.table, &self.detector, &self.tuning.links, &mut self.rng);
         pings.into_iter().for_each(|slot| self.ping(now, slot));
         if self.probation.due() < Time::MAX && !self.can_spare_late_links(now) {
-            self.probation.release_all().for_each(|slot| self.make_live(now, slot));
+            self.end_probation(now, None);
         }
     }
 

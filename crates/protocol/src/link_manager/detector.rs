@@ -61,6 +61,15 @@ enum Doubt {
     Overtaken { raised_at: Time, lag: Time },
 }
 
+/// A ping that was answered.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Answer {
+    rank: u64,
+    slot: Slot,
+    /// How much longer than usual it took.
+    lag: Time,
+}
+
 pub(super) struct FailureDetector {
     tuning: LinkTuning,
     pings: FxHashMap<Slot, Ping>,
@@ -68,8 +77,8 @@ pub(super) struct FailureDetector {
     batch: (u64, Time, usize),
     /// The pings that are in doubt, by rank.
     doubted: BTreeSet<(u64, Slot)>,
-    /// The highest ranks that have been answered, one for each relay, with how long each was held up.
-    answers: Vec<(u64, Slot, Time)>,
+    /// The highest ranks that have been answered, one for each relay.
+    answers: Vec<Answer>,
     /// By how much pongs have trailed those of later pings, or have come after their links were given up.
     lateness: Lateness,
     /// What every pong is allowed for that.
@@ -143,7 +152,7 @@ impl FailureDetector {
 
     /// Whether a pong that took `lag` longer than usual is about as prompt as others have lately been.
     pub fn is_prompt(&self, lag: Time) -> bool {
-        let common = self.answers.iter().map(|(.., lag)| *lag).min().unwrap_or_default();
+        let common = self.answers.iter().map(|answer| answer.lag).min().unwrap_or_default();
         lag <= common * 2 + self.allowance / 2 + self.tuning.ping_grace
     }
 
@@ -238,7 +247,7 @@ impl FailureDetector {
         self.doubted.remove(&(ping.rank, slot));
         // A probe that was put in doubt later has a rank from then, and says nothing of the pings in between.
         if !ping.is_probe || ping.doubt == Doubt::None {
-            self.overtake_earlier_pings((ping.rank, slot, lag), jammers + 1);
+            self.overtake_earlier_pings(Answer { rank: ping.rank, slot, lag }, jammers + 1);
         }
     }
 
@@ -325,13 +334,13 @@ impl FailureDetector {
         }
     }
 
-    fn overtake_earlier_pings(&mut self, answer: (u64, Slot, Time), quorum: usize) {
-        self.answers.retain(|(_, slot, _)| *slot != answer.1);
+    fn overtake_earlier_pings(&mut self, answer: Answer, quorum: usize) {
+        self.answers.retain(|other| other.slot != answer.slot);
         self.answers.push(answer);
         self.answers.sort_unstable_by(|a, b| b.cmp(a));
         self.answers.truncate(quorum);
-        let Some(&(passed, ..)) = self.answers.get(quorum - 1) else { return };
-        let lag = self.answers.iter().map(|(.., lag)| *lag).max().unwrap_or_default();
+        let Some(&Answer { rank: passed, .. }) = self.answers.get(quorum - 1) else { return };
+        let lag = self.answers.iter().map(|answer| answer.lag).max().unwrap_or_default();
         for (_, slot) in self.doubted.iter().take_while(|(rank, _)| *rank <= passed) {
             if let Some(ping) = self.pings.get_mut(slot)
                 && let Doubt::Raised(raised_at) = ping.doubt
@@ -355,10 +364,10 @@ impl FailureDetector {
         self.allowance = self.lateness.shared(now, links.jammers(), table.operator_count() / 3) * 2;
         let allowance = self.allowance.max(own_lateness * 2);
         let mut unmatched: Option<(u64, Time)> = None;
-        for doubted in std::mem::take(&mut self.doubted) {
-            if self.judge(now, doubted, allowance, table, links) {
-                let since = self.pinged_at(doubted.1).unwrap_or(now);
-                unmatched = Some((doubted.0, unmatched.map_or(since, |(_, first)| first)));
+        for (rank, slot) in std::mem::take(&mut self.doubted) {
+            if self.judge(now, rank, slot, allowance, table, links) {
+                let since = self.pinged_at(slot).unwrap_or(now);
+                unmatched = Some((rank, unmatched.map_or(since, |(_, first)| first)));
             }
         }
         if let Some((rank, since)) = unmatched {
@@ -373,12 +382,13 @@ impl FailureDetector {
     fn judge(
         &mut self,
         now: Time,
-        doubted: (u64, Slot),
+        rank: u64,
+        slot: Slot,
         allowance: Time,
         table: &mut LinkTable,
         links: &mut Links,
     ) -> bool {
-        let ((rank, slot), tuning) = (doubted, self.tuning);
+        let tuning = self.tuning;
         let Some(entry) = table.get(slot).filter(|entry| entry.is_trusted()) else { return false };
         let (raised_at, lag) = match self.pings.get(&slot).filter(|ping| ping.rank == rank).map(|ping| ping.doubt) {
             Some(Doubt::Raised(at)) => (at, None),
@@ -403,7 +413,7 @@ impl FailureDetector {
             self.fresh_losses.push(Loss { slot, pinged_at: Some(raised_at) });
             return false;
         }
-        self.doubted.insert(doubted);
+        self.doubted.insert((rank, slot));
         self.next_check = self.next_check.min(overdue_at.max(now + tuning.check_pause()));
         now >= overdue_at + allowance && lag.is_none()
     }

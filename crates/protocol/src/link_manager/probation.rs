@@ -1,21 +1,26 @@
 //! Links that were given up and have spoken again, though late. While most others are prompt they stay out of new
-//! plans, which is what lets an overloaded relay drain. They are pinged ever more rarely, until a pong is prompt.
+//! plans, which is what lets an overloaded relay drain. An operator's relays may share a machine, so only one of its
+//! late links is pinged at a time, ever more rarely, and a prompt pong brings them all back.
 
 use super::detector::FailureDetector;
 use super::table::{LinkTable, State};
 use crate::Time;
 use crate::links::jitter;
 use crate::tuning::LinkTuning;
-use splitmesh_flow::Slot;
+use splitmesh_flow::{OperatorId, Slot};
 use std::collections::BTreeMap;
 
-/// When each is next looked at.
+struct Term {
+    since: Time,
+    next_ping: Time,
+}
+
 #[derive(Default)]
-pub(super) struct Probation(BTreeMap<Slot, Time>);
+pub(super) struct Probation(BTreeMap<OperatorId, Term>);
 
 impl Probation {
     pub fn due(&self) -> Time {
-        self.0.values().copied().min().unwrap_or(Time::MAX)
+        self.0.values().map(|term| term.next_ping).min().unwrap_or(Time::MAX)
     }
 
     /// Whether the live links are enough to do without the others.
@@ -24,35 +29,49 @@ impl Probation {
         others.count() <= table.ends().len()
     }
 
-    /// `lasted` is how long the link is known to have been late. A pong that a cut has held up shows nothing.
-    pub fn hold(&mut self, now: Time, slot: Slot, lasted: Time, tuning: &LinkTuning, rng: &mut fastrand::Rng) {
-        self.0.insert(slot, now + jitter(rng, lasted.min(tuning.retry.longest / 2)));
+    /// Takes with it those of its operator that were given up with no ping of their own.
+    pub fn admit(&mut self, now: Time, slot: Slot, table: &mut LinkTable, detector: &FailureDetector) {
+        // A pong that a cut has held up says nothing of the next one, which is asked for at once.
+        self.0.entry(slot.operator).or_insert(Term { since: now, next_ping: now });
+        let admitted = table.slots_where(|other, entry| {
+            let is_unasked = other.operator == slot.operator && detector.pinged_at(other).is_none();
+            other == slot || is_unasked && matches!(entry.state, State::Silent(_)) && !entry.was_cut_off
+        });
+        admitted.into_iter().for_each(|slot| table.on_late(now, slot));
     }
 
-    pub fn release_all(&mut self) -> impl Iterator<Item = Slot> + use<> {
-        std::mem::take(&mut self.0).into_keys()
+    /// Returns the late links of one operator, or of all.
+    pub fn release(&mut self, operator: Option<OperatorId>, table: &LinkTable) -> Vec<Slot> {
+        let is_released = |other| operator.is_none_or(|operator| operator == other);
+        self.0.retain(|other, _| !is_released(*other));
+        table.slots_where(|slot, entry| entry.is_late() && is_released(slot.operator))
     }
 
-    /// Returns the links to ping. Those that have stopped speaking are silent again.
+    /// Returns the links to ping. Those of an operator that has stopped speaking are silent again.
     pub fn advance(
         &mut self,
         now: Time,
         table: &mut LinkTable,
         detector: &FailureDetector,
         tuning: &LinkTuning,
+        rng: &mut fastrand::Rng,
     ) -> Vec<Slot> {
-        let mut pings = Vec::new();
-        self.0.retain(|&slot, due| {
-            let Some(entry) = table.get(slot).filter(|entry| entry.is_late()) else { return false };
-            if now >= *due {
-                let pinged_at = detector.pinged_at(slot);
-                pings.extend(pinged_at.is_none().then_some(slot));
-                *due = pinged_at.unwrap_or(now).max(entry.heard_at) + tuning.memory;
+        let (mut pings, longest) = (Vec::new(), tuning.retry.longest / 2);
+        self.0.retain(|operator, term| {
+            if now < term.next_ping {
+                return true;
             }
-            if now >= *due {
-                table.on_silence(now, slot);
+            term.next_ping = now + jitter(rng, (now - term.since).clamp(tuning.stuck_pause, longest));
+            let late = table.slots_where(|slot, entry| slot.operator == *operator && entry.is_late());
+            let heard_at = late.iter().filter_map(|slot| Some(table.get(*slot)?.heard_at)).max();
+            let pinged_at = late.iter().filter_map(|slot| detector.pinged_at(*slot)).min();
+            if pinged_at.is_some_and(|at| now >= at.max(heard_at.unwrap_or(at)) + longest) {
+                late.into_iter().for_each(|slot| table.on_silence(now, slot));
+                return false;
             }
-            now < *due
+            let unasked: Vec<Slot> = late.iter().copied().filter(|slot| detector.pinged_at(*slot).is_none()).collect();
+            pings.extend(rng.choice(unasked));
+            !late.is_empty()
         });
         pings
     }

@@ -179,8 +179,8 @@ impl LinkTable {
         self.change(slot, |entry| entry.on_live(now, link));
     }
 
-    pub fn on_late(&mut self, now: Time, slot: Slot, link: LinkId) {
-        self.change(slot, |entry| (entry.state, entry.since, entry.lost_at) = (State::Late(link), now, None));
+    pub fn on_late(&mut self, now: Time, slot: Slot) {
+        self.change(slot, |entry| entry.on_late(now));
     }
 
     pub fn has_late_link(&self, operator: OperatorId) -> bool {

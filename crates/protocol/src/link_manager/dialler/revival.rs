@@ -64,9 +64,13 @@ impl Revival {
         let mut pings: Vec<Slot> = silent.iter().copied().filter(|slot| detector.pinged_at(*slot).is_none()).collect();
         if round.table.ends().is_empty() {
             pings.truncate(usize::from(has_scout));
-        } else if round.is_leisurely && !is_urgent && !pings.is_empty() {
+        } else if !is_needed {
             // Those that were pinged will tell when their operator is back.
-            pings.retain(|slot| round.table.operator(slot.operator).live > 0);
+            let pinged = silent.iter().filter(|slot| detector.pinged_at(**slot).is_some());
+            let pinged: BTreeSet<_> = pinged.map(|slot| slot.operator).collect();
+            pings.retain(|slot| round.table.operator(slot.operator).live > 0 || !pinged.contains(&slot.operator));
+        }
+        if round.is_leisurely && !is_urgent {
             round.come_back_within(if pings.is_empty() { Time::MAX } else { Time::ZERO });
             pings.truncate(tuning.first_dials[0]);
         }

@@ -107,6 +107,12 @@ impl SlotLink {
         self.linked_at.get_or_insert(now);
     }
 
+    pub(super) fn on_late(&mut self, now: Time) {
+        if let State::Silent(link) = self.state {
+            (self.state, self.since, self.lost_at) = (State::Late(link), now, None);
+        }
+    }
+
     pub(super) fn on_silence(&mut self, now: Time) {
         if let Some(link) = self.live_link() {
             (self.state, self.since) = (State::Silent(link), now);

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::warning::Warning;
-use crate::wire::{CheckedShare, OutgoingFrame};
+use crate::wire::{CheckedFrame, OutgoingFrame};
 use splitmesh_roster::{PublicKey, Update};
 
 pub const MAX_FRAME: usize = 65_535;
@@ -79,8 +79,8 @@ pub trait Machine {
     fn on_old_protocol(&mut self, _now: Time, _key: PublicKey) {}
     fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]);
     /// The same, for a frame that this machine's [`TagChecker`](crate::wire::TagChecker) has passed.
-    fn on_checked_share(&mut self, now: Time, link: LinkId, share: &CheckedShare) {
-        self.on_frame(now, link, &share.frame().encode());
+    fn on_checked_frame(&mut self, now: Time, link: LinkId, checked: &CheckedFrame) {
+        self.on_frame(now, link, &checked.frame().encode());
     }
     /// The link has ended, or its dial has failed.
     fn on_closed(&mut self, now: Time, link: LinkId);

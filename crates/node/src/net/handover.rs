@@ -1,7 +1,7 @@
 //! What passes between a machine's thread and one thread of links: actions one way and inputs the other, in batches.
 
 use super::transport::Waker;
-use splitmesh_protocol::wire::{CheckedShare, TagChecker};
+use splitmesh_protocol::wire::{CheckedFrame, TagChecker};
 use splitmesh_protocol::{LinkAction, LinkId, Machine, Notice, Time, UnsealedAction};
 use splitmesh_roster::PublicKey;
 use std::collections::VecDeque;
@@ -23,19 +23,19 @@ enum Input {
 
 #[derive(Default)]
 pub struct Inputs {
-    shares: Vec<(LinkId, CheckedShare)>,
-    share_bytes: usize,
+    checked: Vec<(LinkId, CheckedFrame)>,
+    checked_bytes: usize,
     /// All else, and its frames end to end.
     list: Vec<(LinkId, Input)>,
     frames: Vec<u8>,
 }
 
-/// Shares go first, each sender's together, so that its conversation is fetched into the cache once.
+/// Checked frames go first, each sender's together, so that its conversation is fetched into the cache once.
 pub fn feed(batches: &mut [Inputs], machine: &mut impl Machine, now: Time) {
-    let shares = batches.iter().flat_map(|batch| &batch.shares);
-    let mut shares: Vec<_> = shares.map(|entry| (entry.1.sender(), entry)).collect();
-    shares.sort_by_key(|(sender, _)| *sender);
-    shares.into_iter().for_each(|(_, (link, share))| machine.on_checked_share(now, *link, share));
+    let checked = batches.iter().flat_map(|batch| &batch.checked);
+    let mut by_sender: Vec<_> = checked.map(|entry| (entry.1.sender(), entry)).collect();
+    by_sender.sort_by_key(|(sender, _)| *sender);
+    by_sender.into_iter().for_each(|(_, (link, checked))| machine.on_checked_frame(now, *link, checked));
     batches.iter_mut().for_each(|batch| batch.feed_rest(machine, now));
 }
 
@@ -59,19 +59,19 @@ impl Inputs {
     }
 
     fn is_empty(&self) -> bool {
-        self.list.is_empty() && self.shares.is_empty()
+        self.list.is_empty() && self.checked.is_empty()
     }
 
     fn bytes(&self) -> usize {
-        self.frames.len() + size_of_val(&self.list[..]) + self.share_bytes + size_of_val(&self.shares[..])
+        self.frames.len() + size_of_val(&self.list[..]) + self.checked_bytes + size_of_val(&self.checked[..])
     }
 
     fn append(&mut self, later: &mut Self) {
         if self.is_empty() {
             return mem::swap(self, later);
         }
-        self.shares.append(&mut later.shares);
-        self.share_bytes += mem::take(&mut later.share_bytes);
+        self.checked.append(&mut later.checked);
+        self.checked_bytes += mem::take(&mut later.checked_bytes);
         self.list.append(&mut later.list);
         self.frames.append(&mut later.frames);
     }
@@ -105,9 +105,9 @@ impl Machine for Deputy {
     }
 
     fn on_frame(&mut self, _now: Time, link: LinkId, frame: &[u8]) {
-        if let Some(share) = self.tag_checker.check(frame) {
-            self.inputs.shares.push((link, share));
-            self.inputs.share_bytes += frame.len();
+        if let Some(checked) = self.tag_checker.check(frame) {
+            self.inputs.checked_bytes += checked.memory();
+            self.inputs.checked.push((link, checked));
         } else {
             self.inputs.list.push((link, Input::Frame { len: frame.len() }));
             self.inputs.frames.extend_from_slice(frame);
@@ -142,8 +142,8 @@ impl Machine for Deputy {
 #[derive(Default)]
 struct Waiting {
     inputs: Inputs,
-    /// Shares that the machine has seen. Their own thread frees them.
-    spent: Vec<Vec<(LinkId, CheckedShare)>>,
+    /// Frames that the machine has seen. Their own thread frees them.
+    spent: Vec<Vec<(LinkId, CheckedFrame)>>,
     actions: VecDeque<UnsealedAction>,
     action_bytes: usize,
     turn_gap: Time,
@@ -191,8 +191,8 @@ impl Handover {
 
     /// In place of `inputs`, which have been fed.
     pub fn take_inputs(&self, inputs: &mut Inputs) {
-        let spent = mem::take(&mut inputs.shares);
-        inputs.share_bytes = 0;
+        let spent = mem::take(&mut inputs.checked);
+        inputs.checked_bytes = 0;
         let mut waiting = self.lock();
         waiting.spent.extend((spent.capacity() > 0).then_some(spent));
         inputs.append(&mut waiting.inputs);

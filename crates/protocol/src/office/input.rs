@@ -7,7 +7,7 @@ use crate::conversation::Intake;
 use crate::job::Output;
 use crate::link_manager::Delivery;
 use crate::store::{Admission, Change, Load, Loaded, Progress, Reason};
-use crate::wire::{Body, CheckedShare, Frame, Refusal, TagChecker};
+use crate::wire::{Body, CheckedFrame, Frame, Refusal, TagChecker};
 use crate::{Activity, Done, LinkAction, LinkId, Machine, MessageId, Notice, Task, Time, UnsealedAction};
 use splitmesh_flow::{Planner, Request};
 use splitmesh_roster::{Applied, OfficeId, PublicKey, Update};
@@ -196,20 +196,17 @@ impl Office {
         self.conversations.tag_checker()
     }
 
-    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedShare>) {
+    fn on_delivery(&mut self, Delivery { from, back, body }: Delivery, checked: Option<&CheckedFrame>) {
         self.counters.received_frames += 1;
         self.inbound.note_arrival(body.len());
         let is_enrolled = self.conversations.get(from).is_some() || self.roster().office(from).is_some();
-        let intake = match checked.map_or_else(|| Body::parse(body), |checked| Ok(Body::Shares(checked.share()))) {
+        let intake = match checked.map_or_else(|| Body::parse(body), |checked| Ok(checked.body())) {
             _ if !is_enrolled => Intake::Useless,
             // Relays hear of a new shard map a moment after the members.
             _ if !self.owned.holds(from) => Intake::NoRoom,
             Ok(Body::Shares(frame)) => {
                 let intake = self.call(from, |it, cx| it.on_share(cx, &frame, back));
                 if matches!(intake, Intake::Taken | Intake::TakenWithNews) {
-                    if checked.is_none() {
-                        self.conversations.teach_tag_checker(from);
-                    }
                     self.note_share_from(from);
                 }
                 intake
@@ -232,7 +229,12 @@ impl Office {
             Err(_) => Intake::BadTag,
         };
         match intake {
-            Intake::Taken | Intake::TakenWithNews => self.links.note_good_tag(self.now, from),
+            Intake::Taken | Intake::TakenWithNews => {
+                self.links.note_good_tag(self.now, from);
+                if checked.is_none() {
+                    self.conversations.teach_tag_checker(from);
+                }
+            }
             Intake::Spare | Intake::NoRoom => {}
             Intake::Useless => self.links.note_useless(self.now, from, back, body.len()),
             Intake::BadTag if self.may_be_under_old_key(from, body.len()) => self.links.note_old_tag(from),
@@ -271,10 +273,10 @@ impl Machine for Office {
         self.apply_link_changes();
     }
 
-    fn on_checked_share(&mut self, now: Time, link: LinkId, share: &CheckedShare) {
+    fn on_checked_frame(&mut self, now: Time, link: LinkId, checked: &CheckedFrame) {
         self.now = now;
-        if let Some(delivery) = self.links.on_frame(now, link, share.frame_len(), Ok(share.frame())) {
-            self.on_delivery(delivery, Some(share));
+        if let Some(delivery) = self.links.on_frame(now, link, checked.frame_len(), Ok(checked.frame())) {
+            self.on_delivery(delivery, Some(checked));
         }
     }
 
@@ -303,9 +305,9 @@ impl Machine for Office {
         self.links.poll_link()
     }
 
-    /// A message takes about ten turns, so together they add under half as much as one spaced write does.
+    /// A message waits half a gap for each of about six turns, which adds about as much as one spaced write does.
     fn turn_gap(&self) -> Time {
-        self.links.spacing() / 12
+        self.links.spacing() / 6
     }
 
     fn poll_notice(&mut self) -> Option<Notice> {

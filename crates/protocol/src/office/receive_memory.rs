@@ -9,7 +9,7 @@ use crate::conversation::{ArrivingUse, Portion};
 use crate::{OfficeTuning, Time};
 use rustc_hash::FxHashMap;
 use splitmesh_roster::OfficeId;
-use splitmesh_sharing::MAX_BODY;
+use splitmesh_sharing::{MAX_BODY, STRIPE_LEN};
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
@@ -73,8 +73,10 @@ impl ReceiveMemory {
         };
         let old = old.unwrap_or_default();
         self.buffered = self.buffered - old.spillable - old.pinned + account.spillable + account.pinned;
-        if old.spillable != account.spillable {
-            self.largest.set(peer, (account.spillable > 0).then_some(Reverse(account.spillable)));
+        // In stripes, so that most shares move nobody in the line.
+        let [was, is] = [old, account].map(|account| account.spillable.div_ceil(STRIPE_LEN));
+        if was != is {
+            self.largest.set(peer, (is > 0).then_some(Reverse(is)));
         }
     }
 

@@ -8,7 +8,7 @@
 //! ```
 
 use super::cbor::append;
-use super::{CheckedShare, Control, Health, Malformed, Manifest, TransferId, forward_header};
+use super::{CheckedFrame, Control, Health, Malformed, Manifest, TransferId, forward_header};
 use crate::Incarnation;
 use crate::job::Block;
 use minicbor::{Decode, Decoder, Encode};
@@ -55,7 +55,7 @@ impl<'a> Body<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         match bytes.split_first().ok_or(Malformed)? {
             (&(SHARES | SHARES_WITH_TOKEN..), _) => ShareFrame::parse(bytes).map(Self::Shares).ok_or(Malformed),
-            (&CONTROL, sealed) => Ok(Self::Control(SealedControl(sealed))),
+            (&CONTROL, sealed) => Ok(Self::Control(SealedControl { sealed, checked: None })),
             (&HEALTH, sealed) => Ok(Self::Health(SealedHealth(sealed))),
             (&STOCK, _) => StockFrame::parse(bytes).map(Self::Stock).ok_or(Malformed),
             (&SEEK, []) => Ok(Self::Seek),
@@ -142,7 +142,7 @@ pub struct ShareFrame<'a> {
     tagged: &'a [u8],
     tag: &'a [u8; TAG_LEN],
     layout: Layout,
-    checked: Option<&'a CheckedShare>,
+    checked: Option<&'a CheckedFrame>,
 }
 
 impl<'a> ShareFrame<'a> {
@@ -151,7 +151,7 @@ impl<'a> ShareFrame<'a> {
     }
 
     /// It reads none of `body`.
-    pub(super) fn laid_out(body: &'a [u8], layout: Layout, checked: Option<&'a CheckedShare>) -> Self {
+    pub(super) fn laid_out(body: &'a [u8], layout: Layout, checked: Option<&'a CheckedFrame>) -> Self {
         let (tagged, tag) = body.split_last_chunk().expect("a layout leaves room for the tag");
         let (manifest, data) = (&body[layout.manifest_at..layout.data_at], &body[layout.data(body.len())]);
         let Layout { token, place: Place { index, stripe, offset_kib }, .. } = layout;
@@ -165,11 +165,11 @@ impl<'a> ShareFrame<'a> {
 
     /// `data`, if another thread has copied it and nobody has taken that copy.
     pub(crate) fn take_block(&self) -> Option<Block> {
-        self.checked?.block.take()
+        self.checked?.take_block()
     }
 
     pub fn transfer(&self) -> TransferId {
-        self.checked.map_or_else(|| TransferId::of(self.manifest), |checked| checked.transfer)
+        self.checked.and_then(CheckedFrame::transfer).unwrap_or_else(|| TransferId::of(self.manifest))
     }
 
     /// Every frame of a transfer has the same one, so it need be read only once.
@@ -178,7 +178,7 @@ impl<'a> ShareFrame<'a> {
     }
 
     pub fn is_tagged_by(&self, key: &TagKey) -> bool {
-        self.checked.is_some_and(|checked| checked.key == key.id()) || key.verify(self.tagged, self.tag)
+        self.checked.is_some_and(|checked| checked.is_tagged_by(key)) || key.verify(self.tagged, self.tag)
     }
 
     /// For tests that play a stolen office. An office sends shares only with a [`Clearance`].
@@ -264,17 +264,27 @@ impl<'a> StockFrame<'a> {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct SealedControl<'a>(&'a [u8]);
+pub struct SealedControl<'a> {
+    sealed: &'a [u8],
+    checked: Option<&'a CheckedFrame>,
+}
 
-impl SealedControl<'_> {
+impl<'a> SealedControl<'a> {
+    pub(super) fn checked(body: &'a [u8], checked: &'a CheckedFrame) -> Self {
+        Self { sealed: &body[1..], checked: Some(checked) }
+    }
+
     /// The same for each copy of one frame. Anyone can forge it, as anyone can replay that frame.
     pub(crate) fn fingerprint(self) -> Option<u64> {
-        Some(u64::from_le_bytes(*self.0.last_chunk()?) ^ self.0.len() as u64)
+        Some(u64::from_le_bytes(*self.sealed.last_chunk()?) ^ self.sealed.len() as u64)
     }
 
     /// `None` if its tag is wrong.
     pub fn open(self, key: &TagKey) -> Option<Result<Control, Malformed>> {
-        let plain = key.open(&[CONTROL], self.0)?;
+        if let Some(opened) = self.checked.filter(|it| it.is_tagged_by(key)).and_then(CheckedFrame::take_control) {
+            return Some(Ok(opened));
+        }
+        let plain = key.open(&[CONTROL], self.sealed)?;
         Some(minicbor::decode(&plain).ok().filter(Control::is_within_limits).ok_or(Malformed))
     }
 }

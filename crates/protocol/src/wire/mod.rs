@@ -26,4 +26,4 @@ pub use manifest::{Manifest, Spend, TransferId};
 pub(crate) use outgoing::ShareHead;
 pub use outgoing::{OutgoingFrame, UnsealedShare};
 pub use report::LinkReport;
-pub use tag_checker::{CheckedShare, TagChecker};
+pub use tag_checker::{CheckedFrame, TagChecker};

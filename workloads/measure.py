@@ -111,21 +111,28 @@ class Bench:
     options: list[str]
     played: list[Path] | None
     own_cores: int
+    others_in: Path | None
 
     def play(self, *more: str) -> Run:
         if self.played:
             return Run(self.played[0], self.played[1])
-        with tempfile.TemporaryDirectory(dir=self.scratch, prefix="measure-") as folder:
+        with (
+            tempfile.TemporaryDirectory(dir=self.scratch, prefix="measure-") as folder,
+            tempfile.TemporaryDirectory(dir=self.others_in or self.scratch, prefix="measure-") as others,
+        ):
             workload, record = Path(folder, "workload"), Path(folder, "record")
             kind, *options = self.variant
             generate = [sys.executable, str(HERE / "variants.py"), kind, str(workload), f"--seed={self.seed}"]
             play = [str(self.lab), *self.verb, str(workload), f"--out={record}", *self.options]
+            hub = Path(folder, "hub").resolve()
+            hub.mkdir()
+            play += [f"--data={others}", f"--first-office-data={hub}"] if self.verb == ["run"] else []
             if status := subprocess.run([*generate, *options, *more], stdout=sys.stderr).returncode:
                 sys.exit(status)
             cores = sorted(os.sched_getaffinity(0))
-            others = ",".join(map(str, cores[self.own_cores :]))
-            with subprocess.Popen(["taskset", "--cpu-list", others, *play], stdout=sys.stderr) as lab:
-                samples = threads.watch(lab, record, set(cores[: self.own_cores])) if self.verb == ["run"] else []
+            other_cores = ",".join(map(str, cores[self.own_cores :]))
+            with subprocess.Popen(["taskset", "--cpu-list", other_cores, *play], stdout=sys.stderr) as lab:
+                samples = threads.watch(lab, hub, set(cores[: self.own_cores])) if self.verb == ["run"] else []
             if lab.returncode:
                 sys.exit(lab.returncode)
             return Run(workload, record, samples)
@@ -360,6 +367,7 @@ def main() -> None:
     parser.add_argument("--simulate", action="store_true", help="under virtual time, which measures no CPU or memory")
     parser.add_argument("--played", type=Path, nargs=2, metavar=("WORKLOAD", "RECORD"), help="use a run already made")
     parser.add_argument("--own-cores", type=int, default=0, help="set so many aside for the first office")
+    parser.add_argument("--others-in", type=Path, help="for all folders but the first office's, as /dev/shm")
     parser.add_argument("--once", action="store_true", help="play an overload case at its --rate alone")
     args, overrides = parser.parse_known_args()
     if not args.played and not args.lab.is_file():
@@ -369,7 +377,7 @@ def main() -> None:
         options = f"{re.sub(r'--drain-s [0-9]+', '', options)} --drain-s {args.drain_s}"
     verb = ["sim", f"--seed={args.seed}", "--idle-s=0"] if args.simulate else ["run"]
     arguments = variant.split() + overrides, options.split()
-    bench = Bench(args.lab, verb, args.seed, args.scratch, *arguments, args.played, args.own_cores)
+    bench = Bench(args.lab, verb, args.seed, args.scratch, *arguments, args.played, args.own_cores, args.others_in)
     figures = (one_rate if args.once else compute)(bench)
     for name, value in figures.items():
         print(f"{args.case} {name} {value:.3f}")

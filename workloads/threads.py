@@ -22,10 +22,9 @@ class Sample:
     waiting_for_a_core: Counter[str]
 
 
-def first_office(record: Path) -> int | None:
-    """Its process id. The lab numbers its nodes' folders, and only an office has a token."""
-    numbers = [int(token.parent.name) for token in record.glob("lab-nodes.tmp/*/token")]
-    wanted = f"--dir {record}/lab-nodes.tmp/{min(numbers, default='none')} "
+def first_office(folder: Path) -> int | None:
+    """Its process id, from where its own folder lies."""
+    wanted = f"--dir {folder.resolve()}/"
     found = subprocess.run(["pgrep", "-f", "--", wanted], stdout=subprocess.PIPE, text=True).stdout.split()
     return int(found[0]) if found else None
 
@@ -43,13 +42,13 @@ def sample(pid: int, at: float) -> Sample:
     return Sample(at, ticks / os.sysconf("SC_CLK_TCK"), written_kib * 1024 / 1e6, running, waiting)
 
 
-def watch(lab: subprocess.Popen[bytes], record: Path, cores: set[int]) -> list[Sample]:
+def watch(lab: subprocess.Popen[bytes], folder: Path, cores: set[int]) -> list[Sample]:
     """Waits for the lab to end. The office is moved to `cores`, if there are any."""
     pid, samples, start = None, [], time.monotonic()
     while lab.poll() is None:
         time.sleep(0.25 if pid else 2)
         with suppress(OSError):  # The run is starting or ending.
-            if pid := pid or first_office(record):
+            if pid := pid or first_office(folder):
                 for task in Path(f"/proc/{pid}/task").iterdir() if cores else []:
                     os.sched_setaffinity(int(task.name), cores)
                 samples.append(sample(pid, time.monotonic() - start))

@@ -5,7 +5,7 @@ use splitmesh_flow::Slot;
 use splitmesh_protocol::store::{
     self, Admission, Change, Command, Content, Context, Draft, Limits, MemoryTables, Sent,
 };
-use splitmesh_protocol::{Incarnation, LinkId, MessageId, Office, OfficeConfig, Task, Time, Warning};
+use splitmesh_protocol::{Incarnation, LinkId, Machine, MessageId, Office, OfficeConfig, Task, Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_roster::founding::Founded;
 use splitmesh_sharing::{Entropy, Envelope, Error};
@@ -69,6 +69,14 @@ impl Driver {
             sent_bytes: 0,
             incarnation,
             entropy: Seeded(fastrand::Rng::with_seed(incarnation.0)),
+        }
+    }
+
+    /// In every other second it comes as a hub's link threads would pass it on.
+    pub fn on_frame(&mut self, now: Time, link: LinkId, frame: &[u8]) {
+        match self.office.tag_checker().check(frame).filter(|_| now.as_secs().is_multiple_of(2)) {
+            Some(checked) => self.office.on_checked_frame(now, link, &checked),
+            None => self.office.on_frame(now, link, frame),
         }
     }
 

@@ -90,7 +90,7 @@ impl World {
         let now = self.now;
         let driver = self.driver(office);
         if let Some(link) = driver.links.get(&slot) {
-            driver.office.on_frame(now, *link, frame);
+            driver.on_frame(now, *link, frame);
             driver.due = now;
         }
     }

@@ -221,3 +221,32 @@ impl Thread {
         step.inspect_err(|error| tracing::warn!(%error, "cannot erase settled messages yet")).unwrap_or(false)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::wait_for;
+    use splitmesh_placement::{BLOCK, View};
+
+    #[test]
+    fn another_members_backup_holds_space_back_until_its_hold_lapses() {
+        let (dir, mut members) = (tempfile::tempdir().unwrap(), Members::default());
+        members.on_view(View { number: 1, incarnation: 0, serving: &[(1, 1)], members: &[1], leaving: &[], copies: 2 });
+        let (session, first) = (members.session_of(1).unwrap(), std::iter::once(0..BLOCK));
+        let named = Named { unadopted: first.clone().collect(), ..Named::default() };
+        let holding = Holding::start(1, dir.path(), named, Pins::default()).unwrap();
+        let next_offset = || {
+            holding.around_sync(|| Ok(())).unwrap();
+            let (since, blobs) = (Duration::ZERO, vec![(0, 1)]);
+            let put = Put { writer: session, holder: session, is_new_mail: false, since, blobs };
+            wait_for(holding.put(put, vec![vec![1].into()])).unwrap()[0]
+        };
+        holding.pin_for(2, PIN_LIFE);
+        holding.on_logged(Placements { freed: first.collect(), ..Placements::default() }, Some((members, true)));
+        assert_eq!(next_offset(), BLOCK);
+        holding.pin_for(2, Duration::from_millis(1));
+        thread::sleep(Duration::from_millis(2));
+        assert_eq!(next_offset(), 0);
+        holding.stop();
+    }
+}

@@ -51,12 +51,15 @@ pub struct Mender {
     pass: Pass,
     started: Instant,
     copies_again_at: Instant,
+    /// While its copies count.
+    scrubs_again_at: Instant,
 }
 
 impl Mender {
     pub fn new(shared: Arc<Shared>, reader: Arc<Mutex<Reader>>, limits: Limits) -> Self {
         let (repairer, scrubber, now) = (Repairer::new(shared.member), Scrubber::new(shared.member), Instant::now());
-        Self { shared, reader, limits, repairer, scrubber, pass: Pass::default(), started: now, copies_again_at: now }
+        let (pass, started, copies_again_at, scrubs_again_at) = (Pass::default(), now, now, now);
+        Self { shared, reader, limits, repairer, scrubber, pass, started, copies_again_at, scrubs_again_at }
     }
 
     pub fn run(mut self, nudges: &Receiver<Nudge>) {
@@ -67,7 +70,10 @@ impl Mender {
                 IDLE_PAUSE
             });
             match nudges.recv_timeout(pause) {
-                Ok(Nudge::Suspect(address)) => self.scrubber.suspect(address),
+                Ok(Nudge::Suspect(address)) => {
+                    self.scrubber.suspect(address);
+                    self.scrubs_again_at = Instant::now();
+                }
                 Ok(Nudge::Look) | Err(_) => {}
             }
         }
@@ -88,7 +94,7 @@ impl Mender {
         let has_more_to_copy = !rest.is_zero() || self.repair(&members)? || self.adopt(&members)?;
         Ok(match (has_more_to_verify, has_more_to_copy) {
             (true, _) => Duration::ZERO,
-            (false, true) => self.copies_again_at.saturating_duration_since(Instant::now()),
+            (false, true) => self.copies_again_at.saturating_duration_since(Instant::now()).min(IDLE_PAUSE),
             (false, false) => IDLE_PAUSE,
         })
     }
@@ -104,6 +110,10 @@ impl Mender {
 
     /// This and the next two take one step, and say whether there is more to do.
     fn scrub(&mut self, session: Session, members: &Members) -> Result<bool> {
+        if members.is_verified(session.member) && Instant::now() < self.scrubs_again_at {
+            return Ok(false);
+        }
+        self.scrubs_again_at = Instant::now() + IDLE_PAUSE;
         let step =
             self.scrubber.step(session, members, self.shared.holding.bytes_in_use(), &mut *self.reader.lock())?;
         let Step::Report(report, _) = step else { return Ok(matches!(step, Step::Again)) };

@@ -168,11 +168,10 @@ def history(options: argparse.Namespace, load: Load, members: list[dict[str, Any
         load.members, load.seconds = load.members[:-1], 5
         before, during, most_wal = play(load), list[Sent](), 0
         doomed.kill()
-        doomed.wait()
+        time.sleep(2)
         shutil.rmtree(Path(lost["dir"]) / "data")
         began = time.time()
         start(lost)
-        time.sleep(1)
         whole = pool.submit(wait_until_whole)
         ended = list[float]()
         whole.add_done_callback(lambda _: ended.append(time.time()))

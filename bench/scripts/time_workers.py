@@ -37,14 +37,24 @@ def read_claim(office: Office, _: str) -> list[tuple[str, bytes]]:
     return [(entry["id"], office.call("GET", f"/v1/inbox/{entry['id']}")) for entry in entries]
 
 
-def read_part(office: Office, part: str) -> list[tuple[str, bytes]]:
-    answer = io.BytesIO(office.call("GET", f"/v1/inbox/bodies?part={part}&limit=1000"))
+def split(bodies: bytes) -> list[tuple[str, bytes]]:
+    answer = io.BytesIO(bodies)
     return [(entry["id"], answer.read(entry["bytes"])) for entry in map(json.loads, answer)]
+
+
+def read_whole_claim(office: Office, _: str) -> list[tuple[str, bytes]]:
+    ids = [entry["id"] for entry in json.loads(office.call("POST", "/v1/inbox/claim?wait_s=2"))["messages"]]
+    return split(office.call("POST", "/v1/inbox/bodies", json.dumps({"ids": ids}).encode()))
+
+
+def read_part(office: Office, part: str) -> list[tuple[str, bytes]]:
+    return split(office.call("GET", f"/v1/inbox/bodies?part={part}&limit=1000"))
 
 
 def work(node: Node, way: str, part: str, end: float) -> list[Handled]:
     office, handled = Office(node), []
-    while time.monotonic() < end and (messages := (read_part if way == "parts" else read_claim)(office, part)):
+    read = {"parts": read_part, "whole-claims": read_whole_claim}.get(way, read_claim)
+    while time.monotonic() < end and (messages := read(office, part)):
         handled += [handle(body) for _, body in messages]
         if way == "singly":
             for message_id, _ in messages:
@@ -100,7 +110,7 @@ def filled_office(bench: Bench, args: argparse.Namespace) -> Iterator[list[Node]
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path, help="a release build of splitmesh")
-    parser.add_argument("--way", choices=["claims", "singly", "parts", "recv"], default="claims")
+    parser.add_argument("--way", choices=["claims", "whole-claims", "singly", "parts", "recv"], default="claims")
     defaults = {"messages": 90_000, "senders": 3000, "channels": 1, "bytes": 4096, "workers": 32, "members": 1}
     for name, default in (defaults | {"seconds": 30}).items():
         parser.add_argument(f"--{name}", type=int, default=default)

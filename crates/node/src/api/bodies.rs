@@ -1,13 +1,14 @@
-//! `GET /v1/inbox/bodies`: each message's entry as a line of JSON, and then its bytes.
+//! `/v1/inbox/bodies`: each message's entry as a line of JSON, and then its bytes.
 
 use super::access::Access;
 use super::download::{self, Loaded};
 use super::error::{Error, Result};
 use super::inbox::{self, AS_ATTACHMENT, Inbox, ListQuery};
 use super::listing::{Page, Source, Walk};
-use super::params::Query;
+use super::params::{self, Query};
 use super::{Api, App, peers};
 use crate::store::{self, InboxRow};
+use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use splitmesh_protocol::store::Content;
@@ -18,16 +19,30 @@ use std::sync::Arc;
 const BATCH_BYTES: u64 = 1 << 20;
 const BATCH_MESSAGES: usize = 256;
 
-/// The answer ends before a message that cannot be read, so that no cursor passes it.
-pub async fn stream(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
+pub async fn listed(api: App, access: Access, Query(query): Query<ListQuery>) -> Result<impl IntoResponse> {
     let limit = query.limit;
     let (inbox, after) = Inbox::open(api.0.clone(), &access, query).await?;
-    let rows = Walk::new(Rows(inbox), after, limit);
-    let mut batches = Batches { api: api.0.clone(), rows, unread: VecDeque::new(), is_vouched_for: false };
+    let rows = Some(Walk::new(Rows(inbox), after, limit));
+    respond(Batches { api: api.0, rows, unread: VecDeque::new(), is_vouched_for: false }).await
+}
+
+/// In the order of the ids, without those that are not in the inbox.
+pub async fn named(api: App, access: Access, body: Body) -> Result<impl IntoResponse> {
+    let mut unread = VecDeque::new();
+    for id in params::ids(&api, body).await? {
+        inbox::check_addressed_here(&api, id)?;
+        unread.extend(inbox::opened(&api, &access, id)?);
+    }
+    peers::vouch(&api).await?;
+    respond(Batches { api: api.0, rows: None, unread, is_vouched_for: true }).await
+}
+
+/// The answer ends before a message that cannot be read, so that no cursor passes it.
+async fn respond(mut batches: Batches) -> Result<impl IntoResponse> {
     let mut next = batches.first().await?;
     let body = download::respond(|mut download| async move {
         while let Batch::Read(loaded) = next {
-            download.send(loaded, &api.downloads).await?;
+            download.send(loaded, &batches.api.downloads).await?;
             next = batches.next().await?;
         }
         download.flush().await
@@ -54,7 +69,8 @@ enum Batch {
 
 struct Batches {
     api: Arc<Api>,
-    rows: Walk<Rows>,
+    /// `None` if `unread` began with them all.
+    rows: Option<Walk<Rows>>,
     unread: VecDeque<InboxRow>,
     /// A majority has matched what `unread` was read from. On a busy member that takes a commit's time, which must
     /// not be spent on every megabyte.
@@ -113,8 +129,9 @@ impl Batches {
     }
 
     async fn read_more_rows(&mut self) -> Result<()> {
+        let Some(rows) = &mut self.rows else { return Ok(()) };
         for _ in 0..BATCH_MESSAGES {
-            let Some(row) = self.rows.next().await? else { break };
+            let Some(row) = rows.next().await? else { break };
             self.unread.push_back(row);
             self.is_vouched_for = false;
         }

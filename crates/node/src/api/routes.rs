@@ -30,7 +30,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .route("/v1/bulletins/{id}", get(bulletins::report).delete(bulletins::cancel));
     let reading = Router::new()
         .route("/v1/inbox", get(inbox::list))
-        .route("/v1/inbox/bodies", get(bodies::stream))
+        .route("/v1/inbox/bodies", get(bodies::listed).post(bodies::named))
         .route("/v1/inbox/claim", post(claim::claim))
         .route("/v1/inbox/release", post(claim::release))
         .route("/v1/parts", get(parts::homes))

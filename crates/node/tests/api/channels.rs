@@ -86,9 +86,11 @@ fn a_token_neither_sees_nor_touches_other_channels() {
             );
         }
     }
-    reader
-        .post("/v1/collect", &[], serde_json::json!({"ids": [own, secret]}).to_string().as_bytes())
-        .error(403, "forbidden");
+    for path in ["/v1/collect", "/v1/inbox/bodies"] {
+        reader
+            .post(path, &[], serde_json::json!({"ids": [own, secret]}).to_string().as_bytes())
+            .error(403, "forbidden");
+    }
     for path in ["/v1/inbox?channel=security", "/v1/inbox/bodies?channel=default", "/v1/backup", "/v1/audit"] {
         reader.get(path).error(403, "forbidden");
     }

@@ -67,8 +67,7 @@ fn one_request_gives_many_messages_with_their_bytes() {
     let bodies = [vec![], b"{}\n\n".to_vec(), noise(1, 3 << 20), noise(2, 64 << 10), noise(3, 5)];
     send_all(&sender, bodies.clone());
     let inbox = recipient.await_inbox(5);
-    let read = |query: &str| {
-        let answer = recipient.get(&format!("/v1/inbox/bodies?{query}")).bytes(200);
+    let split = |answer: Vec<u8>| {
         let (mut rest, mut line, mut messages) = (&answer[..], String::new(), Vec::new());
         while rest.read_line(&mut line).unwrap() > 0 {
             let entry: Value = serde_json::from_str(&std::mem::take(&mut line)).unwrap();
@@ -78,10 +77,17 @@ fn one_request_gives_many_messages_with_their_bytes() {
         }
         messages
     };
+    let read = |query: &str| split(recipient.get(&format!("/v1/inbox/bodies?{query}")).bytes(200));
     let all: Vec<_> = inbox.iter().cloned().zip(bodies).collect();
     assert!(read("") == all);
     assert!(read(&format!("after={}&limit=2", text(&inbox[0]["cursor"]))) == all[1..3]);
     assert!(read("from=office-2&wait_s=0.05").is_empty());
+
+    recipient.delete(&format!("/v1/inbox/{}", text(&inbox[0]["id"]))).bytes(204);
+    let named = json!({ "ids": ([4, 0, 2].map(|place| &inbox[place]["id"])) }).to_string();
+    assert!(
+        split(recipient.post("/v1/inbox/bodies", &[], named.as_bytes()).bytes(200)) == [4, 2].map(|at| all[at].clone())
+    );
 }
 
 #[test]

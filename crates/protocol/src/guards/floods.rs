@@ -4,10 +4,13 @@
 //! lane, and an office is muted everywhere only for well-tagged shares beyond its credit, which no set of jammers can
 //! have sent.
 
+mod shedding;
+
 use crate::links::{Links, RateLimit};
 use crate::tuning::FloodTuning;
-use crate::wire::{Frame, MuteTarget};
+use crate::wire::{Body, Frame, MuteTarget};
 use crate::{LinkId, OfficeName, Time, Warning};
+use shedding::Shedding;
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::{OfficeId, PublicKey};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,11 +39,10 @@ pub(crate) struct Excess {
 pub(crate) enum Kind {
     /// Bytes with a bad tag, or with none that can be checked.
     Forgeable,
-    /// Bytes of shares that bear a token which this office gave.
+    /// Bytes of shares that bear a token.
     Late,
-    /// Bytes of shares that do not, and the number of transfers that those began.
+    /// Bytes of shares that do not.
     Blind,
-    BlindTransfers,
 }
 
 /// One source's useless bytes of one kind.
@@ -119,6 +121,7 @@ pub(crate) struct Floods {
     /// Sources whose lanes are muted for long: the key that each had, and the last relays that were told.
     lanes_muted: BTreeMap<OfficeId, LanesMuted>,
     relays: BTreeMap<Slot, LinkId>,
+    shedding: Shedding,
 }
 
 impl Floods {
@@ -127,6 +130,7 @@ impl Floods {
         for (&office, Muted { until, .. }) in self.muted.iter().filter(|(_, muted)| now < muted.until) {
             links.send_upkeep(link, &mute_frame(MuteTarget::Office(office), *until - now));
         }
+        self.shedding.time_left(now).into_iter().for_each(|left| links.send_upkeep(link, &shed_frame(left)));
     }
 
     pub fn on_down(&mut self, link: LinkId) {
@@ -227,6 +231,11 @@ impl Floods {
         downlink_kbit_s: Option<u32>,
     ) {
         let Some(flood) = self.flood_bytes(now, links, junk.from, downlink_kbit_s) else { return };
+        if excess.kind == Kind::Blind
+            && let Some(length) = self.shedding.note(now, links, junk, (flood, self.window.peak_bytes))
+        {
+            self.relays.values().for_each(|link| links.send_upkeep(*link, &shed_frame(length)));
+        }
         let tuning = &links.tuning().floods;
         let lane_bytes = self.window.count_lane(junk, tuning.most_lanes);
         let is_lane_flooded = lane_bytes > (flood + excess.allowed) / tuning.lane_fraction;
@@ -310,6 +319,10 @@ fn mute_length(tuning: &FloodTuning, earlier_mutes: u32) -> Time {
 
 fn key_of(links: &Links, office: OfficeId) -> Option<PublicKey> {
     links.roster().office(office).map(|office| office.key)
+}
+
+fn shed_frame(length: Time) -> Frame<'static> {
+    mute_frame(MuteTarget::Kind(Body::BLIND_SHARES), length)
 }
 
 fn mute_frame(target: MuteTarget, length: Time) -> Frame<'static> {

@@ -56,8 +56,6 @@ pub struct OfficeTuning {
     // Credit.
     /// What a sender may have on its way with no grant, until it knows more: about what a field link sends in one round trip.
     pub first_window: usize,
-    /// The transfers that it may begin meanwhile, with a few more for each higher priority.
-    pub first_transfers: usize,
     /// The most that it may assume on a long, fast path.
     pub widest_first_window: usize,
     /// What urgent mail may have on its way, whatever the recipient says.
@@ -212,16 +210,7 @@ impl OfficeTuning {
     pub(crate) fn transfers_at(&self, downlink_kbit_s: Option<u32>, priority: Priority) -> usize {
         let carried = downlink_kbit_s.map_or(usize::MAX, |rate| crate::pacer::bytes_in(self.horizon * 2, rate));
         (carried / self.horizon_bytes_a_transfer).clamp(*self.transfers.start(), *self.transfers.end())
-            + self.more_transfers_for(priority)
-    }
-
-    /// How many may be under way before the first ack of a burst.
-    pub(crate) fn first_transfers_for(&self, priority: Priority) -> usize {
-        self.first_transfers + self.more_transfers_for(priority)
-    }
-
-    fn more_transfers_for(&self, priority: Priority) -> usize {
-        self.preparing * (Priority::Bulk as usize - priority as usize)
+            + self.preparing * (Priority::Bulk as usize - priority as usize)
     }
 }
 
@@ -256,7 +245,6 @@ impl Default for OfficeTuning {
             longest_probe_of_stranger: seconds(20),
 
             first_window: 384 * KIB,
-            first_transfers: 20,
             widest_first_window: 4096 * KIB,
             urgent_window: 64 * KIB,
             window_life: seconds(5),

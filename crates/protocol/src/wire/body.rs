@@ -49,6 +49,8 @@ pub enum Body<'a> {
 }
 
 impl<'a> Body<'a> {
+    /// The first byte of shares that bear no token.
+    pub(crate) const BLIND_SHARES: u8 = SHARES;
     pub(crate) const SEEK: &'static [u8] = &[SEEK];
     pub(crate) const ABSENT: &'static [u8] = &[ABSENT];
 

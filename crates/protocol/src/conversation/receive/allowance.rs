@@ -13,32 +13,36 @@ pub(super) const PERIOD: Time = Time::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Allowance {
-    /// The token in acks.
+    /// The token in acks, and the most that any ack with it has let the sender have on its way.
     token: Token,
-    /// The last two that came back, and how many more bytes may bear each.
-    rounds: [(Token, u64); 2],
-    /// The widest first window that went out with `token`.
-    widest_window: u64,
+    promised: u64,
+    /// The last two that came back.
+    rounds: [Round; 2],
     /// This one and the last.
     periods: [Period; 2],
     period_ends_at: Time,
 }
 
+/// Time does not end a round, since either office may have been paused with shares in flight.
+#[derive(Clone, Copy, Default)]
+struct Round {
+    token: Token,
+    promised: u64,
+    /// How many more bytes may bear the token.
+    left: u64,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Period {
-    /// A bit for each token that was given.
-    tokens: u128,
     /// Bytes granted, or taken within a round. Each may have a spare or a late copy.
     earned: u64,
     /// Each start of the sender has first windows of its own.
     restarts: u32,
     /// A start that is not yet proven has them too. It may be a replay, so only one counts.
     has_unproven_start: bool,
-    /// Bytes that no round explains: with a token that was given, and without.
+    /// Bytes that no round explains: with a token, and without.
     late: u64,
     blind: u64,
-    /// The transfers that the latter began.
-    blind_transfers: u64,
 }
 
 /// How much of one kind no round explains.
@@ -46,19 +50,19 @@ struct Period {
 pub(super) struct Unexplained {
     pub kind: Kind,
     pub total: u64,
-    /// Bytes that may have come late, and how many first windows there may have been.
+    /// Bytes that may have come late, bytes that may still be on their way, and how many first windows there may have been.
     pub earned: u64,
+    pub promised: u64,
     pub first_windows: u64,
 }
 
 impl Allowance {
-    /// The token for an ack that allows this first window.
-    pub fn token_for(&mut self, now: Time, window: usize, rng: &mut fastrand::Rng) -> Token {
-        if self.token == self.rounds[0].0 {
-            (self.token, self.widest_window) = (self.token.next(rng), 0);
+    /// The token for an ack whose first window and grants come to `promised` bytes.
+    pub fn token_for(&mut self, promised: u64, rng: &mut fastrand::Rng) -> Token {
+        if self.token == self.rounds[0].token {
+            (self.token, self.promised) = (self.token.next(rng), 0);
         }
-        self.widest_window = self.widest_window.max(window as u64);
-        self.period(now).tokens |= 1 << self.token.0;
+        self.promised = self.promised.max(promised);
         self.token
     }
 
@@ -83,13 +87,13 @@ impl Allowance {
     }
 
     /// Whether a share that was of use fits the round of its token. A replay is of no use, so it takes nothing from one.
-    /// `most` gives what may be on its way at once, under a first window that an ack allowed.
-    pub fn explains(&mut self, now: Time, token: Token, len: u64, most: impl FnOnce(u64) -> u64) -> bool {
-        if token == self.token && token != self.rounds[0].0 {
-            self.rounds = [(token, most(self.widest_window)), self.rounds[0]];
+    /// `unasked` gives what a sender may have on its way that no ack has promised.
+    pub fn explains(&mut self, now: Time, token: Token, len: u64, unasked: impl FnOnce() -> u64) -> bool {
+        if token == self.token && token != self.rounds[0].token {
+            self.rounds = [Round { token, promised: self.promised, left: self.promised + unasked() }, self.rounds[0]];
         }
-        let round = self.rounds.iter_mut().find(|(seen, left)| *seen == token && *left >= len);
-        let is_explained = round.map(|(_, left)| *left -= len).is_some();
+        let round = self.rounds.iter_mut().find(|round| round.token == token && round.left >= len);
+        let is_explained = round.map(|round| round.left -= len).is_some();
         if is_explained {
             self.earn(now, len);
         }
@@ -100,25 +104,16 @@ impl Allowance {
     pub fn note_unexplained(&mut self, now: Time, token: Option<Token>, len: u64) -> Unexplained {
         self.period(now);
         let [period, last] = &mut self.periods;
-        let is_given = |token: Token| {
-            let is_current = token == self.token || self.rounds.iter().any(|(seen, _)| *seen == token);
-            token != Token::default() && is_current || (period.tokens | last.tokens) >> token.0 & 1 == 1
-        };
-        if token.is_none_or(is_given) {
-            period.late += len;
-            Unexplained { kind: Kind::Late, total: period.late, earned: period.earned + last.earned, first_windows: 1 }
-        } else {
+        if token == Some(Token::default()) {
             period.blind += len;
             let first_windows = u64::from(1 + period.restarts + last.restarts)
                 + u64::from(period.has_unproven_start || last.has_unproven_start);
-            Unexplained { kind: Kind::Blind, total: period.blind, earned: 0, first_windows }
+            return Unexplained { kind: Kind::Blind, total: period.blind, earned: 0, promised: 0, first_windows };
         }
-    }
-
-    /// The frame that gave `blind` began a transfer.
-    pub fn note_blind_transfer(&mut self, blind: Unexplained) -> Unexplained {
-        self.periods[0].blind_transfers += 1;
-        Unexplained { kind: Kind::BlindTransfers, total: self.periods[0].blind_transfers, ..blind }
+        period.late += len;
+        let promised = self.rounds.iter().map(|round| round.promised).fold(self.promised, u64::max);
+        let earned = period.earned + last.earned;
+        Unexplained { kind: Kind::Late, total: period.late, earned, promised, first_windows: 1 }
     }
 }
 
@@ -136,12 +131,21 @@ mod tests {
     }
 
     #[test]
+    fn what_an_ack_promised_is_excused_after_any_pause() {
+        let (mut allowance, mut rng) = (Allowance::default(), fastrand::Rng::with_seed(1));
+        let token = allowance.token_for(9_000_000, &mut rng);
+        let late = allowance.note_unexplained(PERIOD * 100, Some(token), 1);
+        assert!(late.kind == Kind::Late && late.promised == 9_000_000);
+        assert!(allowance.explains(PERIOD * 100, token, 9_000_000, || 0));
+    }
+
+    #[test]
     fn credit_that_is_renewed_explains_no_more_of_a_flood_that_left_before_it_was_heard() {
         let (mut allowance, mut rng) = (Allowance::default(), fastrand::Rng::with_seed(1));
-        let first = allowance.token_for(Time::ZERO, 1000, &mut rng);
+        let first = allowance.token_for(1000, &mut rng);
         let mut arrives = |token| {
-            let is_explained = allowance.explains(Time::ZERO, token, 100, |window| window);
-            (is_explained, allowance.token_for(Time::ZERO, 1000, &mut rng))
+            let is_explained = allowance.explains(Time::ZERO, token, 100, || 0);
+            (is_explained, allowance.token_for(1000, &mut rng))
         };
         assert_eq!((0..50).filter(|_| arrives(first).0).count(), 10);
         assert!(!arrives(Token::default()).0);

@@ -4,12 +4,12 @@ use super::allowance::{PERIOD, Unexplained};
 use super::partial::Partial;
 use super::{Receiver, StandingOffer};
 use crate::conversation::context::{Context, Event};
-use crate::link_manager::{Excess, Kind};
+use crate::link_manager::Excess;
 use crate::pacer::bytes_in;
-use crate::wire::{Control, Manifest, Serial, ShareFrame, StockFrame, Token, TransferId};
+use crate::wire::{Manifest, Serial, ShareFrame, StockFrame, Token, TransferId};
 use crate::{Incarnation, OfficeTuning};
 use splitmesh_flow::Lane;
-use splitmesh_sharing::{Priority, STRIPE_LEN, TagKey};
+use splitmesh_sharing::{STRIPE_LEN, TagKey};
 
 /// What became of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ impl Receiver {
     /// `back` is the lane that it came by, reversed.
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane, key: &TagKey) -> Intake {
         let (id, len) = (frame.transfer(), frame.data.len());
-        let (is_new, had_refused) = (self.transfers.get(id).is_none(), self.has_refused);
+        let had_refused = self.has_refused;
         let intake = self.take_share(cx, id, frame, key);
         if intake == Intake::BadTag {
             return intake;
@@ -42,16 +42,14 @@ impl Receiver {
         let grants = self.grants.as_mut().filter(|grants| grants.is_advanced_by(id, offset) && is_genuine());
         let needs_booking = grants.is_some_and(|grants| grants.on_frame(cx.now, id, offset, len));
 
-        let (tuning, grants, round_trip) = (cx.tuning, &self.grants, self.round_trip);
-        let most = |advertised: u64| {
-            let assumed = tuning.widest_first_window_at(cx.links.downlink_kbit_s(), round_trip) as u64;
-            let granted = grants.as_ref().map_or(0, |grants| grants.outstanding());
-            advertised.max(assumed) + granted + (tuning.urgent_window + STRIPE_LEN) as u64
+        let (tuning, round_trip) = (cx.tuning, self.round_trip);
+        let unasked = || {
+            let assumed = tuning.widest_first_window_at(cx.links.downlink_kbit_s(), round_trip);
+            (assumed + tuning.urgent_window + STRIPE_LEN) as u64
         };
         let is_explained =
-            is_taken && self.allowance.get_or_insert_default().explains(cx.now, frame.token, len as u64, most);
-        if !is_explained && !self.note_unexplained(cx, (back, Some(frame.token)), (len, is_new && is_taken), is_genuine)
-        {
+            is_taken && self.allowance.get_or_insert_default().explains(cx.now, frame.token, len as u64, unasked);
+        if !is_explained && !self.note_unexplained(cx, (back, Some(frame.token)), len, is_genuine) {
             return Intake::BadTag;
         }
         if needs_booking || self.has_refused != had_refused { Intake::TakenWithNews } else { intake }
@@ -136,7 +134,7 @@ impl Receiver {
         let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
         if !is_of_living || !self.stock.wants(cx, frame) {
             let may_be_genuine =
-                self.note_unexplained(cx, (back, None), (frame.data.len(), false), || frame.is_tagged_by(key));
+                self.note_unexplained(cx, (back, None), frame.data.len(), || frame.is_tagged_by(key));
             return if may_be_genuine { Intake::Spare } else { Intake::BadTag };
         }
         if !frame.is_tagged_by(key) {
@@ -154,16 +152,11 @@ impl Receiver {
         &mut self,
         cx: &mut Context,
         (back, token): (Lane, Option<Token>),
-        (len, begins_transfer): (usize, bool),
+        len: usize,
         is_genuine: impl Fn() -> bool,
     ) -> bool {
-        let allowance = self.allowance.get_or_insert_default();
-        let bytes = allowance.note_unexplained(cx.now, token, len as u64);
-        let transfers = (begins_transfer && bytes.kind == Kind::Blind).then(|| allowance.note_blind_transfer(bytes));
+        let bytes = self.allowance.get_or_insert_default().note_unexplained(cx.now, token, len as u64);
         // Counting by relay is dear, so what can do no harm is left out.
-        if let Some(transfers) = transfers.filter(|transfers| transfers.total > cx.tuning.preparing as u64) {
-            cx.emit(Event::Excess(back, 1, self.excess(cx, transfers)));
-        }
         let harmless = bytes_in(cx.tuning.queue_target, cx.room.receiving.downlink_kbit_s).min(cx.tuning.first_window);
         if bytes.total <= bytes.earned + harmless as u64 {
             return true;
@@ -174,22 +167,16 @@ impl Receiver {
     }
 
     /// What an honest sender's total of this kind can come to.
-    fn excess(&self, cx: &Context, Unexplained { kind, earned, first_windows, .. }: Unexplained) -> Excess {
+    fn excess(&self, cx: &Context, unexplained: Unexplained) -> Excess {
+        let Unexplained { kind, earned, promised, first_windows, .. } = unexplained;
         let (tuning, room) = (cx.tuning, &cx.room.receiving);
         // Until it had heard from this office, it may have been sending on a predecessor's credit.
         let inherits = room.has_predecessor && self.met_at.is_none_or(|at| cx.now < at + PERIOD);
-        let allowed = if kind == Kind::BlindTransfers {
-            first_windows * tuning.first_transfers_for(Priority::Urgent) as u64
-                + if inherits { Control::MAX_TRANSFERS as u64 } else { 0 }
-        } else {
-            let assumed = tuning
-                .widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP)
-                .max(tuning.first_window);
-            let granted = self.grants.as_ref().filter(|_| kind == Kind::Late).map_or(0, |grants| grants.outstanding());
-            let inherited =
-                if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
-            earned + granted + first_windows * (assumed + tuning.urgent_window) as u64 + inherited as u64
-        };
+        let assumed = tuning
+            .widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP)
+            .max(tuning.first_window);
+        let inherited = if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
+        let allowed = earned + promised + first_windows * (assumed + tuning.urgent_window) as u64 + inherited as u64;
         Excess { allowed, kind, has_heard: self.met_at.is_some() }
     }
 

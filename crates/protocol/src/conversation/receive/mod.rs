@@ -361,12 +361,13 @@ impl Receiver {
             false if self.grants.is_none() => None,
             _ => Some(0),
         };
+        let promised = window.unwrap_or(0) as u64 + self.grants.as_ref().map_or(0, |grants| grants.outstanding());
         self.unacked = 0;
         Ack {
             answers: self.offer.as_ref().filter(|_| is_answer).map(|standing| standing.serial.count),
             queues,
             first_window: window.map(|bytes| u32::try_from(bytes).unwrap_or(u32::MAX)),
-            token: self.allowance.get_or_insert_default().token_for(now, window.unwrap_or(0), rng),
+            token: self.allowance.get_or_insert_default().token_for(promised, rng),
             grants: self.grants.as_ref().map(|grants| grants.ack()),
             transfers,
             is_receiving: self.pace.has_had_share_since(expected_since),
@@ -380,7 +381,6 @@ impl Receiver {
     pub fn forget_if_quiet_since(&mut self, since: Time) {
         if !self.pace.has_had_share_since(since) {
             self.transfers.forget_finished();
-            self.allowance.take_if(|_| self.transfers.is_empty());
         }
     }
 

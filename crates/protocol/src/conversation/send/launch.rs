@@ -120,8 +120,7 @@ impl Sender {
         let awaits_company =
             cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
-            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
-            && (!self.window.is_assumed() || self.transfers.len() < tuning.first_transfers_for(priority));
+            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority);
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.

@@ -62,11 +62,6 @@ impl FirstWindow {
         (self.spent, self.urgent_spent) = (0, 0);
     }
 
-    /// No ack has named its size since this burst began.
-    pub fn is_assumed(&self) -> bool {
-        matches!(self.basis, Basis::Assumed(_))
-    }
-
     /// Takes the size that `assumed` gives, unless the recipient has named one or the mail has become a backlog.
     pub fn assume(&mut self, now: Time, tuning: &OfficeTuning, assumed: impl FnOnce() -> usize) {
         match self.basis {

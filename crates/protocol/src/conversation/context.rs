@@ -58,10 +58,12 @@ pub(crate) struct ReceiveRoom {
     pub has_room_for_shares: bool,
     /// Memory in which to decode.
     pub for_jobs: Portion,
-    /// Memory and scratch disk together: in turn, out of turn for small and urgent transfers, and all that there is.
+    /// Memory and scratch disk together: what is free in turn, what is free out of turn, and the limit on each.
     pub space: Portion,
     pub spare_space: usize,
     pub space_limit: usize,
+    /// The time that the quickest transfer with space takes: of the urgent ones, and of all.
+    pub quickest: [Time; 2],
     /// The downlink's rate, and how long a share may wait before it is decoded.
     pub downlink_kbit_s: u32,
     pub delay: Time,
@@ -74,14 +76,6 @@ pub(crate) struct ReceiveRoom {
     pub is_unused: bool,
     /// An earlier incarnation or another member may have given credit.
     pub has_predecessor: bool,
-}
-
-impl ReceiveRoom {
-    pub fn take_space(&mut self, bytes: usize, may_pass: bool) -> bool {
-        let is_taken = self.space.take(bytes) || may_pass && bytes <= self.spare_space;
-        self.spare_space = self.spare_space.saturating_sub(if is_taken { bytes } else { 0 });
-        is_taken
-    }
 }
 
 /// What a conversation may take from one of the office's pools.

@@ -318,7 +318,7 @@ impl Conversation {
     }
 
     pub fn usage(&mut self, cx: &Context) -> (MemoryUse, ArrivingUse, DownlinkUse) {
-        (self.sender.usage(), self.receiver.memory_use(), self.receiver.downlink_use(cx))
+        (self.sender.usage(), self.receiver.memory_use(cx), self.receiver.downlink_use(cx))
     }
 
     pub fn send_shares(&mut self, cx: &mut Context, priority: Priority, most: usize) -> Vec<ShareOut> {

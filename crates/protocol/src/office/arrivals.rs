@@ -150,12 +150,13 @@ impl Inbound {
             space,
             spare_space,
             space_limit,
+            quickest: memory.quickest(),
             downlink_kbit_s: self.downlink.kbit_s,
             highest_kbit_s: self.downlink.highest.0.into_iter().fold(0, u32::max),
             delay: self.downlink.delay,
             first_window_kbit_s: if is_crowded { 0 } else { spare_kbit_s / senders.max(1) as u32 },
             is_unused: senders == 0 && self.grant_queue.is_empty(),
-            widest_window: (memory.limit() / 2).min(spare_space) / senders.max(1),
+            widest_window: (memory.limit() / 2).min(space.bytes + spare_space / 4) / senders.max(1),
             has_predecessor: self.has_predecessor,
         }
     }

@@ -5,7 +5,7 @@
 
 use super::line::Line;
 use super::pool::Pool;
-use crate::conversation::{ArrivingUse, Portion};
+use crate::conversation::{ArrivingUse, Claim, Portion};
 use crate::{OfficeTuning, Time};
 use rustc_hash::FxHashMap;
 use splitmesh_roster::OfficeId;
@@ -22,6 +22,7 @@ struct Account {
     pinned: usize,
 }
 
+#[derive(Default)]
 pub(super) struct ReceiveMemory {
     limit: usize,
     accounts: FxHashMap<OfficeId, Account>,
@@ -30,7 +31,11 @@ pub(super) struct ReceiveMemory {
     spilling: usize,
     largest: Line<Reverse<usize>>,
     jobs: Pool,
+    /// Taken in turn, and out of turn. The second has a limit of its own, so that it holds up nobody who waits in turn.
     space: Pool,
+    spare_space: Pool,
+    /// By the time that each sender's quickest transfer takes: of the urgent ones, and of all.
+    quickest: [Line<Time>; 2],
     /// By when each sender's idlest transfer last moved.
     idlest: Line<Time>,
     /// Delivered, and waiting for the disk: each command's number and bytes.
@@ -40,8 +45,7 @@ pub(super) struct ReceiveMemory {
 
 impl ReceiveMemory {
     pub fn new(limit: usize) -> Self {
-        let (accounts, largest, jobs, space, idlest, unsynced) = Default::default();
-        Self { limit, accounts, buffered: 0, spilling: 0, largest, jobs, space, idlest, unsynced, unsynced_bytes: 0 }
+        Self { limit, ..Self::default() }
     }
 
     pub fn limit(&self) -> usize {
@@ -56,6 +60,8 @@ impl ReceiveMemory {
         self.set_account(peer, Account { spillable: usage.spillable, pinned: usage.pinned });
         self.jobs.book(now, peer, usage.jobs);
         self.space.book(now, peer, usage.space);
+        self.spare_space.book(now, peer, Claim { held: usage.spare_space, wanted: None });
+        self.quickest.iter_mut().zip(usage.quickest).for_each(|(line, time)| line.set(peer, time));
         self.idlest.set(peer, usage.idle_since);
     }
 
@@ -107,15 +113,19 @@ impl ReceiveMemory {
         self.jobs.portion_for(peer, self.job_limit())
     }
 
-    /// Memory and scratch disk together, when the inbox may take `inbox_room` more.
+    /// Memory and scratch disk together, when the inbox may take `inbox_room` more. As much again is for use out of turn.
     pub fn space_limit(&self, inbox_room: u64, tuning: &OfficeTuning) -> usize {
-        let scratch = usize::try_from(inbox_room / 2).unwrap_or(usize::MAX);
+        let scratch = usize::try_from(inbox_room / 3).unwrap_or(usize::MAX);
         self.limit / 2 + scratch.clamp(*tuning.scratch_bytes.start(), *tuning.scratch_bytes.end())
     }
 
-    /// What `peer` may take in its turn, and what small and urgent transfers may take out of turn.
+    /// What `peer` may take in its turn, and what is free out of turn.
     pub fn space_for(&self, peer: OfficeId, space_limit: usize) -> (Portion, usize) {
-        (self.space.portion_for(peer, space_limit), (space_limit + space_limit / 4).saturating_sub(self.space.used()))
+        (self.space.portion_for(peer, space_limit), space_limit.saturating_sub(self.spare_space.used()))
+    }
+
+    pub fn quickest(&self) -> [Time; 2] {
+        self.quickest.each_ref().map(|line| line.first().map_or(Time::MAX, |(time, _)| time))
     }
 
     /// Someone who waits for memory or space that is now there.
@@ -131,8 +141,8 @@ impl ReceiveMemory {
     pub fn trim(&mut self) {
         self.accounts.shrink_to_fit();
         self.largest.trim();
-        self.idlest.trim();
-        [&mut self.jobs, &mut self.space].into_iter().for_each(Pool::trim);
+        self.quickest.iter_mut().chain([&mut self.idlest]).for_each(Line::trim);
+        [&mut self.jobs, &mut self.space, &mut self.spare_space].into_iter().for_each(Pool::trim);
     }
 
     pub fn add_unsynced(&mut self, command: u64, bytes: usize) {

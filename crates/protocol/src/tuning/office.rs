@@ -66,7 +66,7 @@ pub struct OfficeTuning {
     pub horizon: Time,
     /// The queue that grants keep on a downlink that is full.
     pub queue_target: Time,
-    /// The disk that arriving mail may be spilled to: half of what the inbox may take, within these bounds.
+    /// The disk that arriving mail may be spilled to: a third of what the inbox may take, within these bounds.
     pub scratch_bytes: std::ops::RangeInclusive<usize>,
     /// The most of that and of memory that one sender may hold.
     pub sender_quota: usize,

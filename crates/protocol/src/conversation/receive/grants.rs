@@ -290,9 +290,21 @@ impl Grants {
         self.expected_at + frames + grace(cx)
     }
 
-    /// For a transfer that is wanted, when a share last came or was expected.
+    /// For a transfer that is wanted, when a share last came or was expected. A low rate keeps shares far apart.
     pub fn last_moved(&self, id: TransferId) -> Option<Time> {
-        self.get(id).map(|_| self.expected_at)
+        let flow = &self.flows[self.get(id)?.priority as usize];
+        Some(self.expected_at.max(flow.pace_kbit_s.map_or(Time::ZERO, |_| flow.due_at)))
+    }
+
+    /// How long a wanted transfer takes with its path to itself.
+    pub fn duration(&self, cx: &Context, id: TransferId) -> Option<Time> {
+        self.get(id).map(|wanted| time_to_send(wanted.space, self.path_kbit_s(cx)))
+    }
+
+    /// The same for the quickest that has space and is next in its priority: of the urgent ones, and of all.
+    pub fn quickest(&self, cx: &Context) -> [Option<Time>; 2] {
+        let next = |priority| self.duration(cx, self.of(priority).next().filter(|wanted| wanted.is_admitted)?.id);
+        [next(Priority::Urgent), Priority::ALL.into_iter().filter_map(next).min()]
     }
 
     /// Whether the last grant may have been lost, and is to be said again. True once for each grant.

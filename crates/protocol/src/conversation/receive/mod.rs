@@ -21,13 +21,14 @@ use crate::mailbox::Opener;
 use crate::order::{Cursors, Due, Place};
 use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
-use crate::wire::{Ack, Demand, Latest, Offer, Serial, Want};
+use crate::wire::{Ack, Demand, Latest, Offer, Serial, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
 use grants::Grants;
 use pace::Pace;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Priority;
+use std::collections::BTreeSet;
 use stock::HeldStock;
 use transfers::Transfers;
 
@@ -46,6 +47,8 @@ pub(super) struct Receiver {
     grants: Option<Box<Grants>>,
     /// What a transfer that is next to be granted lacks of the office's space.
     wanted_space: Option<usize>,
+    /// The transfers whose space was taken out of turn.
+    out_of_turn: BTreeSet<TransferId>,
     allowance: Option<Box<Allowance>>,
     /// When the sender first showed that it has heard from this incarnation.
     met_at: Option<Time>,

@@ -91,15 +91,15 @@ impl Partial {
         usize::from(self.manifest.train.shape().k) * self.manifest.train.width()
     }
 
-    /// What it takes of memory and scratch disk together: its peak, or more if its stripes come out of order.
-    pub fn space(&self) -> usize {
+    /// What it takes of memory and scratch disk beyond its peak, since its stripes have come out of order.
+    pub fn overrun(&self) -> usize {
         let pieces = usize::from(self.manifest.train.shape().k);
         let stored = self.stripes().iter().enumerate().map(|(at, stripe)| match stripe {
             StripeState::Empty => 0,
             StripeState::Gathering(gathered) => gathered.bytes(),
             _ => pieces * self.manifest.train.columns(at).len(),
         });
-        self.manifest.peak_bytes().max(stored.sum())
+        stored.sum::<usize>().saturating_sub(self.manifest.peak_bytes())
     }
 
     /// The memory that a spill would free.

@@ -16,8 +16,11 @@ pub(crate) struct ArrivingUse {
     pub pinned: usize,
     /// Memory in which stripes are decoded.
     pub jobs: Claim,
-    /// Memory and scratch disk together.
+    /// Memory and scratch disk together: taken in turn, and out of turn.
     pub space: Claim,
+    pub spare_space: usize,
+    /// The time that its quickest transfer with space takes: of the urgent ones, and of all.
+    pub quickest: [Option<Time>; 2],
     /// When its idlest transfer last moved.
     pub idle_since: Option<Time>,
 }
@@ -26,7 +29,7 @@ impl Receiver {
     /// Each transfer that has space, and how much: those that have begun, and those that are only granted.
     fn holders(&self) -> impl Iterator<Item = (TransferId, usize)> {
         let granted = self.grants.iter().flat_map(|grants| grants.admitted());
-        let begun = self.transfers.iter().map(|(id, partial)| (id, partial.space()));
+        let begun = self.transfers.iter().map(|(id, partial)| (id, partial.manifest.peak_bytes()));
         begun.chain(granted.filter(|(id, _)| self.transfers.get(*id).is_none()))
     }
 
@@ -51,7 +54,32 @@ impl Receiver {
             return true;
         };
         let is_small = is_urgent || space <= cx.tuning.first_window;
-        self.make_room_within_quota(cx, id, space, is_small) && cx.room.receiving.take_space(more, is_small)
+        if !self.make_room_within_quota(cx, id, space, is_small) {
+            return false;
+        }
+        if !self.out_of_turn.contains(&id) && cx.room.receiving.space.take(more) {
+            return true;
+        }
+        let may_pass = more <= self.room_to_pass(cx, id, space, is_urgent);
+        if may_pass {
+            cx.room.receiving.spare_space -= more;
+            self.out_of_turn.insert(id);
+        }
+        may_pass
+    }
+
+    /// The space that a transfer may take out of turn. One that is far quicker than all that hold space would wait many
+    /// times its own length for them. Few pass so at once, since each must be twice as quick as the last.
+    fn room_to_pass(&self, cx: &Context, id: TransferId, space: usize, is_urgent: bool) -> usize {
+        let room = &cx.room.receiving;
+        let duration = self.grants.as_ref().and_then(|grants| grants.duration(cx, id));
+        let eighths_left_to_others = match () {
+            _ if space <= cx.tuning.first_window => 0,
+            _ if duration.is_some_and(|own| own * 2 <= room.quickest[usize::from(!is_urgent)]) => 1,
+            _ if is_urgent => 6,
+            _ => 8,
+        };
+        room.spare_space.saturating_sub(room.space_limit / 8 * eighths_left_to_others)
     }
 
     /// A sender's own transfers give way if they are idle, or have no more shares than jammers can have replayed.
@@ -77,8 +105,12 @@ impl Receiver {
 
     /// Stripes that come out of order take more than their transfer was admitted with. The first never waits for that.
     pub(super) fn has_space_to_run_ahead(&self, cx: &Context) -> bool {
-        let held: usize = self.holders().map(|(_, space)| space).sum();
-        held <= Self::quota(cx, false) && cx.room.receiving.spare_space > 0
+        let (room, overrun) = (&cx.room.receiving, self.overrun());
+        overrun == 0 || overrun <= Self::quota(cx, false) && room.spare_space > room.space_limit / 16
+    }
+
+    fn overrun(&self) -> usize {
+        self.transfers.iter().map(|(_, partial)| partial.overrun()).sum()
     }
 
     fn evict(&mut self, cx: &mut Context, id: TransferId) {
@@ -111,6 +143,9 @@ impl Receiver {
             it.idle_since(id).map_or(Time::MAX, |since| since + kept)
         };
         self.evict_if(cx, |it, id| now >= expiry(it, id));
+        let mut out_of_turn = std::mem::take(&mut self.out_of_turn);
+        out_of_turn.retain(|id| self.holders().any(|(holder, _)| holder == *id));
+        self.out_of_turn = out_of_turn;
         self.holders().map(|(id, _)| expiry(self, id)).min().unwrap_or(Time::MAX)
     }
 
@@ -147,8 +182,9 @@ impl Receiver {
         assert!(self.holders().count() <= Control::MAX_TRANSFERS, "a sender holds space for too many transfers");
     }
 
-    pub fn memory_use(&self) -> ArrivingUse {
-        let mut usage = ArrivingUse::default();
+    pub fn memory_use(&self, cx: &Context) -> ArrivingUse {
+        let quickest = self.grants.as_ref().map(|grants| grants.quickest(cx)).unwrap_or_default();
+        let mut usage = ArrivingUse { spare_space: self.overrun(), quickest, ..ArrivingUse::default() };
         for (_, partial) in self.transfers.iter() {
             usage.spillable += partial.spillable();
             usage.pinned += partial.pinned();
@@ -156,7 +192,7 @@ impl Receiver {
             usage.jobs.wanted = partial.next_job_bytes().into_iter().chain(usage.jobs.wanted).min();
         }
         for (id, space) in self.holders() {
-            usage.space.held += space;
+            *if self.out_of_turn.contains(&id) { &mut usage.spare_space } else { &mut usage.space.held } += space;
             usage.idle_since = self.idle_since(id).into_iter().chain(usage.idle_since).min();
         }
         usage.space.wanted = self.wanted_space;

@@ -14,6 +14,11 @@ impl Throughput {
         (self.bytes as u128 * span.as_nanos() / (span + now.saturating_sub(self.at)).as_nanos()) as usize
     }
 
+    /// As of the last addition.
+    pub fn latest(&self) -> usize {
+        self.bytes
+    }
+
     pub fn add(&mut self, now: Time, span: Time, bytes: usize) {
         *self = Self { bytes: self.bytes(now, span) + bytes, at: now };
     }

@@ -72,6 +72,8 @@ pub(crate) struct ReceiveRoom {
     /// One sender's part of what grants leave: of the downlink, and of memory.
     pub first_window_kbit_s: u32,
     pub widest_window: usize,
+    /// The most that a sender may assume, if it is one of several.
+    pub crowded_window: Option<u32>,
     /// No sender is sending, or waiting to.
     pub is_unused: bool,
     /// An earlier incarnation or another member may have given credit.
@@ -114,6 +116,8 @@ pub(crate) enum Event {
     /// So many bytes of asks, or of shares, go to a peer that may be absent.
     Probed(usize),
     Speculated(usize),
+    /// It has been challenged, and may send a first window as soon as it hears that.
+    Challenged,
     /// It is there.
     Answered,
     /// The peer has had mail from an incarnation that this store does not know.

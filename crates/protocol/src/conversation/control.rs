@@ -86,6 +86,7 @@ impl Conversation {
         }
         (self.heard_at, self.is_acquainted, self.report_sent) = (Some(cx.now), true, frame.report_held);
         cx.emit(Event::Answered);
+        self.their_links.crowded_window = frame.crowded_window;
         self.renamed_after.take_if(|count| frame.echo.is_some_and(|echo| echo.count > *count));
         if self.session.adopted() == Some(frame.serial) {
             self.sender.is_their_budget_spent = frame.is_budget_spent == Some(true);
@@ -204,7 +205,7 @@ impl Conversation {
         let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
         let delay = Some(cx.room.receiving.delay).filter(|delay| *delay > cx.tuning.queue_target * 2);
         let delay_ms = delay.map(|delay| u16::try_from(delay.as_millis()).unwrap_or(u16::MAX));
-        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), delay_ms, ..bare }
+        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), delay_ms, crowded_window: cx.room.receiving.crowded_window, ..bare }
     }
 
     /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.
@@ -217,6 +218,7 @@ impl Conversation {
         };
         let lanes = self.pick_lanes(cx, Some(owed), owed.lanes, false);
         let Some(body) = self.keys.as_ref().map(|keys| frame.seal(keys.sending())) else { return };
+        cx.emit(Event::Challenged);
         self.challenge_pacer.charge(cx.now, cost_on_link(body.len()) * lanes.len());
         cx.emit(Event::Control(lanes, body));
     }

@@ -20,6 +20,8 @@ pub(super) struct PeerLinks {
     /// Its version is zero if it is worked out from the roster.
     pub report: LinkReport,
     pub basis: Basis,
+    /// From the peer's last frame. A crowd that has written together is likely to do so again.
+    pub crowded_window: Option<u32>,
     /// The roster that it was worked out from.
     derived_from: Option<u64>,
 }

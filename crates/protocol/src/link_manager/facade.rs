@@ -103,6 +103,10 @@ impl LinkManager {
         self.rates.downlink_kbit_s()
     }
 
+    pub fn downlink_proven_kbit_s(&self) -> Option<u32> {
+        self.rates.downlink_proven_kbit_s()
+    }
+
     /// How long frames wait on their way in.
     pub fn downlink_queue(&self, now: Time) -> Time {
         self.rates.downlink_queue(now)

@@ -76,6 +76,13 @@ impl RateEstimator {
         self.downlink.controller().kbit_s()
     }
 
+    /// The part of that rate which is declared or has been seen. A guess can be several times too high.
+    pub fn downlink_proven_kbit_s(&self) -> Option<u32> {
+        let controller = self.downlink.controller();
+        let most = if controller.is_as_declared() { u32::MAX } else { controller.proven_kbit_s() };
+        controller.kbit_s().map(|kbit_s| kbit_s.min(most))
+    }
+
     pub fn downlink_queue(&self, now: Time) -> Time {
         self.downlink.queue(now, &self.tuning)
     }

@@ -8,13 +8,16 @@ use super::store_limit::StoreLimit;
 use crate::conversation::{ArrivingUse, DownlinkUse, ReceiveRoom};
 use crate::job::{Job, Scratch, Work};
 use crate::link_manager::LinkManager;
-use crate::pacer::{kbit_s, time_to_send};
+use crate::pacer::{bytes_in, kbit_s, time_to_send};
 use crate::throughput::Throughput;
 use crate::wire::cost_on_link;
 use crate::{OfficeTuning, Task, Time, Warning};
 use splitmesh_roster::OfficeId;
 use splitmesh_sharing::Priority;
 use std::sync::Arc;
+
+/// What a newcomer counts for, so that its count can fade smoothly.
+const NEWCOMER: usize = 256;
 
 /// The downlink as grants see it. It is worked out once a turn.
 #[derive(Clone, Copy, Default)]
@@ -31,6 +34,10 @@ struct Downlink {
     /// The bytes that have lately arrived, and those since the last turn.
     arrived: Throughput,
     just_arrived: usize,
+    /// The senders that have lately been challenged, in `NEWCOMER` parts.
+    newcomers: Throughput,
+    /// What it surely carries in the horizon.
+    proven_bytes: Option<usize>,
 }
 
 pub(super) struct Inbound {
@@ -100,6 +107,8 @@ impl Inbound {
     pub fn review(&mut self, now: Time, links: &LinkManager, tuning: &OfficeTuning) {
         let downlink = &mut self.downlink;
         downlink.arrived.add(now, tuning.horizon, std::mem::take(&mut downlink.just_arrived));
+        downlink.newcomers.add(now, tuning.horizon, 0);
+        downlink.proven_bytes = links.downlink_proven_kbit_s().map(|kbit_s| bytes_in(tuning.horizon, kbit_s));
         let rate_of = |bytes: usize| u64::from(kbit_s(bytes as u64, tuning.horizon));
         let arriving = rate_of(downlink.arrived.bytes(now, tuning.horizon));
         // A link whose rate is unknown is granted four times what it has lately carried, as in a slow start.
@@ -125,6 +134,17 @@ impl Inbound {
             true => ([highest.max(downlink.kbit_s), before], ends_at),
             false => ([downlink.kbit_s, highest], now + tuning.report_life),
         };
+    }
+
+    pub fn on_challenge(&mut self, now: Time, tuning: &OfficeTuning) {
+        self.downlink.newcomers.add(now, tuning.horizon, NEWCOMER);
+    }
+
+    /// The nth of a crowd gets an nth of the horizon, so that 30 first windows take about 4 s of the downlink.
+    fn crowded_window(&self, senders: usize, tuning: &OfficeTuning) -> Option<u32> {
+        let crowd = senders + self.downlink.newcomers.latest().div_ceil(NEWCOMER / 2) / 2;
+        let window = self.downlink.proven_bytes.filter(|_| crowd > 1)? / crowd;
+        (window < tuning.widest_first_window).then_some(window as u32)
     }
 
     pub fn note_arrival(&mut self, frame_len: usize) {
@@ -155,6 +175,7 @@ impl Inbound {
             highest_kbit_s: self.downlink.highest.0.into_iter().fold(0, u32::max),
             delay: self.downlink.delay,
             first_window_kbit_s: if is_crowded { 0 } else { spare_kbit_s / senders.max(1) as u32 },
+            crowded_window: self.crowded_window(senders, tuning),
             is_unused: senders == 0 && self.grant_queue.is_empty(),
             widest_window: (memory.limit() / 2).min(space.bytes + spare_space / 4) / senders.max(1),
             has_predecessor: self.has_predecessor,

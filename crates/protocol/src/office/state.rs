@@ -227,6 +227,7 @@ impl Office {
             Event::Speculated(shares) => {
                 self.outbound.on_probed(now, peer, Debt { asks: 0, shares }, self.probe_allowance())
             }
+            Event::Challenged => self.inbound.on_challenge(now, &self.tuning.office),
             Event::Answered => self.outbound.on_answered(peer),
             Event::StoreIsBehind(latest) => {
                 let last = MessageId { from: self.id(), to: peer, incarnation: latest.incarnation, seq: latest.seq };

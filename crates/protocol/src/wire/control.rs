@@ -69,6 +69,9 @@ pub struct Control {
     /// Frames to the speaker may wait this long in a queue, which is no reason to send them again.
     #[n(10)]
     pub delay_ms: Option<u16>,
+    /// Others are writing to the speaker too, so a first window that no ack has named is to be no wider than this.
+    #[n(11)]
+    pub crowded_window: Option<u32>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -376,6 +379,7 @@ impl Control {
             is_budget_spent: None,
             protocol: Some(Self::PROTOCOL),
             delay_ms: None,
+            crowded_window: None,
         }
     }
 

@@ -87,7 +87,8 @@ impl Sender {
             // A stranger may be absent, so it is sent no more than the least.
             let carried =
                 if path.is_stranger { 0 } else { bytes_in(round_trip * 2 + tuning.receipt_grace, path_kbit_s) };
-            carried.max(tuning.first_window).min(tuning.widest_first_window_at(downlink_kbit_s, round_trip))
+            let widest = tuning.widest_first_window_at(downlink_kbit_s, round_trip);
+            carried.max(tuning.first_window).min(path.links.crowded_window.map_or(widest, |most| widest.min(most as usize)))
         });
     }
 

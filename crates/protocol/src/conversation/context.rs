@@ -31,6 +31,8 @@ pub(crate) struct Headroom {
     pub to_send: usize,
     /// The part of that which is idle enough to hold messages before their turn.
     pub to_read_ahead: usize,
+    /// One message whose shares take more may push the office over its budget.
+    pub most_for_shares: usize,
     pub receiving: ReceiveRoom,
     /// Memory for more stock: its own, and its peer's.
     pub for_own_stock: usize,

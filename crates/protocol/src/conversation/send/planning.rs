@@ -175,11 +175,15 @@ impl Planning {
         // A ledger is final, and links that are lost are usually on their way back. So a wasteful plan waits for them,
         // for as long as it would take to send.
         let shape = plan.train.shape();
-        let is_wasteful = usize::from(shape.n) >= usize::from(shape.k) * cx.tuning.wasteful_copies
-            && (cx.links.report().is_short || theirs.report.is_short)
-            && cx.links.is_settled();
+        let (copies, reports) = (usize::from(shape.n / shape.k), [cx.links.report(), &theirs.report]);
+        let is_short = reports.iter().any(|report| report.is_short);
+        // Shares are made whole, so one that would take most of the office's memory waits for as long as any may.
+        let is_too_large = copies > 2 && plan.share_bytes() > cx.room.most_for_shares;
+        let is_wasteful = copies >= cx.tuning.wasteful_copies && is_short && cx.links.is_settled()
+            || is_too_large && (is_short || reports.iter().any(|report| report.is_partial));
         let since = if let State::AwaitingLinks { since, .. } = self.state { since } else { cx.now };
-        let until = since + time_to_send(plan.share_bytes(), rate).min(cx.tuning.longest_wait_for_links);
+        let worth = if is_too_large { Time::MAX } else { time_to_send(plan.share_bytes(), rate) };
+        let until = since + worth.min(cx.tuning.longest_wait_for_links);
         self.state = if is_wasteful { State::AwaitingLinks { since, until } } else { State::Ready };
         (!is_wasteful || cx.now >= until).then_some(plan)
     }

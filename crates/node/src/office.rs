@@ -5,7 +5,7 @@ use crate::folder::Folder;
 use crate::member::{self, Member};
 use crate::net::{Clock, LinkThreads, Links, Notices, Proxy, Tcp, Transport};
 use crate::runtime::{
-    Committer, Driver, Handle, Loader, Mailbox, Peers, Request, ScratchFile, Signals, Workers, fit_heap_to,
+    Committer, Driver, Handle, Loader, Mailbox, Peers, Request, ScratchFile, ShareFiles, Signals, Workers, fit_heap_to,
 };
 use crate::settings::OfficeSettings;
 use crate::store::{self, Backups, DiskKey, Error, Limits, Reader, Store};
@@ -83,7 +83,11 @@ impl Process {
         store.add_writers(settings.threads / 2)?;
         let clock = store.clock();
         let office = Office::new(identity, roster.clone(), config(settings), incarnation, stored, clock.now())?;
-        let office = office.with_scratch(ScratchFile::new(data.clone()));
+        let [_, life] = config(settings).tuning.office.abandoned_after;
+        let share_log =
+            ShareFiles::open(&data, owner.1, life).with_context(|| format!("cannot use {}", data.display()))?;
+        let names = share_log.names();
+        let office = office.with_scratch(ScratchFile::new(data.clone())).with_share_log(share_log, names);
         let access = (store.reader()?, store.backups(), None);
         let start_store = |_, driver, requests| Ok(Committer::start(store, requests, driver, signals.clone())?);
         self.serve((office, incarnation, clock), transport, access, start_store, |committed| {
@@ -106,6 +110,7 @@ impl Process {
         };
         let own_id = seat.member;
         let store = Store::open_replica(&data, owner, own_id, limits(settings)).map_err(explain)?;
+        ShareFiles::erase_all(&data).with_context(|| format!("cannot use {}", data.display()))?;
         let mut member = Member::start(folder, identity, seat, (store, limits(settings)), &transport)?;
         let serve = || {
             let Some(stored) = member.wait_to_serve(&mut transport)? else { return Ok(()) };

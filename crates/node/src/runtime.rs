@@ -16,6 +16,7 @@ mod mailbox;
 mod peers;
 mod request;
 mod scratch;
+mod share_files;
 mod signals;
 mod workers;
 
@@ -30,5 +31,6 @@ pub use mailbox::{Event, Mailbox};
 pub use peers::{Peers, Question, ViewState};
 pub use request::{Answer, Client, Failure, Operation, Precondition, Request};
 pub use scratch::ScratchFile;
+pub use share_files::ShareFiles;
 pub use signals::{Signals, Stall};
 pub use workers::Workers;

@@ -2,10 +2,13 @@
 
 mod buffer;
 mod gathered;
+mod share_log;
 
 pub(crate) use buffer::{Block, Buffer, Extent};
 pub use buffer::{HeapScratch, Scratch, Spilled};
 pub(crate) use gathered::Gathered;
+pub(crate) use share_log::{Frames, LogEdit, LogWork, Logged};
+pub use share_log::{LogName, ShareLog};
 
 use crate::store::Content;
 use crate::wire::{Address, PairSecret, SealedHeader};
@@ -46,6 +49,7 @@ pub(crate) enum Work {
     },
     /// Reads the bodies of whole messages, of about so many bytes, from the scratch disk.
     ReadBack(Buffer, usize),
+    Log(LogWork),
 }
 
 pub(crate) struct Sealing {
@@ -71,6 +75,7 @@ pub(crate) enum Output {
     Sealed(Result<Vec<Bytes>, Error>),
     Spilled(usize, io::Result<()>),
     ReadBack(Vec<Vec<u8>>),
+    Logged(Logged),
     /// What a job needed from the scratch disk is lost.
     Unreadable(io::Error),
 }
@@ -82,6 +87,7 @@ impl Job {
             Work::Split(train, ..) | Work::Join(train, _) => train.shape().needed() * train.width(),
             Work::Decode(train, stripe, _) => train.shape().needed() * train.columns(*stripe).len(),
             Work::Draw(bytes) | Work::Spill { bytes, .. } | Work::ReadBack(_, bytes) => *bytes,
+            Work::Log(work) => work.bytes(),
             Work::Seal(sealing) => sealing.mail.iter().map(|(_, content)| content.body.len()).sum(),
         }
     }
@@ -117,6 +123,7 @@ impl Job {
                 Output::Spilled(bytes, scratch.and_then(|it| extents.iter().try_for_each(|extent| extent.spill(&*it))))
             }
             Work::ReadBack(bodies, _) => bodies.load().map_or_else(Output::Unreadable, Output::ReadBack),
+            Work::Log(work) => Output::Logged(work.run()),
         };
         Done { peer, ticket, output }
     }

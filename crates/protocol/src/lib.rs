@@ -27,7 +27,7 @@ pub mod wire;
 
 pub use driver::{Activity, OfficeConfig, Task};
 pub use ids::{BadMessageId, Incarnation, MessageId, QueueId, StoreId, Stream, StreamKey};
-pub use job::{Done, HeapScratch, Job, Scratch, Spilled};
+pub use job::{Done, HeapScratch, Job, LogName, Scratch, ShareLog, Spilled};
 pub use link_manager::{OperatorStatus, links_per_operator};
 pub use machine::{LinkAction, LinkId, MAX_FRAME, Machine, Notice, StartError, UnsealedAction};
 pub use office::{BytesByPurpose, MailboxStatus, Office, OfficeCounters, OfficeStatus, RoomReporter};

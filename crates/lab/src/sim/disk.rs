@@ -1,15 +1,58 @@
 //! What an office's store holds durably. A snapshot is a clone.
 
 use splitmesh_protocol::store::{Draft, EpochState, MemoryTables, Outgoing, Progress, Tables};
-use splitmesh_protocol::{MessageId, Stream, Time};
+use splitmesh_protocol::{LogName, MessageId, ShareLog, Stream, Time};
 use splitmesh_roster::OfficeId;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 #[derive(Clone, Default)]
 pub struct Disk {
     pub tables: MemoryTables,
     pub running_time: Time,
     pub history: History,
+    pub share_log: HeapShareLog,
+}
+
+/// A clone is a copy, as in a snapshot. [`Self::open`] gives the running office the same one.
+#[derive(Default)]
+pub struct HeapShareLog(Arc<Mutex<BTreeMap<LogName, Vec<Vec<u8>>>>>);
+
+impl HeapShareLog {
+    fn frames(&self) -> MutexGuard<'_, BTreeMap<LogName, Vec<Vec<u8>>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn open(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    pub fn names(&self) -> Vec<LogName> {
+        self.frames().keys().copied().collect()
+    }
+}
+
+impl Clone for HeapShareLog {
+    fn clone(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.frames().clone())))
+    }
+}
+
+impl ShareLog for HeapShareLog {
+    fn append(&self, name: LogName, frame: &[u8]) -> io::Result<()> {
+        self.frames().entry(name).or_default().push(frame.to_vec());
+        Ok(())
+    }
+
+    fn read(&self, name: LogName, cursor: u64) -> Option<(Vec<u8>, u64)> {
+        Some((self.frames().get(&name)?.get(cursor as usize)?.clone(), cursor + 1))
+    }
+
+    fn erase(&self, name: LogName) -> io::Result<()> {
+        self.frames().remove(&name);
+        Ok(())
+    }
 }
 
 /// Kept for the checker alone. It rolls back with the disk, so it is exactly what this disk could know.

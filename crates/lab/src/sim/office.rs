@@ -253,7 +253,9 @@ impl OfficeNode {
         let (config, now) = (self.config.clone(), self.disk.running_time);
         let audience = match self.member_lag {
             None => Audience::Office(Box::new(
-                Office::new(identity, roster, config, incarnation, stored, now)?.with_scratch(HeapScratch),
+                Office::new(identity, roster, config, incarnation, stored, now)?
+                    .with_scratch(HeapScratch)
+                    .with_share_log(self.disk.share_log.open(), self.disk.share_log.names()),
             )),
             Some(_) => Audience::Members(Box::new(Log::new(roster))),
         };

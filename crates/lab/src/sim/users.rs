@@ -62,6 +62,11 @@ impl Sim {
         sent.is_some_and(|sent| (sent.message.progress, sent.message.carriage) == (Progress::Pending, Carriage::Held))
     }
 
+    /// How many transfers the office's disk holds shares of.
+    pub fn logged_transfers(&self, office: usize) -> usize {
+        self.office_node(office).disk.share_log.names().len()
+    }
+
     /// From now on the office takes this long over each frame, in or out.
     pub fn slow_down(&mut self, office: usize, per_frame: Duration) {
         self.at_host(Node::Office(office), |host, _| host.sockets.processor.per_frame = nanos(per_frame));

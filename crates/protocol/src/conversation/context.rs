@@ -1,6 +1,6 @@
 //! All that a conversation sees of its office, and all that it can do to it.
 
-use crate::job::{Job, Work};
+use crate::job::{Job, LogEdit, Work};
 use crate::link_manager::{Excess, LinkManager};
 use crate::order::Lineage;
 use crate::store::Command;
@@ -128,6 +128,7 @@ pub(crate) enum Event {
     Buffered(usize),
     /// So many well-tagged bytes came by this lane, reversed, beyond what the peer has earned.
     Excess(Lane, usize, Excess),
+    Log(LogEdit),
     Repaired,
     Evicted,
     Links(LinkHint),

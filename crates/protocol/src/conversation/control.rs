@@ -205,7 +205,12 @@ impl Conversation {
         let bare = Control::bare(self.session.next_serial(cx.incarnation()), echo);
         let delay = Some(cx.room.receiving.delay).filter(|delay| *delay > cx.tuning.queue_target * 2);
         let delay_ms = delay.map(|delay| u16::try_from(delay.as_millis()).unwrap_or(u16::MAX));
-        Control { is_budget_spent: cx.room.is_budget_spent.then_some(true), delay_ms, crowded_window: cx.room.receiving.crowded_window, ..bare }
+        Control {
+            is_budget_spent: cx.room.is_budget_spent.then_some(true),
+            delay_ms,
+            crowded_window: cx.room.receiving.crowded_window,
+            ..bare
+        }
     }
 
     /// Answers a frame that may be a replay. The answer is fresh to its sender, and calls for one that is fresh here.

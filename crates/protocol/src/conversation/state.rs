@@ -13,7 +13,7 @@ use crate::pacer::Pacer;
 use crate::store::{
     Change, Contact, Content, Cursor, Era, Load, Loaded, Losses, Outgoing, Reason, StoredInbox, StoredQueue, Watermark,
 };
-use crate::wire::{Known, Serial, ShareFrame, StockFrame};
+use crate::wire::{Known, Serial, ShareFrame, StockFrame, TransferId};
 use crate::{Activity, Incarnation, MessageId, OfficeTuning, QueueId, StoreId, Time, Tuning, Warning};
 use splitmesh_flow::{Lane, Slot};
 use splitmesh_roster::OfficeId;
@@ -277,6 +277,16 @@ impl Conversation {
 
     pub fn on_share(&mut self, cx: &mut Context, frame: &ShareFrame, back: Lane) -> Intake {
         self.keys.as_ref().map_or(Intake::Useless, |keys| self.receiver.on_share(cx, frame, back, keys.receiving()))
+    }
+
+    /// Frames from the share log. Returns whether their transfer is now held.
+    pub fn restore_shares<'a>(
+        &mut self,
+        cx: &mut Context,
+        name: TransferId,
+        frames: impl Iterator<Item = ShareFrame<'a>>,
+    ) -> bool {
+        self.keys.as_ref().is_some_and(|keys| self.receiver.restore_shares(cx, name, frames, keys.receiving()))
     }
 
     pub fn on_stock(&mut self, cx: &mut Context, frame: &StockFrame, back: Lane) -> Intake {

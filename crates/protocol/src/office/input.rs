@@ -82,6 +82,7 @@ impl Office {
         self.now = now;
         match output {
             Output::Spilled(bytes, result) => self.on_spilled(peer, bytes, result),
+            Output::Logged(logged) => self.on_logged(logged),
             output if self.owned.holds(peer) => self.wake(peer, |it, cx| it.on_done(cx, ticket, output)),
             _ => {}
         }
@@ -184,7 +185,10 @@ impl Office {
             operators: links.operator_status(),
             undelivered: self.conversations.all().map(|it| it.undelivered() as usize).sum(),
             oldest_waiting_s: oldest.map_or(0.0, |since| now.saturating_sub(since).as_secs_f64()),
-            memory_bytes: self.outbound.memory().used() + self.inbound.memory().used() + self.stock_memory.used(),
+            memory_bytes: self.outbound.memory().used()
+                + self.inbound.memory().used()
+                + self.stock_memory.used()
+                + self.resuming.memory(),
             memory_budget_bytes: self.memory_bytes,
             counters,
             mailbox: self.mailroom.status(self.id(), links),
@@ -211,6 +215,7 @@ impl Office {
                 }
                 intake
             }
+            Ok(Body::Control(_)) if self.resuming.has_unread_from(from) => Intake::NoRoom,
             Ok(Body::Control(sealed)) => self.call(from, |it, cx| it.on_control(cx, sealed, back)),
             Ok(Body::Health(sealed)) => self.health.receive(self.now, &self.links, from, sealed),
             Ok(Body::Stock(frame)) => self.call_and_book(from, |it, cx| it.on_stock(cx, &frame, back)),

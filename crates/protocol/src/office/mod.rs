@@ -16,6 +16,7 @@ mod outbound;
 mod pool;
 mod probes;
 mod receive_memory;
+mod resuming;
 mod schedule;
 mod send_memory;
 mod state;
@@ -56,6 +57,7 @@ pub struct Office {
     conversations: conversations::Conversations,
     agenda: agenda::Agenda,
     inbound: arrivals::Inbound,
+    resuming: resuming::Resuming,
     outbound: outbound::Outbound,
     stock_memory: stock_memory::StockMemory,
     is_budget_spent: bool,

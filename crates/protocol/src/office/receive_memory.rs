@@ -91,6 +91,11 @@ impl ReceiveMemory {
         self.used() < self.limit.max(LARGEST_JOB + self.limit / 4 * 3)
     }
 
+    /// No job is under way or needed, so there is room for what the next one brings.
+    pub fn is_calm(&self) -> bool {
+        self.spilling + self.jobs.used() == 0 && self.next_to_spill().is_none()
+    }
+
     /// While buffers crowd out jobs and new shares, the sender that holds most.
     pub fn next_to_spill(&self) -> Option<OfficeId> {
         let passing = (self.jobs.used() + self.unsynced_bytes).min(self.limit / 4);

@@ -8,6 +8,7 @@ use super::deadlines::Deadlines;
 use super::epoch::Claims;
 use super::outbound::Outbound;
 use super::probes::{Allowance, Debt};
+use super::resuming::Resuming;
 use super::status::OfficeCounters;
 use super::stock_memory::StockMemory;
 use super::tasks::Tasks;
@@ -94,6 +95,7 @@ impl Office {
             agenda: Agenda::default(),
             inbound: Inbound::new(memory_bytes - sending - stock.iter().sum::<usize>(), has_predecessor),
             outbound: Outbound::new(now, sending),
+            resuming: Resuming::default(),
             stock_memory: StockMemory::new(stock),
             is_budget_spent: false,
             planner: Planner::default(),
@@ -237,6 +239,7 @@ impl Office {
             }
             Event::Buffered(bytes) => self.inbound.on_buffered(peer, bytes),
             Event::Excess(back, bytes, excess) => self.links.note_excess(now, peer, back, bytes, excess),
+            Event::Log(edit) => self.resuming.edit(edit),
             Event::Repaired => self.counters.repairs += 1,
             Event::Evicted => self.counters.evictions += 1,
             Event::Links(LinkHint::Suspect(slots)) => self.links.probe(now, slots),

@@ -161,6 +161,11 @@ impl<'a> ShareFrame<'a> {
         Self { index, stripe, token, offset, data, manifest, tagged, tag, layout, checked }
     }
 
+    /// The body that it was parsed from.
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
+        [self.tagged, self.tag].concat()
+    }
+
     pub(super) fn layout(&self) -> Layout {
         self.layout
     }

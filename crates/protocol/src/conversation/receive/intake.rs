@@ -35,6 +35,9 @@ impl Receiver {
             return intake;
         }
         let is_taken = matches!(intake, Intake::Taken | Intake::TakenWithNews);
+        if is_taken {
+            self.log_share(cx, id, frame);
+        }
         // A spare's tag is checked only if the frame would change something.
         let is_genuine = || is_taken || frame.is_tagged_by(key);
         let received = self.transfers.get(id).filter(|_| is_taken).map_or(0, Partial::received);
@@ -56,7 +59,7 @@ impl Receiver {
     }
 
     /// The tag is checked only once the share is known to be of use, and before any memory is set aside.
-    fn take_share(&mut self, cx: &mut Context, id: TransferId, frame: &ShareFrame, key: &TagKey) -> Intake {
+    pub(super) fn take_share(&mut self, cx: &mut Context, id: TransferId, frame: &ShareFrame, key: &TagKey) -> Intake {
         let new = match self.transfers.get(id) {
             Some(partial) if !partial.wants(frame) => return Intake::Spare,
             Some(partial) if partial.runs_ahead(frame) && !self.has_space_to_run_ahead(cx) => return Intake::NoRoom,
@@ -133,8 +136,7 @@ impl Receiver {
         let speaker = Serial { incarnation: frame.header.incarnation, count: frame.header.start }.speaker();
         let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
         if !is_of_living || !self.stock.wants(cx, frame) {
-            let may_be_genuine =
-                self.note_unexplained(cx, (back, None), frame.data.len(), || frame.is_tagged_by(key));
+            let may_be_genuine = self.note_unexplained(cx, (back, None), frame.data.len(), || frame.is_tagged_by(key));
             return if may_be_genuine { Intake::Spare } else { Intake::BadTag };
         }
         if !frame.is_tagged_by(key) {
@@ -175,7 +177,8 @@ impl Receiver {
         let assumed = tuning
             .widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP)
             .max(tuning.first_window);
-        let inherited = if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
+        let inherited =
+            if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
         let allowed = earned + promised + first_windows * (assumed + tuning.urgent_window) as u64 + inherited as u64;
         Excess { allowed, kind, has_heard: self.met_at.is_some() }
     }

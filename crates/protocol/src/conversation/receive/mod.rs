@@ -3,6 +3,7 @@
 mod allowance;
 mod grants;
 mod intake;
+mod logging;
 mod mailbox;
 mod pace;
 mod partial;
@@ -28,7 +29,7 @@ use grants::Grants;
 use pace::Pace;
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_sharing::Priority;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use stock::HeldStock;
 use transfers::Transfers;
 
@@ -43,6 +44,8 @@ struct StandingOffer {
 pub(super) struct Receiver {
     cursors: Cursors,
     transfers: Transfers,
+    /// The transfers that are in the share log, with their names there.
+    logged: BTreeMap<TransferId, TransferId>,
     /// Most senders need none.
     grants: Option<Box<Grants>>,
     /// What a transfer that is next to be granted lacks of the office's space.
@@ -281,6 +284,7 @@ impl Receiver {
             self.ack_by(if is_streaming { now } else { now + tuning.receipt_delay });
         }
         let mut wake_at = self.expire(cx).min(self.unblock(cx)).min(self.stock.expire(now, tuning));
+        self.erase_logs(cx);
         self.grants.take_if(|grants| grants.is_empty());
         if let Some(grants) = &mut self.grants {
             if grants.needs_repeating(cx) {

@@ -36,6 +36,7 @@ pub(super) struct Partial {
     received: u64,
     /// Once it is whole, how many of its messages are still needed.
     waiting: usize,
+    begun_at: Time,
     pub progress_at: Time,
 }
 
@@ -43,7 +44,17 @@ impl Partial {
     pub fn new(now: Time, manifest: Manifest) -> Self {
         let stripes = std::iter::repeat_with(|| StripeState::Empty).take(manifest.train.stripes()).collect();
         let stage = Stage::Arriving(stripes);
-        Self { manifest, stage, stock: Vec::new(), job: None, shares: 0, received: 0, waiting: 0, progress_at: now }
+        Self {
+            manifest,
+            stage,
+            stock: Vec::new(),
+            job: None,
+            shares: 0,
+            received: 0,
+            waiting: 0,
+            begun_at: now,
+            progress_at: now,
+        }
     }
 
     /// Takes the stock that its manifest spends. Rows that are whole shares count as arrived.
@@ -85,6 +96,12 @@ impl Partial {
     pub fn to_come(&self) -> usize {
         let needed = self.manifest.train.shape().needed() * self.manifest.train.width();
         if self.is_arriving() { needed.saturating_sub(self.received as usize) } else { 0 }
+    }
+
+    /// At its pace so far, once it has been arriving for `least`.
+    pub fn time_left(&self, now: Time, least: Time) -> Option<Time> {
+        let taken = Some(now - self.begun_at).filter(|taken| *taken >= least)?;
+        Some(taken.mul_f64(self.to_come() as f64 / self.received.max(1) as f64))
     }
 
     fn payload_bytes(&self) -> usize {

@@ -88,7 +88,9 @@ impl Sender {
             let carried =
                 if path.is_stranger { 0 } else { bytes_in(round_trip * 2 + tuning.receipt_grace, path_kbit_s) };
             let widest = tuning.widest_first_window_at(downlink_kbit_s, round_trip);
-            carried.max(tuning.first_window).min(path.links.crowded_window.map_or(widest, |most| widest.min(most as usize)))
+            carried
+                .max(tuning.first_window)
+                .min(path.links.crowded_window.map_or(widest, |most| widest.min(most as usize)))
         });
     }
 

@@ -106,6 +106,13 @@ fn first_windows_that_a_crowded_hub_would_refuse_do_not_take_up_its_downlink() {
     assert!(crowded < roomy * 3 / 2, "{crowded} frames came, where {roomy} would do");
 }
 
+/// The hub's guess at its downlink is over three times too high.
+#[test]
+fn urgent_mail_passes_when_many_offices_first_write_to_a_thin_link_of_unknown_rate() {
+    let findings = splitmesh_lab::sim::explore_wide_seed(8_026_077, false, &[]).unwrap();
+    assert!(findings.breaches.is_empty(), "{:#?}", findings.breaches);
+}
+
 /// Thirty offices have backlogs for a thin one, or it for them, and all come online at once.
 #[test]
 fn urgent_notes_pass_while_many_offices_come_online_with_backlogs() {

@@ -103,6 +103,87 @@ fn a_half_received_message_goes_on_after_either_office_has_slept() {
     }
 }
 
+#[test]
+fn a_half_received_message_goes_on_after_its_recipient_restarts_and_leaves_nothing_on_disk() {
+    let whole = undisturbed_bytes();
+    for (ending, memory_mb) in [(Action::Kill(office(HUB)), 40), (Action::Stop(office(HUB)), 4)] {
+        let mut sim = hub_and_senders(1, 2.0, memory_mb);
+        sim.send(1, HUB, LARGEST);
+        for thirds in [1, 2] {
+            assert!(sim.run_until(minutes(2), |sim| share_bytes_sent(sim, 1) > whole * thirds / 3));
+            act(&mut sim, [ending, Action::Start(office(HUB))]);
+        }
+        assert_all_delivered(&mut sim, minutes(2));
+        let sent = share_bytes_sent(&sim, 1);
+        assert!(sent < whole * 5 / 4, "{sent} bytes for {whole}, after {ending:?}");
+        assert_eq!(sim.logged_transfers(HUB), 0);
+    }
+}
+
+#[test]
+fn the_logged_shares_of_a_message_are_erased_when_it_fails_or_is_abandoned() {
+    for is_abandoned in [false, true] {
+        let mut sim = hub_and_senders(1, 2.0, 40);
+        sim.send_within(1, HUB, LARGEST, seconds(20));
+        assert!(sim.run_until(seconds(10), |sim| sim.logged_transfers(HUB) == 1));
+        act(&mut sim, is_abandoned.then_some(Action::Kill(office(1))));
+        restart(&mut sim, HUB);
+        sim.run_for(seconds(5));
+        assert_eq!(sim.logged_transfers(HUB), 1);
+        // The relays go too, so that the day passes quickly.
+        act(&mut sim, relays(72).filter(|_| is_abandoned).map(Action::Kill));
+        sim.run_for(if is_abandoned { minutes(24 * 60 + 1) } else { seconds(30) });
+        assert_eq!((sim.logged_transfers(HUB), sim.readings().len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_fast_transfer_is_not_written_twice() {
+    let mut sim = hub_and_senders(1, 40.0, 40);
+    sim.send(1, HUB, LARGEST);
+    assert!(sim.run_until(minutes(1), |sim| sim.logged_transfers(HUB) > 0 || sim.readings().len() > 0));
+    assert_eq!(sim.logged_transfers(HUB), 0);
+}
+
+fn hub_with_little_room(senders: usize, up_mbit_s: f64) -> Sim {
+    let mut sim = hub_and_senders(senders, up_mbit_s, 40);
+    sim.set_faults(HUB, |faults| faults.disk_bytes = Some(48 << 20));
+    sim.send(1, HUB, 10);
+    assert!(sim.settle(minutes(1)));
+    sim
+}
+
+#[test]
+fn a_recipient_with_little_room_is_sent_large_mail_once() {
+    let (mut sim, whole) = (hub_with_little_room(1, 1000.0), undisturbed_bytes());
+    (0..4).for_each(|_| _ = sim.send_as(1, HUB, LARGEST, Mail { priority: Priority::Urgent, ..Mail::default() }));
+    assert_all_delivered(&mut sim, minutes(1));
+    assert!(share_bytes_sent(&sim, 1) < 4 * whole + whole / 10, "{} for 4 of {whole}", share_bytes_sent(&sim, 1));
+}
+
+#[test]
+fn a_fast_sender_does_not_wait_for_the_space_that_slow_ones_hold() {
+    let mut sim = hub_with_little_room(7, 1.0);
+    sim.configure(7, |config| config.uplink_kbit_s = Some(100_000));
+    sim.set_rates(Node::Office(7), 100.0, 100.0);
+    restart(&mut sim, 7);
+    (1..7).for_each(|slow| _ = sim.send(slow, HUB, LARGEST));
+    sim.run_for(seconds(5));
+    let row = sim.send(7, HUB, LARGEST);
+    assert_read_within(&mut sim, row, seconds(4));
+}
+
+#[test]
+fn a_sender_stays_within_its_memory_while_half_the_relays_are_away() {
+    let mut sim = hub_and_senders(1, 1000.0, 40);
+    act(&mut sim, relays(28).map(Action::Kill));
+    sim.run_for(seconds(2));
+    sim.send(1, HUB, LARGEST);
+    assert!(!sim.run_until(seconds(10), |sim| sim.status(1).unwrap().memory_bytes > 40 << 20));
+    act(&mut sim, relays(28).map(Action::Start));
+    assert_all_delivered(&mut sim, minutes(1));
+}
+
 /// Late shares complete the second message while its repair is still queued, and the recipient then drops it.
 #[test]
 fn a_transfer_that_its_recipient_drops_after_a_repair_is_sent_again() {

@@ -1,7 +1,7 @@
 //! An office is muted everywhere only on proof.
 
 use crate::support::*;
-use splitmesh_lab::sim::{Options, Sim, Thief, uniform_workload};
+use splitmesh_lab::sim::{Mail, Options, Sim, Thief, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Target};
 use splitmesh_protocol::wire::{Body, Frame};
 use splitmesh_roster::OfficeId;
@@ -74,6 +74,37 @@ fn a_recipient_that_crashes_under_three_senders_mutes_none_of_them() {
         assert!(sim.settle(seconds(20)));
     }
     assert_eq!(count_of(&sim, "muted"), 0);
+}
+
+/// Each share that comes after its transfer was dropped begins it again.
+#[test]
+fn a_stranger_whose_first_mail_finds_the_inbox_full_is_not_muted() {
+    let mut workload = uniform_workload(12, 72, 2);
+    workload.offices[RECIPIENT].delay_ms = 300.0;
+    let mut sim = up(&workload);
+    sim.set_faults(RECIPIENT, |faults| faults.inbox_limit = Some(0));
+    sim.send(RECIPIENT, SENDER, 10);
+    for channel in 0..24 {
+        sim.send_as(SENDER, RECIPIENT, 100, Mail { channel: Some(channel), ..Mail::default() });
+    }
+    sim.run_for(seconds(10));
+    assert_eq!((count_of(&sim, "inbox_full") > 0, count_of(&sim, "muted")), (true, 0));
+}
+
+#[test]
+fn a_flood_of_first_windows_at_five_times_a_thin_link_holds_other_mail_up_for_seconds() {
+    let mut workload = uniform_workload(12, 72, 3);
+    workload.offices[RECIPIENT].down_mbit_s = 0.4;
+    let mut sim = up(&workload);
+    sim.send(THIRD, RECIPIENT, 10);
+    assert!(sim.settle(minutes(1)));
+    let (mut thief, mut rows) = (Thief::new(&sim, THIRD, RECIPIENT).unwrap(), Vec::new());
+    for tick in 1..900 {
+        thief.send_whole_messages(&mut sim, 25_000);
+        sim.run_for(ms(100));
+        rows.extend((tick % 50 == 0).then(|| sim.send(SENDER, RECIPIENT, 1_000)));
+    }
+    rows.into_iter().for_each(|row| assert_read_within(&mut sim, row, seconds(8)));
 }
 
 #[test]

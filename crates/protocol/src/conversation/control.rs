@@ -104,6 +104,7 @@ impl Conversation {
             self.receiver.set_round_trip(Routes::new(cx, &self.their_links.report).least_delay() * 2);
             self.receiver.on_offer(cx, offer, frame.serial, key);
         }
+        frame.token.into_iter().for_each(|token| self.sender.on_first_token(token));
         if let Some(ack) = frame.ack {
             if ack.is_receiving {
                 self.asking.on_queue_seen(cx.now, cx.tuning);
@@ -217,6 +218,7 @@ impl Conversation {
     fn challenge(&mut self, cx: &mut Context, Unproven { serial, owed, knew }: Unproven) {
         let frame = Control {
             ask: owed.lanes,
+            token: Some(self.receiver.token(&mut self.rng)),
             report: Some(cx.links.report().clone()),
             greeting: Some(self.greeting(cx, knew)),
             ..self.next_frame(cx, Some(serial))

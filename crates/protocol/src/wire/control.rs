@@ -72,6 +72,9 @@ pub struct Control {
     /// Others are writing to the speaker too, so a first window that no ack has named is to be no wider than this.
     #[n(11)]
     pub crowded_window: Option<u32>,
+    /// In a challenge, for the shares that leave before the first ack.
+    #[n(12)]
+    pub token: Option<Token>,
 }
 
 pub type Known = [Option<Incarnation>; 2];
@@ -380,6 +383,7 @@ impl Control {
             protocol: Some(Self::PROTOCOL),
             delay_ms: None,
             crowded_window: None,
+            token: None,
         }
     }
 

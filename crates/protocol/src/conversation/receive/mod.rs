@@ -22,7 +22,7 @@ use crate::mailbox::Opener;
 use crate::order::{Cursors, Due, Place};
 use crate::pacer::bytes_in;
 use crate::store::{Cursor, Era, Incoming, StoredInbox, Watermark, inbox_disk_for};
-use crate::wire::{Ack, Demand, Latest, Offer, Serial, TransferId, Want};
+use crate::wire::{Ack, Demand, Latest, Offer, Serial, Token, TransferId, Want};
 use crate::{Incarnation, MessageId, OfficeTuning, QueueId, Stream, Time, Warning};
 use allowance::Allowance;
 use grants::Grants;
@@ -382,6 +382,11 @@ impl Receiver {
             is_fetching: cx.room.is_fetching.then_some(true),
             stock: self.offer.as_ref().and_then(|_| self.stock.ack(cx)),
         }
+    }
+
+    /// For a challenge, which promises nothing.
+    pub fn token(&mut self, rng: &mut fastrand::Rng) -> Token {
+        self.allowance.get_or_insert_default().token_for(0, rng)
     }
 
     /// Forgets what only a sender that has lately sent shares needs remembered.

@@ -5,7 +5,7 @@ use super::transfer::Transfer;
 use crate::conversation::context::Context;
 use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
-use crate::wire::{Ack, Control, Demand, Grant, Want};
+use crate::wire::{Ack, Control, Demand, Grant, Token, Want};
 use crate::{OfficeTuning, Time};
 use splitmesh_sharing::Priority;
 
@@ -92,6 +92,13 @@ impl Sender {
                 .max(tuning.first_window)
                 .min(path.links.crowded_window.map_or(widest, |most| widest.min(most as usize)))
         });
+    }
+
+    /// An ack's may be newer.
+    pub fn on_first_token(&mut self, token: Token) {
+        if self.token == Token::default() {
+            self.token = token;
+        }
     }
 
     /// Call once the transfers have taken the ack. Returns whether it grants more.

@@ -3,6 +3,7 @@
 mod common;
 
 use common::{Network, Office, eventually, seeded_bytes};
+use rustix::process::Signal;
 use std::fs;
 
 const BODY: u64 = 2_000_000;
@@ -25,12 +26,12 @@ fn a_half_received_message_goes_on_after_its_recipient_is_killed_and_its_shares_
     let (sender, recipient) = network.pair();
     recipient.set("downlink_kbit_s", "4000");
     recipient.kill();
-    let slow = recipient.start();
+    let mut slow = recipient.start();
     recipient.wait_for_can_send(true);
     let body = seeded_bytes(1, BODY as usize);
     let id = sender.send(recipient, &body, &[]);
     eventually("as much as the body is on disk", || (logged_bytes(recipient) > BODY).then_some(()));
-    drop(slow);
+    slow.stop(Signal::KILL);
 
     let (logged, sent_before) = (logged_bytes(recipient), share_bytes_sent(sender));
     recipient.set("downlink_kbit_s", "100000");
@@ -40,6 +41,7 @@ fn a_half_received_message_goes_on_after_its_recipient_is_killed_and_its_shares_
     assert!(recipient.run(&["recv"]).ok().0.stdout == body);
     eventually("its shares are erased", || (logged_bytes(recipient) == 0).then_some(()));
 
-    let ledger = sender.get(&format!("/v1/messages/{id}/ledger"));
-    panic!("{logged} {sent_before} {sent_after} {ledger}");
+    // Every share of the first wave may be needed again, less those that were logged.
+    let audit = sender.get("/v1/audit");
+    panic!("{logged} {sent_before} {sent_after} {}", &audit.to_string()[..600]);
 }

@@ -4,7 +4,7 @@ use super::allowance::{PERIOD, Unexplained};
 use super::partial::Partial;
 use super::{Receiver, StandingOffer};
 use crate::conversation::context::{Context, Event};
-use crate::link_manager::Excess;
+use crate::link_manager::{Excess, Kind};
 use crate::pacer::bytes_in;
 use crate::wire::{Manifest, Serial, ShareFrame, StockFrame, Token, TransferId};
 use crate::{Incarnation, OfficeTuning};
@@ -172,14 +172,15 @@ impl Receiver {
     fn excess(&self, cx: &Context, unexplained: Unexplained) -> Excess {
         let Unexplained { kind, earned, promised, first_windows, .. } = unexplained;
         let (tuning, room) = (cx.tuning, &cx.room.receiving);
-        // Until it had heard from this office, it may have been sending on a predecessor's credit.
-        let inherits = room.has_predecessor && self.met_at.is_none_or(|at| cx.now < at + PERIOD);
-        let assumed = tuning
-            .widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP)
-            .max(tuning.first_window);
-        let inherited =
-            if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
-        let allowed = earned + promised + first_windows * (assumed + tuning.urgent_window) as u64 + inherited as u64;
+        // Until it had heard from this office, it may have been sending on a predecessor's credit and token.
+        let inherits = kind == Kind::Late && room.has_predecessor && self.met_at.is_none_or(|at| cx.now < at + PERIOD);
+        let widest = match kind {
+            Kind::Late => tuning.widest_first_window_at(Some(room.highest_kbit_s), OfficeTuning::LONGEST_ROUND_TRIP),
+            _ => 0,
+        };
+        let window = widest.max(tuning.first_window) + tuning.urgent_window;
+        let inherited = if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
+        let allowed = earned + promised + first_windows * window as u64 + inherited as u64;
         Excess { allowed, kind, has_heard: self.met_at.is_some() }
     }
 

@@ -41,8 +41,9 @@ pub(crate) enum Kind {
     Forgeable,
     /// Bytes of shares that bear a token.
     Late,
-    /// Bytes of shares that do not.
+    /// Bytes of shares that do not, and the number of their transfers.
     Blind,
+    BlindTransfers,
 }
 
 /// One source's useless bytes of one kind.

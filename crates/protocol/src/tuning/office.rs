@@ -56,6 +56,8 @@ pub struct OfficeTuning {
     // Credit.
     /// What a sender may have on its way with no grant, until it knows more: about what a field link sends in one round trip.
     pub first_window: usize,
+    /// The transfers that it may begin before it has a token, with a few more if they are urgent.
+    pub first_transfers: usize,
     /// The most that it may assume on a long, fast path.
     pub widest_first_window: usize,
     /// What urgent mail may have on its way, whatever the recipient says.
@@ -212,6 +214,11 @@ impl OfficeTuning {
         (carried / self.horizon_bytes_a_transfer).clamp(*self.transfers.start(), *self.transfers.end())
             + self.preparing * (Priority::Bulk as usize - priority as usize)
     }
+
+    /// How many may begin before the first token.
+    pub(crate) fn first_transfers_for(&self, priority: Priority) -> usize {
+        self.first_transfers + if priority == Priority::Urgent { self.preparing } else { 0 }
+    }
 }
 
 impl Default for OfficeTuning {
@@ -245,6 +252,7 @@ impl Default for OfficeTuning {
             longest_probe_of_stranger: seconds(20),
 
             first_window: 384 * KIB,
+            first_transfers: 4,
             widest_first_window: 4096 * KIB,
             urgent_window: 64 * KIB,
             window_life: seconds(5),

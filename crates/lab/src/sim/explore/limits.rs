@@ -25,7 +25,7 @@ const LIMITS: &[(&str, Shrink)] = &[
     ("train_bytes", |it, random| it.office.train_bytes = random.usize(16..256) * KIB),
     ("turn_bytes", |it, random| it.office.turn_bytes = random.usize(8..128) * KIB),
     ("first_window", |it, random| it.office.first_window = random.usize(64..256) * KIB),
-    ("transfers", |it, random| it.office.transfers = 2..=random.usize(2..8)),
+    ("first_transfers", |it, random| it.office.first_transfers = random.usize(2..8)),
     ("scratch_bytes", |it, random| it.office.scratch_bytes = 12 * MIB..=random.usize(12..24) * MIB),
     ("sender_quota", |it, random| it.office.sender_quota = random.usize(10..16) * MIB),
     ("idle_transfer", |it, random| it.office.idle_transfer = Duration::from_secs(random.u64(3..8))),

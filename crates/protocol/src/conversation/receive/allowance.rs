@@ -6,10 +6,13 @@
 
 use crate::Time;
 use crate::link_manager::Kind;
-use crate::wire::Token;
+use crate::wire::{Token, TransferId};
 
 /// What a sender has earned excuses late copies for one to two of these. No relay keeps a frame for longer.
 pub(super) const PERIOD: Time = Time::from_secs(60);
+
+/// More than an honest sender begins with no token, over several starts.
+const BLIND_TRANSFERS_KEPT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Allowance {
@@ -21,6 +24,8 @@ pub(super) struct Allowance {
     /// This one and the last.
     periods: [Period; 2],
     period_ends_at: Time,
+    /// The last transfers that came with no token. One that is dropped begins again with its next share.
+    blind_transfers: Vec<TransferId>,
 }
 
 /// Time does not end a round, since either office may have been paused with shares in flight.
@@ -114,6 +119,16 @@ impl Allowance {
         let promised = self.rounds.iter().map(|round| round.promised).fold(self.promised, u64::max);
         let earned = period.earned + last.earned;
         Unexplained { kind: Kind::Late, total: period.late, earned, promised, first_windows: 1 }
+    }
+
+    /// Whether this is a new transfer with no token, and not the sender's first.
+    pub fn note_blind_transfer(&mut self, id: TransferId) -> bool {
+        if self.blind_transfers.contains(&id) {
+            return false;
+        }
+        self.blind_transfers.truncate(BLIND_TRANSFERS_KEPT - 1);
+        self.blind_transfers.insert(0, id);
+        self.blind_transfers.len() > 1
     }
 }
 

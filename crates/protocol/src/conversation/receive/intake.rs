@@ -9,7 +9,7 @@ use crate::pacer::bytes_in;
 use crate::wire::{Manifest, Serial, ShareFrame, StockFrame, Token, TransferId};
 use crate::{Incarnation, OfficeTuning};
 use splitmesh_flow::Lane;
-use splitmesh_sharing::{STRIPE_LEN, TagKey};
+use splitmesh_sharing::{Priority, STRIPE_LEN, TagKey};
 
 /// What became of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,7 +52,9 @@ impl Receiver {
         };
         let is_explained =
             is_taken && self.allowance.get_or_insert_default().explains(cx.now, frame.token, len as u64, unasked);
-        if !is_explained && !self.note_unexplained(cx, (back, Some(frame.token)), len, is_genuine) {
+        if !is_explained
+            && !self.note_unexplained(cx, (back, Some(frame.token)), (len, is_taken.then_some(id)), is_genuine)
+        {
             return Intake::BadTag;
         }
         if needs_booking || self.has_refused != had_refused { Intake::TakenWithNews } else { intake }
@@ -136,7 +138,8 @@ impl Receiver {
         let speaker = Serial { incarnation: frame.header.incarnation, count: frame.header.start }.speaker();
         let is_of_living = self.offer.as_ref().is_some_and(|standing| standing.serial.speaker() == speaker);
         if !is_of_living || !self.stock.wants(cx, frame) {
-            let may_be_genuine = self.note_unexplained(cx, (back, None), frame.data.len(), || frame.is_tagged_by(key));
+            let may_be_genuine =
+                self.note_unexplained(cx, (back, None), (frame.data.len(), None), || frame.is_tagged_by(key));
             return if may_be_genuine { Intake::Spare } else { Intake::BadTag };
         }
         if !frame.is_tagged_by(key) {
@@ -154,10 +157,15 @@ impl Receiver {
         &mut self,
         cx: &mut Context,
         (back, token): (Lane, Option<Token>),
-        len: usize,
+        (len, taken_for): (usize, Option<TransferId>),
         is_genuine: impl Fn() -> bool,
     ) -> bool {
-        let bytes = self.allowance.get_or_insert_default().note_unexplained(cx.now, token, len as u64);
+        let allowance = self.allowance.get_or_insert_default();
+        let bytes = allowance.note_unexplained(cx.now, token, len as u64);
+        if bytes.kind == Kind::Blind && taken_for.is_some_and(|id| allowance.note_blind_transfer(id)) {
+            let allowed = bytes.first_windows * cx.tuning.first_transfers_for(Priority::Urgent) as u64;
+            cx.emit(Event::Excess(back, 1, Excess { allowed, kind: Kind::BlindTransfers, ..self.excess(cx, bytes) }));
+        }
         // Counting by relay is dear, so what can do no harm is left out.
         let harmless = bytes_in(cx.tuning.queue_target, cx.room.receiving.downlink_kbit_s).min(cx.tuning.first_window);
         if bytes.total <= bytes.earned + harmless as u64 {
@@ -179,7 +187,8 @@ impl Receiver {
             _ => 0,
         };
         let window = widest.max(tuning.first_window) + tuning.urgent_window;
-        let inherited = if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
+        let inherited =
+            if inherits { bytes_in((tuning.horizon + self.round_trip) * 3, room.highest_kbit_s) } else { 0 };
         let allowed = earned + promised + first_windows * window as u64 + inherited as u64;
         Excess { allowed, kind, has_heard: self.met_at.is_some() }
     }

@@ -1,10 +1,10 @@
 //! Chooses the transfers whose frames go to the share log, and takes those back after a start.
 
 use super::Receiver;
-use crate::Time;
 use crate::conversation::context::{Context, Event};
 use crate::job::{LogEdit, LogName};
-use crate::wire::{Manifest, ShareFrame, TransferId};
+use crate::wire::{Manifest, Offer, QueueOffer, ShareFrame, TransferId};
+use crate::{Incarnation, Time};
 use splitmesh_sharing::{MAX_BODY, TagKey};
 
 /// A transfer that will take longer yet is worth writing twice.
@@ -25,6 +25,17 @@ impl Receiver {
         {
             self.logged.insert(id, transfer);
             cx.emit(Event::Log(LogEdit::Append(LogName { from: cx.peer, transfer }, frame.to_bytes())));
+        }
+    }
+
+    /// A sender that has withdrawn its last message makes no more offers, so no later one would end that transfer.
+    pub(super) fn drop_logged_unless_owed(&mut self, offer: &Offer, living: Incarnation) {
+        let owes = |queue: &QueueOffer| {
+            let next = self.cursors.next((queue.stream, queue.ended.unwrap_or(living)));
+            queue.is_cut || queue.owed.end() > next
+        };
+        if !self.logged.is_empty() && !self.cursors.has_damage() && !offer.queues.iter().any(owes) {
+            self.transfers.drop_if(|id, partial| self.logged.contains_key(&id) && partial.is_arriving());
         }
     }
 

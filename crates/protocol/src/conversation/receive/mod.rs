@@ -166,6 +166,7 @@ impl Receiver {
                     && partial.is_arriving()
             });
         }
+        self.drop_logged_unless_owed(&offer, serial.incarnation);
         // An epoch that the sender cannot vouch for is taken to be the highest, so that nothing passes for later.
         let known = cx.links.roster().epoch(cx.peer).map_or(0, |epoch| epoch.number);
         let era = Era { key, epoch: offer.epoch.map_or(u32::MAX, |epoch| epoch.max(known)) };

@@ -86,8 +86,11 @@ impl Sender {
         self.window.assume(cx.now, tuning, || {
             let round_trip = Routes::new(cx, &path.links.report).least_delay() * 2;
             // A stranger may be absent, and shares with no token are held to the least.
-            let carried =
-                if path.is_stranger || token == Token::default() { 0 } else { bytes_in(round_trip * 2 + tuning.receipt_grace, path_kbit_s) };
+            let carried = if path.is_stranger || token == Token::default() {
+                0
+            } else {
+                bytes_in(round_trip * 2 + tuning.receipt_grace, path_kbit_s)
+            };
             let widest = tuning.widest_first_window_at(downlink_kbit_s, round_trip);
             carried
                 .max(tuning.first_window)

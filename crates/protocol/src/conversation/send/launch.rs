@@ -9,7 +9,7 @@ use crate::conversation::peer_links::Basis;
 use crate::conversation::routes::Routes;
 use crate::pacer::{bytes_in, time_to_send};
 use crate::store::{Load, Loaded, Reason};
-use crate::wire::Manifest;
+use crate::wire::{Manifest, Token};
 use crate::{Time, Warning};
 use splitmesh_sharing::{Error, Key, Priority, Shares};
 
@@ -120,7 +120,8 @@ impl Sender {
         let awaits_company =
             cx.now < self.next_train_at && priority != Priority::Urgent && queue.ready_bytes() < tuning.prompt_train;
         let is_due = (is_link_short && !awaits_company || fills_pipeline)
-            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority);
+            && self.transfers.len() < tuning.transfers_at(self.downlink.kbit_s(), priority)
+            && (self.token != Token::default() || self.blind_transfers < tuning.first_transfers_for(priority));
         let is_futile = queue.is_next_unkeyed() && self.planning.is_futile(cx, path.links);
         let is_empty = queue.ready.is_empty();
         // Shares take more memory than their messages, so a load leaves room for them.
@@ -206,6 +207,7 @@ impl Sender {
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left(queue.id.stream.priority(), cx.tuning))));
         }
+        self.blind_transfers += usize::from(self.token == Token::default());
         self.last_launched = Some(queue.id.stream);
         let (gap, burst) = (cx.tuning.train_gap, cx.tuning.train_burst);
         self.next_train_at = (self.next_train_at.max(cx.now.saturating_sub(gap * burst))).min(cx.now) + gap;

@@ -59,6 +59,8 @@ pub(crate) struct Sender {
     /// From the newest ack, and when that came.
     pub(super) token: Token,
     pub(super) acked_at: Time,
+    /// The transfers that began before the first token.
+    pub(super) blind_transfers: usize,
     pub(super) downlink: Pacer,
     pub(super) delivered: Throughput,
     /// The count of the first control frame whose answer tells what the recipient holds. `None` once that has come.
@@ -99,6 +101,7 @@ impl Sender {
             window: FirstWindow::default(),
             token: Token::default(),
             acked_at: now,
+            blind_transfers: 0,
             downlink: Pacer::new(None, pace_ahead),
             delivered: Throughput::default(),
             awaits_answer_to: Some(0),

@@ -3,6 +3,7 @@
 use super::planning::{Plan, stored_plan, train_limit};
 use super::queue::Queue;
 use super::sender::{Path, Sender};
+use super::stock::OwnStock;
 use super::transfer::Transfer;
 use crate::conversation::context::{Context, Event};
 use crate::conversation::peer_links::Basis;
@@ -41,7 +42,8 @@ impl Sender {
             queue.unload(keep.max(wanted).max(if keep > 0 { queue.first_ready_bytes() } else { 0 }));
         }
         let (is_idle, kbit_s) = (may_launch && self.may_stock(cx), self.kbit_s(cx));
-        let stock_due = self.stock.step(cx, is_idle.then_some((path.links, kbit_s)), &mut self.rng);
+        let idle = is_idle.then_some((path.links, kbit_s));
+        let stock_due = self.stock.as_mut().map_or(Time::MAX, |stock| stock.step(cx, idle, &mut self.rng));
         let has_unsent = self.outbox.queues().iter().any(Queue::has_unsent);
         let train_due = if has_unsent { self.next_train_at } else { Time::MAX };
         let retry_at = [self.planning.retry_at(), stock_due, train_due].into_iter().filter(|at| cx.now < *at);
@@ -194,7 +196,12 @@ impl Sender {
             queue.keyed_at = cx.now;
         }
         let (checked, spends, stock) = match messages[0].keying {
-            None => self.stock.spend(cx, path.links, &plan.train, plan.checked),
+            None => self.stock.get_or_insert_with(|| Box::new(OwnStock::new(self.term))).spend(
+                cx,
+                path.links,
+                &plan.train,
+                plan.checked,
+            ),
             Some(_) => (plan.checked, None, Vec::new()),
         };
         let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };

@@ -18,7 +18,7 @@ impl Sender {
         }
         self.newest_ack = count;
         self.discount_waiting(cx);
-        self.stock.on_ack(ack.stock.take().unwrap_or_default());
+        self.stock.iter_mut().for_each(|stock| stock.on_ack(ack.stock.take().unwrap_or_default()));
         self.awaits_answer_to.take_if(|first| ack.answers >= Some(*first));
         let is_news = self.outbox.on_ack(cx, &ack);
         self.note_fetching(cx, ack.is_fetching.is_some());

@@ -53,7 +53,9 @@ pub(crate) struct Sender {
     /// In the order that they were launched.
     pub(super) transfers: Vec<Transfer>,
     pub(super) planning: Planning,
-    pub(super) stock: OwnStock,
+    /// None until a message has been keyed. The term numbers its columns.
+    pub(super) stock: Option<Box<OwnStock>>,
+    pub(super) term: u32,
     pub(super) depositor: Option<Box<Depositor>>,
     pub(super) window: FirstWindow,
     /// From the newest ack, and when that came.
@@ -96,7 +98,8 @@ impl Sender {
             outbox: Outbox::default(),
             transfers: Vec::new(),
             planning: Planning::default(),
-            stock: OwnStock::new(term),
+            stock: None,
+            term,
             depositor: None,
             window: FirstWindow::default(),
             token: Token::default(),
@@ -264,7 +267,7 @@ impl Sender {
         }
         self.drop_transfers(|_| true);
         if !is_planted(Bug::StockOutlivesRecipient) {
-            self.stock.discard();
+            self.stock.iter_mut().for_each(|stock| stock.discard());
         }
         for queue in self.outbox.queues_mut() {
             queue.unload(0);
@@ -399,16 +402,18 @@ impl Sender {
     }
 
     pub fn stock_bytes(&self) -> usize {
-        self.stock.bytes()
+        self.stock.as_ref().map_or(0, |stock| stock.bytes())
     }
 
     pub fn on_drawn(&mut self, ticket: u64, bytes: Option<Vec<u8>>) {
-        self.stock.on_drawn(ticket, bytes);
+        if let Some(stock) = &mut self.stock {
+            stock.on_drawn(ticket, bytes);
+        }
     }
 
     /// When a frame of stock may go. Like a share, it waits for the recipient's downlink.
     pub fn stock_at(&self, cx: &Context) -> Time {
-        match self.stock.has_unsent() && self.may_stock(cx) {
+        match self.stock.as_ref().is_some_and(|stock| stock.has_unsent()) && self.may_stock(cx) {
             true if self.downlink.is_full(cx.now) => self.downlink.refill_at(),
             true => cx.now,
             false => Time::MAX,
@@ -424,7 +429,7 @@ impl Sender {
         if self.stock_at(cx) > cx.now {
             return None;
         }
-        let (first, frame) = self.stock.next_frame(cx, key)?;
+        let (first, frame) = self.stock.as_mut()?.next_frame(cx, key)?;
         self.downlink.charge(cx.now, crate::wire::cost_on_link(frame.len()));
         Some((first, frame))
     }

@@ -42,9 +42,8 @@ pub fn age(args: &AgeArgs) -> Result<bool> {
     let mut options = Options { any_mailbox: true, wide: true, ..Options::new(args.seed) };
     options.deployment.policy = Policy { spies: 1, jammers: 1 };
     let mut sim = Sim::new(&uniform_workload(3, 6, OFFICES), options)?;
-    sim.use_real_stores(24 * HOUR * u32::from(args.history_days))?;
+    sim.use_real_stores(24 * HOUR * u32::from(args.history_days), Some(DISK_BYTES))?;
     sim.set_mailbox(ON_SHIFTS, Some(MAILBOX));
-    (0..OFFICES).for_each(|office| sim.set_faults(office, |faults| faults.disk_bytes = Some(DISK_BYTES)));
     sim.bring_up();
     let (mut random, mut gauges, mut first_rows) = (Rng::with_seed(args.seed), Gauges::new(), Vec::new());
     for day in 0..usize::from(args.days) {
@@ -111,11 +110,7 @@ fn real_store(sim: &Sim, office: usize) -> &RealStore {
 /// At the end of a day, when no mail has moved for a while. `first_rows` has each day's first message, which the first
 /// office sent. A message's key lasts for a day and up to an hour, and its record at least as long.
 fn check_upkeep(sim: &mut Sim, first_rows: &[usize], history_days: usize) -> Result<()> {
-    for office in 0..OFFICES {
-        if let blocks @ 1.. = real_store(sim, office).unerased_blocks()? {
-            sim.checker.breach(Promise::Secrecy, format_args!("office {office} has not erased {blocks} blocks"));
-        }
-    }
+    sim.check_erasure()?;
     for (days_ago, is_kept) in [(history_days.max(1), true), (history_days.max(1) + 1, false)] {
         let Some(id) = first_rows.len().checked_sub(days_ago).and_then(|day| sim.id(first_rows[day])) else { continue };
         if real_store(sim, 0).remembers(id)? != Some(is_kept) {

@@ -1,5 +1,6 @@
 //! What an office's store holds durably. A snapshot is a clone.
 
+use super::office::Files;
 use splitmesh_protocol::store::{Draft, EpochState, MemoryTables, Outgoing, Progress, Tables};
 use splitmesh_protocol::{LogName, MessageId, ShareLog, Stream, Time};
 use splitmesh_roster::OfficeId;
@@ -12,6 +13,10 @@ pub struct Disk {
     pub tables: MemoryTables,
     pub running_time: Time,
     pub history: History,
+    /// Some sent mail has been damaged, which happens only to the model.
+    pub is_damaged: bool,
+    /// In a copy, if the office has a real store.
+    pub files: Option<Arc<Files>>,
     pub share_log: HeapShareLog,
 }
 

@@ -54,6 +54,9 @@ pub struct ExploreArgs {
     /// Also shrink the limits, draw large mail and overload, and bound pauses, resent bytes and memory
     #[arg(long, conflicts_with = "only_mailboxes")]
     pub wide: bool,
+    /// Give the offices the node's own store and upkeep, in place of the model's
+    #[arg(long, conflicts_with = "wide")]
+    pub real_stores: bool,
     /// Run only the wide seeds with these remainders by 16: 13,14,15 are the overloads
     #[arg(long, requires = "wide", value_delimiter = ',', value_name = "REMAINDERS")]
     pub only: Vec<u64>,
@@ -115,7 +118,8 @@ pub fn explore(args: &ExploreArgs) -> Result<bool> {
         while let Some(seed) = seeds.lock().ok().and_then(|mut seeds| seeds.next()) {
             // A thread's name puts the seed in the message of a panic.
             let (trace, wide, lifted) = (args.trace, args.wide, args.lift.clone());
-            let run = move || if wide { explore_wide_seed(seed, trace, &lifted) } else { explore_seed(seed, trace) };
+            let options = Options { trace, real_stores: args.real_stores, ..Options::new(seed) };
+            let run = move || if wide { explore_wide_seed(seed, trace, &lifted) } else { explore_with(options) };
             let worker = thread::Builder::new().name(format!("seed {seed}")).spawn(run)?;
             let mut findings =
                 worker.join().unwrap_or_else(|_| Ok(panicked(seed))).with_context(|| format!("seed {seed}"))?;
@@ -152,7 +156,17 @@ fn panicked(seed: u64) -> Findings {
 
 /// Runs one seed on this thread.
 pub fn explore_seed(seed: u64, trace: bool) -> Result<Findings> {
-    play_faults(seed, Options { trace, ..Options::new(seed) }).map(|sim| Findings::of(seed, sim))
+    explore_with(Options { trace, ..Options::new(seed) })
+}
+
+fn explore_with(options: Options) -> Result<Findings> {
+    let seed = options.seed;
+    let mut sim = play_faults(seed, options)?;
+    if sim.options.real_stores && sim.checker.breaches.is_empty() {
+        sim.run_for(Duration::from_secs(2));
+        sim.check_erasure()?;
+    }
+    Ok(Findings::of(seed, sim))
 }
 
 fn random_of(seed: u64) -> fastrand::Rng {

@@ -8,7 +8,7 @@ mod real_store;
 
 pub use clients::{Answer, Reader};
 pub use log::{Entry, Log, MemberProcess, Proposal, Proposer};
-pub use real_store::RealStore;
+pub use real_store::{Files, RealStore};
 
 use super::checker;
 use super::context::{Context, Event, Line, Step};
@@ -72,7 +72,6 @@ pub struct OfficeNode {
     pub config: OfficeConfig,
     pub disk: Disk,
     pub snapshot: Option<Disk>,
-    /// It cannot be rolled back, or run as members.
     pub real_store: Option<Box<RealStore>>,
     pub faults: MachineFaults,
     /// By row. The client keeps trying each until it has an answer.
@@ -214,6 +213,18 @@ impl OfficeNode {
         Self { disk, faults, is_twin: true, ..Self::new(self.id, self.config.clone(), false) }
     }
 
+    pub fn copy_of_disk(&self) -> Disk {
+        let files = self.real_store.as_ref().map(|real| real.files().expect("its files can be read").into());
+        Disk { files, ..self.disk.clone() }
+    }
+
+    /// It must be down.
+    pub fn go_back_to(&mut self, mut disk: Disk) {
+        let files = disk.files.take().unwrap_or_default();
+        self.real_store.iter_mut().for_each(|real| real.go_back_to(&files).expect("its files can be written"));
+        self.disk = disk;
+    }
+
     pub fn office(&self) -> Option<&Office> {
         if let Audience::Office(office) = &self.process.as_ref()?.audience { Some(office) } else { None }
     }
@@ -245,7 +256,7 @@ impl OfficeNode {
         }
         let mut stored = self.disk.tables.open();
         if let Some(real) = &mut self.real_store {
-            let opened = real.open((roster.network(), id), identity, incarnation);
+            let opened = real.open((roster.network(), id), identity, (incarnation, stored.header.epoch_state));
             (stored, self.disk.running_time) = opened.expect("a real store opens whole");
             self.disk.tables.header.stream_key = stored.header.stream_key;
         }
@@ -366,8 +377,10 @@ impl OfficeNode {
                 Task::Load(load) => {
                     // Commits may overtake it, so its answer can be out of date.
                     let fails = context.random.f64() < faults.failing_reads;
-                    let from_model = || store::load(&mut self.disk.tables, &load).ok();
-                    let loaded = self.real_store.as_ref().map_or_else(from_model, |real| real.load(&load));
+                    let loaded = match self.real_store.as_ref().filter(|_| !self.disk.is_damaged) {
+                        Some(real) => real.load(&load),
+                        None => store::load(&mut self.disk.tables, &load).ok(),
+                    };
                     let loaded = loaded.filter(|_| !fails);
                     if fails {
                         context.count("failed read");
@@ -401,7 +414,8 @@ impl OfficeNode {
     }
 
     fn keep_up(&mut self, context: &mut Context) {
-        if let Some(due_in) = self.real_store.as_mut().and_then(|real| real.keep_up(context.clock())) {
+        let real = self.real_store.as_mut().filter(|_| !self.faults.disk_full);
+        if let Some(due_in) = real.and_then(|real| real.keep_up(context.clock())) {
             context.events.after(nanos(due_in), Event::Office(context.starts, OfficeEvent::Upkeep));
         }
         self.tell_limits(context);
@@ -414,8 +428,8 @@ impl OfficeNode {
             .min(left_of(self.faults.disk_bytes, header.inbox_bytes + header.outbox_bytes));
         let Some(process) = &mut self.process else { return };
         process.audience.office_mut().into_iter().for_each(|office| office.set_budget_spent(self.faults.budget_spent));
-        let new_room = match &mut self.real_store {
-            Some(real) => real.new_inbox_room(self.faults.disk_bytes),
+        let new_room = match self.real_store.as_mut().filter(|real| real.volume.is_some()) {
+            Some(real) => real.new_inbox_room(),
             None => process.inbox_room.report(room, &header),
         };
         if let Some(room) = new_room {

@@ -7,6 +7,7 @@ use super::pipe::Pipe;
 use super::request::Request;
 use super::world::Sim;
 use crate::check::Breach;
+use crate::check::Promise;
 use crate::workload::{Message, Node, Priority};
 use splitmesh_protocol::store::{Carriage, Outgoing, Progress};
 use splitmesh_protocol::{Activity, MessageId, OfficeConfig, OfficeStatus, Relay, RelayStats};
@@ -35,10 +36,21 @@ impl Default for Mail {
 
 impl Sim {
     /// Gives every office the node's own store and upkeep, with a history of `retention`. Call before they first start.
-    pub fn use_real_stores(&mut self, retention: Duration) -> anyhow::Result<()> {
+    pub fn use_real_stores(&mut self, retention: Duration, volume: Option<u64>) -> anyhow::Result<()> {
         for office in 0..self.offices() {
-            let store = Box::new(super::office::RealStore::new(retention)?);
+            let store = Box::new(super::office::RealStore::new(retention, volume)?);
             self.at_office(office, |node, _| node.real_store = Some(store));
+        }
+        Ok(())
+    }
+
+    /// Call when no mail has moved for a while.
+    pub(super) fn check_erasure(&mut self) -> anyhow::Result<()> {
+        for office in 0..self.offices() {
+            let unerased = self.office_node(office).real_store.as_ref().map(|real| real.unerased_blocks());
+            if let Some(blocks @ 1..) = unerased.transpose()? {
+                self.checker.breach(Promise::Secrecy, format_args!("office {office} has not erased {blocks} blocks"));
+            }
         }
         Ok(())
     }

@@ -44,6 +44,8 @@ pub struct Options {
     pub thorough: bool,
     /// Run busy hosts on the current thread pool. The result is the same.
     pub parallel: bool,
+    /// The explorer gives its offices the node's own store and upkeep.
+    pub real_stores: bool,
     /// Print each fault, durable write, warning and frame between offices.
     pub trace: bool,
 }
@@ -59,6 +61,7 @@ impl Options {
             any_mailbox: false,
             thorough: true,
             parallel: false,
+            real_stores: false,
             trace: false,
         }
     }

@@ -72,6 +72,13 @@ fn explore_sums_up_its_seeds_and_refuses_a_bad_range() {
 }
 
 #[test]
+fn the_nodes_own_store_agrees_with_the_model_under_every_kind_of_seed() {
+    let output =
+        lab(&["explore", "--real-stores", "--seeds", "0..12", "--jobs", "2"], tempfile::tempdir().unwrap().path());
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("12 seeds, "), "{output:?}");
+}
+
+#[test]
 fn offices_age_with_the_nodes_own_store_which_erases_and_forgets_on_time() {
     let output = lab(&["age", "--days", "2", "--history-days", "1"], tempfile::tempdir().unwrap().path());
     assert!(output.status.success() && String::from_utf8_lossy(&output.stdout).contains("2 days, "), "{output:?}");

@@ -94,6 +94,9 @@ pub fn draw(
     options.deployment.office_links = (links_each * operators) as u16;
     options.deployment.unknown_reach = random.bool();
     let mut sim = Sim::new(&workload, options)?;
+    if sim.options.real_stores {
+        sim.use_real_stores(std::time::Duration::from_hours(24), None)?;
+    }
     for office in 0..offices {
         sim.configure(office, |config| {
             if random.u8(..4) == 0 {

@@ -406,7 +406,7 @@ impl Schedule {
 
     fn keep_copy(&mut self, sim: &mut Sim) -> Result<()> {
         let offices = self.offices();
-        self.copies.extend(offices.into_iter().map(|office| (office, sim.office_node(office).disk.clone())));
+        self.copies.extend(offices.into_iter().map(|office| (office, sim.office_node(office).copy_of_disk())));
         Ok(())
     }
 

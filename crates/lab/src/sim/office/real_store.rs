@@ -1,22 +1,32 @@
 //! The node's own store and upkeep, on real files and the simulation's clock.
 //!
 //! It takes every commit beside the model disk, which the checker reads. The office starts from it, loads its mail from it
-//! and hears its room from it, so whatever upkeep erases, forgets or miscounts shows as a breach.
+//! and may hear its room from it, so whatever upkeep erases, forgets or miscounts shows as a breach.
 
 use anyhow::{Result, ensure};
 use splitmesh_node::net::Clock;
 use splitmesh_node::store::{DiskKey, Limits, Store, Upkeep};
-use splitmesh_protocol::store::{self, Change, Command, Load, Loaded, Stored};
+use splitmesh_protocol::store::{self, Change, Command, EpochState, Load, Loaded, Stored, Tables};
 use splitmesh_protocol::{Incarnation, MessageId, Time};
 use splitmesh_roster::{Identity, NetworkId, OfficeId};
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
 use std::time::Duration;
 use tempfile::TempDir;
 
 /// The unit in which the file of bodies is used and erased.
 const BLOCK: usize = 4096;
 
+/// A store's files, by name.
+pub type Files = BTreeMap<OsString, Vec<u8>>;
+
 pub struct RealStore {
     dir: TempDir,
+    /// It stays when the office gets a new identity, as if its successor had been given the recovery key.
+    key: Option<DiskKey>,
+    /// The size of a volume that holds nothing else. Without one, the model's faults decide the inbox's room.
+    pub volume: Option<u64>,
     limits: Limits,
     /// `None` while the office is down.
     running: Option<(Store, Upkeep)>,
@@ -25,11 +35,11 @@ pub struct RealStore {
 }
 
 impl RealStore {
-    pub fn new(retention: Duration) -> Result<Self> {
+    pub fn new(retention: Duration, volume: Option<u64>) -> Result<Self> {
         // A simulated crash loses no synced write, so nothing is gained by waiting for a disk.
         let dir = tempfile::tempdir_in("/dev/shm")?;
         let limits = Limits { outbox: super::UNLIMITED, retention, history_bytes: u64::MAX };
-        Ok(Self { dir, limits, running: None, wakes_at: Time::MAX })
+        Ok(Self { dir, key: None, volume, limits, running: None, wakes_at: Time::MAX })
     }
 
     /// Returns what it holds, and its running time.
@@ -37,11 +47,17 @@ impl RealStore {
         &mut self,
         owner: (NetworkId, OfficeId),
         identity: &Identity,
-        living: Incarnation,
+        (living, epoch_state): (Incarnation, EpochState),
     ) -> Result<(Stored, Time)> {
-        let (mut store, stored) = Store::open(self.dir.path(), (owner, &DiskKey::of(identity)), living, self.limits)?;
+        let key = self.key.get_or_insert_with(|| DiskKey::of(identity));
+        let (mut store, mut stored) = Store::open(self.dir.path(), (owner, key), living, self.limits)?;
         let now = store.totals().running_time;
         store.set_clock(Clock::stopped_at(now));
+        // The model knows whether this is a first store, and whether a copy was put back by `restore`.
+        stored.header.epoch_state = epoch_state;
+        let mut commit = store.begin()?;
+        Tables::header(&mut commit).epoch_state = epoch_state;
+        commit.finish()?;
         let upkeep = Upkeep::new(&store);
         (self.running, self.wakes_at) = (Some((store, upkeep)), Time::MAX);
         Ok((stored, now))
@@ -85,12 +101,27 @@ impl RealStore {
         })
     }
 
-    /// On a volume of `size` bytes that holds nothing else.
-    pub fn new_inbox_room(&mut self, size: Option<u64>) -> Option<u64> {
-        let size = size.unwrap_or(1 << 40);
+    pub fn new_inbox_room(&mut self) -> Option<u64> {
+        let size = self.volume?;
         let free = size.saturating_sub(self.bytes());
         let (store, upkeep) = self.running.as_mut()?;
         upkeep.new_inbox_room_on(store.disk().ok()?.on_volume(size, free), store)
+    }
+
+    /// As a snapshot of the disk would take them.
+    pub fn files(&self) -> Result<Files> {
+        self.dir
+            .path()
+            .read_dir()?
+            .map(|file| file.and_then(|file| Ok((file.file_name(), fs::read(file.path())?))))
+            .map(|file| Ok(file?))
+            .collect()
+    }
+
+    /// The office must be down.
+    pub fn go_back_to(&mut self, files: &Files) -> Result<()> {
+        self.dir.path().read_dir()?.try_for_each(|file| fs::remove_file(file?.path()))?;
+        Ok(files.iter().try_for_each(|(name, bytes)| fs::write(self.dir.path().join(name), bytes))?)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -101,7 +132,7 @@ impl RealStore {
     /// The blocks of its file of bodies that hold something, beyond those that its mail uses.
     pub fn unerased_blocks(&self) -> Result<usize> {
         let Some((store, _)) = &self.running else { return Ok(0) };
-        let bodies = std::fs::read(self.dir.path().join("bodies"))?;
+        let bodies = fs::read(self.dir.path().join("bodies"))?;
         let written = bodies.chunks(BLOCK).filter(|block| block.iter().any(|byte| *byte != 0)).count();
         Ok(written.saturating_sub(store.totals().space as usize / BLOCK))
     }

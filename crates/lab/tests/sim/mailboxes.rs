@@ -421,8 +421,10 @@ fn mail_that_a_busy_mailbox_has_lost_goes_directly_within_seconds() {
     let rows = [Priority::Urgent, Priority::Normal]
         .map(|priority| sim.send_as(SENDER, RECIPIENT, 4_000, Mail { priority, ..Mail::default() }));
     await_held(&mut sim, &rows);
+    // By then the sender has dropped the transfers that it began before it found the recipient away.
+    sim.run_for(seconds(30));
     act(&mut sim, [Action::Start(office(RECIPIENT))]);
-    for _ in 0..8 {
+    for _ in 0..10 {
         sim.send(MAILBOX, RECIPIENT, 100);
         sim.send_as(SENDER, RECIPIENT, 100, Mail { channel: Some(0), ..Mail::default() });
         sim.run_for(seconds(1));

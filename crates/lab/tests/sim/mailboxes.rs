@@ -432,3 +432,29 @@ fn mail_that_a_busy_mailbox_has_lost_goes_directly_within_seconds() {
     assert!(rows.iter().all(|row| sim.wait_of(*row).is_some()));
     assert_all_delivered(&mut sim, minutes(1));
 }
+
+/// The store keys no message that has settled, so the train's shares of that one would have no ledger.
+#[test]
+fn a_train_does_not_leave_if_one_of_its_messages_was_collected_while_it_was_split() {
+    for slowness in [10, 15, 20].map(seconds) {
+        let mut sim = recipient_away(&workload());
+        let urgent = Mail { priority: Priority::Urgent, ..Mail::default() };
+        sim.send(SENDER, RECIPIENT, 100);
+        sim.run_for(seconds(30));
+        let held = sim.send_as(SENDER, RECIPIENT, 100, urgent);
+        await_held(&mut sim, &[held]);
+        act(&mut sim, [Action::Stop(office(MAILBOX))]);
+        sim.send_as(SENDER, RECIPIENT, 100, urgent);
+        sim.run_for(seconds(1));
+        sim.set_faults(SENDER, |office| office.slowness = slowness);
+        act(&mut sim, [Action::Start(office(RECIPIENT))]);
+        let is_being_split = |_| {
+            sim.run_for(ms(100));
+            sim.activity(held) == Some(Activity::Sending)
+        };
+        assert!((0..3_000).any(is_being_split));
+        sim.set_faults(SENDER, |office| office.slowness = Duration::ZERO);
+        act(&mut sim, [Action::Start(office(MAILBOX))]);
+        assert_all_delivered(&mut sim, minutes(5));
+    }
+}

@@ -441,18 +441,19 @@ fn a_train_does_not_leave_if_one_of_its_messages_was_collected_while_it_was_spli
         let urgent = Mail { priority: Priority::Urgent, ..Mail::default() };
         sim.send(SENDER, RECIPIENT, 100);
         sim.run_for(seconds(30));
-        let held = sim.send_as(SENDER, RECIPIENT, 100, urgent);
-        await_held(&mut sim, &[held]);
+        let held = [(); 3].map(|()| sim.send_as(SENDER, RECIPIENT, 100, urgent));
+        await_held(&mut sim, &held);
         act(&mut sim, [Action::Stop(office(MAILBOX))]);
-        sim.send_as(SENDER, RECIPIENT, 100, urgent);
+        let last = sim.send_as(SENDER, RECIPIENT, 100, urgent);
         sim.run_for(seconds(1));
         sim.set_faults(SENDER, |office| office.slowness = slowness);
         act(&mut sim, [Action::Start(office(RECIPIENT))]);
         let is_being_split = |_| {
             sim.run_for(ms(100));
-            sim.activity(held) == Some(Activity::Sending)
+            sim.activity(last) == Some(Activity::Sending)
         };
         assert!((0..3_000).any(is_being_split));
+        sim.set_faults(MAILBOX, |office| office.cheating = 1.0);
         sim.set_faults(SENDER, |office| office.slowness = Duration::ZERO);
         act(&mut sim, [Action::Start(office(MAILBOX))]);
         assert_all_delivered(&mut sim, minutes(5));

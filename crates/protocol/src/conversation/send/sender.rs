@@ -217,10 +217,6 @@ impl Sender {
 
     pub fn on_withdrawn(&mut self, row: &Outgoing) {
         self.outbox.on_withdrawn(row);
-        // The store may have left the message out of its train's keying, and then no share of it may leave.
-        self.drop_transfers(|transfer| {
-            transfer.permit().is_none() && transfer.queue == row.queue() && transfer.positions.contains(&row.position)
-        });
         self.land();
         self.polling.since_progress = 0;
     }
@@ -248,16 +244,20 @@ impl Sender {
         }
     }
 
-    /// Ends the transfers of which nothing is owed.
+    /// Ends the transfers of which nothing is owed, and those not yet permitted of which anything is not.
     pub(super) fn land(&mut self) {
+        // The store leaves a settled message out of its train's keying, and then no share of it may leave.
+        let may_lack_a_ledger = |transfer: &&Transfer| {
+            let is_owed = |position: &u64| self.outbox.get(transfer.queue).is_some_and(|queue| queue.owes(*position));
+            transfer.permit().is_none() && !transfer.positions.iter().all(is_owed)
+        };
+        let spoilt: Vec<_> = self.transfers.iter().filter(may_lack_a_ledger).map(|transfer| transfer.id).collect();
+        self.drop_transfers(|transfer| spoilt.contains(&transfer.id));
         let is_over = |transfer: &mut Transfer| {
             let queue = self.outbox.get(transfer.queue);
             !queue.is_some_and(|queue| transfer.positions.iter().rev().any(|position| queue.owes(*position)))
         };
-        // A stolen recipient can claim a message whose key is not yet stored, and then ask for it again.
-        for _ in self.transfers.extract_if(.., is_over).filter(Transfer::is_syncing) {
-            self.load_after = self.last_keying;
-        }
+        self.transfers.extract_if(.., is_over).for_each(drop);
     }
 
     /// Leaves all on disk until the recipient has said afresh what it holds. `count` is the last control frame's.

@@ -1,5 +1,6 @@
 //! One member's process: its tasks, which share a [`Process`].
 
+mod announcements;
 mod applier;
 mod barrier;
 mod digests;
@@ -40,6 +41,7 @@ pub async fn launch(parts: Parts, accepted: mpsc::UnboundedReceiver<Connection>)
     report::publish(&process);
     spawn(server::run(process.clone(), accepted));
     spawn(applier::run(process.clone()));
+    spawn(announcements::run(process.clone()));
     spawn(matching::run(process.clone()));
     spawn(failover::run(process.clone(), inboxes.breaks));
     spawn(retention::archive_for_ever(process.clone()));

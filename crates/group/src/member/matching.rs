@@ -1,8 +1,10 @@
 //! Holds back what a replica has applied until a majority of the voters have come to the same outcomes (R25).
 //!
-//! Each replica chains the digests of its outcomes, so one comparison covers all that came before. A member asks the
-//! voters as it begins to apply a batch, and they answer once they have applied as far.
+//! Each replica chains the digests of its outcomes, so one comparison covers all that came before. Most batches are
+//! matched by [announcements](super::announcements). Otherwise a member asks the voters, and they answer once they have
+//! applied as far.
 
+use super::announcements::Announcements;
 use super::digests::RecentDigests;
 use super::process::Process;
 use crate::config::MemberId;
@@ -24,6 +26,7 @@ use tokio::time::{sleep, timeout};
 #[derive(Default)]
 pub struct Matching {
     state: Mutex<State>,
+    pub announcements: Mutex<Announcements>,
     /// The end of the last batch that the replica was given.
     applying: watch::Sender<Option<LogId>>,
     matched: watch::Sender<Option<LogId>>,
@@ -56,6 +59,7 @@ pub enum Dispute {
 impl Matching {
     /// For a replica that has just been opened or installed.
     pub fn start_from(&self, applied: Option<LogId>, digest: Digest) {
+        *self.announcements.lock() = Announcements::default();
         let mut state = self.state.lock();
         (state.digests, state.dispute) = (RecentDigests::default(), None);
         applied.into_iter().for_each(|entry| state.digests.push(entry, digest, 1));
@@ -112,8 +116,19 @@ impl Matching {
         _ = self.uncontested.subscribe().wait_for(|&uncontested| uncontested >= applying).await;
     }
 
-    fn digest_at(&self, entry: LogId) -> Option<Digest> {
+    pub fn digest_at(&self, entry: LogId) -> Option<Digest> {
         self.state.lock().digests.at(entry)
+    }
+}
+
+/// A majority of the voters have this replica's digest after `entry`.
+pub fn note_match(process: &Process, entry: LogId) {
+    let matching = &process.matching;
+    if Some(entry) > matching.matched() && matching.dispute() != Some(Dispute::Outvoted) {
+        matching.state.lock().dispute = None;
+        matching.matched.send_replace(Some(entry));
+        matching.uncontested.send_modify(|uncontested| *uncontested = Some(entry).max(*uncontested));
+        confirm(process);
     }
 }
 
@@ -134,11 +149,20 @@ pub async fn run(process: Arc<Process>) {
     loop {
         let matched = matching.matched();
         _ = applying.wait_for(|&applying| applying > matched).await;
+        let is_announced = timeout(process.tuning.retry, matching.has_matched(matching.applying())).await.is_ok();
+        if is_announced || matching.matched() > matched {
+            continue;
+        }
         // A batch that is done does not wait for the one behind it.
         let entry = process.applied().applied.filter(|&applied| Some(applied) > matched).or(matching.applying());
         let Some(entry) = entry else { continue };
         installs.mark_unchanged();
-        tokio::select! { biased; _ = installs.changed() => {}, () = compare(&process, entry) => {} }
+        tokio::select! {
+            biased;
+            _ = installs.changed() => {}
+            () = matching.has_matched(Some(entry)) => {}
+            () = compare(&process, entry) => {}
+        }
     }
 }
 
@@ -167,9 +191,7 @@ async fn compare(process: &Arc<Process>, entry: LogId) {
     loop {
         if tally.has_majority(own) {
             matching.state.lock().dispute = None;
-            matching.matched.send_replace(Some(entry));
-            matching.uncontested.send_replace(Some(entry));
-            return confirm(process);
+            return note_match(process, entry);
         }
         if let Some(source) = tally.outvoter() {
             return yield_to(process, source, entry).await;

@@ -2,7 +2,7 @@
 
 use super::process::Process;
 use super::snapshot::{self, Outflow};
-use super::{barrier, following, matching, report, requests, sequencer, start};
+use super::{announcements, barrier, following, matching, report, requests, sequencer, start};
 use crate::codec::decode;
 use crate::host::Connection;
 use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
@@ -42,6 +42,12 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
                 let answer = match (decode(&request.head), &hello.speaker) {
                     (Some(Request::Status), _) => status(&process),
                     _ if process.fate.borrow().is_some() => at_once(Reply::Unable),
+                    (Some(Request::Announce(entry, digest)), Some(caller)) => {
+                        if !process.peers.is_superseded(caller.process) {
+                            announcements::take(&process, caller.member, entry, digest);
+                        }
+                        continue;
+                    }
                     (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),
                     (Some(known), None) => answer_operator(&process, known),
                     (None, _) => at_once(Reply::Unable),

@@ -164,6 +164,11 @@ impl Link {
         async { wait.await.ok() }
     }
 
+    /// For a request that has no reply.
+    pub fn notify(&self, request: &Request) {
+        _ = self.frames.send(frame(0, request, Bytes::new()));
+    }
+
     /// Bytes of requests that await their replies.
     pub fn backlog(&self) -> usize {
         self.calls.lock().backlog

@@ -110,6 +110,12 @@ impl Peers {
         async { Some(call.await?.0) }
     }
 
+    /// Sends a request that has no reply to those of the members to which pulses have opened a link.
+    pub fn notify(&self, members: impl Iterator<Item = MemberId>, request: &Request) {
+        let links = &self.known.lock().links;
+        members.filter_map(|member| links.get(&(member, Lane::Control))).for_each(|link| link.notify(request));
+    }
+
     /// A link for the caller alone, to `member` or to whoever is at the address.
     pub fn dial(self: &Arc<Self>, to: (&str, Traffic), member: Option<MemberId>, patience: Duration) -> Link {
         let (peers, meetings) = (Arc::downgrade(self), *self.meetings.borrow());

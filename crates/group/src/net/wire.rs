@@ -69,6 +69,9 @@ pub enum Request {
     Match(#[n(0)] LogId),
     #[n(16)]
     Transfer(#[cbor(n(0), with = "crate::codec::byte_string")] Bytes),
+    /// A voter's digest after this entry. It has no reply.
+    #[n(17)]
+    Announce(#[n(0)] LogId, #[n(1)] Digest),
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

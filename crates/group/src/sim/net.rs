@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
 
 /// A machine.
 pub type Site = usize;
@@ -32,11 +34,14 @@ impl Cuts {
     }
 }
 
+#[derive(Default)]
 pub struct Net {
     pub cuts: watch::Sender<Cuts>,
     pub listeners: Mutex<BTreeMap<String, (Site, mpsc::UnboundedSender<Connection>)>>,
     /// The longest delay of a frame, and of one with content, in milliseconds.
     pub delays: Mutex<(u64, u64)>,
+    /// Every frame takes this much longer.
+    pub distance: Mutex<Duration>,
 }
 
 pub struct Port {
@@ -75,18 +80,29 @@ impl Net {
         let resets = move |cuts: &Cuts| [from, to].map(|site| cuts.resets.get(&site).copied());
         let hushes = move |cuts: &Cuts| cuts.hushes.get(&dial).copied();
         let (at_first, hushes_at_first) = (resets(&cuts.borrow()), hushes(&cuts.borrow()));
+        let (set_off, mut under_way) = mpsc::unbounded_channel();
         spawn_as(0, async move {
-            let mut frames = Vec::new();
             loop {
+                let mut frames = Vec::new();
                 let is_closed = sent.recv_many(&mut frames, usize::MAX).await == 0;
                 let (delay, content_delay) = *net.delays.lock();
-                pause(0..=if frames.iter().all(|frame| frame.blob.is_empty()) { delay } else { content_delay }).await;
-                let is_open = |cuts: &Cuts| cuts.is_open(from, to) && hushes(cuts) == hushes_at_first;
-                let now = resets(&cuts.wait_for(is_open).await.unwrap());
-                if is_closed || now != at_first {
+                let longest = if frames.iter().all(|frame| frame.blob.is_empty()) { delay } else { content_delay };
+                let due = Instant::now() + *net.distance.lock() + Duration::from_millis(fastrand::u64(..=longest));
+                if set_off.send((due, frames)).is_err() || is_closed {
                     return;
                 }
-                for frame in frames.drain(..) {
+            }
+        });
+        spawn_as(0, async move {
+            while let Some((due, frames)) = under_way.recv().await {
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                let is_open = |cuts: &Cuts| cuts.is_open(from, to) && hushes(cuts) == hushes_at_first;
+                if resets(&cuts.wait_for(is_open).await.unwrap()) != at_first {
+                    return;
+                }
+                for frame in frames {
                     _ = arrived.send(frame).await;
                 }
             }

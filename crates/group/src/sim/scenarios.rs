@@ -81,6 +81,26 @@ fn slow_disks_cause_no_failover_and_still_allow_one() {
 }
 
 #[test]
+fn a_proposal_takes_four_hops_and_one_sync() {
+    with_group(3, 3, |world| async move {
+        (*world.longest_gap.lock(), *world.net.delays.lock()) = (None, (0, 0));
+        *world.net.distance.lock() = Duration::from_millis(10);
+        world.members().into_iter().for_each(|site| world.computer(site).disk.0.lock().sync_millis = 3..=3);
+        for site in world.members() {
+            let mut times = Vec::new();
+            for _ in 0..5 {
+                pause(300..=500).await;
+                let start = Instant::now();
+                assert_eq!(world.node(site).unwrap().propose().await, Ok(()));
+                times.push(start.elapsed().as_millis());
+            }
+            times.sort_unstable();
+            assert!(times[2] < 50, "{times:?}");
+        }
+    });
+}
+
+#[test]
 fn stalls_cause_no_failover() {
     with_group(3, 10, |world| async move {
         let (leader, before) = (world.leader(), view(&world, 0));

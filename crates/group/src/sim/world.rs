@@ -63,7 +63,7 @@ impl World {
         let world = Arc::new(Self {
             tuning: Arc::new(tuning),
             sync_millis,
-            net: Arc::new(Net { cuts: Default::default(), listeners: Mutex::default(), delays: Mutex::new((1, 2)) }),
+            net: Arc::new(Net { delays: Mutex::new((1, 2)), ..Net::default() }),
             oracle: Arc::new(Mutex::new(oracle)),
             longest_gap: Arc::default(),
             tolerates_one: AtomicBool::default(),

@@ -4,6 +4,7 @@ mod announcements;
 mod applier;
 mod barrier;
 mod digests;
+mod early_commit;
 mod election;
 mod failover;
 mod following;
@@ -42,6 +43,7 @@ pub async fn launch(parts: Parts, accepted: mpsc::UnboundedReceiver<Connection>)
     spawn(server::run(process.clone(), accepted));
     spawn(applier::run(process.clone()));
     spawn(announcements::run(process.clone()));
+    spawn(early_commit::run(process.clone()));
     spawn(matching::run(process.clone()));
     spawn(failover::run(process.clone(), inboxes.breaks));
     spawn(retention::archive_for_ever(process.clone()));

@@ -49,5 +49,7 @@ pub async fn read_index(process: &Process) -> Option<LogId> {
 
 pub async fn confirm_lead(process: &Process) -> Option<LogId> {
     let linearizer = process.leading()?.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
-    Some((*linearizer.read_log_id().log_id()).into())
+    // Followers may have confirmed all that this member has synced, before their acknowledgements reach it.
+    let synced = *process.log.synced.borrow();
+    Some((*linearizer.read_log_id().log_id()).into()).max(synced)
 }

@@ -101,6 +101,8 @@ pub struct StartState {
     pub declared_dead: BTreeSet<MemberId>,
     /// The leader whose history is known to hold all that is committed here.
     pub vouched: Option<Vote>,
+    /// With the process that said so.
+    pub leader_has_synced: Option<(LogId, u64)>,
 }
 
 pub struct Submission {

@@ -2,7 +2,7 @@
 
 use super::process::Process;
 use super::snapshot::{self, Outflow};
-use super::{announcements, barrier, following, matching, report, requests, sequencer, start};
+use super::{announcements, barrier, early_commit, following, matching, report, requests, sequencer, start};
 use crate::codec::decode;
 use crate::host::Connection;
 use crate::net::wire::{Hello, Reply, Request, Speaker, frame};
@@ -46,6 +46,10 @@ async fn serve(process: Arc<Process>, mut connection: Connection) -> Option<()> 
                         if !process.peers.is_superseded(caller.process) {
                             announcements::take(&process, caller.member, entry, digest);
                         }
+                        continue;
+                    }
+                    (Some(Request::Synced(entry)), Some(caller)) => {
+                        early_commit::take(&process, caller, entry);
                         continue;
                     }
                     (Some(known), Some(caller)) => answer_member(&process, caller, &outflow, known, request.blob),

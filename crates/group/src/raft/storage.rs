@@ -75,7 +75,11 @@ impl RaftLogStorage<Types> for RaftLog {
         I: IntoIterator<Item = EntryOf<Types>> + Send,
     {
         self.log.append(entries.into_iter().map(Into::into));
-        self.log.when_synced(|| flushed.io_completed(Ok(())));
+        let (synced, last) = (self.log.synced.clone(), self.log.last());
+        self.log.when_synced(move || {
+            synced.send_replace(last);
+            flushed.io_completed(Ok(()));
+        });
         Ok(())
     }
 
@@ -103,7 +107,8 @@ impl CommitPoint {
     }
 
     fn publish(&self) {
-        self.committed.send_replace(self.point.last_log_id.map(Into::into));
+        // A follower may know more than Raft does.
+        self.committed.send_modify(|committed| *committed = self.point.last_log_id.map(Into::into).max(*committed));
     }
 }
 

@@ -81,7 +81,7 @@ fn slow_disks_cause_no_failover_and_still_allow_one() {
 }
 
 #[test]
-fn a_proposal_takes_four_hops_and_one_sync() {
+fn a_proposal_takes_one_sync_and_two_hops_and_one_more_from_a_follower() {
     with_group(3, 3, |world| async move {
         (*world.longest_gap.lock(), *world.net.delays.lock()) = (None, (0, 0));
         *world.net.distance.lock() = Duration::from_millis(10);
@@ -95,7 +95,7 @@ fn a_proposal_takes_four_hops_and_one_sync() {
                 times.push(start.elapsed().as_millis());
             }
             times.sort_unstable();
-            assert!(times[2] < 50, "{times:?}");
+            assert_eq!(times[2], if world.leader() == Some(site) { 23 } else { 33 }, "{times:?}");
         }
     });
 }

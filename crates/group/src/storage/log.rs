@@ -23,6 +23,8 @@ pub struct Log {
     pub vote: watch::Sender<Vote>,
     /// Those among the entries, oldest first.
     pub memberships: watch::Sender<Vec<Membership>>,
+    /// The last entry that was appended, once it is durable. It may have been cut off since.
+    pub synced: watch::Sender<Option<LogId>>,
     is_syncing_vote: AtomicBool,
 }
 
@@ -61,6 +63,7 @@ impl Log {
             is_failing: Arc::default(),
             is_syncing_vote: AtomicBool::default(),
             memberships: watch::Sender::default(),
+            synced: watch::Sender::default(),
         };
         entries.into_iter().for_each(|entry| log.hold(&mut log.held.lock(), entry));
         spawn(wal.run(to_write, log.is_failing.clone(), retry));

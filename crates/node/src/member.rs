@@ -1,12 +1,11 @@
 //! One member of an office. Its store is a replica, and this takes the place of the committer.
 //!
 //! ```text
-//! driver, handle ──requests──▶ proposer ──sealed──▶ writing ──entries──▶ the log ──▶ applier ──▶ gate ──▶ driver
+//! driver, handle ──requests──▶ proposer ──sealed──▶ writing ──entries──▶ the log ──▶  store  ──▶ gate ──▶ driver
 //!                                          mending ──▶ │ puts                                     │ placements
 //!                                                      └──▶ holding, here and at other members ◀──┘
 //! ```
 
-mod applier;
 mod backpressure;
 mod checking;
 mod entries;
@@ -20,6 +19,7 @@ mod replica;
 mod running;
 mod shared;
 mod stand_ins;
+mod store_thread;
 mod syncing;
 mod transfers;
 mod writing;

@@ -20,6 +20,7 @@ mod documents;
 mod effects;
 mod error;
 mod filter;
+mod gained;
 mod history;
 mod integrity;
 mod keys;

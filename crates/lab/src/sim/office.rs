@@ -150,9 +150,11 @@ struct Outcome(Issuer, Applied);
 
 impl Outcome {
     fn of(issuer: Issuer, command: &Command, changes: Vec<Change>) -> Self {
-        let mut applied = Applied::default();
-        applied.note(command, true, changes);
-        Self(issuer, applied)
+        let is_office = matches!(issuer, Issuer::Office | Issuer::Member(_));
+        let by = if is_office { store::Issuer::PlainOffice } else { store::Issuer::Client { is_own: true } };
+        let mut applier = store::Applier::default();
+        let Ok(_) = applier.apply(by, command, |_| Ok::<_, std::convert::Infallible>(changes));
+        Self(issuer, applier.end_batch())
     }
 }
 

@@ -7,7 +7,7 @@ use crate::runtime::Answer;
 use crate::store::{Commit, Error, Placements, Replication, Result, Staged, Store};
 use splitmesh_group::{Delivery, Digest, Progress, View};
 use splitmesh_placement::{Manifest, Outcome, Turn};
-use splitmesh_protocol::store::{Applied, Command};
+use splitmesh_protocol::store::{Applier, Command, Issuer};
 use splitmesh_protocol::{Incarnation, MessageId, ShardMap};
 
 const NO_ROOM: &str = "too few members have room for it";
@@ -20,7 +20,8 @@ pub struct Effects {
     pub digests: Vec<Digest>,
     /// After its last view, if it had any.
     pub is_in_view: Option<bool>,
-    pub applied: Applied,
+    /// It holds what the office is to hear.
+    pub applier: Applier,
     /// This process's own entries, by ticket.
     pub answers: Vec<(u64, Answer)>,
     pub progressed: Vec<MessageId>,
@@ -42,10 +43,10 @@ pub struct Replica<'a> {
 pub fn apply(
     store: &mut Store,
     replica: Replica,
-    replication: Replication,
+    (replication, applier): (Replication, Applier),
     (batch, progress): (&[Delivery], &Progress),
 ) -> Result<Effects> {
-    let (mut commit, mut effects) = (store.begin()?, Effects { replication, ..Effects::default() });
+    let (mut commit, mut effects) = (store.begin()?, Effects { replication, applier, ..Effects::default() });
     for delivery in batch {
         match delivery {
             Delivery::View { view, now } => {
@@ -60,6 +61,7 @@ pub fn apply(
         effects.digests.push(commit.digest());
     }
     effects.replication.checkpoint = progress.checkpoint(&effects.digests);
+    effects.replication.shard_map.clone_from(effects.applier.shard_map());
     commit.note_replication(effects.replication.clone())?;
     effects.progressed = commit.finish()?;
     effects.placements = store.take_placements();
@@ -75,7 +77,7 @@ impl Effects {
             let (number, incarnation, copies) = (*number, *incarnation, *copies);
             commit.on_view(splitmesh_placement::View { number, incarnation, serving, members, leaving, copies });
             self.replication.view = number;
-            self.replication.shard_map.on_view(serving);
+            self.applier.on_view(serving);
         }
         Ok(())
     }
@@ -109,21 +111,21 @@ impl Effects {
             stand_ins::replace(commit.apply_logged(context, command)?, (replica.shared, commit), shard_map, ticket)
         };
         match proposal.action {
-            Action::Readiness(readiness) => self.replication.shard_map.on_readiness(from, readiness),
+            Action::Readiness(readiness) => self.applier.on_readiness(from, readiness),
             Action::Report(report) => commit.take_report(manifest, &report)?,
             Action::Adopt(items) => commit.adopt(&items)?,
             Action::Commands { map_version, commands } => {
-                for command in
-                    commands.iter().filter(|command| self.replication.shard_map.admits(from, map_version, command))
-                {
-                    self.applied.note(command, is_own, apply(commit, command, &self.replication.shard_map)?);
+                let issuer = Issuer::Member { member: from, map_version, is_own };
+                for command in &commands {
+                    drop(self.applier.apply(issuer, command, |shard_map| apply(commit, command, shard_map))?);
                 }
             }
             Action::Client { operation, provided, has_room } => {
                 commit.stall((!has_room).then_some(NO_ROOM));
-                let apply =
-                    |commit: &mut Commit, command: &Command| apply(commit, command, &self.replication.shard_map);
-                let answer = operation.carry_out(&provided, commit, &mut self.applied, is_own, apply)?;
+                let answer = operation.carry_out(&provided, commit, |commit, command| {
+                    self.applier
+                        .apply(Issuer::Client { is_own }, command, |shard_map| apply(commit, command, shard_map))
+                })?;
                 commit.stall(None);
                 return Ok(answer);
             }

@@ -1,7 +1,7 @@
 //! The store, as the group's log sees it.
 
-use super::applier::Work;
 use super::shared::{Placement, Shared};
+use super::store_thread::Work;
 use super::transfers;
 use crate::store::Store;
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 pub struct StoreReplica {
     pub dir: PathBuf,
     pub shared: Arc<Shared>,
-    pub applier: mpsc::Sender<Work>,
+    pub store_thread: mpsc::Sender<Work>,
 }
 
 impl Replica for StoreReplica {
@@ -25,8 +25,8 @@ impl Replica for StoreReplica {
 
     async fn apply(&self, batch: Vec<Delivery>, progress: Progress) -> Vec<Digest> {
         let (done, applied) = oneshot::channel();
-        let _ = self.applier.send(Work::Apply { batch, progress: progress.into(), done });
-        // An applier that has failed stops the process, and the log must not take the batch for applied meanwhile.
+        let _ = self.store_thread.send(Work::Apply { batch, progress: progress.into(), done });
+        // A store thread that has failed stops the process, and the log must not take the batch for applied meanwhile.
         match applied.await {
             Ok(digests) => digests,
             Err(_) => std::future::pending().await,
@@ -73,7 +73,7 @@ impl Replica for StoreReplica {
     fn install(&self, snapshot: &mut dyn Read) -> io::Result<()> {
         Store::receive_snapshot(&self.dir, snapshot).map_err(io::Error::other)?;
         let (done, reopened) = oneshot::channel();
-        let _ = self.applier.send(Work::Reopen(done));
+        let _ = self.store_thread.send(Work::Reopen(done));
         reopened.blocking_recv().map_err(io::Error::other)
     }
 

@@ -1,6 +1,5 @@
 //! Starts and stops a member's threads.
 
-use super::applier::{Applier, Audience, Work};
 use super::backpressure;
 use super::checking;
 use super::mending::{Mender, Nudge};
@@ -8,6 +7,7 @@ use super::proposer::Proposer;
 use super::readiness;
 use super::replica::StoreReplica;
 use super::shared::Shared;
+use super::store_thread::{Audience, StoreThread, Work};
 use super::transfers::Transfers;
 use crate::folder::Folder;
 use crate::net::{Transport, member_connector};
@@ -76,11 +76,11 @@ fn new_reader(shared: &Shared) -> store::Result<Arc<Mutex<Reader>>> {
 pub struct Member {
     group: Group,
     proposer: Proposer,
-    to_applier: mpsc::Sender<Work>,
+    to_store: mpsc::Sender<Work>,
     peers: Option<Peers>,
     data: PathBuf,
     history_bytes: u64,
-    applier: JoinHandle<store::Result<()>>,
+    store_thread: JoinHandle<store::Result<()>>,
     mender: JoinHandle<()>,
     /// Its tasks end when it is dropped.
     runtime: tokio::runtime::Runtime,
@@ -97,15 +97,15 @@ impl Member {
         let (process, wrap) = (transport.waker(), transport.wrap_member_sockets());
         let ((to_api, questions), (nudges, nudged)) =
             (tokio::sync::mpsc::unbounded_channel(), mpsc::sync_channel(MOST_NUDGES));
-        let (member, (to_applier, work)) = (seat.member, mpsc::channel());
+        let (member, (to_store, work)) = (seat.member, mpsc::channel());
         let (shared, key) = (Shared::new(member, (&store, survey), to_api, nudges)?, Era::key_hash(identity.public()));
-        let applier = Applier::new(store, key, shared.clone(), process.clone())?;
+        let store_thread = StoreThread::new(store, key, shared.clone(), process.clone())?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("member")
             .enable_time()
             .build()?;
-        let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), applier: to_applier.clone() };
+        let replica = StoreReplica { dir: folder.data_path(), shared: shared.clone(), store_thread: to_store.clone() };
         let group = Group::start(Config { wrap, ..config(folder, identity, seat.clone())? }, Arc::new(replica))?;
 
         let transfers = Transfers { group: group.clone(), shared: shared.clone(), runtime: runtime.handle().clone() };
@@ -114,9 +114,9 @@ impl Member {
         *shared.backups.lock() = backups;
         let mender = Mender::new(shared.clone(), new_reader(&shared)?, limits.outbox);
         let mender = thread::Builder::new().name("mending".into()).spawn(move || mender.run(&nudged))?;
-        let (disk_key, stopper, work) = (DiskKey::of(identity), process.clone(), (to_applier.clone(), work));
-        let applier = thread::Builder::new().name("store".into()).spawn(move || {
-            let outcome = applier.run(work, &disk_key);
+        let (disk_key, stopper, work) = (DiskKey::of(identity), process.clone(), (to_store.clone(), work));
+        let store_thread = thread::Builder::new().name("store".into()).spawn(move || {
+            let outcome = store_thread.run(work, &disk_key);
             stopper.stop();
             outcome
         })?;
@@ -133,10 +133,10 @@ impl Member {
             peers: Some(Peers::new(member, group.clone(), view_state, is_overloaded, questions)),
             group,
             proposer: Proposer { shared, limits: limits.outbox, runtime: runtime.handle().clone() },
-            to_applier,
+            to_store,
             data: folder.data_path(),
             history_bytes: limits.history_bytes,
-            applier,
+            store_thread,
             mender,
             runtime,
         })
@@ -151,7 +151,7 @@ impl Member {
             transport.wait(LOOK_EVERY, &mut Vec::new())?;
         }
         let (reply, stored) = oneshot::channel();
-        let _ = self.to_applier.send(Work::Describe(reply));
+        let _ = self.to_store.send(Work::Describe(reply));
         Ok(stored.blocking_recv().ok())
     }
 
@@ -173,7 +173,7 @@ impl Member {
         let sealer = shared.backups.lock().sealer();
         let loader =
             Loader::sharing((0..LOADERS).map(|_| new_reader(shared)).collect::<Result<_, _>>()?, driver.clone())?;
-        let _ = self.to_applier.send(Work::Attach(Audience { incarnation, driver: driver.clone(), signals }));
+        let _ = self.to_store.send(Work::Attach(Audience { incarnation, driver: driver.clone(), signals }));
         self.runtime.spawn(readiness::run(proposer.clone(), driver.clone()));
         self.runtime.spawn(backpressure::run(shared.clone(), driver.clone()));
         let propose = move || {
@@ -187,15 +187,15 @@ impl Member {
 
     /// Fails with the reason, if the member could not go on.
     pub fn stop(self) -> Result<store::Result<()>> {
-        let Self { group, proposer: Proposer { shared, .. }, to_applier, data, applier, mender, runtime, .. } = self;
+        let Self { group, proposer: Proposer { shared, .. }, to_store, data, store_thread, mender, runtime, .. } = self;
         let phase = group.status().borrow().phase.clone();
         shared.is_stopping.store(true, Relaxed);
         let _ = shared.nudges.try_send(Nudge::Look);
         shared.writing.finish();
         group.stop();
         shared.writing.connect(None);
-        let _ = to_applier.send(Work::Stop);
-        let applied = applier.join().map_err(|_| anyhow!("the store's thread panicked"))?;
+        let _ = to_store.send(Work::Stop);
+        let applied = store_thread.join().map_err(|_| anyhow!("the store's thread panicked"))?;
         mender.join().map_err(|_| anyhow!("the thread that mends copies panicked"))?;
         shared.holding.stop();
         shared.readers.lock().clear();

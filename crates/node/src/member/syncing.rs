@@ -1,7 +1,7 @@
 //! Syncs a member's database twice a second. The group's log holds all that a crash could take from it.
 
-use super::applier::Work;
 use super::shared::Shared;
+use super::store_thread::Work;
 use crate::store::Syncer;
 use std::io;
 use std::sync::Arc;
@@ -16,13 +16,13 @@ pub struct Syncing(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
 
 impl Syncing {
     /// A sync that fails ends the member: Linux then takes the pages for written, and only a start writes them again.
-    pub fn start(syncer: Syncer, shared: Arc<Shared>, applier: mpsc::Sender<Work>) -> io::Result<Self> {
+    pub fn start(syncer: Syncer, shared: Arc<Shared>, store_thread: mpsc::Sender<Work>) -> io::Result<Self> {
         let (stop, stopped) = mpsc::channel();
         let run = move || {
             loop {
                 let is_last = stopped.recv_timeout(SYNC_EVERY) != Err(RecvTimeoutError::Timeout);
                 match sync(&syncer, &shared) {
-                    Err(error) => return drop(applier.send(Work::Fail(error))),
+                    Err(error) => return drop(store_thread.send(Work::Fail(error))),
                     Ok(()) if is_last => return,
                     Ok(()) => {}
                 }

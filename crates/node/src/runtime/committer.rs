@@ -7,7 +7,7 @@ use super::signals::{Signals, Stall};
 use crate::store::{Commit, Error, Result, Store, Upkeep};
 use splitmesh_planted::{Bug, is_planted};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Applied, Command, Refusal, Verdict};
+use splitmesh_protocol::store::{Applier, Command, Issuer, Refusal, Verdict};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -208,17 +208,17 @@ impl Committer {
 
     /// Commits the first of the office's commands and the clients' requests. If that succeeds, all hear of it.
     fn commit(&mut self, commands: usize, clients: &mut Vec<Client>, stall: Option<&Stall>) -> Result<()> {
-        let (mut commit, mut applied, mut answers) = (self.store.begin()?, Applied::default(), Vec::new());
+        let (mut commit, mut applier, mut answers) = (self.store.begin()?, Applier::default(), Vec::new());
         commit.stall(stall.map(|stall| &*stall.cause));
         let marks: Vec<_> = self.damaged.iter().copied().map(Command::MarkDamaged).collect();
         for command in marks.iter().chain(self.commands.range(..commands)) {
-            applied.note(command, true, commit.apply(command)?);
+            drop(applier.apply(Issuer::PlainOffice, command, |_| commit.apply(command))?);
         }
         for client in clients.iter_mut() {
-            let answer = match (
-                client.operation.carry_out(&client.provided, &mut commit, &mut applied, true, Commit::apply)?,
-                stall,
-            ) {
+            let apply = |commit: &mut Commit, command: &Command| {
+                applier.apply(Issuer::Client { is_own: true }, command, |_| commit.apply(command))
+            };
+            let answer = match (client.operation.carry_out(&client.provided, &mut commit, apply)?, stall) {
                 (Err(Failure::Refused(Refusal::NoRoom(_))), Some(stall)) => Err(stall.into()),
                 (answer, _) => answer,
             };
@@ -229,7 +229,7 @@ impl Committer {
         }
         let finished = commit.finish();
         self.is_client_in_doubt |= matches!(finished, Err(Error::InDoubt(_))) && !clients.is_empty();
-        let progressed = finished?;
+        let (progressed, mut applied) = (finished?, applier.end_batch());
 
         self.damaged.clear();
         self.commands.drain(..commands);

@@ -3,7 +3,7 @@
 use crate::store::{self, Commit, DocumentEdit};
 use serde::{Deserialize, Serialize};
 use splitmesh_protocol::MessageId;
-use splitmesh_protocol::store::{Admission, Applied, Change, Command, Load, Refusal};
+use splitmesh_protocol::store::{Admission, Command, Load, Refusal};
 use tokio::sync::oneshot;
 
 /// There are admissions only for `Accept`.
@@ -73,14 +73,12 @@ pub enum Failure {
 }
 
 impl Operation {
-    /// `apply` carries out a command in the commit. `is_own` says whether this process's client asked.
+    /// `apply` passes a command through the applier to the commit.
     pub fn carry_out<'a>(
         &self,
         provided: &[Precondition],
         commit: &mut Commit<'a>,
-        applied: &mut Applied,
-        is_own: bool,
-        apply: impl FnOnce(&mut Commit<'a>, &Command) -> store::Result<Vec<Change>>,
+        apply: impl FnOnce(&mut Commit<'a>, &Command) -> store::Result<Result<Vec<Admission>, Refusal>>,
     ) -> store::Result<Answer> {
         for Precondition { name, hash } in provided {
             if !commit.note_has_hash(name, *hash)? {
@@ -90,16 +88,7 @@ impl Operation {
         let refusal = match self {
             Self::Note(edits) => commit.edit_notes(edits).map(|()| None)?,
             Self::EditDocuments(edits) => commit.edit_documents(edits)?,
-            Self::Apply(command) => {
-                let changes = apply(commit, command)?;
-                let admissions = match changes.first() {
-                    Some(Change::Refused(refusal)) => return Ok(Err(Failure::Refused(refusal.clone()))),
-                    Some(Change::Accepted(admissions)) if is_own => admissions.clone(),
-                    _ => Vec::new(),
-                };
-                applied.note(command, is_own, changes);
-                return Ok(Ok(admissions));
-            }
+            Self::Apply(command) => return Ok(apply(commit, command)?.map_err(Failure::Refused)),
         };
         Ok(refusal.map_or(Ok(Vec::new()), |refusal| Err(Failure::Refused(refusal))))
     }

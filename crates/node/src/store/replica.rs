@@ -1,12 +1,10 @@
 //! The store as one member's copy of its office's. Only the log changes it, and all that a command's effect depends on
 //! comes from the log too.
 
-use super::database::{blob, for_each};
-use super::rows::{Filed, InboxRow, OutboxRow, Record, Replication};
-
+use super::rows::{Record, Replication};
 use super::{Commit, DiskKey, Pins, Placements, Result, Role, Store, Survey, backup, bodies, rebuild};
 use splitmesh_placement::{MemberId, Members};
-use splitmesh_protocol::store::{self, Change, Command, Context, Stored};
+use splitmesh_protocol::store::{self, Change, Command, Context};
 use splitmesh_protocol::{Incarnation, Time};
 use std::fs::File;
 use std::io::Read;
@@ -74,19 +72,6 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// What a start would give the office, without a start's checks.
-    pub fn stored(&self) -> Result<Stored> {
-        let (db, mut stored) = (&self.db, Stored { header: self.totals.header, ..Stored::default() });
-        for_each(db, ("SELECT row FROM sent WHERE queue IS NOT NULL", []), |columns| {
-            let row: OutboxRow = db.cipher.unseal(blob(columns, 0)?, OutboxRow::WHAT)?;
-            stored.add_outgoing(&row.message);
-            Ok(())
-        })?;
-        db.visit(|row: InboxRow| stored.add_incoming(&row.message))?;
-        db.visit(|record: Record| record.add_to(&mut stored))?;
-        Ok(stored)
     }
 }
 

@@ -1,12 +1,10 @@
 //! What an office hears of a batch of commands that its store has applied, and in which order.
-//!
-//! The batch may come from the office's own disk, from the log of its members, or from a simulator.
 
-use super::{Change, Command, EpochState, Header, Stored};
+use super::{Change, Command, EpochState, Stored};
 use crate::{Office, OwnedShards, Time};
 
 /// One batch, as one process is to hear of it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Applied {
     changes: Vec<Change>,
     adds_to_inbox: bool,
@@ -18,7 +16,7 @@ pub struct Applied {
 }
 
 /// What is left to hear after a batch's changes.
-#[derive(Default)]
+#[derive(Clone, Default)]
 #[must_use]
 pub struct AfterChanges {
     owned: Option<(OwnedShards, Box<Stored>)>,
@@ -27,7 +25,7 @@ pub struct AfterChanges {
 
 impl Applied {
     /// `is_own` says whether this very process issued the command, for its office or for a client.
-    pub fn note(&mut self, command: &Command, is_own: bool, changes: Vec<Change>) {
+    pub(super) fn note(&mut self, command: &Command, is_own: bool, changes: Vec<Change>) {
         // Each office that asks about deadlines waits for the answer to its own question.
         self.changes.extend(changes.into_iter().filter(|change| is_own || !matches!(change, Change::Deadlines(_))));
         self.adds_to_inbox |= command.adds_to_inbox();
@@ -41,21 +39,12 @@ impl Applied {
         self.rest.durable_commands = Some(commands);
     }
 
-    /// Call last, for a member. `told` is the hand that its office was last given, and `load` reads the whole store.
-    pub fn note_shards<E>(
-        &mut self,
-        (store_time, header): (Time, Header),
-        told: &mut Option<OwnedShards>,
-        owned: OwnedShards,
-        load: impl FnOnce() -> Result<Stored, E>,
-    ) -> Result<(), E> {
+    pub(super) fn note_store_time(&mut self, store_time: Time) {
         self.store_time = Some(store_time);
-        if told.as_ref() != Some(&owned) {
-            let gains = owned.gains_on(&told.replace(owned.clone()).unwrap_or_default());
-            let stored = if gains { load()? } else { Stored { header, ..Stored::default() } };
-            self.rest.owned = Some((owned, stored.into()));
-        }
-        Ok(())
+    }
+
+    pub(super) fn note_shards(&mut self, owned: OwnedShards, stored: Stored) {
+        self.rest.owned = Some((owned, stored.into()));
     }
 
     pub fn changes(&self) -> &[Change] {
@@ -71,7 +60,7 @@ impl Applied {
         self.changes.is_empty() && self.store_time.is_none() && self.rest.durable_commands.is_none()
     }
 
-    /// The office hears of the changes, then of its hand, and only then that its commands are durable: one that came
+    /// The office hears of the changes, then of its shards, and only then that its commands are durable: one that came
     /// after its conversation had moved took no effect, and that conversation must be gone before it could act on it.
     pub fn tell(self, office: &mut Office, now: Time) -> AfterChanges {
         self.store_time.into_iter().for_each(|store_time| office.on_store_time(now, store_time));

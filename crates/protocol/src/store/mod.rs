@@ -5,6 +5,7 @@
 
 mod accept;
 mod applied;
+mod applier;
 mod apply;
 mod command;
 mod inbox;
@@ -23,6 +24,7 @@ mod usage;
 mod watermark;
 
 pub use applied::{AfterChanges, Applied};
+pub use applier::{Applier, Issuer};
 pub use apply::apply;
 pub use command::{
     Admission, Change, Command, Context, Draft, Handling, Limits, MAX_CHANNELS, Refusal, RetryKey, Secret, Verdict,

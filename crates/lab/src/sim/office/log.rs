@@ -4,8 +4,8 @@
 
 use crate::sim::context::{Context, Event, Line};
 use crate::sim::member::MemberEvent;
-use splitmesh_protocol::store::{Admission, Applied, Change, Command, Load, MemoryTables, Outgoing};
-use splitmesh_protocol::{OwnedShards, ShardMap};
+use splitmesh_protocol::ShardMap;
+use splitmesh_protocol::store::{Admission, Applier, Change, Command, Issuer, Load, MemoryTables, Outgoing};
 use splitmesh_roster::Roster;
 use std::convert::Infallible;
 
@@ -45,10 +45,9 @@ struct Listener {
     process: MemberProcess,
     line: Line,
     entered_in: Option<u32>,
-    /// As it last heard them.
-    told: (Option<u32>, Option<OwnedShards>),
-    /// What it is to hear at the end of the batch.
-    applied: Applied,
+    applier: Applier,
+    /// How many of its commands the batch has made durable.
+    durable: Option<u64>,
 }
 
 pub struct Log {
@@ -74,8 +73,8 @@ impl Log {
             process,
             line,
             entered_in: None,
-            told: Default::default(),
-            applied: Applied::default(),
+            applier: Applier::new(self.shard_map.clone()),
+            durable: None,
         });
     }
 
@@ -98,6 +97,7 @@ impl Log {
             Entry::Readiness(process, is_ready) => {
                 if self.listener(process).is_some_and(|listener| listener.entered_in.is_some()) {
                     self.shard_map.on_readiness(process.member, is_ready);
+                    self.listeners.iter_mut().for_each(|it| it.applier.on_readiness(process.member, is_ready));
                 }
                 return;
             }
@@ -110,7 +110,9 @@ impl Log {
             listener.entered_in = (Some(listener.process) == entering).then_some(self.view);
         }
         let holder = |listener: &Listener| Some((listener.process.member, listener.entered_in?));
-        self.shard_map.on_view(&self.listeners.iter().filter_map(holder).collect::<Vec<_>>());
+        let serving: Vec<_> = self.listeners.iter().filter_map(holder).collect();
+        self.shard_map.on_view(&serving);
+        self.listeners.iter_mut().for_each(|listener| listener.applier.on_view(&serving));
     }
 
     /// Whether the command takes effect.
@@ -121,7 +123,7 @@ impl Log {
             context.count("command from outside the view");
             return false;
         };
-        listener.applied.note_durable(proposer.count);
+        listener.durable = Some(proposer.count);
         let admits = self.shard_map.admits(proposer.process.member, proposer.map_version, command);
         if !admits {
             context.count("command for a conversation that has moved");
@@ -129,12 +131,12 @@ impl Log {
         admits
     }
 
-    /// `issuer` is none for a client's command.
-    pub fn note(&mut self, issuer: Option<MemberProcess>, command: &Command, changes: &[Change]) {
+    /// For a command that was admitted. `proposer` is none for a client's.
+    pub fn note(&mut self, proposer: Option<MemberProcess>, command: &Command, changes: &[Change]) {
         for listener in &mut self.listeners {
-            let is_own = Some(listener.process) == issuer;
+            let is_own = Some(listener.process) == proposer;
             // A client's message comes to one member, and the others have to load it.
-            let is_taken_here = |message: &Outgoing| issuer.map_or(message.order.is_multiple_of(2), |_| is_own);
+            let is_taken_here = |message: &Outgoing| proposer.map_or(message.order.is_multiple_of(2), |_| is_own);
             let mut changes = changes.to_vec();
             for change in &mut changes {
                 let Change::Accepted(admissions) = change else { continue };
@@ -144,21 +146,27 @@ impl Log {
                     }
                 }
             }
-            listener.applied.note(command, is_own, changes);
+            let issuer = proposer.map_or(Issuer::Client { is_own }, |MemberProcess { member, .. }| Issuer::Member {
+                member,
+                map_version: u32::MAX,
+                is_own,
+            });
+            let Ok(_) = listener.applier.apply(issuer, command, |_| Ok::<_, Infallible>(changes));
         }
     }
 
     pub fn end_batch(&mut self, context: &mut Context, tables: &MemoryTables) {
         for listener in &mut self.listeners {
-            let (entered_in, mut applied) = (listener.entered_in, std::mem::take(&mut listener.applied));
-            let owned =
-                entered_in.map_or_else(OwnedShards::default, |_| self.shard_map.owned_by(listener.process.member));
-            // A process that has left the view and entered it again within one batch is given its hand afresh.
-            if std::mem::replace(&mut listener.told.0, entered_in) != entered_in {
-                listener.told.1 = None;
-            }
-            let load = || Ok::<_, Infallible>(tables.stored());
-            let Ok(()) = applied.note_shards((context.clock(), tables.header), &mut listener.told.1, owned, load);
+            let (entered_in, store) = (listener.entered_in, (context.clock(), tables.header));
+            let load = |_: &dyn Fn(_) -> bool| Ok::<_, Infallible>(tables.stored());
+            let Ok(mut applied) =
+                listener.applier.end_members_batch(entered_in.map(|_| listener.process.member), store, load);
+            listener
+                .durable
+                .take()
+                .filter(|_| entered_in.is_some())
+                .into_iter()
+                .for_each(|it| applied.note_durable(it));
             listener.tell(context, MemberEvent::Applied { entered_in, applied: applied.into() });
         }
     }

@@ -97,3 +97,16 @@ fn a_load_takes_no_message_for_damaged_that_settles_while_it_is_read() {
         }
     });
 }
+
+#[test]
+fn a_new_owner_loads_the_mail_of_the_peers_that_it_gains_and_of_no_others() {
+    let (_dir, mut store) = fresh();
+    let peer = |n: u64| OfficeId(2 + n as u32 % 5);
+    accept_all(&mut store, (0..40).map(|n| Draft { to: peer(n), ..draft(n) }).collect());
+    apply(&mut store, (0..40).map(|n| delivery(MessageId { from: peer(n), ..incoming(n / 5) }, content(n))));
+    let is_gained = |peer: OfficeId| peer.0.is_multiple_of(2);
+    let stored = store.stored_for(&is_gained).unwrap();
+    let peers = |queues: Vec<&QueueId>| Vec::from_iter(queues.into_iter().map(|queue| queue.peer.0));
+    assert_eq!([peers(stored.outbox.keys().collect()), peers(stored.inbox.keys().collect())], [[2, 4, 6]; 2]);
+    assert_eq!([unsettled(&stored).len(), uncollected(&stored).len()], [24; 2]);
+}

@@ -283,7 +283,7 @@ fn a_channel_keeps_its_old_number_only_until_its_mail_has_settled() {
         assert_eq!(sent.stream == by_name, is_kept);
         assert_eq!(Stream::of(&load(&mut store, sent.id).unwrap().content.envelope), sent.stream);
     }
-    let unsettled = store.stored().unwrap().outbox.into_iter();
+    let unsettled = store.stored_for(&|_| true).unwrap().outbox.into_iter();
     apply(
         &mut store,
         unsettled.map(|(queue, it)| Command::Settle { queue, positions: it.unsettled, verdict: Verdict::Collected }),

@@ -8,8 +8,8 @@ use crate::net::Waker;
 use crate::runtime::{Announcement, Event, Mailbox, Signals, Stall, Upkeep, ViewState};
 use crate::store::{DiskKey, Error, Replication, Result, Store, Survey};
 use splitmesh_group::{Delivery, Digest, Progress};
-use splitmesh_protocol::store::Stored;
-use splitmesh_protocol::{Incarnation, OwnedShards};
+use splitmesh_protocol::Incarnation;
+use splitmesh_protocol::store::{Applier, Stored};
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ pub struct Audience {
     pub signals: Arc<Signals>,
 }
 
-pub struct Applier {
+pub struct StoreThread {
     store: Store,
     /// The hash of the office's key.
     key: u64,
@@ -54,19 +54,19 @@ pub struct Applier {
     replication: Replication,
     is_in_view: bool,
     audience: Option<Audience>,
-    /// As the office last heard it, or is about to.
-    owned: Option<OwnedShards>,
+    applier: Applier,
     /// The number of the last batch.
     batch: u64,
     /// Says when the member is to stop, so that a failing disk does not keep it.
     process: Waker,
 }
 
-impl Applier {
+impl StoreThread {
     pub fn new(store: Store, key: u64, shared: Arc<Shared>, process: Waker) -> Result<Self> {
         let (replication, upkeep) = (store.replication()?.unwrap_or_default(), Upkeep::new(&store));
-        let (is_in_view, audience, owned, batch) = Default::default();
-        Ok(Self { store, key, shared, upkeep, replication, is_in_view, audience, owned, batch, process })
+        let (applier, (is_in_view, audience, batch)) =
+            (Applier::new(replication.shard_map.clone()), Default::default());
+        Ok(Self { store, key, shared, upkeep, replication, is_in_view, audience, applier, batch, process })
     }
 
     /// Fails on damage to a row. The member cannot go on without it, and the others can.
@@ -87,7 +87,7 @@ impl Applier {
                     syncing = start_syncing(&self)?;
                     let _ = done.send(());
                 }
-                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|applier| applier.store.stored())?)),
+                Ok(Work::Describe(reply)) => drop(reply.send(self.persist(|it| it.store.stored_for(&|_| false))?)),
                 Ok(Work::Attach(audience)) => {
                     (self.audience, self.upkeep) = (Some(audience), Upkeep::new(&self.store));
                     self.announce(Effects::default())?;
@@ -141,7 +141,7 @@ impl Applier {
         if progress.batch.is_multiple_of(BATCHES_CACHED) {
             self.store.empty_cache();
         }
-        let (before, members_before) = (self.replication.clone(), self.store.members().clone());
+        let (before, members_before) = ((self.replication.clone(), self.applier.clone()), self.store.members().clone());
         let mut effects = self.persist(|it| {
             entries::apply(
                 &mut it.store,
@@ -151,6 +151,7 @@ impl Applier {
             )
         })?;
         (self.replication, self.batch) = (take(&mut effects.replication), progress.batch);
+        self.applier = take(&mut effects.applier);
         self.shared.checkpoints.lock().applied = Some(self.replication.checkpoint.clone());
         self.is_in_view = effects.is_in_view.unwrap_or(self.is_in_view);
         let have_members_changed = effects.is_in_view.is_some() || !self.store.members().stand_as(&members_before);
@@ -190,15 +191,20 @@ impl Applier {
             self.shared.gate.turn_back();
             effects = Effects::default();
         }
-        let (shard_map, is_serving) = (self.replication.shard_map.clone(), self.is_in_view && self.audience.is_some());
-        let owned = if is_serving { shard_map.owned_by(self.shared.member) } else { OwnedShards::default() };
-        let view_state = ViewState { is_in_view: self.is_in_view, shard_map, keeper_term: owned.keeper_since() };
-        let Effects { mut applied, answers, progressed, .. } = effects;
-        if self.audience.is_some() {
-            let (store, mut told) = ((self.store.now(), self.store.totals().header), self.owned.take());
-            applied.note_shards(store, &mut told, owned, || self.persist(|applier| applier.store.stored()))?;
-            self.owned = told;
-        }
+        let (shard_map, member) = (self.applier.shard_map().clone(), self.is_in_view.then_some(self.shared.member));
+        let serving = member.filter(|_| self.audience.is_some());
+        let keeper_term = serving.and_then(|member| shard_map.owned_by(member).keeper_since());
+        let view_state = ViewState { is_in_view: self.is_in_view, shard_map, keeper_term };
+        let (Effects { answers, progressed, .. }, mut applier) = (effects, take(&mut self.applier));
+        let applied = match self.audience {
+            None => applier.end_batch(),
+            Some(_) => {
+                applier.end_members_batch(member, (self.store.now(), self.store.totals().header), |is_gained| {
+                    self.persist(|it| it.store.stored_for(is_gained))
+                })?
+            }
+        };
+        self.applier = applier;
         let office = self.audience.as_ref().map(|audience| (audience.driver.clone(), audience.signals.clone()));
         let (shared, mut announcement) =
             (self.shared.clone(), Announcement { applied, progressed, memory: Vec::new() });
@@ -254,6 +260,7 @@ impl Applier {
         }
         (self.replication, self.upkeep, self.is_in_view) =
             (self.store.replication()?.unwrap_or_default(), Upkeep::new(&self.store), false);
+        self.applier = Applier::new(self.replication.shard_map.clone());
         self.announce(Effects::default())
     }
 }

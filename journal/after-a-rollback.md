@@ -61,3 +61,9 @@ Mail was sealed again only once the recipient had found it missing, and the new 
 Mail that 0.3 keyed has the unkeyed number in its recipient's cursor, and no other in its payload, so offers must use that until it has settled. But new mail of the channel kept the number until a
 start with none unsettled, which a busy channel never has. It now changes at the first moment with none. `stream-numbers.md` feared two numbers in one incarnation. They can be misordered only by
 replaying mail that had settled, which needs both disks to go back or a folder copied back, as the promises already say.
+
+## What the seeds found meanwhile
+
+- **A wrong guess.** The first cure of seed 9113066 took a train's last message for the only one that was keyed, so repeats went unmarked. Every directed test passed, and one mailbox seed in 200 failed.
+- **A share with no stored ledger (5002955).** A message came by mailbox and was collected while its train was being split. The store keys no settled message, and the train left all the same.
+  Withdrawals had been guarded against, and receipts not. Now a train that has no permit is dropped if any of it is no longer owed.

@@ -253,3 +253,26 @@ fn a_recipient_that_learns_late_of_the_epoch_that_its_mail_came_from_reports_no_
     sim.run_for(minutes(1));
     assert_eq!(["store_replaced", "sender_replaced"].map(|warning| count_of(&sim, warning)), [1, 0]);
 }
+
+#[test]
+fn after_a_thief_has_claimed_the_last_epoch_mail_flows_and_a_new_key_claims_again() {
+    let mut sim = small_network(2);
+    let last = splitmesh_roster::Epoch { number: u32::MAX, id: 7 << 32 };
+    let claim = sim.founded().roster.sign_epoch(&sim.founded().offices[SENDER], last).unwrap();
+    assert!(sim.hand_over(splitmesh_lab::workload::Node::Office(RECIPIENT), &claim));
+    sim.run_for(seconds(10));
+    restart(&mut sim, SENDER);
+    introduce(&mut sim);
+
+    // Only an epoch proves that mail from a wiped disk, held over a restart, is later than what has arrived.
+    sim.succeed(SENDER, false).unwrap();
+    sim.run_for(minutes(1));
+    introduce(&mut sim);
+    act(&mut sim, [Action::Stop(office(RECIPIENT)), Action::Wipe { office: SENDER }]);
+    sim.run_for(minutes(1));
+    let row = sim.send(SENDER, RECIPIENT, 10);
+    sim.run_for(seconds(1));
+    restart(&mut sim, SENDER);
+    act(&mut sim, [Action::Start(office(RECIPIENT))]);
+    assert_read_within(&mut sim, row, minutes(2));
+}

@@ -233,3 +233,19 @@ impl Choice {
         ControlFlow::Continue(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_is_forgotten_after_its_minute() {
+        let room = OutboxRoom::new(Amount::default());
+        let shown = [Duration::ZERO, REFUSAL_LIFE].map(|age| {
+            let refused = Refused { at: Instant::now() - age, refusal: Refusal::OutboxFull, cause: String::new() };
+            room.refusals.lock().insert(Account::OFFICE, refused);
+            room.refusal().is_some()
+        });
+        assert!(shown == [true, false] && room.refusals.lock().is_empty());
+    }
+}

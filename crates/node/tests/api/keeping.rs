@@ -14,8 +14,6 @@ fn flip_a_bit(office: &Office, place: usize) {
     fs::write(path, bytes).unwrap();
 }
 use serde_json::json;
-use splitmesh_node::store::{DiskKey, Limits, Store};
-use splitmesh_protocol::{Incarnation, store};
 
 #[test]
 fn a_bit_flipped_in_the_50th_of_100_fails_it_by_name_and_the_rest_arrive() {
@@ -90,17 +88,11 @@ fn a_letter_whose_record_was_lost_in_a_crash_is_known_to_be_sent_before_its_keys
     };
     assert_eq!(state(&office), "waiting");
 
-    office.stop();
-    let (identity, roster) = (&network.founded.offices[0], &network.founded.roster);
-    let owner = ((roster.network(), splitmesh_roster::OfficeId(0)), &DiskKey::of(identity));
-    let outbox = store::Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };
-    let limits = Limits { outbox, retention: std::time::Duration::MAX, history_bytes: u64::MAX };
-    let (mut store, _) = Store::open(&office.data(), owner, Incarnation(1), limits).unwrap();
-    let mut commit = store.begin().unwrap();
-    let before_the_accept = json!({"at_ms": 1u64 << 42, "messages": [], "total": 1}).to_string().into();
-    commit.edit_documents(&[(format!("dispatch/{id}"), Some(before_the_accept))]).unwrap();
-    commit.finish().unwrap();
-    drop(store);
-    office.start().unwrap();
+    office.with_store(&network, |store| {
+        let mut commit = store.begin().unwrap();
+        let before_the_accept = json!({"at_ms": 1u64 << 42, "messages": [], "total": 1}).to_string().into();
+        commit.edit_documents(&[(format!("dispatch/{id}"), Some(before_the_accept))]).unwrap();
+        commit.finish().unwrap();
+    });
     eventually("the letter is known to be accepted", || state(&office) == "waiting");
 }

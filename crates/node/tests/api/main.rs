@@ -4,6 +4,7 @@
 mod harness;
 
 mod accepting;
+mod ageing;
 mod bulletins;
 mod channels;
 mod crowding;

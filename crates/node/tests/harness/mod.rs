@@ -11,7 +11,8 @@ use splitmesh_node::api::{Right, Scope, TokenFiles};
 use splitmesh_node::folder::Folder;
 use splitmesh_node::net::{Carrier, Clock, Links, Tcp, Transport, Waker};
 use splitmesh_node::settings::OfficeSettings;
-use splitmesh_protocol::{Machine, Relay, Time};
+use splitmesh_node::store::{DiskKey, Limits, Store};
+use splitmesh_protocol::{Incarnation, Machine, Relay, Time, store};
 use splitmesh_roster::founding::{Blueprint, Founded, Keys};
 use splitmesh_roster::{Identity, Roster};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
@@ -140,6 +141,18 @@ impl Office {
     pub fn restart(&mut self) {
         self.stop();
         self.start().unwrap();
+    }
+
+    /// Stops `office-0` for as long as `action` has its store, whose history is of one day.
+    pub fn with_store<T>(&mut self, network: &Network, action: impl FnOnce(&mut Store) -> T) -> T {
+        self.stop();
+        let (identity, roster) = (&network.founded.offices[0], &network.founded.roster);
+        let owner = ((roster.network(), splitmesh_roster::OfficeId(0)), &DiskKey::of(identity));
+        let outbox = store::Limits { messages: 9, bytes: 9, messages_per_recipient: 9, bytes_per_recipient: 9 };
+        let limits = Limits { outbox, retention: Duration::from_hours(24), history_bytes: u64::MAX };
+        let outcome = action(&mut Store::open(&self.data(), owner, Incarnation(1), limits).unwrap().0);
+        self.start().unwrap();
+        outcome
     }
 
     pub fn data(&self) -> std::path::PathBuf {

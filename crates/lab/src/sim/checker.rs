@@ -221,6 +221,11 @@ impl Checker {
         self.messages.get(&id).map_or(0, |facts| facts.wave_bytes)
     }
 
+    /// Since the workload's time 0.
+    pub fn keyed_at(&self, id: MessageId) -> Option<std::time::Duration> {
+        self.messages.get(&id)?.keyed_at.map(|at| std::time::Duration::from_nanos(at.saturating_sub(self.origin)))
+    }
+
     /// By what its client asked for, and not by what the store made of that.
     fn channel(&self, id: MessageId) -> Channel {
         (id.from, id.to, Stream::by_name(&self.requests[self.messages[&id].row].envelope()))

@@ -43,13 +43,20 @@ impl LinkLoads {
     pub fn times(&self, sim: &Sim, id: MessageId) -> (Duration, Duration) {
         let (from, to, workload) = (id.from.0 as usize, id.to.0 as usize, sim.workload());
         let (sender, recipient) = (&workload.offices[from], &workload.offices[to]);
-        let farthest_ms = workload.delays_ms.iter().flatten().copied().fold(0.0, f64::max);
-        let round_trip = 2.0 * (sender.delay_ms + recipient.delay_ms + 3.0 * farthest_ms) / 1e3;
+        let round_trip = round_trip(sim, id).as_secs_f64();
         let seconds =
             |bytes: u64, mbit_s: f64| wire_bytes(bytes as usize) as f64 / (mbit_s * 125_000.0).min(WINDOW / round_trip);
         let carrying = seconds(self.0[from][0], sender.up_mbit_s) + seconds(self.0[to][1], recipient.down_mbit_s);
         (Duration::from_secs_f64(carrying), Duration::from_secs_f64(round_trip) * ROUND_TRIPS)
     }
+}
+
+/// Between the two offices of `id`, by the farthest relays.
+pub fn round_trip(sim: &Sim, id: MessageId) -> Duration {
+    let workload = sim.workload();
+    let [sender_ms, recipient_ms] = [id.from, id.to].map(|office| workload.offices[office.0 as usize].delay_ms);
+    let farthest_ms = workload.delays_ms.iter().flatten().copied().fold(0.0, f64::max);
+    Duration::from_secs_f64(2.0 * (sender_ms + recipient_ms + 3.0 * farthest_ms) / 1e3)
 }
 
 /// The first wave of each of an office's pending messages, which is nothing until it is keyed.

@@ -1,7 +1,7 @@
 //! Up to 30 offices send one several times what its link carries, in messages of up to 8 MiB, while faults strike.
 //! Every pause, the time to drain, the bytes that are resent and each office's memory have a bound (R21, R22).
 
-use super::pauses::{LinkLoads, Pauses, pending_waves};
+use super::pauses::{LinkLoads, Pauses, pending_waves, round_trip};
 use super::traffic::time_up_to;
 use crate::check::Promise;
 use crate::sim::{Mail, Options, Sim, uniform_workload};
@@ -17,8 +17,6 @@ use std::time::Duration;
 const HUB: usize = 0;
 const MIB: usize = 1 << 20;
 const LARGEST: usize = 8 * MIB;
-/// Bytes of shares for a byte of message, with all relays there.
-const USUAL_COST: f64 = 2.3;
 const TICK: Duration = Duration::from_millis(200);
 /// With nothing wrong, for pacing and polls. After a fault, also to notice it and to link again.
 const CALM_SLACK: Duration = Duration::from_secs(10);
@@ -42,16 +40,21 @@ struct Trial {
     at_risk: u64,
     has_channels: bool,
     has_wiped_hub: bool,
+    /// Memory and scratch disk for messages that are half received.
+    hub_space: usize,
+    /// The offices that a fault struck, and when it ended.
+    returns: Vec<(usize, Duration)>,
 }
 
 pub fn play(options: Options, mut random: Rng) -> Result<Sim> {
-    let mut sim = draw_network(options, &mut random)?;
+    let (mut sim, hub_space) = draw_network(options, &mut random)?;
     let faults: Vec<Fault> = FAULTS.into_iter().filter(|_| random.u8(..4) == 0).collect();
     let jammers = random.u16(..=sim.options.deployment.policy.jammers);
     let slack = if faults.is_empty() && jammers == 0 { CALM_SLACK } else { FAULT_SLACK };
     let pauses = [Priority::Urgent, Priority::Bulk].map(|lowest| Pauses::new(&sim, lowest, slack));
     let (working, has_channels) = ((0..sim.offices()).collect(), random.u8(..4) > 0);
-    let mut trial = Trial { random, working, pauses, slack, at_risk: 0, has_channels, has_wiped_hub: false };
+    let (at_risk, has_wiped_hub, returns) = Default::default();
+    let mut trial = Trial { random, working, pauses, slack, at_risk, has_channels, has_wiped_hub, hub_space, returns };
     (0..jammers).try_for_each(|_| trial.start_jammer(&mut sim))?;
     let rounds = trial.random.usize(1..=4);
     let bytes = [4, 4, 12, 24, 24, 48][trial.random.usize(..6)] * MIB / rounds;
@@ -67,8 +70,8 @@ pub fn play(options: Options, mut random: Rng) -> Result<Sim> {
     Ok(sim)
 }
 
-/// Its plans cost at most [`USUAL_COST`], so that the largest fits the default memory.
-fn draw_network(mut options: Options, random: &mut Rng) -> Result<Sim> {
+/// Its plans cost at most 2.3 times a message, so that the largest fits the default memory. Also gives the hub's space.
+fn draw_network(mut options: Options, random: &mut Rng) -> Result<(Sim, usize)> {
     let (policy, operators, each) = match random.u8(..20) {
         0 => (Policy::default(), 12, 6),
         1..8 => (Policy { spies: 2, jammers: 2 }, 6, 4),
@@ -85,8 +88,9 @@ fn draw_network(mut options: Options, random: &mut Rng) -> Result<Sim> {
     }
     (options.deployment.policy, options.deployment.unknown_rates) = (policy, random.bool());
     let mut sim = Sim::new(&workload, options)?;
+    let hub_memory = [16, 24, 40, 40][random.usize(..4)];
     for office in 0..=senders {
-        let memory = if office == HUB { [16, 24, 40, 40][random.usize(..4)] } else { 40 };
+        let memory = if office == HUB { hub_memory } else { 40 };
         sim.configure(office, |config| config.memory_bytes = memory * MIB);
         sim.checker.trace(format_args!("{:?}, {memory} MiB", workload.offices[office]));
     }
@@ -95,7 +99,10 @@ fn draw_network(mut options: Options, random: &mut Rng) -> Result<Sim> {
     sim.set_faults(HUB, |faults| faults.disk_bytes = disk_bytes);
     sim.checker.trace(format_args!("{policy:?}, {operators} operators of {each}, {:?}", sim.options.deployment));
     sim.bring_up();
-    Ok(sim)
+    // The scratch file takes half of the room that it leaves to the inbox.
+    let (least, most) = sim.options.tuning.office.scratch_bytes.clone().into_inner();
+    let scratch = disk_bytes.map_or(most, |bytes| (bytes as usize / 3).clamp(least, most));
+    Ok((sim, hub_memory * MIB / 4 + scratch))
 }
 
 impl Trial {
@@ -168,6 +175,8 @@ impl Trial {
         strike.into_iter().try_for_each(|action| sim.act(action))?;
         self.run_for(sim, time.max(Duration::from_millis(1)));
         self.at_risk += before.max(self.under_way_with_the_stricken(sim));
+        let stricken = everyone.iter().filter(|office| !self.working.contains(office));
+        self.returns.extend(stricken.map(|office| (*office, sim.now())));
         self.working = everyone;
         undo.into_iter().try_for_each(|action| sim.act(action))
     }
@@ -258,12 +267,38 @@ impl Trial {
         }
         let loads = LinkLoads::of(sim, backlog.iter().map(|id| (*id, sim.checker.wave_bytes(*id))));
         let bounds = backlog.iter().map(|id| loads.times(sim, *id));
-        let bound = bounds.map(|(carrying, round_trips)| carrying.mul_f64(MOST_TIME) + round_trips + self.slack).max();
+        let in_turns = self.time_in_turns(sim, &backlog);
+        let allowed = |(carrying, round_trips): (Duration, _)| carrying.mul_f64(MOST_TIME).max(in_turns) + round_trips;
+        let bound = bounds.map(allowed).max().map(|allowed| allowed + self.slack);
         if let Some(bound) = bound.filter(|bound| sim.now() - start > *bound) {
             let what =
                 format!("a backlog took {:.1?} to drain, over {bound:.1?}, ending with {last:x?}", sim.now() - start);
             sim.checker.breach(Promise::Progress, what);
         }
+    }
+
+    /// If the hub has no space for all of its backlog half received, messages must wait for each other. This is the
+    /// bound of list scheduling: a message that waits while there is space for it breaks it.
+    fn time_in_turns(&self, sim: &Sim, backlog: &[MessageId]) -> Duration {
+        let size_and_time = |id: &MessageId| {
+            let size = sim.office_node(id.from.0 as usize).disk.tables.sent.get(id)?.message.body_len;
+            let (alone, _) = LinkLoads::of(sim, [(*id, sim.checker.wave_bytes(*id))]).times(sim, *id);
+            Some((size as usize, alone))
+        };
+        let inbound: Vec<_> = backlog.iter().filter(|id| id.to.0 as usize == HUB).filter_map(size_and_time).collect();
+        if inbound.iter().map(|(size, _)| size).sum::<usize>() <= self.hub_space {
+            return Duration::ZERO;
+        }
+        let surely_used = (self.hub_space - inbound.iter().map(|(size, _)| *size).max().unwrap_or(0)) as f64;
+        let longest = inbound.iter().map(|(_, time)| *time).max().unwrap_or_default();
+        longest.mul_f64(MOST_TIME) + inbound.iter().map(|(size, time)| time.mul_f64(*size as f64 / surely_used)).sum()
+    }
+
+    /// It was keyed after its recipient came back from a fault, and sooner than its sender could have heard of that.
+    fn was_keyed_unaware(&self, sim: &Sim, id: MessageId) -> bool {
+        let is_just_after = |at: Duration, end: Duration| end <= at && at < end + round_trip(sim, id);
+        let mut ends = self.returns.iter().filter(|(office, _)| *office == id.to.0 as usize);
+        sim.checker.keyed_at(id).is_some_and(|at| ends.any(|(_, end)| is_just_after(at, *end)))
     }
 
     /// Each sender may also lose one first window.
@@ -277,8 +312,11 @@ impl Trial {
             let what = format!("row {row} is {:?}, and every relay came back", sim.progress(row));
             sim.checker.breach(Promise::Progress, what);
         }
-        let waves: u64 = rows.filter_map(|row| sim.id(row)).map(|id| sim.checker.wave_bytes(id)).sum();
-        let bound = (waves as f64 * MOST_BYTES) as u64 + self.at_risk + (sim.offices() * MIB / 2) as u64;
+        let wave_of = |id| sim.checker.wave_bytes(id);
+        let ids = rows.filter_map(|row| sim.id(row));
+        let (waves, unaware) = (ids.clone(), ids.filter(|id| self.was_keyed_unaware(sim, *id)));
+        let (waves, at_risk) = (waves.map(wave_of).sum::<u64>(), self.at_risk + unaware.map(wave_of).sum::<u64>());
+        let bound = (waves as f64 * MOST_BYTES) as u64 + at_risk + (sim.offices() * MIB / 2) as u64;
         if sim.checker.share_bytes > bound {
             let what = format!(
                 "{} bytes of shares were sent for first waves of {waves}, over {bound}",
@@ -289,17 +327,12 @@ impl Trial {
     }
 }
 
-/// A message that is keyed while relays are away can cost far more, and its shares must exist whole.
 fn check_memory(sim: &mut Sim) {
     for office in 0..sim.offices() {
         let Some((held, budget)) = sim.status(office).map(|it| (it.memory_bytes, it.memory_budget_bytes)) else {
             continue;
         };
-        let beyond_usual = |(id, wave): (MessageId, u64)| {
-            let body_len = sim.office_node(office).disk.tables.sent[&id].message.body_len;
-            wave.saturating_sub((f64::from(body_len) * USUAL_COST) as u64) as usize
-        };
-        if held > budget + pending_waves(sim, office, Priority::Bulk).map(beyond_usual).max().unwrap_or(0) {
+        if held > budget {
             sim.checker
                 .breach(Promise::Progress, format_args!("office {office} holds {held} bytes, over its {budget}"));
         }

@@ -243,7 +243,7 @@ Five of 20 runs of the outside check never drained. Messages stayed `delivered` 
 
 | change | verdict | now |
 | --- | --- | --- |
-| The explorer allows a sender memory for a message that was keyed with few relays | **Looser**, and the test was changed in place of the system. | Unchanged. |
+| The explorer allows a sender memory for a message that was keyed with few relays | **Looser**, and the test was changed in place of the system. | Gone: such a message now waits for the missing links. |
 | Mail that stays `delivered` | **Wider than the manual**: any rollback of the sender excused it. | The restored copy must have held the message, the pair must have used over 64 queues, and the outbox must have emptied since. |
 | A member's fault waits for `failures_to_spare` | **Looser**: it took the product's count on trust. | It also counts the voters. |
 | `superseded` in overload seeds | **Wider than its comment.** | Only once the hub has been wiped. |
@@ -259,3 +259,13 @@ Three of the outside check's own rules were wrong, and were replaced.
 | `attempts` counts only claims that were answered, or whose answer was lost | With two followers cut apart, a claim with a lease of 1 s took 3.2 s. Its lease lapsed and went to another worker before its answer left. The API's page says that this counts. | Such a claim may count, if a member was struck, it outlasted its lease, and another claim took the message meanwhile. |
 | Every large file is saved | With `--tight`, the sender's spares give way. A recipient that is then wiped loses some pieces for good, and the rest stay in its inbox. | The file's id must read `lost_by_recipient`, its sender must have been short of room, and its recipient rolled back. The rest is then discarded, and must settle. |
 | The upgrade starts from 0.2.0 | That is no longer the release. | It starts from 0.3, with members too. The excuses for missing times and for `superseded` went with 0.2.0. |
+
+Two of the explorer's bounds for overloads asked the impossible.
+
+| bound | why it was wrong | now |
+| --- | --- | --- |
+| A backlog drains in 1.5 times what its links need | In seed 9107438, 15 senders each need 126 s for 8 MiB, so 57 MB must be half received at once, on a disk of 53 MB. | Unchanged where the backlog fits the hub's space. Otherwise the bound of list scheduling, which a message that waits beside free space still breaks. |
+| Only what a fault found under way may be sent twice | In seed 9190495, shares went to a hub that had been wiped 40 ms earlier. | So may what is keyed within one round trip of the fault's end. |
+
+The shrunken `quota_for_receipts` was drawn from 6 to 16 KiB, which can be less than one receipt (8,636 bytes in seed 5006555), so that none could ever pass. Production's least is 1 MiB.
+It is now drawn from 12 to 40 KiB.

@@ -31,7 +31,7 @@ from processes import BUILT, Network, change_setting, running_network
 from promises import NEVER_WARRANTED
 from steady_mail import Tally, read_steadily, send_steadily
 from watchers import watch_warnings
-from wear import MIB, Sample, growth, sample, slowing
+from wear import MIB, Sample, growth, sample, slowing, summary
 
 OFFICES = 6
 SAMPLE_S, FAULT_GAP_S = 2, 40
@@ -92,13 +92,23 @@ class Ageing:
                 elif monotonic() > read_at[office.name] + LONGEST_PAUSE_S:
                     self.tally.breaches.append(f"mail stopped at {office.name}, after {read[office.name] >> 20} MiB")
 
+    def tell_progress(self, stop: Event) -> None:
+        """So that a run which is heading for a breach can be ended early."""
+        since = self.start
+        while not stop.wait(self.arguments.minutes * 60 / 12):
+            recent = [each for each in self.samples if each.at > since and not each.node.startswith("relay")]
+            waits = [wait for at, wait, *ends in self.tally.waits[:] if at > since and set(ends) <= set(self.steady)]
+            since = monotonic()
+            print(f"minute {(since - self.start) / 60:.0f}: {summary(recent, waits)}", flush=True)
+
     def play(self) -> None:
         arguments, offices, calm, done = self.arguments, self.network.offices, Event(), Event()
         # More than is asked for, since each recipient is drawn at random.
         rate = (arguments.passes * 1.1 + 0.25) * arguments.disk_mib * MIB / (arguments.minutes * 60)
         restarts = [self.restart, self.restart_a_member]
         deck: list[Callable[[], None]] = [partial(f, n) for f in restarts for n in (signal.SIGKILL, signal.SIGTERM)]
-        storm: list[Callable[[Event], None]] = [self.keep_shifts, partial(self.faults.play, deck, FAULT_GAP_S)]
+        storm: list[Callable[[Event], None]] = [self.keep_shifts, self.tell_progress]
+        storm.append(partial(self.faults.play, deck, FAULT_GAP_S))
         churn = RelayFaults(self.network.relays[:CHURNED], self.history, arguments.seed, offices)
         storm.append(partial(churn.play, [churn.replace_one], FAULT_GAP_S))
         for office in offices:

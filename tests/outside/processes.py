@@ -3,29 +3,24 @@
 import json
 import os
 import random
-import re
 import select
 import signal
 import socket
 import subprocess
 import sys
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from harness import START_S as START_S
+from harness import change_setting as change_setting
+from harness import local_network
+
 RELAYS, OPERATORS = 72, 12
-START_S = 180
 BUILT = Path(__file__).resolve().parents[2] / "target/release/splitmesh"
-
-
-def change_setting(folder: Path, name: str, value: int | str | None, file: str = "settings.toml") -> None:
-    """Takes effect at the next start. `None` removes it."""
-    path = folder / file
-    others = re.sub(rf"(?m)^{name}\b.*\n", "", path.read_text())
-    path.write_text(others if value is None else f"{name} = {json.dumps(value)}\n{others}")
 
 
 class Proxy:
@@ -146,23 +141,12 @@ def read_nodes(binary: Path, listing: Path) -> Network:
 
 @contextmanager
 def running_network(binary: Path, out: Path, offices: int) -> Iterator[Network]:
-    folder = out / "network"
-    sizes = [f"--offices={offices}", f"--relays={RELAYS}", f"--operators={OPERATORS}"]
-    with (out / "up.log").open("wb") as log:
-        up = subprocess.Popen([binary, "up", "--dir", folder, *sizes], stdout=log, stderr=log)
-    network = Network([], [])
-    try:
-        give_up = time.monotonic() + START_S
-        while not (folder / "nodes.json").exists():
-            if up.poll() is not None or time.monotonic() > give_up:
-                raise RuntimeError(f"the network did not start: see {out / 'up.log'}")
-            time.sleep(0.1)
-        network = read_nodes(binary, folder / "nodes.json")
-        yield network
-    finally:
-        for node in network.nodes:
-            node.stop()
-            if node.proxy:
-                node.proxy.stop()
-        up.terminate()
-        up.wait()
+    with local_network(binary, out / "network", offices=offices, relays=RELAYS, operators=OPERATORS):
+        network = read_nodes(binary, out / "network/nodes.json")
+        try:
+            yield network
+        finally:
+            for node in network.nodes:
+                node.stop()
+                if node.proxy:
+                    node.proxy.stop()

@@ -110,6 +110,18 @@ def most_queues(facts: Facts, sender: str, recipient: str) -> int:
     return len(queues) + (1 + 3 * carries_parcels) * (1 + len(facts.starts(sender, 0, inf)))
 
 
+def lacked_room(facts: Facts, sender: str, since: float) -> bool:
+    """Its copies of delivered mail may then have given way."""
+    return any(facts.during(kind, sender, since, inf) for kind in ("tight", "full"))
+
+
+def can_be_sent_again(facts: Facts, message: Message) -> bool:
+    """Its sender had room for it, never gave it up, and has not gone back to before it sent later mail."""
+    is_given_up = message.part.deadline_s is not None or message.cancels
+    went_back = facts.forgot(message.sender, message.first_tried, inf)
+    return not (is_given_up or went_back or lacked_room(facts, message.sender, message.first_tried))
+
+
 def nothing_lost(facts: Facts) -> Breaches:
     for message in facts.messages:
         final = message.final
@@ -122,6 +134,8 @@ def nothing_lost(facts: Facts) -> Breaches:
         elif final.reason == "lost_by_recipient":
             if not facts.recipient_forgot(message):
                 yield f"{message} is reported lost by a recipient that lost nothing"
+            elif can_be_sent_again(facts, message):
+                yield f"{message} is reported lost, though its sender could have sent it again"
         elif final.state in ARRIVED and not message.was_read:
             admitted = may_stay_delivered(facts, final) and facts.recipient_forgot(message)
             yield f"{ADMITTED * admitted}{message} ended {final.state}, but could never be read"
@@ -485,8 +499,8 @@ def large_files(facts: Facts) -> Breaches:
         last_saved[saved.name] = saved
     for file in sent.values():
         losses = (report for report in facts.history.files_lost if report.id == file.id)
-        lacked_room = any(facts.during(kind, file.office, file.start, inf) for kind in ("tight", "full"))
-        is_lost = lacked_room and any(facts.forgot(file.to, file.start, inf, report.end) for report in losses)
+        is_lost = any(facts.forgot(file.to, file.start, inf, report.end) for report in losses)
+        is_lost &= lacked_room(facts, file.office, file.start)
         if file.status or (file.name not in last_saved and not is_lost):
             yield f"{file.name} was sent to {file.to} with exit code {file.status}, or never saved"
 

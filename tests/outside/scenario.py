@@ -38,7 +38,7 @@ from processes import Network, Node, Office, Proxy, change_setting
 from promises import is_settled
 from streams import FLOOD, PULSE, Stream
 from upgrades import Rollout, Upgrades, upgrade_members
-from watchers import churn_tokens, watch_warnings
+from watchers import churn_tokens, watch_backlog, watch_warnings
 from workers import workers_of
 
 PLAIN_OFFICES = 4
@@ -115,7 +115,7 @@ class Clients:
         self.until_calm: list[Task] = [writer.run for writer in self.writers]
         self.until_calm += [partial(sample_ledgers, office, history) for office in offices]
         self.until_calm += [partial(sweep_parts, office, history, seed) for office in offices if not options.released]
-        self.until_settled: list[Task] = []
+        self.until_settled: list[Task] = [partial(watch_backlog, office, history) for office in offices]
         self.until_done: list[Task] = [partial(reader.run, self.calm) for reader in readers]
         self.until_done += [partial(worker.run, self.calm) for worker in workers]
         self.until_done += [partial(watch_warnings, office, history) for office in offices]

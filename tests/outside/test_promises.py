@@ -268,6 +268,10 @@ def leave_x_delivered(history: History) -> None:
     history.reports[1].state = "delivered"
 
 
+def report_x_lost(history: History) -> None:
+    history.reports[1].reason = "lost_by_recipient"
+
+
 def use_channels(count: int) -> Doctor:
     """The sound record has one queue, and one more is allowed for files."""
     parts = [replace(part(f"c{number}"), channel=f"c{number}") for number in range(count)]
@@ -340,7 +344,7 @@ DOCTORED: list[tuple[str, Doctor]] = [
     ("nothing_lost", forget_y),
     ("nothing_lost", lambda h: h.reads.pop()),
     ("nothing_lost", lambda h: h.reports.append(report(4, "y", "unknown"))),
-    ("nothing_lost", lambda h: setattr(h.reports[1], "reason", "lost_by_recipient")),
+    ("nothing_lost", report_x_lost),
     ("waits", delay_x),
     ("deadlines", pass_deadline_of_w),
     ("warnings", both(warn("muted"), fault("jamming", "slot 1/1", 0, 0))),
@@ -467,6 +471,9 @@ EXCEPTIONS: list[tuple[str, Doctor, Doctor, Doctor]] = [
     ("large_files", send_files("f", "g", "g"), fault("rollback", "b", 5, 6.5), fault("restart", "b", 6.5, 6.5)),
     ("large_files", both(send_files("f", "g", "g"), fault("kill", "b#1", 6, 7)), fail_recv(1), fail_recv(2)),
     ("large_files", both(send_files("f", "g", "g"), fail_recv(1)), fault("kill", "b#1", 6, 7), fault("cut", "a", 6, 7)),
+    ("nothing_lost", both(report_x_lost, B_WIPED), A_TIGHT, fault("tight", "b", 0, 99)),
+    ("nothing_lost", both(report_x_lost, B_WIPED), A_BACK, fault("rollback", "a", 0, 0.5)),
+    ("nothing_lost", both(report_x_lost, A_TIGHT), B_WIPED, fault("rollback", "b", 0, 0.5)),
     ("large_files", both(G_LOST, A_TIGHT), B_WIPED, fault("rollback", "b", 0, 1)),
     ("large_files", both(G_LOST, B_WIPED), A_TIGHT, fault("tight", "b", 0, 99)),
     ("large_files", both(send_files("f"), both(A_TIGHT, B_WIPED)), lose_file("g"), lose_file("f")),

@@ -1,13 +1,14 @@
-"""An administrator, who reads each office's warnings, and makes and revokes tokens."""
+"""An administrator, who reads each office's warnings and backlog, and makes and revokes tokens."""
 
 import json
-from itertools import count
+from itertools import count, cycle
 from random import Random
 from threading import Event
 
-from clients import call
+from clients import call, list_outbox
 from history import Alert, Gauges, History, TokenUse
 from processes import Office
+from waits import MOVING
 
 GAUGES = ("links_up", "why_not", "undelivered", "memory_bytes", "counters")
 
@@ -23,6 +24,14 @@ def watch_warnings(office: Office, history: History, stop: Event) -> None:
         fresh = {(warning["kind"], warning["message"]) for warning in status["warnings"]} - seen
         history.alerts += [Alert(*outcome, *warning) for warning in fresh]
         seen |= fresh
+
+
+def watch_backlog(office: Office, history: History, stop: Event) -> None:
+    """The writers follow their latest mail, and a late receipt or deadline would show in the oldest."""
+    for state in cycle(MOVING):
+        if stop.wait(0.5):
+            return
+        history.reports += list_outbox(office, f"?state={state}&limit=20") or []
 
 
 def churn_tokens(office: Office, history: History, seed: int, stop: Event) -> None:

@@ -67,3 +67,13 @@ def slowing(waits: list[tuple[float, float]], early: Span, late: Span) -> Iterat
         most = median(before) * ALLOWED_WAIT[0] + ALLOWED_WAIT[1]
         shown = ", then ".join(" ".join(f"{wait:.2f}" for wait in parts) for parts in (before, after))
         yield f"p{percentile} of waits in seconds: {shown}, the least at most {most:.2f}", min(after) <= most < 1e9
+
+
+def summary(samples: list[Sample], waits: list[float]) -> str:
+    def medians(measure: str) -> str:
+        own = [each for each in samples if each.measure == measure]
+        nodes = sorted({each.node for each in own})
+        return " ".join(f"{median(each.value for each in own if each.node == node) / MIB:.1f}" for node in nodes)
+
+    p50, p99 = (quantiles(waits, n=100)[at] if len(waits) > 1 else float("inf") for at in (49, 98))
+    return f"MiB of memory {medians('memory')}, and of disk {medians('disk')}; waits p50 {p50:.2f} s, p99 {p99:.2f} s"

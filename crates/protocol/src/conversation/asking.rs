@@ -1,6 +1,7 @@
 //! Asks that await their answers, and the one estimate of how late a peer's answers come.
 //!
-//! Only an ask on more lanes than there are jammers can raise the estimate, since jammers can hold any other.
+//! Only an ask on more lanes than there are jammers can raise the estimate, since jammers can hold any other. One such
+//! wide ask reaches a peer that is there, however late. So later ones only look for its return, and take few lanes again.
 
 use crate::links::{backoff, jitter};
 use crate::wire::Control;
@@ -15,6 +16,7 @@ enum State {
         first_count: u64,
         since: Time,
         tries: u32,
+        has_gone_wide: bool,
         retry_at: Time,
     },
     Unreachable {
@@ -66,6 +68,7 @@ impl Asking {
     pub fn lanes(&self, now: Time, tuning: &OfficeTuning) -> u8 {
         match self.state {
             State::Unreachable { probes, .. } if probes % u32::from(Control::MAX_LANES) > 0 => 1,
+            State::Asking { has_gone_wide: true, .. } => tuning.few_lanes,
             State::Idle if now >= self.wide_until => tuning.few_lanes,
             _ => Control::MAX_LANES,
         }
@@ -93,19 +96,26 @@ impl Asking {
         tuning: &OfficeTuning,
         rng: &mut fastrand::Rng,
     ) {
-        if self.lanes(now, tuning) == Control::MAX_LANES {
+        let is_wide = self.lanes(now, tuning) == Control::MAX_LANES;
+        if is_wide {
             self.timed.get_or_insert((count, now + round_trip));
         }
         let timeout = round_trip * 5 / 4 + tuning.answer_grace + self.lag * 3 / 2;
         self.state = match self.state {
             State::Idle => {
                 self.expected_at = now + round_trip;
-                State::Asking { first_count: count, since: now, tries: 1, retry_at: now + timeout }
+                State::Asking {
+                    first_count: count,
+                    since: now,
+                    tries: 1,
+                    has_gone_wide: is_wide,
+                    retry_at: now + timeout,
+                }
             }
             State::Asking { first_count, since, tries, .. } => {
                 self.wide_until = now + tuning.stay_wide;
                 let pause = backoff(timeout, tries - 1, timeout.max(tuning.longest_poll_with_mail));
-                State::Asking { first_count, since, tries: tries + 1, retry_at: now + pause }
+                State::Asking { first_count, since, tries: tries + 1, has_gone_wide: true, retry_at: now + pause }
             }
             State::Unreachable { since, probes, .. } => {
                 let pause = ((now - since) / tuning.absence_parts_for_probe).clamp(tuning.first_poll, longest);
@@ -122,6 +132,10 @@ impl Asking {
         // One late answer may only mean a pause or a cut, so the estimate at most doubles.
         let most = (self.lag * 2 + tuning.heartbeat).min(tuning.longest_lag);
         let proven = timed.map_or(Time::ZERO, |(_, expected_at)| now.saturating_sub(expected_at).min(most));
+        // No jammer can have held up a wide ask, so the silence was a queue's.
+        if proven > tuning.answer_grace {
+            self.wide_until = Time::ZERO;
+        }
         match self.state {
             State::Asking { first_count, .. } if echoed < first_count => {
                 self.lag = self.lag.max(proven);
@@ -180,5 +194,22 @@ mod tests {
         asking.on_heard(now + ROUND_TRIP, 50, &tuning);
         asking.on_heard(now + ROUND_TRIP * 3, 51, &tuning);
         assert_eq!(asking.lag(), ROUND_TRIP * 2);
+    }
+
+    #[test]
+    fn a_late_peer_is_asked_on_many_lanes_once_and_one_behind_jammers_from_then_on() {
+        let (tuning, mut rng) = (OfficeTuning::default(), fastrand::Rng::with_seed(0));
+        let mut lanes_until_answered = |tries| {
+            let (mut asking, mut now, mut lanes) = (Asking::default(), Time::ZERO, Vec::new());
+            for count in 1..=tries {
+                now = asking.retry_at().unwrap_or(now);
+                lanes.push(asking.lanes(now, &tuning));
+                asking.on_asked(now, count, (ROUND_TRIP, Time::MAX), &tuning, &mut rng);
+            }
+            asking.on_heard(now + ROUND_TRIP, 2, &tuning);
+            (lanes, asking.lanes(now + ROUND_TRIP, &tuning))
+        };
+        assert_eq!(lanes_until_answered(4), (vec![2, 8, 2, 2], 2));
+        assert_eq!(lanes_until_answered(2), (vec![2, 8], 8));
     }
 }

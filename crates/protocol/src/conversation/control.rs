@@ -23,7 +23,7 @@ impl Conversation {
         if sealed.fingerprint().is_some_and(|it| Some(it) == self.session.fingerprint) {
             return Intake::Spare;
         }
-        let frame = match sealed.open(keys.receiving()) {
+        let mut frame = match sealed.open(keys.receiving()) {
             None => return Intake::BadTag,
             Some(Err(_)) => return Intake::Useless,
             Some(Ok(frame)) => frame,
@@ -38,7 +38,12 @@ impl Conversation {
         let (key, greeting) = (short_hash(&keys.theirs.0), frame.greeting.unwrap_or_default());
         let owed = Owed { lane: back, lanes: frame.ask.max(cx.tuning.few_lanes) };
         self.session.fingerprint = sealed.fingerprint();
-        match self.session.hear(cx.incarnation(), &frame) {
+        let heard = self.session.hear(cx.incarnation(), &frame);
+        // Asks that queued are each challenged. The answer to the first challenge is on its way, and is itself repeated.
+        if heard == Heard::Fresh && !self.session.is_open() && self.asking.tries() > 0 && frame.offer.is_none() {
+            frame.ask = 0;
+        }
+        match heard {
             Heard::Repeat => return Intake::Spare,
             Heard::Unproven => {
                 let knew =
@@ -178,7 +183,7 @@ impl Conversation {
     fn ask_at(&self, cx: &Context) -> Time {
         self.asking.retry_at().unwrap_or_else(|| {
             let greet_at = if self.announcement == Announcement::Greeting { Time::ZERO } else { Time::MAX };
-            let offer_at = self.sender.ask_at(cx, self.their_links.basis != Basis::Report);
+            let offer_at = self.sender.ask_at(cx, self.their_links.basis != Basis::Report, self.asking.lag());
             greet_at.min(offer_at).min(self.receiver.ask_at.unwrap_or(Time::MAX))
         })
     }

@@ -209,7 +209,7 @@ impl Sender {
         let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
         if let Some(ack) = self.resumable.iter().find(|ack| ack.id == transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
-            transfer.note_sent(cx.now, cx.tuning.receipt_grace, path.count);
+            transfer.note_sent(cx.now, path.count, cx.tuning);
         }
         if path.is_stranger {
             cx.emit(Event::Speculated(bytes.min(self.window.left(queue.id.stream.priority(), cx.tuning))));

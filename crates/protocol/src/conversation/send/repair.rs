@@ -70,7 +70,7 @@ impl Sender {
             // One with nothing to send and nothing on its way is overdue, whatever brought that about.
             let spent = (!transfer.has_unsent()).then(LastSent::default);
             let Some(last) =
-                transfer.last_sent.or(spent).filter(|last| cx.now >= last.ack_due && answered > last.count)
+                transfer.last_sent.or(spent).filter(|last| cx.now >= last.ack_due(path.lag) && answered > last.count)
             else {
                 continue;
             };
@@ -79,8 +79,7 @@ impl Sender {
             if !is_stalled {
                 // A complete transfer waits only for its turn at the recipient, which an earlier one's asks cover.
                 let pause = if transfer.is_complete() { cx.tuning.first_poll } else { cx.tuning.receipt_grace };
-                transfer.note_sent(cx.now, pause, last.count);
-                transfer.last_sent.iter_mut().for_each(|sent| sent.at = last.at);
+                transfer.wait_longer(cx.now, last, pause);
             } else if transfer.repair(cx, listed, cx.jammers() + 2) {
                 // It queues afresh, or a recipient that denied everything would stay ahead of all others for ever.
                 repair_bytes += transfer.unsent_bytes();

@@ -391,7 +391,7 @@ impl Sender {
             self.note_progress(cx.now);
         }
         let left_by = uplink.free_at().max(self.downlink.free_at()).max(cx.now);
-        self.transfers[at].note_sent(left_by, cx.tuning.receipt_grace + path.lag * 3 / 2, path.count);
+        self.transfers[at].note_sent(left_by, path.count, cx.tuning);
         let (own, theirs) = self.transfers[at].links_needed(&routes, &mut self.rng);
         self.please_link.extend(theirs);
         self.please_link.truncate(Control::MAX_PLEASE_LINK);
@@ -460,7 +460,7 @@ impl Sender {
     }
 
     /// When to send the recipient an offer, and ask for its ack.
-    pub fn ask_at(&self, cx: &Context, needs_report: bool) -> Time {
+    pub fn ask_at(&self, cx: &Context, needs_report: bool, lag: Time) -> Time {
         if self.is_empty() || !cx.room.may_send {
             return Time::MAX;
         }
@@ -472,8 +472,12 @@ impl Sender {
         let is_waiting = |transfer: &&Transfer| {
             !transfer.has_unsent() || !self.has_credit_for(transfer, tuning) && transfer.credit.has_unseen()
         };
-        let ack_due =
-            self.transfers.iter().filter(is_waiting).filter_map(|transfer| Some(transfer.last_sent?.ack_due)).min();
+        let ack_due = self
+            .transfers
+            .iter()
+            .filter(is_waiting)
+            .filter_map(|transfer| Some(transfer.last_sent?.ack_due(lag)))
+            .min();
         let longest = if has_work { tuning.longest_poll_with_mail } else { tuning.longest_poll };
         let poll_at =
             polling.polled_at.max(polling.progress_at) + backoff(tuning.first_poll, polling.since_progress, longest);

@@ -5,9 +5,10 @@ use super::wave::Wave;
 use crate::conversation::context::{Context, Event, LinkHint};
 use crate::conversation::routes::Routes;
 use crate::job::{Stock, Work};
+use crate::links::backoff;
 use crate::store::{Command, Keying, Load, Message};
 use crate::wire::{Bits, Manifest, OutgoingFrame, Progress, ShareHead, Token, TransferAck, TransferId, UnsealedShare};
-use crate::{MessageId, QueueId, Task, Time};
+use crate::{MessageId, OfficeTuning, QueueId, Task, Time};
 use splitmesh_flow::{Checked, Permit, Slot, Unsynced};
 use splitmesh_sharing::{Key, Priority, Shares, TagKey};
 use std::collections::BTreeMap;
@@ -40,11 +41,18 @@ const FORGIVEN_SETBACKS: u8 = 3;
 /// The last share that left.
 #[derive(Clone, Copy, Default)]
 pub(super) struct LastSent {
-    /// When word of it should be back.
-    pub ack_due: Time,
+    /// When word of it should be back, with no queue on the way.
+    ack_due: Time,
     /// The count of the last control frame before it.
     pub count: u64,
     pub at: Time,
+}
+
+impl LastSent {
+    /// For a recipient that now answers `lag` late.
+    pub fn ack_due(&self, lag: Time) -> Time {
+        self.ack_due + lag * 3 / 2
+    }
 }
 
 pub(super) struct Transfer {
@@ -131,7 +139,7 @@ impl Transfer {
         if let Stage::Permitted(permit) = &self.stage { Some(permit) } else { None }
     }
 
-    pub fn is_stalled(&self, now: Time, tuning: &crate::OfficeTuning) -> bool {
+    pub fn is_stalled(&self, now: Time, tuning: &OfficeTuning) -> bool {
         self.stalled_since.is_some_and(|since| now >= since + tuning.stalled_after)
     }
 
@@ -293,9 +301,18 @@ impl Transfer {
         }
     }
 
-    /// Its shares so far will have left by `at`, and an ack takes `grace` longer than its lanes explain.
-    pub fn note_sent(&mut self, at: Time, grace: Time, count: u64) {
-        self.last_sent = Some(LastSent { ack_due: at + self.slowest_lane * 2 + grace, count, at });
+    /// Its shares so far will have left by `at`. A share that is missing may only be late, so each time that one is
+    /// sent again doubles the wait for the next.
+    pub fn note_sent(&mut self, at: Time, count: u64, tuning: &OfficeTuning) {
+        let resends = self.waves.iter().map(Wave::resends).max().unwrap_or(0);
+        let wait = self.slowest_lane * 2 + tuning.receipt_grace;
+        let ack_due = at + backoff(wait, resends.into(), wait.max(tuning.longest_poll_with_mail));
+        self.last_sent = Some(LastSent { ack_due, count, at });
+    }
+
+    /// An answer has shown that `last` may still arrive. It is asked after again `pause` after a round trip.
+    pub fn wait_longer(&mut self, now: Time, last: LastSent, pause: Time) {
+        self.last_sent = Some(LastSent { ack_due: now + self.slowest_lane * 2 + pause, ..last });
     }
 
     /// After a wave that ran out of lanes: the slots that hold the shares left over, for this office and for the peer.

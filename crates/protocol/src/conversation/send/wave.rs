@@ -17,6 +17,7 @@ pub(super) struct Wave {
     /// Candidates that had no lane.
     unroutable: Vec<u16>,
     repairs: u32,
+    resends: u8,
     is_complete: bool,
 }
 
@@ -31,6 +32,7 @@ impl Wave {
             first_lanes: Vec::new(),
             unroutable: Vec::new(),
             repairs: 0,
+            resends: 0,
             is_complete: false,
         }
     }
@@ -54,6 +56,11 @@ impl Wave {
 
     pub fn is_repair(&self) -> bool {
         self.repairs > 0
+    }
+
+    /// The most times that any share has been sent again, with no lane known to have failed.
+    pub fn resends(&self) -> u8 {
+        self.resends
     }
 
     /// The recipient has `have`, or with `None` enough.
@@ -82,6 +89,8 @@ impl Wave {
 
     /// Sends the reserve unasked if many of the first wave's lanes have turned out to be dead, and it can make up for them.
     pub fn top_up(&mut self, permit: &Permit, routes: &Routes, needed: usize) {
+        // News of lanes is evidence that shares were lost, and not late.
+        self.resends = 0;
         let tolerated = usize::from(permit.ledger().first_wave()).saturating_sub(needed) / 2;
         let lost = self.first_lanes.iter().filter(|lane| !routes.is_open(**lane)).count();
         if self.is_repair() || self.is_complete || lost <= tolerated {
@@ -103,7 +112,7 @@ impl Wave {
             self.unroutable.push(index);
             return None;
         };
-        *tries = tries.saturating_add(1);
+        (self.resends, *tries) = (self.resends.max(*tries), tries.saturating_add(1));
         self.quota -= 1;
         self.first_lanes.extend((self.repairs == 0).then_some(clearance.lane()));
         Some(clearance)

@@ -183,7 +183,7 @@ impl LinkManager {
         self.suspect(now, Suspicion::Question(slot));
     }
 
-    /// Follows a frame that has just crossed the slot's link with a ping that measures, if one is due.
+    /// Follows a frame with a ping that measures, if one is due.
     fn measure(&mut self, now: Time, slot: Slot, direction: Direction) {
         if self.rates.wants_probe(direction, slot)
             && self.detector.pinged_at(slot).is_none()
@@ -192,6 +192,14 @@ impl LinkManager {
         {
             self.rates.on_probe(now, direction, slot, round_trip);
             self.detector.probe(now, slot, self.rates.uplink().free_at().max(now), &self.table, &mut self.links);
+        }
+    }
+
+    /// Any link's pong meets the downlink's queue. The links that frames come by would be the wrong ones to ask: after
+    /// a burst, only relays with a backlog of their own are still delivering.
+    fn measure_downlink(&mut self, now: Time) {
+        if let Some(end) = self.rng.choice(self.table.ends()) {
+            self.measure(now, end.slot, Direction::Down);
         }
     }
 

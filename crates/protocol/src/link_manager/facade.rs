@@ -41,7 +41,7 @@ impl LinkManager {
             if let Frame::Deliver { from, via, body } = frame
                 && self.serves()
             {
-                self.measure(now, slot, Direction::Down);
+                self.measure_downlink(now);
                 delivery = Some(Delivery { from, back: Lane { first: slot, second: via }, body });
             }
         }

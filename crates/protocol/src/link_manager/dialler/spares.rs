@@ -2,7 +2,7 @@
 
 use super::{Round, Walk};
 use crate::Time;
-use crate::link_manager::table::State;
+use crate::link_manager::table::{LinkTable, SlotLink, State};
 use crate::links::Links;
 use crate::tuning::LinkTuning;
 use crate::wire::Control;
@@ -41,7 +41,10 @@ impl Spares {
         let slots: BTreeSet<Slot> = self.demanded.values().flat_map(|(slots, _)| slots.clone()).collect();
         let mut walk = Walk::default();
         for slot in slots {
-            round.want(slot, &mut walk, tuning);
+            let is_futile = round.table.live_link(slot).is_none() && is_unresponsive(round.table, slot.operator);
+            if !is_futile {
+                round.want(slot, &mut walk, tuning);
+            }
         }
         if !walk.failed.is_empty() {
             round.come_back_within(tuning.timeout);
@@ -49,6 +52,14 @@ impl Spares {
         let due = walk.failed.into_iter().filter(|(at, _)| *at <= round.now).map(|(_, slot)| slot);
         round.queue.extend(walk.untried.into_iter().chain(due).map(|slot| (0, slot)));
     }
+}
+
+/// Most links to it are open and get no timely answer. If it is overloaded, a handshake only adds to that.
+fn is_unresponsive(table: &LinkTable, operator: OperatorId) -> bool {
+    let is_unanswered = |(slot, entry): &(Slot, &SlotLink)| {
+        slot.operator == operator && matches!(entry.state, State::Silent(_) | State::Late(_))
+    };
+    table.iter().filter(is_unanswered).count() > table.operator(operator).live
 }
 
 /// Deals with the slots that this round has not wanted.

@@ -45,7 +45,8 @@ pub(super) struct Downlink {
     /// The last round's delay, if that was this direction's, and when it ended.
     queue: (Time, Time),
     late_at: Time,
-    late_since: Option<Time>,
+    /// Since when rounds have been late with no sign of their queue draining, and the longest delay among them.
+    late_since: Option<(Time, Time)>,
 }
 
 impl Downlink {
@@ -116,10 +117,13 @@ impl Downlink {
             self.queue = (if is_uplink_quiet { self.controller.own_part_of(round.delay) } else { Time::ZERO }, now);
             // One late round may only show that this office or its host stood still for a moment.
             let is_confirmed = self.late_since.is_some();
-            self.late_since = self.late_since.or(Some(now)).filter(|_| is_late && self.meter.last.is_some());
+            // A queue that shrinks shows that more would fit than is arriving.
+            let stands = |(_, longest): &(Time, Time)| round.delay + tuning.long_queue.max(*longest / 4) > *longest;
+            let (since, longest) = self.late_since.filter(stands).unwrap_or((now, round.delay));
+            self.late_since = (is_late && self.meter.last.is_some()).then_some((since, longest.max(round.delay)));
             let Some((arriving_kbit_s, measured_from)) = self.meter.last else { continue };
             // Peers may have had little to send, so only a delay that lasts shows that this was all that would fit.
-            let has_lasted = self.late_since.is_some_and(|since| now >= since + tuning.longest_delay * 2);
+            let has_lasted = self.late_since.is_some_and(|(since, _)| now >= since + tuning.longest_delay * 2);
             let before = self.controller.kbit_s();
             // After a loss, frames that were all but whole end together.
             let was_late = now < self.late_at + tuning.longest_delay + self.round_trip * 4;

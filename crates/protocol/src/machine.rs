@@ -97,6 +97,10 @@ pub trait Machine {
     fn turn_gap(&self) -> Time {
         Time::ZERO
     }
+    /// Its jobs are behind, so frames are better left in their sockets for a moment than read and dropped.
+    fn is_backed_up(&self) -> bool {
+        false
+    }
     fn poll_notice(&mut self) -> Option<Notice>;
 }
 

@@ -14,6 +14,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+/// A machine that is backed up is still fed this often, so that a stuck disk does not pass for dead links.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 struct LinkThread {
     handover: Arc<Handover>,
@@ -32,6 +34,8 @@ pub struct LinkThreads<T> {
     /// From each thread.
     inputs: Vec<Inputs>,
     fed_at: Time,
+    /// Inputs were left with their threads, and will not wake the machine again.
+    has_left_inputs: bool,
 }
 
 impl<T: Transport> LinkThreads<T> {
@@ -47,7 +51,8 @@ impl<T: Transport> LinkThreads<T> {
     ) -> Result<Self> {
         let waker = transport.waker();
         let inputs = (0..count).map(|_| Inputs::default()).collect();
-        let mut this = Self { transport, waker, clock, threads: Vec::new(), inputs, fed_at: Time::ZERO };
+        let mut this =
+            Self { transport, waker, clock, threads: Vec::new(), inputs, fed_at: Time::ZERO, has_left_inputs: false };
         for _ in 0..count {
             let mut links = Links::new(identity, this.transport.sibling()?, clock)?;
             links.gather_bursts(burst_period);
@@ -77,8 +82,12 @@ impl<T: Transport> LinkThreads<T> {
         self.threads.iter_mut().for_each(|each| each.handover.give_actions(&mut each.actions, machine.turn_gap()));
     }
 
+    fn sleep(&mut self, sleep: Duration) -> Result<()> {
+        self.transport.wait(sleep.min(LONGEST_SLEEP), &mut Vec::new()).context("cannot wait for the links")
+    }
+
     fn sleep_and_feed(&mut self, machine: &mut impl Machine, sleep: Duration) -> Result<()> {
-        self.transport.wait(sleep.min(LONGEST_SLEEP), &mut Vec::new()).context("cannot wait for the links")?;
+        self.sleep(sleep)?;
         self.threads.iter().zip(&mut self.inputs).for_each(|(each, inputs)| each.handover.take_inputs(inputs));
         self.fed_at = self.clock.now();
         handover::feed(&mut self.inputs, machine, self.fed_at);
@@ -102,6 +111,12 @@ impl<T: Transport> Carrier for LinkThreads<T> {
     fn exchange(&mut self, machine: &mut impl Machine, due: Time) -> Result<()> {
         self.hand_out(machine);
         thread::sleep((self.fed_at + machine.turn_gap()).saturating_sub(self.now()));
+        let pause_ends_at = self.fed_at + LONGEST_PAUSE;
+        if machine.is_backed_up() && self.now() < pause_ends_at {
+            self.has_left_inputs = true;
+            return self.sleep(due.min(pause_ends_at).saturating_sub(self.now()));
+        }
+        let due = if std::mem::take(&mut self.has_left_inputs) { Time::ZERO } else { due };
         self.sleep_and_feed(machine, due.saturating_sub(self.now()))?;
         // Advancing would only make more frames. Input still flows, since a thread may be waiting to hand it over.
         while !self.is_stopped() && self.threads.iter().any(|each| each.handover.is_behind()) {

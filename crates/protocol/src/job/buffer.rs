@@ -4,6 +4,9 @@ use std::io;
 use std::ops::{Deref, Range};
 use std::sync::{Arc, Mutex, PoisonError};
 
+/// Shares are packed in blocks of about this many bytes.
+pub(super) const BLOCK_LEN: usize = 2 * splitmesh_sharing::STRIPE_LEN;
+
 /// Where an office keeps what does not fit in memory. Only jobs call it, and nothing in it outlives the process.
 pub trait Scratch: Send + Sync {
     fn write(&self, blocks: &[Vec<u8>]) -> io::Result<Box<dyn Spilled>>;
@@ -57,7 +60,7 @@ impl Extent {
     pub(super) fn spill(&self, scratch: &dyn Scratch) -> io::Result<()> {
         let mut blocks = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let Blocks::Resident(resident) = &mut *blocks else { return Ok(()) };
-        let own: Vec<Vec<u8>> = resident.drain(..).map(Block::into_vec).collect();
+        let own = pack(std::mem::take(resident));
         let spilled = scratch.write(&own);
         resident.extend(own.into_iter().map(Block::Own));
         *blocks = Blocks::Spilled(spilled?);
@@ -71,6 +74,20 @@ impl Extent {
             Blocks::Spilled(spilled) => Ok(spilled.read()?.into_iter().map(Block::Own).collect()),
         }
     }
+}
+
+/// Each block takes a write of its own, so shares that were left in their frames are joined.
+fn pack(blocks: Vec<Block>) -> Vec<Vec<u8>> {
+    let (mut packed, mut follows_share) = (Vec::<Vec<u8>>::new(), false);
+    for block in blocks {
+        let is_share = matches!(block, Block::Within(..));
+        match packed.last_mut() {
+            Some(last) if is_share && follows_share && last.len() < BLOCK_LEN => last.extend_from_slice(&block),
+            _ => packed.push(block.into_vec()),
+        }
+        follows_share = is_share;
+    }
+    packed
 }
 
 /// A list of blocks, of which the last are in memory.

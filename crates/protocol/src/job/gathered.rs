@@ -1,10 +1,7 @@
 //! The shares of one stripe. Those that no other thread has copied are packed, since an allocation for each is dear.
 
-use super::buffer::{Block, Buffer};
+use super::buffer::{BLOCK_LEN, Block, Buffer};
 use crate::wire::Bits;
-use splitmesh_sharing::STRIPE_LEN;
-
-const BLOCK_LEN: usize = 2 * STRIPE_LEN;
 
 pub(crate) struct Gathered {
     share_len: usize,
@@ -49,7 +46,9 @@ impl Gathered {
         let before = self.blocks.resident_bytes();
         if !self.blocks.append(share) {
             self.blocks.push(keep().unwrap_or_else(|| {
-                let mut block = Vec::with_capacity((BLOCK_LEN / self.share_len).min(self.lacking) * self.share_len);
+                // Blocks double, or the first shares of a crowd would each take a whole one, and be spilled one by one.
+                let shares = (before.min(BLOCK_LEN) / self.share_len).clamp(1, self.lacking);
+                let mut block = Vec::with_capacity(shares * self.share_len);
                 block.extend_from_slice(share);
                 Block::Own(block)
             }));
@@ -72,6 +71,7 @@ impl Gathered {
 mod tests {
     use super::*;
     use crate::HeapScratch;
+    use splitmesh_sharing::STRIPE_LEN;
 
     fn assert_intact(gathered: Gathered, len: usize) {
         assert_eq!((gathered.is_enough(), gathered.have()), (true, &(10..40).collect()));
@@ -88,6 +88,15 @@ mod tests {
             let allocated: usize = (10..40).rev().map(|index| gathered.add(index, &vec![index as u8; len])).sum();
             assert_eq!((allocated, gathered.blocks.resident_bytes()), (30 * len, 30 * len));
             assert_intact(gathered, len);
+        }
+    }
+
+    #[test]
+    fn a_stripe_that_has_only_begun_takes_at_most_twice_its_bytes() {
+        let mut gathered = Gathered::new(200, 1300);
+        for index in 0..200 {
+            gathered.add(index, &[0; 1300]);
+            assert!(gathered.blocks.resident_bytes() <= 2 * gathered.bytes(), "after share {index}");
         }
     }
 

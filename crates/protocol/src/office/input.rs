@@ -315,6 +315,10 @@ impl Machine for Office {
         self.links.spacing() / 6
     }
 
+    fn is_backed_up(&self) -> bool {
+        self.inbound.memory().awaits_spills()
+    }
+
     fn poll_notice(&mut self) -> Option<Notice> {
         self.links.poll_notice()
     }

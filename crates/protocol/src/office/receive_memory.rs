@@ -96,9 +96,14 @@ impl ReceiveMemory {
         self.spilling + self.jobs.used() == 0 && self.next_to_spill().is_none()
     }
 
+    /// More shares would soon be dropped, and spills that are under way will make room for them.
+    pub fn awaits_spills(&self) -> bool {
+        self.spilling > 0 && self.used() > self.limit - self.limit / 8
+    }
+
     /// While buffers crowd out jobs and new shares, the sender that holds most.
     pub fn next_to_spill(&self) -> Option<OfficeId> {
-        let passing = (self.jobs.used() + self.unsynced_bytes).min(self.limit / 4);
+        let passing = (self.jobs.used() + self.unsynced_bytes).min(self.limit / 2);
         self.largest.first().filter(|_| self.buffered + passing > self.limit / 4 * 3).map(|(_, peer)| peer)
     }
 

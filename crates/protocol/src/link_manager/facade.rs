@@ -103,6 +103,11 @@ impl LinkManager {
         self.rates.downlink_kbit_s()
     }
 
+    /// The uplink's rate, or more while that is held under what it has carried.
+    pub fn usual_uplink_kbit_s(&self) -> Option<u32> {
+        self.rates.usual_uplink_kbit_s()
+    }
+
     pub fn downlink_proven_kbit_s(&self) -> Option<u32> {
         self.rates.downlink_proven_kbit_s()
     }

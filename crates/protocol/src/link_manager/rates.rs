@@ -72,6 +72,11 @@ impl RateEstimator {
         self.uplink.pacer()
     }
 
+    pub fn usual_uplink_kbit_s(&self) -> Option<u32> {
+        let controller = self.uplink.controller();
+        controller.kbit_s().map(|kbit_s| kbit_s.max(controller.proven_kbit_s()))
+    }
+
     pub fn downlink_kbit_s(&self) -> Option<u32> {
         self.downlink.controller().kbit_s()
     }

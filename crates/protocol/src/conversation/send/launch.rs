@@ -187,7 +187,7 @@ impl Sender {
     }
 
     fn start(&mut self, cx: &mut Context, path: &Path, at: usize, plan: Plan) {
-        let (bytes, rate) = (plan.share_bytes(), self.assumed_kbit_s(cx));
+        let bytes = plan.share_bytes();
         let queue = &mut self.outbox.queues_mut()[at];
         let messages = queue.take_ready(plan.train.shapes().len());
         let sharing = messages[0].keying.as_ref().map_or(cx.incarnation(), |keying| keying.sharing);
@@ -205,7 +205,7 @@ impl Sender {
             Some(_) => (plan.checked, None, Vec::new()),
         };
         let manifest = Manifest { incarnation: queue.id.incarnation, sharing, seqs, train: plan.train, spends };
-        let turn = turn_for(cx, bytes, rate);
+        let turn = turn_for(cx, bytes, self.downlink.kbit_s());
         let mut transfer = Transfer::start(cx, queue.id, (manifest, checked), (messages, stock), turn);
         if let Some(ack) = self.resumable.iter().find(|ack| ack.id == transfer.id) {
             transfer.resume(ack, cx.jammers() + 2);
@@ -266,9 +266,12 @@ impl Sender {
 
 /// A new transfer's place in the uplink's queue. One that its recipient's downlink holds back leaves most of the uplink to
 /// others, so it starts early, unless it is so slow that it would keep that place for long.
-fn turn_for(cx: &Context, bytes: usize, path_kbit_s: u32) -> Time {
+fn turn_for(cx: &Context, bytes: usize, downlink_kbit_s: Option<u32>) -> Time {
+    // By a rate that has just dipped, a short transfer would be put behind longer ones.
+    let uplink_kbit_s = cx.links.usual_uplink_kbit_s();
+    let path_kbit_s = uplink_kbit_s.into_iter().chain(downlink_kbit_s).min().unwrap_or(cx.tuning.nominal_kbit_s);
     let on_path = time_to_send(bytes, path_kbit_s);
-    let on_uplink = cx.links.uplink().kbit_s().map_or(on_path, |kbit_s| time_to_send(bytes, kbit_s));
+    let on_uplink = uplink_kbit_s.map_or(on_path, |kbit_s| time_to_send(bytes, kbit_s));
     if on_path <= cx.tuning.train_time {
         (cx.now + on_uplink * cx.tuning.patience).saturating_sub(on_path - on_uplink)
     } else {

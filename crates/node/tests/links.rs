@@ -20,6 +20,7 @@ struct Recorder {
     frames: Vec<(LinkId, Vec<u8>)>,
     closed: BTreeSet<LinkId>,
     pressured: bool,
+    is_backed_up: bool,
     actions: VecDeque<LinkAction>,
 }
 
@@ -46,6 +47,9 @@ impl Machine for Recorder {
     }
     fn poll_link(&mut self) -> Option<LinkAction> {
         self.actions.pop_front()
+    }
+    fn is_backed_up(&self) -> bool {
+        self.is_backed_up
     }
     fn poll_notice(&mut self) -> Option<Notice> {
         None
@@ -272,6 +276,19 @@ impl Hub {
             servers.iter_mut().for_each(Node::turn);
         }
     }
+}
+
+#[test]
+fn a_machine_that_is_backed_up_is_fed_only_now_and_then() {
+    let mut servers = [Node::new(1)];
+    let mut hub = Hub::linked_to(&mut servers);
+    hub.machine.is_backed_up = true;
+    let started = Instant::now();
+    for count in 1..=3 {
+        servers[0].machine.actions.push_back(LinkAction::Send { link: FIRST_IN, frame: vec![1] });
+        hub.run_until(&mut servers, |hub, _| hub.frames.len() == count);
+    }
+    assert!(started.elapsed() >= Duration::from_millis(500), "{:?}", started.elapsed());
 }
 
 #[test]

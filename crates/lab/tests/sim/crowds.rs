@@ -3,6 +3,9 @@
 use crate::support::*;
 use splitmesh_lab::sim::{Mail, Options, Sim, uniform_workload};
 use splitmesh_lab::workload::{Action, Node, Priority, Target};
+use splitmesh_protocol::wire::{Body, Frame};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const HUB: usize = 0;
@@ -26,6 +29,44 @@ fn a_crowded_hub_works_off_its_backlog_without_idling() {
     let work = per_frame * (counters.received_frames + counters.sent_frames) as u32;
     assert!(work > ms(3) * 800 * 2, "it was never crowded");
     assert!(finished < work * 2, "{finished:?} for {work:?} of work");
+}
+
+/// Calm, they exchange about ten.
+#[test]
+fn a_first_contact_whose_answers_are_seconds_late_costs_few_control_frames() {
+    let mut sim = network(2);
+    let frames = Arc::new(AtomicUsize::new(0));
+    let counted = frames.clone();
+    sim.set_filter(Some(Box::new(move |_, frame| {
+        let is_control =
+            matches!(frame, Frame::Deliver { body, .. } if matches!(Body::parse(body), Ok(Body::Control(_))));
+        counted.fetch_add(is_control.into(), Relaxed);
+        true
+    })));
+    sim.slow_down(RECIPIENT, ms(80));
+    sim.send(SENDER, RECIPIENT, 100_000);
+    assert_all_delivered(&mut sim, minutes(1));
+    assert!(sim.wait_of(0) > Some(seconds(5)), "it was never late");
+    assert!(frames.load(Relaxed) <= 30, "{frames:?}");
+}
+
+/// The hub is slower than its link, and the offices' and one operator's processors are full for many seconds.
+#[test]
+fn a_roll_call_on_shared_processors_drains_and_leaves_the_hub_as_it_was() {
+    let (senders, micros) = (60, Duration::from_micros);
+    let mut sim = up(&uniform_workload(12, 120, 1 + senders));
+    sim.slow_down(HUB, micros(1_000));
+    sim.share_processor((1..=senders).map(Node::Office), micros(250));
+    sim.share_processor((0..120).step_by(12).map(Node::Relay), micros(4_000));
+    let frames = |sim: &Sim| (0..=senders).map(|office| sim.status(office).unwrap().counters.sent_frames).sum::<u64>();
+    let before = frames(&sim);
+    (1..=senders).for_each(|sender| _ = sim.send(sender, HUB, 200_000));
+    assert_all_delivered(&mut sim, minutes(2));
+    let (last, sent) = (sim.readings().last().unwrap().1, frames(&sim) - before);
+    let later = sim.send(1, HUB, 2_000_000);
+    assert_all_delivered(&mut sim, minutes(2));
+    assert!(last < seconds(12) && sent < 16_000, "{last:?}, with {sent} frames");
+    assert!(sim.wait_of(later) < Some(seconds(5)), "{:?}", sim.wait_of(later));
 }
 
 /// The sender links to 48 relays of 240, which makes the largest message about 60 MB.

@@ -180,3 +180,27 @@ impl ReceiveMemory {
         self.spilling > (self.limit / 4).max(LARGEST_JOB)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn shares_have_room_beside_all_that_jobs_may_take_until_spills_fall_behind() {
+        let mut memory = ReceiveMemory::new(128 * MIB);
+        let holding =
+            |spillable, held| ArrivingUse { spillable, jobs: Claim { held, wanted: None }, ..Default::default() };
+        memory.book(Time::ZERO, OfficeId(0), holding(0, 64 * MIB));
+        let mut sender = 0;
+        while memory.next_to_spill().is_none() {
+            sender += 1;
+            memory.book(Time::ZERO, OfficeId(sender), holding(MIB, 0));
+        }
+        while !memory.awaits_spills() {
+            memory.begin_spill(MIB);
+        }
+        assert!(memory.spilling >= 8 * MIB && memory.has_room_for_shares());
+    }
+}

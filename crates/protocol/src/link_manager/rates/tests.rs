@@ -117,6 +117,18 @@ fn a_downlink_is_filled_and_late_jammers_cannot_lower_its_rate() {
     }
 }
 
+/// The bytes are few because a crowd's asks, and not its shares, are what the office is slow to read.
+#[test]
+fn a_downlink_keeps_its_rate_while_a_delay_shrinks() {
+    let mut model = deep(200_000, Some(200_000), 8_000);
+    model.fill(Down, 3);
+    for delay in (0..8).rev() {
+        model.path.foreign_delay = ms(300 * delay);
+        model.fill_from(Down, 20_000, 1);
+        assert_eq!(model.rates.downlink_kbit_s(), Some(200_000), "at a delay of {:?}", model.path.foreign_delay);
+    }
+}
+
 #[test]
 fn a_queue_too_short_to_show_much_delay_is_filled_with_little_loss() {
     for direction in [Up, Down] {

@@ -168,3 +168,18 @@ fn a_claim_after_more_commits_than_its_index_follows_gets_the_next_hundred() {
     sent[..260].iter().for_each(|id| drop(recipient.delete(&format!("/v1/inbox/{id}")).bytes(204)));
     assert_eq!(ids(&claim(&recipient, "")), sent[260..360]);
 }
+
+/// A claim waits 10 s for a damaged entry to heal.
+#[test]
+fn a_lease_does_not_run_while_its_claim_reads_the_entries() {
+    let network = Network::start(SAFE_FLEET);
+    let (mut sender, recipient) = (network.office(0), network.office(1));
+    sender.post("/v1/messages?to=office-1&filename=f", &[], b"").json(202);
+    recipient.await_inbox(1);
+    sender.stop();
+    let bodies = recipient.data().join("bodies");
+    std::fs::write(&bodies, Vec::from_iter(std::fs::read(&bodies).unwrap().iter().map(|byte| !byte))).unwrap();
+    let start = std::time::Instant::now();
+    assert_eq!(claim(&recipient, "lease_s=9")[0]["damaged"], true);
+    assert!(claim(&recipient, "").is_empty() || start.elapsed().as_secs() >= 10 + 9);
+}

@@ -154,3 +154,23 @@ fn every_message_of_a_train_is_marked_when_it_is_shown_again() {
     assert!(sim.settle(minutes(1)));
     assert_eq!(count_of(&sim, "shown again, and marked"), 20);
 }
+
+/// At each start the sender takes the mail for fit to send, until it has read it again.
+#[test]
+fn skipped_mail_that_cannot_be_sent_again_is_reported_lost_though_its_receipt_comes_first() {
+    let mut sim = recipient_away(&workload());
+    sim.set_faults(RECIPIENT, |office| office.reader = Reader::Away);
+    let row = sim.send(SENDER, RECIPIENT, 100);
+    await_held(&mut sim, &[row]);
+    day(&mut sim);
+    sim.damage(sim.id(row).unwrap());
+    act(&mut sim, [Action::Stop(office(SENDER)), Action::Wipe { office: RECIPIENT }]);
+    day(&mut sim);
+    shift(&mut sim, RECIPIENT, minutes(1));
+    sim.set_faults(SENDER, |office| office.failing_reads = 1.0);
+    shift(&mut sim, SENDER, minutes(1));
+    sim.set_faults(SENDER, |office| office.failing_reads = 0.0);
+    sim.run_for(seconds(10));
+    assert_eq!(sim.progress(row), Some(Progress::DeliveredButLost));
+    assert_no_breach(&mut sim);
+}

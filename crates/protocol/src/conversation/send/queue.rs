@@ -42,8 +42,8 @@ pub(crate) struct Queue {
     audit_from: u64,
     pub doubt_below: u64,
     delivered_below: u64,
-    /// The recipient has skipped mail that had been delivered, and can take that back.
-    reopens: bool,
+    /// Delivered mail that the recipient has since skipped, and can take again.
+    reopened: Option<Box<Ranges>>,
     /// The recipient's latest incarnation in this stream, once this queue is proved to be later.
     after: Option<Incarnation>,
     /// A parcel has asked after it since the last round of inquiries.
@@ -101,7 +101,7 @@ impl Queue {
             audit_from: 0,
             doubt_below: 0,
             delivered_below,
-            reopens: false,
+            reopened: None,
             after: None,
             is_asked: false,
         }
@@ -295,7 +295,7 @@ impl Queue {
     pub fn on_new_recipient(&mut self) {
         self.unload(0);
         (self.unresolved, self.unloaded) = (self.rows.unsettled.clone(), self.rows.offered.clone());
-        (self.damaged, self.after, self.loading, self.reopens) = Default::default();
+        (self.damaged, self.after, self.loading, self.reopened) = Default::default();
     }
 
     pub fn load(&mut self, cx: &mut Context, bytes: usize) {
@@ -331,7 +331,10 @@ impl Queue {
     pub fn withdraw(&mut self, cx: &mut Context, positions: Ranges, reason: Reason) -> u64 {
         self.rows.offered.remove_all(&positions);
         self.stop_sending(&positions);
-        cx.apply(Command::Withdraw { queue: self.id, positions, reason })
+        // The recipient has said that it skipped these, and a receipt may not say so again before the next start.
+        let lost = self.reopened.as_ref().map(|reopened| reopened.intersection(&positions)).unwrap_or_default();
+        let withdrawal = cx.apply(Command::Withdraw { queue: self.id, positions, reason });
+        withdrawal.max(self.settle(cx, lost, Verdict::Skipped { in_doubt: true }))
     }
 
     /// The store has given up on it.
@@ -404,20 +407,18 @@ impl Queue {
             doubt_below: nonzero(self.doubt_below).filter(|below| *below > ask_from),
             delivered_below: nonzero(self.delivered_below).filter(|below| *below > ask_from),
             after: self.after,
-            reopen_below: self.reopens.then(|| self.rows.delivered.end()).filter(|below| *below > ask_from),
+            reopen_below: self.reopened.as_ref().map(|reopened| reopened.end()).filter(|below| *below > ask_from),
         }
     }
 
     /// The ack as if the recipient had yet to skip the delivered mail that it can take again.
     fn reopen<'a>(&mut self, ack: &'a QueueAck) -> Cow<'a, QueueAck> {
-        let can_go_again = |from| {
-            let skipped = self.rows.delivered.within(from..ack.next);
-            skipped.filter_map(|positions| self.rows.offered.within(positions).next()).next()
-        };
-        let Some(again) = ack.reopens_from.and_then(can_go_again) else { return Cow::Borrowed(ack) };
-        self.reopens = true;
-        self.doubt(self.rows.delivered.end());
-        Cow::Owned(QueueAck { next: again.start, ..ack.clone() })
+        let Some(from) = ack.reopens_from else { return Cow::Borrowed(ack) };
+        let again = self.rows.delivered.within(from..ack.next).collect::<Ranges>().intersection(&self.rows.offered);
+        let Some(next) = again.first() else { return Cow::Borrowed(ack) };
+        self.doubt(again.end());
+        self.reopened = Some(again.into());
+        Cow::Owned(QueueAck { next, ..ack.clone() })
     }
 
     /// With `is_next`, no earlier queue of its stream is unresolved.
@@ -425,10 +426,10 @@ impl Queue {
         if ack.has_gone_back == Some(true) {
             cx.warn_about_peer(Warning::RecipientRolledBack);
         }
-        let (was_reopening, ack) = (self.reopens, &*self.reopen(ack));
+        let (reopened, ack) = (self.reopened.clone(), &*self.reopen(ack));
         let fates = self.read(cx, ack, &self.unresolved, is_next);
         let mut effect = self.record(cx, ack, &fates);
-        effect.needs_ask |= self.reopens && !was_reopening;
+        effect.needs_ask |= self.reopened.is_some() && self.reopened != reopened;
         self.unresolved.remove_all(&fates.present);
         self.stop_sending(&fates.present);
         self.on_damage(&ack.damaged);
@@ -498,6 +499,7 @@ impl Queue {
         self.rows.delivered.insert_all(present);
         self.rows.offered.insert_all(present);
         self.forget_copies(present);
+        self.reopened.iter_mut().for_each(|reopened| reopened.remove_all(&ack.uncollected));
         effect
     }
 

@@ -57,7 +57,7 @@ impl Queue {
     }
 
     pub fn reopens(&self, position: u64) -> bool {
-        self.reopens && self.is_delivered(position)
+        self.reopened.as_ref().is_some_and(|reopened| reopened.contains(position))
     }
 
     pub fn longest_body(&self) -> usize {

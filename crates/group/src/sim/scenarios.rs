@@ -404,3 +404,56 @@ fn a_slow_replica_holds_up_nobody_says_that_it_lags_and_stays_in_the_view() {
         assert_eq!(view(&world, 0), before);
     });
 }
+
+#[test]
+fn a_new_member_passes_over_an_id_that_a_lost_add_had_and_that_was_declared_dead() {
+    with_group(3, 1, |world| async move {
+        world.node(world.leader().unwrap()).unwrap().process.standing.lock().declared_dead.insert(3);
+        assert_eq!(world.operator().add(&world.new_address()).await.unwrap().member, 4);
+    });
+}
+
+#[test]
+fn a_seventeenth_member_is_refused() {
+    with_group(3, 1, |world| async move {
+        for _ in 3..16 {
+            world.operator().add(&world.new_address()).await.unwrap();
+        }
+        let refusal = world.operator().add(&world.new_address()).await.unwrap_err();
+        assert!(refusal.to_string().contains("at most 16 members"), "{refusal}");
+    });
+}
+
+#[test]
+fn the_log_for_an_absent_member_is_kept_to_its_limit_and_that_member_then_takes_a_snapshot() {
+    let tuning = Tuning { log_bytes: 2000, absence_bytes: 4000, batch_bytes: 1000, ..Tuning::default() };
+    with_tuned_group(&tuning, 3, 1, |world| async move {
+        let last = world.node(2).unwrap().process.log.last();
+        world.kill(2);
+        pause(20_000..=20_000).await;
+        assert!((0..2).all(|site| world.node(site).unwrap().process.log.purged() > last));
+        world.start(2);
+        world.until("it is back", 10, || world.all_serve()).await;
+    });
+}
+
+/// Two followers can confirm an entry before their leader has heard from either.
+#[test]
+fn a_read_at_the_leader_waits_for_what_only_its_followers_know_to_be_committed() {
+    with_group(3, 10, |world| async move {
+        let (leader, follower) = (world.leader().unwrap(), other_than(&world, world.leader().unwrap()));
+        (*world.longest_gap.lock(), *world.net.distance.lock()) = (None, Duration::from_millis(10));
+        pause(1000..=1200).await;
+        let write = world.node(follower).unwrap().propose();
+        pause(15..=15).await;
+        world.net.cuts.send_modify(|cuts| cuts.paths.extend((0..3).map(|other| (other, leader))));
+        assert_eq!(write.await, Ok(()));
+        world.computer(leader).disk.0.lock().entry_time = Duration::from_millis(100);
+        let heal = async {
+            pause(5..=5).await;
+            world.net.cuts.send_modify(|cuts| cuts.paths.clear());
+        };
+        let node = world.node(leader).unwrap();
+        assert!(tokio::join!(node.read(), heal).0);
+    });
+}

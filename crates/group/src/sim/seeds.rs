@@ -107,13 +107,6 @@ fn promises_hold_under_faults() {
     run_all(0..300, 2);
 }
 
-#[test]
-fn a_new_member_gets_no_id_that_was_declared_dead() {
-    for seed in [1_002_440, 1_087_597] {
-        run(seed).unwrap();
-    }
-}
-
 /// `SEEDS=FIRST..END`, and `THREADS`. A single seed prints its log.
 #[test]
 #[ignore = "runs as many seeds as it is asked to"]

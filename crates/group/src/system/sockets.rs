@@ -177,3 +177,25 @@ async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), len: usize, mut on_pa
     }
     Ok(bytes.into_inner().into())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_that_is_slow_to_arrive_gives_signs_of_life_meanwhile() {
+        let (tuning, (mut near, far), (read, mut frames)) =
+            (Tuning::default(), tokio::io::duplex(64), mpsc::channel(64));
+        let write = async {
+            near.write_all(&[&7u64.to_be_bytes()[..], &[0; 4], &5u32.to_be_bytes()].concat()).await.unwrap();
+            for _ in 0..5 {
+                sleep(tuning.tick).await;
+                near.write_u8(1).await.unwrap();
+            }
+            drop(near);
+        };
+        assert!(tokio::join!(write, read_frames(far, &read, &tuning)).1.is_err());
+        let calls: Vec<_> = std::iter::from_fn(|| Some(frames.try_recv().ok()?.call)).collect();
+        assert_eq!(calls, [0, 0, 0, 0, 7]);
+    }
+}

@@ -24,6 +24,9 @@ The plan was one store for all tokens. A restored backup or an old copy of `data
 every program. Members do not have that problem, since an old member catches up from the others before it serves. So there is one type that the API asks,
 one record and one rule, and only the place of the bytes differs.
 
+We looked again for a way to one store. Tokens in `data` with a list of revocations beside it is two stores again, and still locks programs out after a lost disk. Files at every member, written by the log,
+would be outside its commits and its digests, and a snapshot would have to carry them. Both are more code than the two places.
+
 ## Names
 
 A token owns things under its name and a random id. A token of 0.3 has no id, and so keeps what it had.

@@ -23,6 +23,9 @@ A founder's disk from before the others joined says that it is the only voter. I
 That was not the whole kind. One seed in 100,200 rolled back the whole folder. The founder heard the others and waited, rightly. They then fell silent, it polled afresh, saw only its own answer, and forked the history.
 A poll now remembers the latest membership that any earlier poll told of. The 7,700 seeds run before had not found it.
 
+A whole folder from before the others, `member.toml` included, has nothing on it that tells it from a group of one. It waited 0.4 s for a call, but a dial that began while its machine was down hangs for up to 2 s, so it now waits 2.6 s.
+That covers others that run and can reach it. If they cannot, it is the same as a restored backup that is started beside its office, and no rule on that machine can tell.
+
 Three more of those seeds failed, with nothing lost. One was the simulator's own race. In two, an `add` that was repeated after a `remove` of the half-added member had timed out gave a folder for that same member, which was then removed. Making `add` wait for a member that is declared dead mended neither: the log had lost the first `add`, so its id was handed out afresh while the declaration still stood. `add` now also passes over such an id.
 
 Other faults that the simulator found on the way: a wait for a learner that a truncated entry had named, a founding that was forgotten before its sync, and a removal that was confirmed before it was durable.
@@ -39,7 +42,7 @@ A killed process's machine closes its connections at once, and 0.3 waited out 1 
 
 A leader that is paused again and again is a silent death each time. With three members and no load, accepts resumed in 0.88 to 0.93 s, and it served again 0.08 s after it woke. A pause under overload was not tried.
 
-A new owner still scans all live rows, and not only those of the shards that it gained. That was not built.
+[failover.md](failover.md) has the runs under load.
 
 ## Lag
 

@@ -9,7 +9,7 @@ const BUDGET_AN_ARENA: usize = 16 << 20;
 /// Buffers over a twelfth of the budget go back at once. Smaller ones are reused.
 ///
 /// Trimming leaves up to that much free at the top of every arena but the first, and glibc would make one for each of a
-/// member's 35 threads. So the default budget gets one arena, and only a hub's gets many: journal/ageing.md.
+/// member's 35 threads. So the default budget gets one arena, and only a hub's gets many: journal/member-memory.md.
 #[allow(unsafe_code)]
 pub fn fit_heap_to(memory_bytes: usize) {
     let arenas = (memory_bytes / BUDGET_AN_ARENA).saturating_sub(1).max(1) as i32;

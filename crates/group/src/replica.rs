@@ -93,7 +93,7 @@ pub struct Holdings {
     pub needed: Vec<MemberId>,
     /// Those that are short of disk.
     pub full: Vec<MemberId>,
-    /// New bodies wait long for this member.
+    /// New bodies wait long for this member, or at their senders.
     pub is_overloaded: bool,
 }
 

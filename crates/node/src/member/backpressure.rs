@@ -9,9 +9,13 @@ use parking_lot::Mutex;
 use splitmesh_placement::{MemberId, Put, QueueDelay, Session};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A member whose delay averages more over about so many looks passes shards to one whose delay does not.
+const STRAINED_PAST: Duration = Duration::from_millis(150);
+const LOOKS_AVERAGED: u32 = 20;
 
 /// How long each other member's puts take to come.
 pub struct IncomingPuts {
@@ -41,10 +45,12 @@ impl IncomingPuts {
 }
 
 pub async fn run(shared: Arc<Shared>, driver: Mailbox) {
-    let mut told = Duration::ZERO;
+    let (mut told, mut mean) = (Duration::ZERO, Duration::ZERO);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let delay = shared.writing.command_delay().max(shared.incoming_puts.delay());
+        mean = (mean * (LOOKS_AVERAGED - 1) + delay) / LOOKS_AVERAGED;
+        shared.is_granting_less.store(mean > STRAINED_PAST, Relaxed);
         if std::mem::replace(&mut told, delay) != delay {
             driver.ask(move |office, _, now| office.on_store_delay(now, delay)).await;
         }

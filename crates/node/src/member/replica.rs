@@ -39,7 +39,8 @@ impl Replica for StoreReplica {
     }
 
     fn holdings(&self) -> Holdings {
-        let is_overloaded = self.shared.writing.is_overloaded.load(Relaxed);
+        let is_overloaded =
+            self.shared.writing.is_overloaded.load(Relaxed) || self.shared.is_granting_less.load(Relaxed);
         let Placement { members, census, .. } = &*self.shared.placement.lock();
         let splitmesh_placement::Holdings { fewest_copies, fewest_made, needed } = census.holdings(members);
         Holdings {

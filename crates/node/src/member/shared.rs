@@ -25,6 +25,7 @@ pub struct Shared {
     pub member: MemberId,
     pub checkpoints: Mutex<Checkpoints>,
     pub is_disk_failing: AtomicBool,
+    pub is_granting_less: AtomicBool,
     pub is_stopping: AtomicBool,
     pub backups: Mutex<Backups>,
     /// All that are in use, since a snapshot replaces what they read.
@@ -106,6 +107,7 @@ impl Shared {
             member,
             checkpoints: Mutex::new(Checkpoints::of(store)?),
             is_disk_failing: AtomicBool::new(false),
+            is_granting_less: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             backups: Mutex::new(store.backups()),
             readers: Mutex::default(),

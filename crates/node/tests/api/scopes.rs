@@ -10,7 +10,7 @@ fn rights_for(operation: &str) -> &'static [Right] {
     match operation {
         "send" | "sendBatch" | "listMessages" | "showMessage" | "cancel" => &[Send],
         "sendBulletin" | "showBulletin" | "cancelBulletin" | "bundleFile" => &[Send],
-        "listInbox" | "readMany" | "claim" | "read" | "collect" | "collectMany" => &[Read],
+        "listInbox" | "readMany" | "readNamed" | "claim" | "read" | "collect" | "collectMany" => &[Read],
         "release" | "listParts" | "readFile" | "takeTurn" | "confirmTurn" => &[Read],
         "exportRoster" | "updateRoster" | "audit" | "backup" | "foundGroup" => &[Admin],
         "listOffices" => &[Send, Read, Admin],

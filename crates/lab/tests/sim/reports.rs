@@ -34,7 +34,7 @@ fn is_senders_share(frame: &Frame) -> bool {
 }
 
 /// The mail is offered and keyed, and no share of it arrives. Then the recipient claims its epoch.
-fn offered_to_a_store_with_no_epoch_yet(meanwhile: Option<Action>) -> (Sim, Vec<usize>) {
+fn offered_to_a_store_with_no_epoch_yet(meanwhile: impl FnOnce(&mut Sim)) -> (Sim, Vec<usize>) {
     let mut sim = up(&workload());
     sim.run_for(seconds(10));
     introduce(&mut sim);
@@ -50,8 +50,8 @@ fn offered_to_a_store_with_no_epoch_yet(meanwhile: Option<Action>) -> (Sim, Vec<
     sim.set_filter(Some(Box::new(move |at, frame| passes(at, frame) && !is_senders_share(frame))));
     let rows = send_many(&mut sim, 3, 4_000);
     sim.run_for(seconds(1));
-    act(&mut sim, meanwhile);
     sim.set_filter(Some(Box::new(|_, frame| !is_senders_share(frame))));
+    meanwhile(&mut sim);
     sim.run_for(seconds(30));
     (sim, rows)
 }
@@ -59,7 +59,7 @@ fn offered_to_a_store_with_no_epoch_yet(meanwhile: Option<Action>) -> (Sim, Vec<
 #[test]
 fn mail_is_not_marked_for_a_store_that_took_its_name_and_then_stopped_cleanly() {
     for (ending, marks) in [(Action::Stop as fn(_) -> _, 0), (Action::Kill, 3)] {
-        let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(Some(Action::Stop(office(SENDER))));
+        let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(|sim| act(sim, [Action::Stop(office(SENDER))]));
         let marked = count_of(&sim, NEEDLESS_MARK);
         act(&mut sim, [ending(office(RECIPIENT)), Action::Start(office(SENDER))]);
         sim.set_filter(None);
@@ -72,7 +72,7 @@ fn mail_is_not_marked_for_a_store_that_took_its_name_and_then_stopped_cleanly() 
 
 #[test]
 fn mail_that_was_sealed_for_a_new_store_is_not_marked_when_it_goes_on_directly() {
-    let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(None);
+    let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(|_| {});
     let marked = count_of(&sim, NEEDLESS_MARK);
     act(&mut sim, [Action::Cut(office(RECIPIENT))]);
     sim.set_filter(None);
@@ -173,4 +173,31 @@ fn skipped_mail_that_cannot_be_sent_again_is_reported_lost_though_its_receipt_co
     sim.run_for(seconds(10));
     assert_eq!(sim.progress(row), Some(Progress::DeliveredButLost));
     assert_no_breach(&mut sim);
+}
+
+#[test]
+fn mail_is_not_marked_because_its_sender_greets_an_incarnation_whose_new_name_it_never_heard() {
+    let (mut sim, rows) = offered_to_a_store_with_no_epoch_yet(|sim| {
+        // The first copies are unmarked in any case.
+        sim.set_faults(MAILBOX, |office| office.cheating = 1.0);
+        let key = sim.key_between(RECIPIENT, SENDER).unwrap();
+        sim.set_filter(Some(Box::new(move |at, frame| {
+            let Frame::Deliver { body, .. } = frame else { return true };
+            let Ok(Body::Control(sealed)) = Body::parse(body) else { return at != Node::Office(RECIPIENT) };
+            sealed.open(&key).is_none_or(|control| control.unwrap().greeting.is_none_or(|it| it.store.is_none()))
+        })));
+    });
+    let marked = count_of(&sim, NEEDLESS_MARK);
+    act(&mut sim, [Action::Stop(office(RECIPIENT))]);
+    sim.run_for(seconds(1));
+    sim.set_filter(None);
+    await_held(&mut sim, &rows);
+    sim.set_faults(MAILBOX, |office| office.cheating = 0.0);
+    for action in [Action::Cut, Action::Heal] {
+        act(&mut sim, [action(office(SENDER))]);
+        sim.run_for(minutes(3));
+    }
+    (0..3).for_each(|_| day(&mut sim));
+    assert_eq!(count_of(&sim, NEEDLESS_MARK), marked);
+    assert_all_delivered(&mut sim, seconds(1));
 }

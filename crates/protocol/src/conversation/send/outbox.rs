@@ -20,6 +20,9 @@ pub(crate) struct Outbox {
     adopted: Option<Incarnation>,
     /// The store of that incarnation.
     their_store: Option<StoreId>,
+    /// Mail has been sealed for another store since that incarnation was last heard. An offer to it would put that
+    /// mail in doubt, so none is made until it is heard again.
+    pub awaits_word: bool,
     /// The recipient needs a new offer to get on.
     pub is_outdated: bool,
     was_cut: bool,

@@ -90,6 +90,7 @@ impl Outbox {
             }
             queue.recall_from(cx, 0, is_new_store);
         }
+        self.awaits_word |= !self.offers_only_to(route.recipient);
         self.begin_round(cx, route, Some(route.recipient));
     }
 

@@ -86,6 +86,8 @@ pub(super) struct FailureDetector {
     /// For pings that late mail prompts.
     budget: RateLimit,
     heard_at: Time,
+    /// When the office first heard a relay after it took itself to be cut off. The end of time while it is.
+    cut_ended_at: Time,
     /// When the first probe that nothing has followed left.
     unanswered_since: Option<Time>,
     /// Each with when it was found, and those that nothing has been done about.
@@ -117,6 +119,7 @@ impl FailureDetector {
             allowance: Time::ZERO,
             budget: RateLimit::default(),
             heard_at: Time::ZERO,
+            cut_ended_at: Time::ZERO,
             unanswered_since: None,
             recent_losses: BTreeMap::new(),
             fresh_losses: Vec::new(),
@@ -228,7 +231,7 @@ impl FailureDetector {
     }
 
     pub fn on_heard(&mut self, now: Time) {
-        (self.heard_at, self.unanswered_since) = (now, None);
+        (self.heard_at, self.unanswered_since, self.cut_ended_at) = (now, None, self.cut_ended_at.min(now));
     }
 
     /// For the answer to the slot's ping, which took `lag` longer than usual.
@@ -238,8 +241,9 @@ impl FailureDetector {
             Doubt::Overtaken { lag: others_lag, .. } => Some(lag.saturating_sub(others_lag)),
             _ => Some(lag).filter(|_| table.get(slot).is_some_and(|it| !it.is_trusted() || it.since > ping.sent_at)),
         };
-        if let Some(late) = late.filter(|late| !late.is_zero()) {
-            // Those that a cut has held up say nothing of the next ones, so long delays are believed by steps.
+        // Those that a cut has held up say nothing of the next ones. Not every cut is noticed, so long delays are
+        // believed by steps.
+        if let Some(late) = late.filter(|late| !late.is_zero() && ping.sent_at >= self.cut_ended_at) {
             let most = (self.tuning.timeout + ping.allowance).min(self.tuning.memory);
             self.lateness.note(now, slot, late.min(most), self.tuning.memory);
             self.next_check = self.next_check.min(now + self.tuning.check_pause());
@@ -399,6 +403,7 @@ impl FailureDetector {
         let overdue_at = entry.heard_at.max(raised_at + lag.unwrap_or_default()) + patience;
         if now >= self.heard_at.max(raised_at) + tuning.timeout.max(patience * 2) + allowance {
             give_up_quiet_links(now, self.heard_at, table, links);
+            self.cut_ended_at = Time::MAX;
             return false;
         }
         // Jammers alone can keep an office from hearing nothing.

@@ -92,3 +92,21 @@ pub(super) fn shed(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_gets_64_links_at_once_and_twice_that_in_a_demands_life() {
+        let (mut spares, peer) = (Spares::default(), OfficeId(1));
+        let wanted = [0, 1, 2].map(|operator| {
+            let slots =
+                (0..if operator == 0 { 100 } else { 64 }).map(|index| Slot { operator: OperatorId(operator), index });
+            spares
+                .demand(Time::ZERO, peer, slots.collect(), true, Time::from_secs(120))
+                .then(|| spares.demanded[&peer].0.len())
+        });
+        assert_eq!(wanted, [Some(64), Some(28), None]);
+    }
+}

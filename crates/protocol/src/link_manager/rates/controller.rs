@@ -265,17 +265,14 @@ impl Controller {
         if falls_short || is_exact && seen.is_saturated {
             carried = seen.delivered_kbit_s.min(carried).max(kbit_s / tuning.steepest_fall);
         }
-        if falls_short {
+        // Beside another flow, what got through was only this one's part.
+        if falls_short && self.standing_delay <= tuning.long_queue {
             self.note_shortfall(seen.delivered_kbit_s.min(carried).max(tuning.least_kbit_s));
         }
         if is_exact || self.draining.is_none() {
             (self.failed_kbit_s, self.rise_percent) = (if is_exact { self.proven_kbit_s } else { kbit_s }, 1);
         }
         self.drain(now, carried, self.spare_for(seen, tuning));
-        // Beside another flow, what got through was only this one's part, which grows if it asks for more.
-        if self.standing_delay > tuning.short_queue && self.shortfalls.is_empty() {
-            (self.failed_kbit_s, self.rise_percent) = (0, DOUBLE / 4);
-        }
     }
 
     /// The part of the link that drains the queue in about a second, or on a thin link in a round.

@@ -85,7 +85,11 @@ impl Downlink {
         // Handshakes that end in bunches overstate it.
         let proven_kbit_s = percent_of(bound_kbit_s, if bound.is_tight { 100 } else { 67 });
         let kbit_s = bound_kbit_s.saturating_mul(if bound.is_tight { 1 } else { tuning.asymmetry });
-        let rise = if bound.is_tight || bound.was_congested { DOUBLE / 4 } else { DOUBLE };
+        let rise = match bound {
+            Bound { is_tight: true, .. } => DOUBLE / 4,
+            Bound { was_congested: true, .. } => DOUBLE / 8,
+            _ => DOUBLE,
+        };
         self.controller.guess(proven_kbit_s, Some(kbit_s).filter(|kbit_s| *kbit_s < tuning.fast_kbit_s), rise);
     }
 

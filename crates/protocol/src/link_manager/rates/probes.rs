@@ -70,6 +70,8 @@ pub(super) struct Round<Mark> {
     pub mark: Mark,
     /// The least of any, and the first ping's mark.
     pub start: (Mark, Time),
+    /// As the first ping was sent.
+    pub idle_lag: Time,
     /// Pongs came out of turn, which in one queue only those of lost packets do.
     pub is_lossy: bool,
     /// Some were still overdue when a majority had come.
@@ -142,7 +144,7 @@ impl<Mark: Copy> Probes<Mark> {
         let pairs = self.out.range(..len).zip(self.out.range(1..len));
         let is_lossy = majority.is_none() && (is_overtaken || pairs.filter(|pair| lag(*pair) > RESEND).count() > 1);
         let early = sorted.iter().filter(|probe| probe.is_early()).count();
-        let start = (self.out[0].mark, sorted[0].delay(now));
+        let (start, idle_lag) = ((self.out[0].mark, sorted[0].delay(now)), self.out[0].timing.idle_lag);
         let has_stragglers =
             self.out.range(..len).filter(|probe| !is_answered(probe) && probe.delay(now) > prompt).count() > 1;
         self.out.drain(..len);
@@ -150,6 +152,7 @@ impl<Mark: Copy> Probes<Mark> {
             delay: sorted[jammers].delay(now),
             mark: sorted[jammers].mark,
             start,
+            idle_lag,
             is_lossy,
             has_stragglers,
             is_early: early > jammers,

@@ -179,3 +179,23 @@ fn beside_an_upload_that_fills_the_queue_both_get_a_good_part_of_the_link() {
         assert!(own_part > 0.3 && rivals_part > 0.3, "{buffer:?}: {own_part} and {rivals_part}");
     }
 }
+
+#[test]
+fn handshakes_that_a_stalled_office_reads_at_once_are_not_taken_for_a_fast_link() {
+    let mut model = Model::new(Path::deep(5_000), None);
+    for turn in 1..100 {
+        let ends_at = ms(300) + time_to_send(1800, 5_000) * if (40..70).contains(&turn) { 70 } else { turn };
+        model.rates.on_handshake(ends_at, Time::ZERO);
+    }
+    assert!(model.rates.uplink().kbit_s() < Some(100_000), "{:?}", model.rates.uplink().kbit_s());
+}
+
+#[test]
+fn measuring_pings_that_are_never_answered_do_not_stop_later_rounds() {
+    let mut model = deep(8_000, None, 2_000);
+    let slot = |index| splitmesh_flow::Slot { operator: splitmesh_flow::OperatorId(1), index };
+    (0..3_000).for_each(|index| model.rates.on_probe(model.now, Up, slot(index), ms(20)));
+    model.wait(2);
+    model.fill(Up, 20);
+    assert_full_with_short_queue(model.fill(Up, 20), 8_000, "after 3,000 lost pings");
+}

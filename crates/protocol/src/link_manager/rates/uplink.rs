@@ -134,9 +134,10 @@ impl Uplink {
         while let Some(round) = self.probes.take_round(now, jammers, self.controller.most_delay(tuning)) {
             if std::mem::take(&mut self.starts_empty) {
                 self.anchor = Some(round.start);
-                if !round.is_lossy && round.delay < round.start.1 * 3 / 2 + tuning.short_queue {
-                    self.controller.note_foreign_delay(round.start.1, tuning);
-                }
+                // Delay that grows from the start may all be this office's own, but for what an idle ping met too.
+                let is_steady = !round.is_lossy && round.delay < round.start.1 * 3 / 2 + tuning.short_queue;
+                let foreign = round.start.1.min(if is_steady { Time::MAX } else { round.idle_lag });
+                self.controller.note_foreign_delay(foreign, tuning);
             }
             let (before, is_clear) = (self.controller.kbit_s(), round.delay <= self.controller.most_delay(tuning));
             // A queue grows too little in a moment to be seen.
@@ -175,14 +176,17 @@ impl Uplink {
         let most_kbit_s = self.controller.kbit_s().unwrap_or(u32::MAX);
         let delivered_kbit_s =
             carried_kbit_s.min(percent_of(most_kbit_s, if is_marginal { tuning.loss_percent } else { 100 }));
+        // A queue also grows by a round trip or two while a paced flow gives way. That of a full link grows on.
+        let may_level_off =
+            delay > self.controller.most_delay(tuning) && self.controller.own_part_of(delay) < tuning.long_queue * 2;
+        let has_grown = growth > (span / 50).max(tuning.short_queue / 3) && !may_level_off;
         Observation {
             at: mark.leaves_at,
             delay,
             delivered_kbit_s,
             is_counted: false,
             is_limit: is_early || !span.is_zero() && idle * 4 <= span,
-            is_saturated: was_busy
-                && (is_marginal || self.was_paused || growth > (span / 50).max(tuning.short_queue / 3)),
+            is_saturated: was_busy && (is_marginal || self.was_paused || has_grown),
             is_lossy,
             is_far_below: is_early,
             is_to_blame,

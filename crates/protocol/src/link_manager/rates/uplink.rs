@@ -177,8 +177,8 @@ impl Uplink {
         let delivered_kbit_s =
             carried_kbit_s.min(percent_of(most_kbit_s, if is_marginal { tuning.loss_percent } else { 100 }));
         // A queue also grows by a round trip or two while a paced flow gives way. That of a full link grows on.
-        let may_level_off =
-            delay > self.controller.most_delay(tuning) && self.controller.own_part_of(delay) < tuning.long_queue * 2;
+        let [queue, tolerated] = [delay, self.controller.most_delay(tuning)].map(|it| self.controller.own_part_of(it));
+        let may_level_off = tolerated < queue.min(tuning.long_queue) && queue < tuning.long_queue * 2;
         let has_grown = growth > (span / 50).max(tuning.short_queue / 3) && !may_level_off;
         Observation {
             at: mark.leaves_at,
